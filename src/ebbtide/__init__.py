@@ -1,0 +1,1 @@
+"""Ebbtide grows and shrinks the worker pools of running iterative parallel jobs."""

@@ -1,0 +1,1 @@
+"""The controller: terms, assignments, records and the HTTP API."""

@@ -1,0 +1,1 @@
+"""Solvers to run and to copy from."""

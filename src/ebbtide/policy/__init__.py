@@ -1,0 +1,1 @@
+"""How large a job should be, and which worker should own which block."""

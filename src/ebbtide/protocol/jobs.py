@@ -1,0 +1,35 @@
+"""What a job is, as everyone outside its own code sees it."""
+
+from typing import Any
+
+from msgspec import Struct
+
+
+class Limits(Struct, frozen=True):
+    """The sizes that a job may take, and how much later than its fixed-size run it may end."""
+
+    workers: int
+    min_workers: int
+    max_workers: int
+    stretch: float = 1.10
+
+
+class JobSpec(Struct, frozen=True):
+    name: str
+    entry: str  # "file.py:Class", inside the job's code bundle
+    params: dict[str, Any]  # keyword arguments of the class
+    blocks: int
+    limits: Limits
+    policy: str
+    policy_options: dict[str, float] = {}
+    stall_s: float = 600.0  # an iteration that takes longer than this counts as hung
+
+
+class CheckpointRef(Struct, frozen=True):
+    """Names a stored manifest, which holds the state after `iteration` whole iterations."""
+
+    iteration: int
+    term: int
+    key: str
+    checksum: str
+    final: bool = False  # the job has ended, and the manifest holds its result

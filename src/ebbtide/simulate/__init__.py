@@ -1,0 +1,1 @@
+"""Runs a workload in virtual time."""

@@ -1,0 +1,58 @@
+"""The checkpoint store: objects under keys that are never written twice."""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+from msgspec import Struct
+
+Buffer = bytes | bytearray | memoryview
+
+
+class BlobsError(Exception):
+    """The store is full, unreachable or slow. Trying again is safe."""
+
+
+class MissingBlobError(Exception):
+    """The store answered, and has no such object, or a shorter one."""
+
+
+class Blobs(Protocol):
+    """Calls block, release the GIL while they wait, end in bounded time and may come from any thread."""
+
+    def put(self, key: str, parts: Sequence[Buffer]) -> None:
+        """Store the parts end to end. On return the object is whole and survives a power loss."""
+
+    def get(self, key: str, offset: int = 0, length: int | None = None) -> Buffer: ...
+
+    def keys(self, prefix: str) -> list[str]:
+        """Every key under a prefix that ends in a slash."""
+
+    def delete(self, keys: Sequence[str]) -> None:
+        """Missing keys are no error."""
+
+
+class DirectorySpec(Struct, frozen=True, tag="directory", tag_field="kind"):
+    path: str
+
+
+class S3Spec(Struct, frozen=True, tag="s3", tag_field="kind"):
+    endpoints: list[str]  # any of them serves; the next is tried when one fails
+    bucket: str
+    access_key: str
+    secret_key: str
+    region: str = "garage"
+    ca_pem: str | None = None
+
+
+BlobsSpec = DirectorySpec | S3Spec
+
+
+def open_blobs(spec: BlobsSpec) -> Blobs:
+    """Imports only the backend in use: each costs every worker memory."""
+    if isinstance(spec, DirectorySpec):
+        from ebbtide.store.directory import DirectoryBlobs
+
+        return DirectoryBlobs(spec)
+    from ebbtide.store.s3 import S3Blobs
+
+    return S3Blobs(spec)

@@ -1,0 +1,69 @@
+"""The record store: the controller's durable memory, and the judge of who leads."""
+
+from collections.abc import Mapping
+from typing import Protocol
+
+from msgspec import Struct
+
+
+class RecordsError(Exception):
+    """The store did not answer. A write that raised this may or may not have been applied."""
+
+
+class DeposedError(Exception):
+    """Another controller leads now, or may. The write was not applied."""
+
+
+class Leadership(Protocol):
+    """One unbroken spell as the only writer."""
+
+    @property
+    def number(self) -> int:
+        """Higher than that of every earlier spell."""
+
+    async def load(self, prefix: str) -> dict[str, bytes]: ...
+
+    async def commit(self, writes: Mapping[str, bytes | None]) -> None:
+        """Write durably (None deletes), in order, each only if this spell still leads.
+
+        Up to 100 writes, within 1 MiB, are atomic; more are applied as several such steps. The call retries while the
+        store is unreachable, and an abandoned attempt can never land after a later commit. It raises `DeposedError`
+        once the spell is over.
+        """
+
+    async def deposed(self) -> None:
+        """Returns once this spell is over, or can no longer be shown to last."""
+
+    async def resign(self) -> None: ...
+
+
+class Records(Protocol):
+    async def lead(self, name: str) -> Leadership:
+        """Waits, as a standby, until this process leads."""
+
+    async def close(self) -> None: ...
+
+
+class SqliteSpec(Struct, frozen=True, tag="sqlite", tag_field="kind"):
+    path: str
+
+
+class EtcdSpec(Struct, frozen=True, tag="etcd", tag_field="kind"):
+    endpoints: list[str]
+    ca_file: str
+    cert_file: str
+    key_file: str
+    prefix: str = "ebbtide/"
+
+
+RecordsSpec = SqliteSpec | EtcdSpec
+
+
+def open_records(spec: RecordsSpec) -> Records:
+    if isinstance(spec, SqliteSpec):
+        from ebbtide.store.sqlite import SqliteRecords
+
+        return SqliteRecords(spec)
+    from ebbtide.store.etcd import EtcdRecords
+
+    return EtcdRecords(spec)
