@@ -1,0 +1,278 @@
+"""The controller's HTTP API. Bodies are JSON, in which `bytes` travel as base64.
+
+Every `/v1` route, and `/metrics`, wants `Authorization: Bearer TOKEN`. A failure answers with a `Problem`. Status 503
+means "not the leader, or not just now": try the next address. Every POST takes an `Idempotency-Key` header, and a
+repeated key takes no further effect. `{job}` is a job's id, or its name (the newest job of that name).
+
+    POST /v1/jobs                          Submission    -> JobStatus
+    GET  /v1/jobs                                        -> list[JobSummary]   oldest first
+    GET  /v1/jobs/{job}?wait=S                           -> JobStatus          waits up to S for the job to end
+    GET  /v1/jobs/{job}/logs?after=N&wait=S              -> Logs               waits up to S for more
+    GET  /v1/jobs/{job}/result                           -> Result
+    GET  /v1/jobs/{job}/outputs                          -> list[Output]       as of the last saved iteration
+    GET  /v1/jobs/{job}/blocks/{block}                   -> the block's final state, raw, for `values.loads`
+    GET  /v1/jobs/{job}/explain                          -> Explanation
+    GET  /v1/jobs/{job}/series                           -> Series
+    GET  /v1/jobs/{job}/resizes                          -> list[Resize]
+    GET  /v1/jobs/{job}/seats                            -> list[SeatView]
+    POST /v1/jobs/{job}/scale              Scale         -> ScaleStatus        pins the size
+    GET  /v1/jobs/{job}/scale/{key}?wait=S               -> ScaleStatus        waits up to S while it is queued
+    POST /v1/jobs/{job}/unpin                            -> JobStatus
+    POST /v1/jobs/{job}/limits             LimitsChange  -> JobStatus
+    POST /v1/jobs/{job}/suspend                          -> JobStatus
+    POST /v1/jobs/{job}/resume                           -> JobStatus
+    POST /v1/jobs/{job}/cancel                           -> JobStatus
+    GET  /v1/machines                                    -> list[MachineView]
+    POST /v1/machines/{machine}/drain                    -> MachineView
+    GET  /v1/pool                                        -> PoolLimits
+    POST /v1/pool                          PoolChange    -> PoolLimits
+    GET  /v1/cost?since=T&until=T&period=S               -> Cost
+    GET  /v1/fleet                                       -> Fleet
+    GET  /v1/handoff?wait=S&resize=1                     -> Handoff | null     the next one to begin within S
+    POST /v1/teardown?wait=S                             -> Teardown
+    GET  /metrics                                        -> Prometheus text, from standbys too
+    GET  /health                                         -> Health             no token; 200 from standbys too
+
+Fields that end in `_at` are Unix times. Loads, slack and machine-minutes are in policy time (real time multiplied by
+the cluster's `speed`, which is 1 outside replays); other durations are real seconds.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from ebbtide.protocol.control import Role
+from ebbtide.protocol.jobs import JobSpec, Limits
+
+KEY_HEADER = "Idempotency-Key"
+MAX_KEY_CHARS = 128
+MAX_CODE_BYTES = 32 << 20
+MAX_SPEC_BYTES = 64 << 10
+MAX_WAIT_S = 60.0
+
+JobState = Literal[
+    "queued", "starting", "running", "recovering", "suspending", "suspended", "completed", "failed", "cancelled"
+]
+ENDED: frozenset[JobState] = frozenset({"completed", "failed", "cancelled"})
+
+
+class Problem(Struct, frozen=True):
+    error: str
+
+
+class Submission(Struct, frozen=True):
+    spec: JobSpec
+    code: bytes  # the zip that `loader.bundle` makes
+
+
+class JobSummary(Struct, frozen=True, kw_only=True):
+    id: str
+    name: str
+    state: JobState
+    reason: str  # why it waits, or has this size; the first line of the cause, if it failed
+    policy: str
+    limits: Limits
+    workers: int  # that own blocks now
+    wanted: int  # the size that it has asked for
+    pinned: int | None
+    iteration: int  # whole iterations done
+    saved: int | None  # of which this many are durable
+    load: float | None
+    upper: float | None
+    lower: float | None
+    slack_s: float | None
+    resizes: int
+    rollbacks: int
+    machine_minutes: float
+    submitted_at: float
+    started_at: float | None  # the start of its first iteration
+    finished_at: float | None  # the end of its last, or when it failed or was cancelled
+
+
+class ScaleStatus(Struct, frozen=True):
+    key: str
+    workers: int
+    state: Literal["queued", "granted", "refused"]  # granted: the job has run at exactly this size
+    reason: str
+    asked_at: float
+
+
+class JobStatus(JobSummary, frozen=True, kw_only=True):
+    spec: JobSpec
+    term: int
+    phase: str | None  # the coordinator's
+    machines: dict[str, int]  # workers on each
+    error: str | None  # the whole traceback or cause
+    save_trouble: str | None
+    request: ScaleStatus | None  # the newest
+
+
+class LogLine(Struct, frozen=True):
+    at: float
+    seat: int | None  # None: the controller's own remark
+    text: str  # one or more lines, as printed
+
+
+class Logs(Struct, frozen=True):
+    lines: list[LogLine]
+    next: int  # the `after` of the next call
+    ended: bool
+
+
+class Result(Struct, frozen=True):
+    value: bytes  # for `values.loads`
+    digest: str
+    iterations: int
+
+
+class Output(Struct, frozen=True):
+    iteration: int
+    block: int
+    value: bytes  # for `values.loads`
+
+
+class Decision(Struct):
+    """Repeats fold into one entry, which keeps the newest message."""
+
+    kind: str
+    message: str
+    first_at: float
+    last_at: float
+    count: int = 1
+
+
+class Explanation(Struct, frozen=True):
+    job: JobStatus
+    size: str  # why it has this size
+    not_growing: str
+    not_shrinking: str
+    decisions: list[Decision]  # oldest first
+
+
+class Sample(Struct, frozen=True):
+    at: float
+    iteration: int
+    workers: int
+    load: float | None
+    upper: float | None
+    lower: float | None
+    slack_s: float | None
+    work_s: float | None  # worker-seconds of user code in one iteration, averaged since the sample before
+    saved: int | None
+    rollbacks: int  # so far
+
+
+class Series(Struct, frozen=True):
+    """The whole run, thinned evenly as it grows."""
+
+    spec: JobSpec
+    speed: float
+    samples: list[Sample]
+
+
+class Resize(Struct, frozen=True):
+    at: float
+    term: int
+    epoch: int
+    iteration: int
+    from_workers: int
+    to_workers: int  # the same, for a mere move
+    moved_blocks: int
+    pause_s: float
+    reason: str
+
+
+class SeatView(Struct, frozen=True):
+    seat: int
+    role: Role
+    machine: str
+    host: str
+    pid: int  # 0 until it has started
+    state: Literal["joining", "member", "leaving", "lost"]  # the coordinator in charge is a member
+
+
+class Scale(Struct, frozen=True, forbid_unknown_fields=True):
+    workers: int
+
+
+class LimitsChange(Struct, frozen=True, forbid_unknown_fields=True):
+    """None leaves a limit as it is. The fixed size cannot change, since the promise is measured against it."""
+
+    min_workers: int | None = None
+    max_workers: int | None = None
+    stretch: float | None = None
+
+
+class MachineView(Struct, frozen=True):
+    id: str
+    state: str
+    host: str | None
+    slots: int
+    used: int
+    jobs: dict[str, int]  # workers of each job; 0 where it has only a coordinator
+    launched_at: float
+    draining: bool
+    reason: str
+
+
+class PoolLimits(Struct, frozen=True):
+    max_machines: int
+    spare_machines: int
+
+
+class PoolChange(Struct, frozen=True, forbid_unknown_fields=True):
+    max_machines: int | None = None
+    spare_machines: int | None = None
+
+
+class CostLine(Struct, frozen=True):
+    period_at: float  # the period's start
+    job: str | None  # None: spare, that is booting, idle and rounded-up time
+    name: str
+    machine_minutes: float
+
+
+class Cost(Struct, frozen=True):
+    lines: list[CostLine]
+    machine_minutes: float  # their sum
+
+
+class Fleet(Struct, frozen=True):
+    at: float
+    speed: float
+    limits: PoolLimits
+    machines: int  # held, booting ones included
+    booting: int
+    spare: int  # up and empty
+    draining: int
+    slots: int
+    slots_used: int
+    boot_s: float
+    trouble: str | None  # why launches are held back
+    machine_minutes: float  # billed so far
+    fixed_machine_minutes: float  # the same work at fixed size, each job on machines of its own
+    queue: list[JobSummary]  # jobs that wait to start or to grow
+    jobs: list[JobSummary]  # unfinished jobs, least slack first
+
+
+class Handoff(Struct, frozen=True):
+    job: str
+    name: str
+    term: int
+    assignment: int
+    phase: str
+    from_workers: int
+    to_workers: int
+    parties: list[SeatView]  # those that join or leave come first
+
+
+class Teardown(Struct, frozen=True):
+    cancelled: list[str]
+    machines_left: list[str]  # empty once the cloud lists none and no launch is in doubt
+
+
+class Health(Struct, frozen=True):
+    name: str
+    leading: bool
+    leader: int | None  # the number of its spell
+    pid: int
