@@ -11,7 +11,7 @@ class RecordsError(Exception):
 
 
 class DeposedError(Exception):
-    """Another controller leads now, or may. The write was not applied."""
+    """Another controller leads now, or may. The write was applied before the successor began, or never will be."""
 
 
 class Leadership(Protocol):
@@ -45,7 +45,8 @@ class Records(Protocol):
 
 
 class SqliteSpec(Struct, frozen=True, tag="sqlite", tag_field="kind"):
-    path: str
+    path: str  # a folder on a local disk, made if need be
+    lease_s: float = 5.0  # how long a leader may be silent; a dead one is replaced at once
 
 
 class EtcdSpec(Struct, frozen=True, tag="etcd", tag_field="kind"):
@@ -54,6 +55,7 @@ class EtcdSpec(Struct, frozen=True, tag="etcd", tag_field="kind"):
     cert_file: str
     key_file: str
     prefix: str = "ebbtide/"
+    lease_s: float = 6.0  # how long a leader may be silent
 
 
 RecordsSpec = SqliteSpec | EtcdSpec
