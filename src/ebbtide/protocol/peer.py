@@ -1,0 +1,232 @@
+"""Messages among the seats of one job.
+
+They travel on links that name the job and term, and only seats of that same term are let in. A link delivers in order
+and once, or it breaks; a broken link between members ends the term. Messages from different seats may overtake one
+another, so a receiver keeps any that is early.
+
+The coordinator names each iteration's epoch once, one iteration ahead: `Go` for k+1 leaves when every member has
+finished k-1. So naming is never on an iteration's path, and no two workers are more than one iteration apart.
+"""
+
+from msgspec import Struct
+
+from ebbtide.job.collectives import Contribution, Verdict
+from ebbtide.job.engine import Emitted
+from ebbtide.protocol.control import Change
+from ebbtide.store.checkpoint import Extent, Manifest, Piece
+
+SETUP = -1  # the number of the round in which the blocks are set up
+
+
+class _Message(Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class Epoch(Struct, frozen=True, array_like=True):
+    """Who owns each block from iteration `first` on. The members are the seats that own any."""
+
+    number: int
+    first: int
+    owners: list[int]
+    coordinator: int
+
+
+class SaveOrder(Struct, frozen=True, array_like=True):
+    constants: bool  # they are not stored yet
+    inline_bytes: int  # a part this small goes to the coordinator, which stores many as one object
+
+
+# Coordinator to worker.
+
+
+class Prepare(_Message):
+    """Get ready, while iterating, for a new map. A higher `plan` cancels a lower."""
+
+    plan: int
+    addresses: dict[int, str]  # of the seats not yet introduced
+    peers: list[int]  # connect to these
+    gives: dict[int, int]  # block to its future owner
+    takes: list[int]
+
+
+class Go(_Message):
+    """Names an iteration's epoch, to its members and to those of the iteration before."""
+
+    iteration: int
+    epoch: int
+    new: Epoch | None = None  # if it begins here
+    save: SaveOrder | None = None  # copy the blocks at this boundary, before any moves
+    restore: list[Extent] | None = None  # where this worker's blocks are, when a term begins from a checkpoint
+
+
+class Resolve(_Message):
+    iteration: int
+    verdict: Verdict
+
+
+class Proceed(_Message):
+    """To a worker whose blocks all voted to stop after `iteration`: another block did not."""
+
+    iteration: int
+
+
+class Finish(_Message):
+    """Every block voted to stop, after `iteration` whole iterations. Work out the result and save."""
+
+    iteration: int
+    save: SaveOrder
+
+
+class Probe(_Message):
+    wave: int
+    iteration: int
+
+
+# Worker to coordinator.
+
+
+class Ready(_Message):
+    plan: int
+
+
+class Contribute(_Message):
+    iteration: int
+    contribution: Contribution
+
+
+class Done(_Message):
+    iteration: int
+    epoch: int
+    stop: bool
+    timings: bytes  # float32 seconds, [owned block, phase]
+    sent: int  # `Letters` of this iteration
+    received: int
+    partners: dict[int, list[int]] | None = None  # now and then
+    sizes: dict[int, int] | None = None  # bytes of state
+
+
+class Blocked(_Message):
+    """Answers a probe, if none of this worker's blocks can run."""
+
+    wave: int
+    sent: int
+    received: int
+    waits: list[str]
+
+
+class Cleared(_Message):
+    """Every block given away at this boundary has been acknowledged."""
+
+    iteration: int
+    seconds: float
+
+
+class Part(_Message):
+    """A worker's part of a checkpoint: stored already, or small enough to hand over."""
+
+    iteration: int
+    extents: list[Extent]
+    pieces: list[Piece]
+    copy_s: float
+
+
+class SaveDelayed(_Message):
+    cause: str
+
+
+class Lost(_Message):
+    seat: int
+    cause: str
+
+
+class Damaged(_Message):
+    cause: str
+
+
+class Failed(_Message):
+    cause: str
+
+
+# Worker to worker.
+
+
+class Letters(_Message):
+    iteration: int
+    epoch: int
+    letters: list[tuple[int, int, bytes]]  # source block, destination block, value
+
+
+class Stock(_Message):
+    """Heads a parcel: the constant data of a block that the receiver will own."""
+
+    plan: int
+    block: int
+
+
+class Move(_Message):
+    """Heads a parcel: a block's state, to compute `iteration` from. Its output that is not yet saved comes along."""
+
+    iteration: int
+    block: int
+    outputs: list[Emitted]
+
+
+class Parcel(_Message):
+    """A parcel that is small enough for an ordinary link."""
+
+    head: Stock | Move
+    body: memoryview
+
+
+class Acknowledge(_Message):
+    iteration: int
+    block: int
+
+
+class BulkPort(_Message):
+    """Asks where to send large parcels (port 0), or answers."""
+
+    port: int
+
+
+# Coordinator to its successor.
+
+
+class Succeed(_Message):
+    """Take charge from `epoch.first`, which is named already. Every earlier iteration is done."""
+
+    epoch: Epoch
+    machines: dict[int, str]
+    assignment: int
+    plan: int
+    retired: list[int]
+    changes: list[Change]
+    running_s: float
+    gauge: bytes
+    base: Manifest | None
+    save_in_s: float
+
+
+PeerMessage = (
+    Prepare
+    | Go
+    | Resolve
+    | Proceed
+    | Finish
+    | Probe
+    | Ready
+    | Contribute
+    | Done
+    | Blocked
+    | Cleared
+    | Part
+    | SaveDelayed
+    | Lost
+    | Damaged
+    | Failed
+    | Letters
+    | Parcel
+    | Acknowledge
+    | BulkPort
+    | Succeed
+)
