@@ -1,0 +1,56 @@
+"""Makes constant data read-only: it is saved only once, so a change to it would be lost at the next move."""
+
+from types import SimpleNamespace
+from typing import Any, NoReturn
+
+import numpy as np
+
+from ebbtide.job.api import JobError
+from ebbtide.job.numerics import is_generator, is_sparse, sparse_fields
+
+
+def _refuse(*_args: object, **_kwargs: object) -> NoReturn:
+    raise TypeError("block.constant is read-only; keep what changes in the state")
+
+
+class FrozenDict(dict[Any, Any]):
+    __setitem__ = __delitem__ = __ior__ = clear = pop = popitem = setdefault = update = _refuse
+
+    def __reduce__(self) -> tuple[Any, ...]:  # so that copy.deepcopy gives a dict that can be changed
+        return dict, (dict(self),)
+
+
+class FrozenList(list[Any]):
+    __setitem__ = __delitem__ = __iadd__ = __imul__ = _refuse
+    append = clear = extend = insert = pop = remove = reverse = sort = _refuse
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return list, (list(self),)
+
+
+class FrozenNamespace(SimpleNamespace):
+    __setattr__ = __delattr__ = _refuse
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return SimpleNamespace, (), dict(vars(self))
+
+
+def freeze(value: Any) -> Any:
+    """Return a read-only form of a decoded value. Its arrays are locked in place, not copied."""
+    if isinstance(value, np.ndarray):
+        value.flags.writeable = False
+    elif isinstance(value, dict):
+        return FrozenDict({key: freeze(item) for key, item in value.items()})
+    elif isinstance(value, list):
+        return FrozenList(map(freeze, value))
+    elif isinstance(value, tuple):
+        return tuple(map(freeze, value))
+    elif isinstance(value, SimpleNamespace):
+        return FrozenNamespace(**freeze(vars(value)))
+    elif isinstance(value, bytearray):
+        return bytes(value)
+    elif is_sparse(value):
+        freeze(sparse_fields(value))
+    elif is_generator(value):
+        raise JobError("a random generator changes with every draw, so it belongs in the state, not in the constant")
+    return value

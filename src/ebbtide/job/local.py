@@ -1,0 +1,92 @@
+"""Runs a whole job in this process: for debugging, and as the answer that every other run must match."""
+
+import time
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import closing
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+from ebbtide.job import collectives, values
+from ebbtide.job.api import Job, JobError
+from ebbtide.job.engine import Emitted, Engine, Stage
+
+_WAITS_SHOWN = 12
+
+
+class Output(NamedTuple):
+    iteration: int
+    block: int
+    value: Any
+
+
+@dataclass(frozen=True)
+class Outcome:
+    result: Any
+    iterations: int
+    outputs: list[Output]  # by iteration, then block, then the order emitted
+    states: list[Any]  # by block, as they were after the last iteration
+    digest: str  # of those states; a run on a cluster reports the same one
+
+
+def perform(stage: Stage, iteration: int, crew: Mapping[Engine, Sequence[int]]) -> bool:
+    """Take engines, each with the blocks that it owns, through one stage. Return whether every block would stop."""
+    owner = {index: engine for engine, owned in crew.items() for index in owned}
+    collector = collectives.Collector(len(owner))
+    for engine, owned in crew.items():
+        engine.begin(stage, iteration, owned)
+    while busy := [engine for engine in crew if engine.runnable]:
+        for engine in busy:
+            engine.run()
+            for source, destination, payload in engine.take_letters():
+                owner[destination].deliver(source, destination, payload)
+            if (contribution := engine.take_contribution()) and (verdict := collector.add(contribution)):
+                for member in crew:
+                    member.resolve(verdict)
+    if waits := [line for engine in crew for line in engine.waiting()]:
+        waits.sort(key=lambda line: "exchange" not in line)  # blocks in a collective are seldom the cause
+        more = [f"and {len(waits) - _WAITS_SHOWN} more"] if len(waits) > _WAITS_SHOWN else []
+        raise JobError(f"deadlock in {collectives.when(iteration)}: {'; '.join(waits[:_WAITS_SHOWN] + more)}")
+    return all(engine.all_stop for engine in crew)
+
+
+def encode_state(state: Any, block: int, iteration: int) -> bytearray:
+    """A copy of a block's state after this iteration, as a move or a checkpoint would take it."""
+    try:
+        return bytearray().join(values.dump_state(state))
+    except JobError as error:
+        raise JobError(f"block {block} cannot be moved or saved after {collectives.when(iteration)}: {error}") from None
+
+
+def decode_outputs(emitted: Iterable[Emitted]) -> list[Output]:
+    ordered = sorted(emitted, key=lambda item: (item.iteration, item.block))
+    return [Output(item.iteration, item.block, values.loads(item.value)) for item in ordered]
+
+
+def run(job: Job, max_iterations: int | None = None) -> Outcome:
+    """Run the job to its end, or for `max_iterations` if that comes first."""
+    try:
+        with closing(Engine(job, time.perf_counter)) as engine:
+            return _run(engine, max_iterations)
+    except JobError as error:
+        if isinstance(error.__cause__, KeyboardInterrupt):  # here it is the user's Ctrl-C, not the job's fault
+            raise error.__cause__ from None
+        raise
+
+
+def _run(engine: Engine, max_iterations: int | None) -> Outcome:
+    blocks = range(engine.blocks)
+    crew = {engine: blocks}
+    perform(Stage.SETUP, -1, crew)
+    iterations, stop = 0, False
+    while not stop and (max_iterations is None or iterations < max_iterations):
+        stop = perform(Stage.STEP, iterations, crew)
+        if iterations == 0:  # a state that cannot move is better reported now than at the end
+            for index in blocks:
+                encode_state(engine.held[index].state, index, 0)
+        iterations += 1
+    encoded = [encode_state(engine.held[index].state, index, iterations - 1) for index in blocks]
+    digest = values.digest(values.checksum([state]) for state in encoded)
+    perform(Stage.RESULT, iterations, crew)
+    assert engine.result is not None
+    outputs = decode_outputs(item for held in engine.held.values() for item in held.outputs)
+    return Outcome(values.loads(engine.result), iterations, outputs, [values.loads(state) for state in encoded], digest)
