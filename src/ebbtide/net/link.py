@@ -1,0 +1,393 @@
+"""Authenticated connections that carry frames, in order, on the running event loop.
+
+A frame is handed to the kernel within `send`, so it travels while the sender goes on to compute. Links within one host
+are plain, and all others use TLS. Until a peer has proved itself, it may send `MAX_GREETING_BYTES` at a time.
+"""
+
+import asyncio
+import logging
+import socket
+import ssl
+from collections.abc import Callable
+from typing import cast
+
+from ebbtide.net import cable
+from ebbtide.net.handshake import LENGTH, MAX_GREETING_BYTES, Answering, Dialling, RefusedError, SecretFor
+from ebbtide.net.identity import Identity, client_context, server_context, tls_name
+from ebbtide.net.sockets import BACKLOG, plain_route, split_address
+from ebbtide.net.tunnel import Tunnel
+
+MAX_FRAME_BYTES = 1 << 30
+HANDSHAKE_S = 60.0  # a worker may be deep in a solver when its turn to answer comes
+MAX_HANDSHAKES = 4096  # under way at one listener; beyond that the oldest is dropped
+FLUSH_S = 30.0  # how long a closed link goes on trying to deliver what was sent
+
+_JOIN_BELOW_BYTES = 1 << 16  # copying a smaller frame behind its length costs less than a second write
+_HANDSHAKE_TICKS = 20
+
+log = logging.getLogger(__name__)
+_pack, _unpack_from = LENGTH.pack, LENGTH.unpack_from
+
+
+def _ignore(_: object) -> None:
+    pass
+
+
+class Link(asyncio.Protocol):
+    """`name` is the other end's proven name, and `label` whatever the dialler chose to say of itself.
+
+    `on_frame` and `on_close` may be replaced at any time. Neither is called after our own `close`.
+    """
+
+    def __init__(self, name: str, label: str) -> None:
+        self.name = name
+        self.label = label
+        self.on_frame: Callable[[bytes], None] = _ignore
+        self.on_close: Callable[[str], None] = _ignore
+        self._loop = asyncio.get_running_loop()
+        self._transport: asyncio.Transport | None = None
+        self._tunnel: Tunnel | None = None
+        self._open = self._closed = False
+        self._queued: list[bytes] = []  # frames sent before the handshake ended
+        self._max_frame = MAX_GREETING_BYTES
+        self._partial: list[bytes] = []  # the start of a frame, which lacks `_missing` bytes
+        self._missing = 0
+        self._cable: cable.Cable = b"\0"
+        self._held: list[Callable[[], None]] = []  # what a cut cable has put off, in order
+
+    @property
+    def encrypted(self) -> bool:
+        return self._tunnel is not None
+
+    @property
+    def backlog(self) -> int:
+        """Bytes that the kernel has not yet taken. `send` never refuses, so a sender that can skip should look."""
+        return self._transport.get_write_buffer_size() if self._transport and not self._closed else 0
+
+    def send(self, frame: bytes) -> None:
+        """Does nothing once the link is closed."""
+        size = len(frame)
+        if size > MAX_FRAME_BYTES:
+            raise ValueError(f"a frame of {size} bytes is over the limit of {MAX_FRAME_BYTES}")
+        if not self._open:
+            if not self._closed:
+                self._queued.append(frame)
+        elif size < _JOIN_BELOW_BYTES:
+            self._write(_pack(size) + frame)
+        else:
+            self._write(_pack(size))
+            self._write(frame)
+
+    def close(self) -> None:
+        """Frames sent while the link was open are still delivered."""
+        if self._closed:
+            return
+        self._open, self._closed = False, True
+        self._queued = []
+        self._through_cable(self._hang_up)
+
+    def data_received(self, data: bytes) -> None:
+        if self._cable[0] or self._held:
+            self._through_cable(lambda: self._receive(data))
+        else:
+            self._receive(data)
+
+    def eof_received(self) -> bool:
+        self._through_cable(lambda: self._fail("closed by the other end" if self._open else "refused by the other end"))
+        return True
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._transport = None
+        self._through_cable(lambda: self._fail(f"connection lost: {exc}"))
+
+    def _greeted(self, frame: bytes) -> None:
+        """Takes the next frame of the handshake, or raises RefusedError."""
+        raise NotImplementedError
+
+    def _secured(self) -> None:
+        """TLS is established."""
+
+    def _attach(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.set_write_buffer_limits(0)  # or uvloop gathers small writes until the loop's next turn
+
+    def _opened(self, max_frame: int) -> None:
+        self._open, self._max_frame = True, max_frame
+        queued, self._queued = self._queued, []
+        for frame in queued:
+            self.send(frame)
+
+    def _write(self, data: bytes) -> None:
+        if self._tunnel is not None:
+            data = self._tunnel.wrap(data)
+        if self._cable[0] or self._held:
+            self._through_cable(lambda: self._transmit(data))
+        else:
+            self._transmit(data)
+
+    def _transmit(self, data: bytes) -> None:
+        if self._transport is not None and not self._transport.is_closing():
+            self._transport.write(data)
+
+    def _greet(self, frame: bytes) -> None:
+        self._write(_pack(len(frame)) + frame)
+
+    def _receive(self, data: bytes) -> None:
+        if self._closed:
+            return
+        if self._tunnel is not None:
+            data = self._decrypt(self._tunnel, data)
+        if self._partial:
+            self._partial.append(data)
+            self._missing -= len(data)
+            if self._missing > 0:
+                return
+            data = b"".join(self._partial)
+            self._partial.clear()
+        start, total = 0, len(data)
+        while start < total and not self._closed:
+            end = start + 4
+            if end <= total:
+                (size,) = _unpack_from(data, start)
+                if size > self._max_frame:
+                    self._fail(f"a frame of {size} bytes is over the limit of {self._max_frame}")
+                    return
+                end += size
+            if end > total:
+                self._partial.append(data[start:])
+                self._missing = end - total
+                return
+            if self._open:
+                self.on_frame(data[start + 4 : end])
+            else:
+                try:
+                    self._greeted(data[start + 4 : end])
+                except RefusedError as error:
+                    self._fail(f"refused: {error}")
+            start = end
+
+    def _decrypt(self, tunnel: Tunnel, data: bytes) -> bytes:
+        was_established = tunnel.established
+        try:
+            data = tunnel.unwrap(data)
+        except ssl.SSLError as error:
+            self._fail(f"TLS failed: {error}")
+            return b""
+        if not was_established:
+            self._write(b"")
+            if tunnel.established:
+                self._secured()
+        return data
+
+    def _fail(self, reason: str) -> None:
+        if not self._closed:
+            self.close()
+            self.on_close(reason)
+
+    def _hang_up(self) -> None:
+        if self._transport is not None:
+            if self._transport.get_write_buffer_size():
+                self._loop.call_later(FLUSH_S, self._transport.abort)
+            self._transport.close()
+
+    def _through_cable(self, action: Callable[[], None]) -> None:
+        if not (self._cable[0] or self._held):
+            action()
+            return
+        if not self._held:
+            self._loop.call_later(cable.POLL_S, self._release_held)
+        self._held.append(action)
+
+    def _release_held(self) -> None:
+        # Each action stays first in line while it runs, so whatever it sends queues behind older traffic.
+        try:
+            while self._held and not self._cable[0]:
+                try:
+                    self._held[0]()
+                finally:
+                    del self._held[0]
+        finally:
+            if self._held:
+                self._loop.call_later(cable.POLL_S, self._release_held)
+
+
+class _Dialled(Link):
+    def __init__(
+        self,
+        address: str,
+        identity: Identity,
+        server: str,
+        target: str,
+        label: str,
+        machine_local: bool,
+        on_open: Callable[[], None] | None,
+    ) -> None:
+        super().__init__(server, label)
+        self._identity, self._target, self._machine_local, self._on_open = identity, target, machine_local, on_open
+        self._cable = cable.state(machine_local)
+        self._connecting = self._loop.create_task(self._connect(*split_address(address)))
+
+    def close(self) -> None:
+        if self._transport is None:
+            self._connecting.cancel()
+        super().close()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._attach(transport)
+        ends = transport.get_extra_info("sockname"), transport.get_extra_info("peername")
+        if self._closed or None in ends:  # a connection that is already reset has no peer
+            transport.close()
+            return
+        route = plain_route(*ends)
+        self._handshake = Dialling(self._identity, self._target, route, self.label, self._machine_local)
+        if route is None:
+            self._tunnel = Tunnel(client_context(self._identity.ca_pem), tls_name(self.name))
+            self._decrypt(self._tunnel, b"")
+        else:
+            self._secured()
+
+    async def _connect(self, host: str, port: int) -> None:
+        while self._cable[0]:
+            await asyncio.sleep(cable.POLL_S)
+        try:
+            await self._loop.create_connection(lambda: self, host, port)
+        except OSError as error:
+            self._fail(f"cannot connect: {error}")
+
+    def _secured(self) -> None:
+        self._greet(self._handshake.hello)
+
+    def _greeted(self, frame: bytes) -> None:
+        self._greet(self._handshake.seal(frame))
+        self._opened(MAX_FRAME_BYTES)
+        if self._on_open is not None:
+            self._on_open()
+
+
+def dial(
+    address: str,
+    identity: Identity,
+    *,
+    server: str,
+    target: str,
+    label: str,
+    on_frame: Callable[[bytes], None],
+    on_close: Callable[[str], None],
+    on_open: Callable[[], None] | None = None,
+    machine_local: bool = False,
+) -> Link:
+    """Returns at once; frames sent before the handshake ends are queued. No callback runs within this call.
+
+    `server` is the name on the listener's certificate. It waits as long as TCP does, since a busy worker answers late:
+    a caller with a deadline closes the link. `machine_local` says that both ends are on one (simulated) machine.
+    """
+    link = _Dialled(address, identity, server, target, label, machine_local, on_open)
+    link.on_frame, link.on_close = on_frame, on_close
+    return link
+
+
+class _Accepted(Link):
+    def __init__(self, server: "Server") -> None:
+        super().__init__("", "")
+        self._server = server
+        self._handshake: Answering | None = None
+        self.on_close = self._turned_away
+
+    def close(self) -> None:
+        self._server.handshakes.pop(self, None)
+        super().close()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._attach(transport)
+        self._peer = transport.get_extra_info("peername")
+        if self._peer is None or not self._server.admitting():
+            self.close()
+            return
+        self._route = plain_route(self._peer, transport.get_extra_info("sockname"))
+        if self._route is None:
+            self._tunnel = Tunnel(server_context(self._server.identity), None)
+        self._server.watch(self)
+
+    def _greeted(self, frame: bytes) -> None:
+        server = self._server
+        if self._handshake is None:
+            self._handshake = Answering(frame, server.secret_for, server.target, self._route)
+            self._cable = cable.state(self._handshake.hello.machine_local)
+            self._greet(self._handshake.welcome)
+            return
+        self._handshake.accept(frame)
+        self.name, self.label = self._handshake.hello.name, self._handshake.hello.label
+        del server.handshakes[self]
+        self.on_close = _ignore
+        self._opened(server.max_frame)
+        server.on_link(self)
+
+    def _turned_away(self, reason: str) -> None:
+        log.debug("turned %s away: %s", self._peer, reason)
+
+
+class Server:
+    """A listener. Closing it leaves the links that it has handed over open."""
+
+    _listening: asyncio.AbstractServer
+
+    def __init__(
+        self,
+        identity: Identity,
+        target: str,
+        secret_for: SecretFor,
+        on_link: Callable[[Link], None],
+        admitting: Callable[[], bool],
+        max_frame: int,
+        handshake_s: float,
+    ) -> None:
+        self.identity, self.target, self.secret_for = identity, target, secret_for
+        self.on_link, self.admitting, self.max_frame = on_link, admitting, max_frame
+        self.handshakes: dict[Link, int] = {}  # oldest first, with the tick at which each began
+        self._tick_s = handshake_s / _HANDSHAKE_TICKS
+        self._ticks = 0
+        self._timer: asyncio.TimerHandle | None = None
+
+    async def start(self, listener: socket.socket) -> None:
+        loop = asyncio.get_running_loop()
+        self._listening = await loop.create_server(lambda: _Accepted(self), sock=listener, backlog=BACKLOG)
+
+    def watch(self, link: Link) -> None:
+        if len(self.handshakes) >= MAX_HANDSHAKES:
+            next(iter(self.handshakes)).close()
+        self.handshakes[link] = self._ticks
+        if self._timer is None:
+            self._timer = asyncio.get_running_loop().call_later(self._tick_s, self._tick)
+
+    def close(self) -> None:
+        self._listening.close()
+        for link in list(self.handshakes):
+            link.close()
+
+    def _tick(self) -> None:
+        # Ticks, not the clock: time for which this process was itself busy or frozen is not the dialler's fault.
+        self._ticks += 1
+        for link in [link for link, began in self.handshakes.items() if self._ticks - began > _HANDSHAKE_TICKS]:
+            link.close()
+        self._timer = asyncio.get_running_loop().call_later(self._tick_s, self._tick) if self.handshakes else None
+
+
+async def serve(
+    listener: socket.socket,
+    identity: Identity,
+    *,
+    target: str,
+    secret_for: SecretFor,
+    on_link: Callable[[Link], None],
+    admitting: Callable[[], bool] = lambda: True,
+    max_frame: int = MAX_FRAME_BYTES,
+    handshake_s: float = HANDSHAKE_S,
+) -> Server:
+    """Hands each link whose dialler has proved its name to `on_link`, which sets its `on_frame` and `on_close`.
+
+    `secret_for` gives the secret of a name that may come in, or None. While `admitting` is false, connections are
+    closed before any work is spent on them.
+    """
+    server = Server(identity, target, secret_for, on_link, admitting, max_frame, handshake_s)
+    await server.start(listener)
+    return server

@@ -1,0 +1,131 @@
+"""A link to whichever controller leads.
+
+Only a leader keeps a link and speaks on it, every second. So while none is heard, every controller is dialled at once,
+and the first to speak is kept. A dead or unreachable controller thus delays nobody.
+"""
+
+import asyncio
+import logging
+import random
+from collections.abc import Callable, Sequence
+
+from ebbtide.net.identity import CONTROLLER, Identity
+from ebbtide.net.link import Link, dial
+from ebbtide.net.sockets import split_address
+
+# Silence is counted in ticks, so that time for which this process was frozen is not held against the controller.
+TICK_S = 0.5
+SEARCH_AFTER_TICKS = 6  # dial the others, while still listening to the one that has gone quiet
+DROP_AFTER_TICKS = 12
+FIRST_RETRY_S = 0.05
+LAST_RETRY_S = 1.0
+MAX_BACKLOG_BYTES = 4 << 20
+
+log = logging.getLogger(__name__)
+
+
+class _Route:
+    def __init__(self, address: str) -> None:
+        split_address(address)
+        self.address = address
+        self.link: Link | None = None
+        self.open = False
+        self.quiet_ticks = 0
+        self.retry: asyncio.TimerHandle | None = None
+        self.retry_s = FIRST_RETRY_S
+
+    def drop(self) -> None:
+        if self.link is not None:
+            self.link.close()
+        if self.retry is not None:
+            self.retry.cancel()
+        self.link, self.retry, self.open, self.quiet_ticks = None, None, False, 0
+
+
+class Uplink:
+    """Create it on the running loop. `on_open` is the cue to send one's whole view: a controller may be listening."""
+
+    def __init__(
+        self,
+        controllers: Sequence[str],
+        identity: Identity,
+        label: str,
+        on_frame: Callable[[bytes], None],
+        on_open: Callable[[], None],
+    ) -> None:
+        self._identity, self._label, self._on_frame, self._on_open = identity, label, on_frame, on_open
+        self._routes = [_Route(address) for address in controllers]
+        self._leader: _Route | None = None
+        self.trouble: str | None = None  # why the latest link ended
+        self._loop = asyncio.get_running_loop()
+        self._timer = self._loop.call_later(TICK_S, self._tick)
+        self._search()
+
+    @property
+    def heard(self) -> bool:
+        """Whether a leader has spoken lately, on a link that is still open."""
+        return self._leader is not None
+
+    def send(self, frame: bytes) -> None:
+        """Dropped while no link is open, or while the controller is not reading."""
+        for route in self._routes:
+            if route.open and route.link is not None and route.link.backlog < MAX_BACKLOG_BYTES:
+                route.link.send(frame)
+
+    def close(self) -> None:
+        self._timer.cancel()
+        self._leader = None
+        for route in self._routes:
+            route.drop()
+
+    def _search(self) -> None:
+        self._leader = None
+        for route in self._routes:
+            if route.link is None and route.retry is None:
+                self._dial(route)
+
+    def _dial(self, route: _Route) -> None:
+        route.retry = None
+        route.link = dial(
+            route.address,
+            self._identity,
+            server=CONTROLLER,
+            target=CONTROLLER,
+            label=self._label,
+            on_frame=lambda frame: self._hear(route, frame),
+            on_close=lambda reason: self._lose(route, reason),
+            on_open=lambda: self._opened(route),
+        )
+
+    def _opened(self, route: _Route) -> None:
+        route.open, route.quiet_ticks = True, 0
+        self._on_open()
+
+    def _hear(self, route: _Route, frame: bytes) -> None:
+        route.quiet_ticks = 0
+        if self._leader is not route:
+            self._leader = route
+            for other in self._routes:
+                other.retry_s = FIRST_RETRY_S
+                if other is not route:
+                    other.drop()
+        self._on_frame(frame)
+
+    def _lose(self, route: _Route, reason: str) -> None:
+        self.trouble = f"{route.address}: {reason}"
+        route.drop()
+        # The jitter keeps a fleet from dialling in step.
+        route.retry = self._loop.call_later(route.retry_s * random.uniform(0.5, 1), self._dial, route)
+        route.retry_s = min(2 * route.retry_s, LAST_RETRY_S)
+        if route is self._leader:
+            log.info("lost the controller at %s", self.trouble)
+            self._search()
+
+    def _tick(self) -> None:
+        self._timer = self._loop.call_later(TICK_S, self._tick)
+        for route in [route for route in self._routes if route.link is not None]:
+            route.quiet_ticks += 1
+            if route.quiet_ticks >= DROP_AFTER_TICKS:
+                self._lose(route, "silent")
+            elif route.quiet_ticks >= SEARCH_AFTER_TICKS and route is self._leader:
+                self._search()
