@@ -34,13 +34,20 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     machine_host: str = LOOPBACK  # the address on which this host's machines listen
     history: str | None = None  # the directory for its own history and that of this host's machines
 
+    def __post_init__(self) -> None:
+        if self.boot_s[0] > self.boot_s[1]:
+            raise ValueError("`boot_s` must be [shortest, longest]")
+        if self.identity is None and self.host not in (LOOPBACK, "localhost", "::1"):
+            raise ValueError(f"listening on {self.host} needs an `identity`, since launch calls carry credentials")
+
 
 class HostSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """`python -m ebbtide.cloud.simulated.host SETTINGS.json`. With the defaults, one file serves every host."""
 
     cloud: SimulatedSpec  # with `host_token(...)` for its token
     directory: str
-    machines: Positive = 1  # the most that it runs at once
+    machines: Annotated[int, Meta(ge=0)] = 1  # the most that it runs at once; with 0, it only hands over history
+    history: str | None = None  # where its machines keep history; default: "history" in `directory`
     name: str | None = None  # default: the host's name
     address: str | None = None  # on which its machines listen; default: the one from which it reaches the cloud
 

@@ -1,0 +1,208 @@
+"""Runs the books and the placement on a real clock, and tells the hosts what follows from them."""
+
+import asyncio
+import contextlib
+import itertools
+import secrets
+import time
+from collections.abc import Callable, Iterable
+
+import msgspec
+
+from ebbtide.cloud.provider import CloudError, Enlistment, Instance
+from ebbtide.cloud.simulated import messages as m
+from ebbtide.cloud.simulated.books import Books, Machine
+from ebbtide.cloud.simulated.placement import Placement
+from ebbtide.cloud.simulated.settings import Settings
+from ebbtide.history import History
+
+LOCAL = "(local)"  # no host can sign up under this name
+STRIKE_TIMEOUT_S = 10.0
+FETCH_TIMEOUT_S = 150.0
+STOP_TIMEOUT_S = 5.0
+
+Line = Callable[[m.ToHost], None]
+
+
+class Cloud:
+    def __init__(self, settings: Settings) -> None:
+        self.settings = settings
+        # Ids differ from run to run, so that a controller's old records never name a restarted cloud's machine.
+        self._books = Books(settings.boot_s, settings.capacity, settings.seed, f"m{secrets.token_hex(3)}")
+        self._placement = Placement()
+        self._boots: dict[str, m.Boot] = {}
+        self._lines: dict[str, Line] = {}
+        self._asked: dict[tuple[str, int], asyncio.Future[m.Answer]] = {}
+        self._requests = itertools.count()
+        self._origin, self._monotonic_origin = time.time(), time.monotonic()
+        self._history = History("cloud", settings.history, speed=settings.speed, slots=settings.slots_per_machine)
+
+    @property
+    def now(self) -> float:
+        return (time.monotonic() - self._monotonic_origin) * self.settings.speed
+
+    def _after(self, delay_s: float, action: Callable[[], None]) -> None:
+        asyncio.get_running_loop().call_later(delay_s / self.settings.speed, action)
+
+    # What clients ask.
+
+    def launch(self, deployment: str, call: m.Launch) -> list[Instance]:
+        asked = {"deployment": deployment, "token": call.token, "count": call.count}
+        try:
+            machines, fresh = self._books.launch(
+                self.now, deployment, call.token, call.count, self._placement.ceiling()
+            )
+        except CloudError as error:
+            self._history.note("launch", **asked, machines=[], refused=str(error))
+            raise
+        self._history.note("launch", **asked, machines=[machine.id for machine in machines], repeat=not fresh)
+        if fresh:
+            for machine in machines:
+                self._request(machine, call.enlistment)
+        return [self._instance(machine, machine.up_s is not None) for machine in machines]
+
+    def _request(self, machine: Machine, enlistment: Enlistment) -> None:
+        fails = machine.boots_s is None
+        self._history.note(
+            "requested", machine=machine.id, deployment=machine.deployment, token=machine.token, fails=fails
+        )
+
+        def booted() -> None:
+            if machine.ended_s is None:
+                self._boots[machine.id] = m.Boot(
+                    machine.id, self.settings.slots_per_machine, self._launched_at(machine), enlistment
+                )
+                self._placement.boot(machine.id)
+                self._tell(())
+
+        if machine.boots_s is not None:
+            self._after(machine.boots_s - machine.requested_s, booted)
+
+    def instances(self, deployment: str) -> list[Instance]:
+        return [self._instance(machine, up) for machine, up in self._books.listing(self.now, deployment)]
+
+    def _instance(self, machine: Machine, up: bool) -> Instance:
+        return Instance(machine.id, machine.token, self._launched_at(machine), up)
+
+    def _launched_at(self, machine: Machine) -> float:
+        return self._origin + machine.requested_s / self.settings.speed
+
+    def terminate(self, deployment: str, ids: list[str]) -> None:
+        self._history.note("terminate", deployment=deployment, machines=ids)
+        self._end({machine.id: "terminated" for machine in self._books.running(deployment, ids)})
+
+    def loses_reply(self, deployment: str) -> bool:
+        lost = self._books.loses_reply(deployment)
+        if lost:
+            self._history.note("reply_lost", deployment=deployment)
+        return lost
+
+    def set_terms(self, terms: m.Terms) -> None:
+        self._history.note("terms", **msgspec.structs.asdict(terms))
+        self._books.set_terms(self.now, terms.boot_s, terms.capacity, terms.seed)
+
+    def status(self) -> m.Status:
+        now, settings = self.now, self.settings
+        hosts = [
+            m.HostView(name, host.room, len(host.wanted), host.connected)
+            for name, host in self._placement.hosts.items()
+            if name != LOCAL
+        ]
+        capacity = min(self._books.capacity(now), self._placement.ceiling())
+        return m.Status(
+            now, self._origin, settings.speed, settings.slots_per_machine, capacity, self._books.held, hosts
+        )
+
+    def statement(self, deployment: str) -> m.Statement:
+        account = self._books.accounts[deployment]
+        return m.Statement(self.now, self._books.statement(deployment), account.boots_to_fail, account.replies_to_lose)
+
+    async def strike(self, deployment: str, fault: m.Fault) -> bool:
+        self._history.note("fault", deployment=deployment, **msgspec.to_builtins(fault))
+        match fault:
+            case m.FailBoot():
+                self._books.accounts[deployment].boots_to_fail += fault.count
+            case m.LoseReply():
+                self._books.accounts[deployment].replies_to_lose += fault.count
+            case m.SetCapacity():
+                self._books.set_capacity(self.now, fault.machines)
+            case _:
+                return await self._strike_machine(deployment, fault)
+        return True
+
+    async def _strike_machine(self, deployment: str, fault: m.MachineFault) -> bool:
+        if not self._books.running(deployment, [fault.machine]):
+            return False
+        host = self._placement.homes.get(fault.machine)
+        if isinstance(fault, m.Preempt):
+            self._after(fault.notice_s, lambda: self._end({fault.machine: "preempted"}))
+        if host is None:
+            # It is still booting, so there is no process to strike.
+            if isinstance(fault, m.KillMachine):
+                self._end({fault.machine: "killed"})
+            return isinstance(fault, m.KillMachine | m.Preempt)
+        answer = await self._ask(host, m.Strike(next(self._requests), fault, self.settings.speed), STRIKE_TIMEOUT_S)
+        return answer.done
+
+    async def fetch_history(self, host: str, offset: int) -> m.Answer:
+        return await self._ask(host, m.Fetch(next(self._requests), offset), FETCH_TIMEOUT_S)
+
+    async def _ask(self, host: str, question: m.Strike | m.Fetch, timeout_s: float) -> m.Answer:
+        if host in self._lines:
+            answer = self._asked[host, question.request] = asyncio.get_running_loop().create_future()
+            try:
+                self._lines[host](question)
+                with contextlib.suppress(TimeoutError):
+                    return await asyncio.wait_for(answer, timeout_s)
+            finally:
+                del self._asked[host, question.request]
+        return m.Answer(question.request, done=False)
+
+    async def stop(self) -> None:
+        """End every machine, and give the hosts a moment to say that they are gone."""
+        self._books.set_terms(self.now, self.settings.boot_s, [(0, 0)], 0)
+        self._end(dict.fromkeys(self._books.machines, "the cloud stopped"))
+        deadline = time.monotonic() + STOP_TIMEOUT_S
+        hosts = self._placement.hosts.values()
+        while any(host.connected and host.ending for host in hosts) and time.monotonic() < deadline:
+            await asyncio.sleep(0.02)
+
+    # What hosts say.
+
+    def sign_up(self, name: str, incarnation: str, room: int, line: Line) -> None:
+        self._history.note("host_joined", host=name, incarnation=incarnation, room=room)
+        self._lines[name] = line
+        self._end(dict.fromkeys(self._placement.sign_up(name, incarnation, room), "its host restarted"), also={name})
+
+    def hang_up(self, name: str) -> None:
+        self._history.note("host_left", host=name)
+        del self._lines[name]
+        self._placement.hang_up(name)
+
+    def hear(self, name: str, message: m.FromHost) -> None:
+        if isinstance(message, m.Answer):
+            answer = self._asked.get((name, message.request))
+            if answer and not answer.done():
+                answer.set_result(message)
+            return
+        wanted = self._placement.hosts[name].wanted
+        for id in wanted.intersection(message.up):
+            if self._books.come_up(self.now, id):
+                self._history.note("up", machine=id, host=name)
+        self._placement.heard(name, set(message.present))
+        self._end({id: why for id, why in message.ended.items() if id in wanted})
+
+    def _end(self, reasons: dict[str, str], also: Iterable[str] = ()) -> None:
+        hosts = set(also)
+        for id, why in reasons.items():
+            if self._books.end(self.now, id, why):
+                self._history.note("ended", machine=id, why=why, minutes=self._books.machines[id].minutes(self.now))
+                self._boots.pop(id, None)
+                if host := self._placement.end(id):
+                    hosts.add(host)
+        self._tell(hosts)
+
+    def _tell(self, hosts: Iterable[str]) -> None:
+        for name in self._placement.assign().union(hosts):
+            if name in self._lines:
+                self._lines[name](m.Wanted([self._boots[id] for id in sorted(self._placement.hosts[name].wanted)]))

@@ -1,0 +1,94 @@
+"""`python -m ebbtide.cloud.simulated.host SETTINGS.json`: lends this host to a simulated cloud.
+
+While the cloud cannot be reached, its machines run on and it keeps dialling. They end with this process.
+"""
+
+import asyncio
+import contextlib
+import logging
+import random
+import secrets
+import socket
+from pathlib import Path
+
+import aiohttp
+import msgspec
+
+from ebbtide.cloud.simulated import messages as m
+from ebbtide.cloud.simulated.client import open_session, server_name
+from ebbtide.cloud.simulated.rack import Rack
+from ebbtide.cloud.simulated.settings import HostSettings
+from ebbtide.cloud.simulated.wire import Outbox
+from ebbtide.service import ServiceError, run_service
+
+log = logging.getLogger(__name__)
+
+DIAL_TIMEOUT_S = 30.0
+FIRST_RETRY_S = 0.2
+LONGEST_RETRY_S = 5.0
+
+
+class Host:
+    def __init__(self, settings: HostSettings) -> None:
+        self._settings = settings
+        sign_up = {"name": settings.name or socket.gethostname(), "incarnation": secrets.token_hex(8)}
+        try:
+            self._sign_up = msgspec.convert({**sign_up, "room": settings.machines}, m.SignUp)
+        except msgspec.ValidationError as error:
+            raise ServiceError(f"this host cannot sign up as {sign_up['name']!r}: {error}") from None
+        self._rack: Rack | None = None  # made on the first connection, which tells the host its own address
+
+    async def run(self) -> None:
+        cloud, retry_s = self._settings.cloud, FIRST_RETRY_S
+        async with open_session(cloud) as session:
+            try:
+                while True:
+                    try:
+                        dial = session.ws_connect(
+                            "/link", heartbeat=m.HEARTBEAT_S, server_hostname=server_name(cloud), max_msg_size=64 << 20
+                        )
+                        link = await asyncio.wait_for(dial, DIAL_TIMEOUT_S)
+                    except (aiohttp.ClientError, TimeoutError) as error:
+                        if isinstance(error, aiohttp.WSServerHandshakeError) and error.status == 401:
+                            raise ServiceError(f"the cloud at {cloud.url} does not accept this host's token") from None
+                        log.warning("cannot reach the cloud at %s: %s", cloud.url, str(error) or "timed out")
+                    else:
+                        await self._serve(link)
+                        retry_s = FIRST_RETRY_S
+                    # Spread out, or a thousand hosts would all come back in the same instant.
+                    await asyncio.sleep(retry_s * random.uniform(0.5, 1.5))
+                    retry_s = min(2 * retry_s, LONGEST_RETRY_S)
+            finally:
+                if self._rack:
+                    await self._rack.close()
+
+    async def _serve(self, link: aiohttp.ClientWebSocketResponse) -> None:
+        if (own := link.get_extra_info("sockname")) is None:
+            return  # it has closed already
+        if self._rack is None:
+            directory = Path(self._settings.directory)
+            history = Path(self._settings.history or directory / "history")
+            self._rack = Rack(directory, self._settings.address or own[0], history)
+        async with Outbox(link) as outbox:
+            outbox.put(self._sign_up)
+            self._rack.send = outbox.put
+            try:
+                self._rack.report()
+                async for frame in link:
+                    if frame.type is not aiohttp.WSMsgType.BINARY:
+                        break
+                    self._rack.handle(msgspec.msgpack.decode(frame.data, type=m.ToHost))
+            finally:
+                self._rack.send = lambda message: None
+        if link.close_code == m.REPLACED:
+            raise ServiceError(f"another host has signed up as {self._sign_up.name!r}: give each its own `name`")
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(link.close(), 1.0)
+
+
+async def serve(settings: HostSettings) -> None:
+    await Host(settings).run()
+
+
+if __name__ == "__main__":
+    run_service(HostSettings, serve)

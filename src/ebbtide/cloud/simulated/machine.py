@@ -1,0 +1,155 @@
+"""One simulated machine: an agent in a process group of its own, an empty disk, and the switches that fault it."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import signal
+import sys
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from ebbtide.agent.settings import ENLISTED_FILE, PREEMPTED_FILE
+from ebbtide.agent.settings import Settings as AgentSettings
+from ebbtide.cloud.simulated import messages as m
+from ebbtide.cloud.simulated import slowdown
+from ebbtide.history import DIRECTORY_VARIABLE
+from ebbtide.net import cable
+
+ENLISTED_POLL_S = 0.05
+
+
+@dataclass(frozen=True)
+class Site:
+    """What the machines of one host have in common."""
+
+    directory: Path
+    address: str
+    history: Path | None
+    fuse: Callable[[str], None]  # takes a line for `fuse.py`
+
+
+class SimulatedMachine:
+    def __init__(self, boot: m.Boot, site: Site) -> None:
+        self.enlisted = False
+        self._boot, self._site = boot, site
+        self._home = site.directory / "machines" / boot.id
+        self._disk = self._home / "disk"
+        self._group: int | None = None
+        self._cut: str | None = None  # why its power was cut
+        self._spells: list[m.MachineFault] = []  # the faults in force, which may overlap
+
+    @property
+    def _powered(self) -> bool:
+        return self._group is not None and self._cut is None
+
+    async def run(self, on_enlisted: Callable[[], None]) -> str:
+        """Returns why it ended, once its processes are killed and its disk is gone."""
+        try:
+            agent = await self._start()
+            self._group = agent.pid
+            self._site.fuse(f"+{agent.pid}")
+            if self._cut:
+                self._signal(signal.SIGKILL)
+            watching = asyncio.create_task(self._watch_for_agent(on_enlisted))
+            status = await agent.wait()
+            watching.cancel()
+            self.cut_power("powered off" if status == 0 else f"its agent ended with status {status}")
+            self._group = None
+            self._site.fuse(f"-{agent.pid}")
+        except OSError as error:
+            self.cut_power(f"it could not start: {error}")
+        await asyncio.to_thread(shutil.rmtree, self._home, ignore_errors=True)
+        return str(self._cut)
+
+    async def _watch_for_agent(self, on_enlisted: Callable[[], None]) -> None:
+        while not (self._disk / ENLISTED_FILE).exists():
+            await asyncio.sleep(ENLISTED_POLL_S)
+        self.enlisted = True
+        on_enlisted()
+
+    async def _start(self) -> asyncio.subprocess.Process:
+        boot, site, home = self._boot, self._site, self._home
+        self._disk.mkdir(parents=True)
+        settings = AgentSettings(
+            machine=boot.id,
+            host=site.address,
+            slots=boot.slots,
+            directory=str(self._disk),
+            enlistment=boot.enlistment,
+            launched_at=boot.launched_at,
+        )
+        (home / "agent.json").write_bytes(msgspec.json.encode(settings))
+        (home / "cable").write_bytes(b"\0")
+        slowdown.set_factor(home / "slowdown", 1.0)
+        environment = {
+            **os.environ,
+            cable.FILE_VARIABLE: str(home / "cable"),
+            slowdown.VARIABLE: str(home / "slowdown"),
+        }
+        if site.history:
+            environment[DIRECTORY_VARIABLE] = str(site.history)
+        with open(site.directory / "logs" / f"{boot.id}.log", "ab") as log:
+            return await asyncio.create_subprocess_exec(
+                *(sys.executable, "-m", "ebbtide.agent", str(home / "agent.json")),
+                stdin=asyncio.subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                cwd=self._disk,
+                env=environment,
+                start_new_session=True,
+            )
+
+    def cut_power(self, why: str) -> None:
+        self._cut = self._cut or why
+        self._signal(signal.SIGKILL)
+
+    def strike(self, fault: m.MachineFault, speed: float) -> bool:
+        """A spell is timed here, so that it ends even if the host is cut off from the cloud."""
+        if not self._powered:
+            return False
+        match fault:
+            case m.KillWorker():
+                return self._kill(fault.pid)
+            case m.KillMachine():
+                self.cut_power("killed")
+            case m.Preempt():
+                (self._disk / PREEMPTED_FILE).touch()
+            case _:
+                self._spells.append(fault)
+                self._apply(fault)
+                asyncio.get_running_loop().call_later(fault.for_s / speed, self._lift, fault)
+        return True
+
+    def _kill(self, pid: int) -> bool:
+        with contextlib.suppress(ProcessLookupError):
+            if os.getpgid(pid) == self._group:
+                os.kill(pid, signal.SIGKILL)
+                return True
+        return False
+
+    def _lift(self, fault: m.MachineFault) -> None:
+        self._spells.remove(fault)
+        if self._powered:
+            self._apply(fault)
+
+    def _apply(self, changed: m.MachineFault) -> None:
+        """Set the switch for this kind of fault to what the spells in force call for."""
+        spells = [spell for spell in self._spells if type(spell) is type(changed)]
+        match changed:
+            case m.PauseMachine():
+                self._signal(signal.SIGSTOP if spells else signal.SIGCONT)
+            case m.IsolateMachine():
+                with open(self._home / "cable", "r+b") as file:  # in place: the machine's processes have it mapped
+                    file.write(bytes([bool(spells)]))
+            case m.SlowMachine():
+                factors = [spell.factor for spell in spells if isinstance(spell, m.SlowMachine)]
+                slowdown.set_factor(self._home / "slowdown", max(factors, default=1.0))
+
+    def _signal(self, number: signal.Signals) -> None:
+        if self._group is not None:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self._group, number)

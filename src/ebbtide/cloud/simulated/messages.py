@@ -1,0 +1,166 @@
+"""What the simulated cloud says to its clients and its hosts. Times are the workload's seconds unless marked."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from ebbtide.cloud.provider import Enlistment
+from ebbtide.cloud.simulated.books import Machine
+
+Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z")]  # safe in a path and in a URL
+Count = Annotated[int, Meta(ge=1, le=100_000)]
+Seconds = Annotated[float, Meta(ge=0, le=1e9)]
+Capacity = list[tuple[Seconds, Annotated[int, Meta(ge=0)]]]
+
+# Clients: JSON over HTTP.
+
+
+class Launch(Struct):
+    token: Annotated[str, Meta(min_length=1, max_length=64)]
+    count: Count
+    enlistment: Enlistment
+
+
+class Terminate(Struct):
+    ids: list[str]
+
+
+class Terms(Struct):
+    """Replaces what the settings said. The steps of `capacity` count from the moment of the call."""
+
+    boot_s: tuple[Seconds, Seconds]
+    capacity: Capacity
+    seed: int
+
+
+class HostView(Struct):
+    name: str
+    room: int
+    machines: int
+    connected: bool
+
+
+class Status(Struct):
+    now_s: float
+    origin: float  # the Unix time of its second 0
+    speed: float
+    slots_per_machine: int
+    capacity: int
+    held: int
+    hosts: list[HostView]  # those that signed up
+
+
+class Statement(Struct):
+    """One deployment's page of the books, with no lag."""
+
+    now_s: float
+    machines: list[Machine]
+    boots_to_fail: int
+    replies_to_lose: int
+
+
+class Tagged(Struct, frozen=True, tag_field="what", forbid_unknown_fields=True):
+    pass
+
+
+class KillWorker(Tagged, frozen=True, tag="kill_worker"):
+    machine: str
+    pid: Annotated[int, Meta(ge=2, le=2**31 - 1)]  # passed over unless it is one of that machine's processes
+
+
+class KillMachine(Tagged, frozen=True, tag="kill_machine"):
+    machine: str
+
+
+class PauseMachine(Tagged, frozen=True, tag="pause_machine"):
+    machine: str
+    for_s: Seconds
+
+
+class IsolateMachine(Tagged, frozen=True, tag="isolate_machine"):
+    machine: str
+    for_s: Seconds
+
+
+class SlowMachine(Tagged, frozen=True, tag="slow_machine"):
+    machine: str
+    for_s: Seconds
+    factor: Annotated[float, Meta(gt=0, le=1000)]
+
+
+class Preempt(Tagged, frozen=True, tag="preempt"):
+    machine: str
+    notice_s: Seconds = 120.0
+
+
+class FailBoot(Tagged, frozen=True, tag="fail_boot"):
+    count: Count = 1
+
+
+class LoseReply(Tagged, frozen=True, tag="lose_reply"):
+    count: Count = 1
+
+
+class SetCapacity(Tagged, frozen=True, tag="set_capacity"):
+    machines: Annotated[int, Meta(ge=0)]
+
+
+MachineFault = KillWorker | KillMachine | PauseMachine | IsolateMachine | SlowMachine | Preempt
+Fault = MachineFault | FailBoot | LoseReply | SetCapacity
+
+# Hosts: MessagePack over a WebSocket. `Wanted` and `Running` state their sender's whole view, and are sent on every
+# change and every new connection, so nothing that was lost with an old connection matters.
+
+HISTORY_CHUNK_BYTES = 1 << 20
+HEARTBEAT_S = 20.0  # real; a false alarm costs only a new connection
+REPLACED = 4000  # the WebSocket's closing code when another host has signed up under this one's name
+
+
+class SignUp(Struct):
+    """A host's first message."""
+
+    name: Name
+    incarnation: str
+    room: Annotated[int, Meta(ge=0)]
+
+
+class Boot(Struct, frozen=True):
+    id: Name
+    slots: Count
+    launched_at: float  # Unix time
+    enlistment: Enlistment
+
+
+class Wanted(Struct, tag=True):
+    """Run exactly these machines, each at most once."""
+
+    machines: list[Boot]
+
+
+class Strike(Struct, tag=True):
+    request: int
+    fault: MachineFault
+    speed: float
+
+
+class Fetch(Struct, tag=True):
+    """A chunk of the host's packed history. Offset 0 packs it afresh."""
+
+    request: int
+    offset: int
+
+
+class Running(Struct, tag=True):
+    present: list[str]  # the machines that have processes, or are about to
+    up: list[str]  # those whose agent has started
+    ended: dict[str, str]  # wanted machines that are gone, with why
+
+
+class Answer(Struct, tag=True):
+    request: int
+    done: bool
+    data: bytes = b""
+
+
+ToHost = Wanted | Strike | Fetch
+FromHost = Running | Answer

@@ -1,0 +1,74 @@
+"""Which host runs which machine. No I/O and no clock."""
+
+from dataclasses import dataclass, field
+
+
+@dataclass
+class Host:
+    incarnation: str
+    room: int
+    connected: bool = True
+    wanted: set[str] = field(default_factory=set)  # the machines that it should run
+    ending: set[str] = field(default_factory=set)  # unwanted, and not yet known to be gone: they still take room
+
+    @property
+    def free(self) -> int:
+        return self.room - len(self.wanted) - len(self.ending) if self.connected else 0
+
+
+class Placement:
+    """A silent host keeps its machines, however long: only it can tell whether they still run."""
+
+    def __init__(self) -> None:
+        self.hosts: dict[str, Host] = {}
+        self.homes: dict[str, str] = {}  # machine to host, while it is wanted
+        self._waiting: dict[str, None] = {}  # booted, in order, with no host free
+
+    def sign_up(self, name: str, incarnation: str, room: int) -> list[str]:
+        """Returns the machines that it has lost by restarting."""
+        known = self.hosts.get(name)
+        if known and known.incarnation == incarnation:
+            known.connected = True
+            return []
+        self.hosts[name] = Host(incarnation, room)
+        lost = sorted(known.wanted) if known else []
+        for machine in lost:
+            del self.homes[machine]
+        return lost
+
+    def hang_up(self, name: str) -> None:
+        self.hosts[name].connected = False
+
+    def ceiling(self) -> int:
+        """The most machines that can be held, given the hosts."""
+        return sum(host.room if host.connected else len(host.wanted) for host in self.hosts.values())
+
+    def boot(self, machine: str) -> None:
+        self._waiting[machine] = None
+
+    def assign(self) -> set[str]:
+        """Spread waiting machines over the hosts. Returns the hosts that have been given any."""
+        given = set()
+        for machine in list(self._waiting):
+            free = [(len(host.wanted) / host.room, name) for name, host in self.hosts.items() if host.free > 0]
+            if not free:
+                break
+            _, name = min(free)
+            del self._waiting[machine]
+            self.hosts[name].wanted.add(machine)
+            self.homes[machine] = name
+            given.add(name)
+        return given
+
+    def end(self, machine: str) -> str | None:
+        """Returns the host that must be told."""
+        self._waiting.pop(machine, None)
+        name = self.homes.pop(machine, None)
+        if name is not None:
+            self.hosts[name].wanted.remove(machine)
+            self.hosts[name].ending.add(machine)
+        return name
+
+    def heard(self, name: str, present: set[str]) -> None:
+        """The host has processes of just these machines."""
+        self.hosts[name].ending &= present

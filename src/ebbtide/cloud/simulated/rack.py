@@ -1,0 +1,98 @@
+"""The machines of one host. It starts, ends and faults agents as the cloud says, and can run nothing else."""
+
+import asyncio
+import logging
+import shutil
+import subprocess
+import sys
+import tarfile
+from collections.abc import Callable, Coroutine
+from pathlib import Path
+
+from ebbtide.cloud.simulated import fuse
+from ebbtide.cloud.simulated import messages as m
+from ebbtide.cloud.simulated.machine import SimulatedMachine, Site
+
+log = logging.getLogger(__name__)
+
+
+class Rack:
+    def __init__(self, directory: Path, address: str, history: Path | None) -> None:
+        self.send: Callable[[m.FromHost], None] = lambda message: None
+        directory = directory.resolve()
+        # Whatever an earlier run left are the disks of machines that died with it. They hold credentials.
+        shutil.rmtree(directory / "machines", ignore_errors=True)
+        (directory / "logs").mkdir(parents=True, exist_ok=True)
+        (directory / "machines").mkdir(mode=0o700, exist_ok=True)
+        self._fuse = subprocess.Popen(
+            [sys.executable, "-I", "-S", fuse.__file__], stdin=subprocess.PIPE, bufsize=0, start_new_session=True
+        )
+        self._site = Site(directory, address, history and history.resolve(), self._tell_fuse)
+        self._machines: dict[str, SimulatedMachine] = {}
+        self._wanted: set[str] = set()
+        self._ended: dict[str, str] = {}  # kept while wanted, so that none starts twice
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def handle(self, message: m.ToHost) -> None:
+        match message:
+            case m.Wanted():
+                self._follow(message.machines)
+            case m.Strike():
+                machine = self._machines.get(message.fault.machine)
+                self.send(m.Answer(message.request, bool(machine and machine.strike(message.fault, message.speed))))
+            case m.Fetch():
+                self._spawn(self._send_history(message))
+
+    def report(self) -> None:
+        up = [id for id, machine in self._machines.items() if machine.enlisted]
+        self.send(m.Running(list(self._machines), up, dict(self._ended)))
+
+    async def close(self) -> None:
+        for machine in self._machines.values():
+            machine.cut_power("its host stopped")
+        await asyncio.gather(*self._tasks)
+        self._fuse.communicate()
+
+    def _follow(self, boots: list[m.Boot]) -> None:
+        self._wanted = {boot.id for boot in boots}
+        self._ended = {id: why for id, why in self._ended.items() if id in self._wanted}
+        for id in self._machines.keys() - self._wanted:
+            self._machines[id].cut_power("terminated")
+        for boot in boots:
+            if boot.id not in self._machines and boot.id not in self._ended:
+                self._machines[boot.id] = SimulatedMachine(boot, self._site)
+                self._spawn(self._run(boot.id))
+        asyncio.get_running_loop().call_soon(self.report)
+
+    async def _run(self, id: str) -> None:
+        why = await self._machines[id].run(self.report)
+        del self._machines[id]
+        if id in self._wanted:
+            self._ended[id] = why
+        self.report()
+
+    async def _send_history(self, fetch: m.Fetch) -> None:
+        try:
+            self.send(m.Answer(fetch.request, True, await asyncio.to_thread(self._history_chunk, fetch.offset)))
+        except OSError as error:
+            log.error("cannot pack the history: %s", error)
+            self.send(m.Answer(fetch.request, False))
+
+    def _history_chunk(self, offset: int) -> bytes:
+        packed = self._site.directory / "history.tar.gz"
+        if offset == 0:
+            with tarfile.open(packed, "w:gz", compresslevel=3) as archive:
+                for path in sorted(self._site.history.glob("*.jsonl")) if self._site.history else ():
+                    archive.add(path, path.name)
+        with open(packed, "rb") as file:
+            file.seek(offset)
+            return file.read(m.HISTORY_CHUNK_BYTES)
+
+    def _tell_fuse(self, line: str) -> None:
+        assert self._fuse.stdin
+        self._fuse.stdin.write(f"{line}\n".encode())
+
+    def _spawn(self, work: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)

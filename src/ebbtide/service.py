@@ -1,0 +1,46 @@
+"""The start and the end of a `python -m ebbtide.<part> SETTINGS.json` process."""
+
+import asyncio
+import contextlib
+import logging
+import resource
+import signal
+import sys
+from collections.abc import Callable, Coroutine
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import uvloop
+
+S = TypeVar("S")
+
+
+class ServiceError(Exception):
+    """The service cannot go on, for a reason that its operator can mend. Shown without a traceback."""
+
+
+def run_service(kind: type[S], serve: Callable[[S], Coroutine[None, None, None]]) -> None:
+    """Runs `serve` on the settings file that the command line names. SIGTERM or SIGINT cancels it, once."""
+    if len(sys.argv) != 2:
+        sys.exit("expected one argument: SETTINGS.json")
+    try:
+        settings = msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=kind)
+    except (OSError, msgspec.DecodeError) as error:
+        sys.exit(f"{sys.argv[1]}: {error}")
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    # The usual soft limit of 1,024 files is too few for a link to each of 1,000 machines.
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+
+    async def until_signalled() -> None:
+        task = asyncio.create_task(serve(settings))
+        for number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(number, lambda: task.cancelling() or task.cancel())
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    try:
+        uvloop.run(until_signalled())
+    except (ServiceError, OSError) as error:
+        sys.exit(str(error))
