@@ -7,22 +7,19 @@ from ebbtide.job.api import Block, Job, JobError
 
 if TYPE_CHECKING:
     from ebbtide.client import Client
-    from ebbtide.job.graph import Halo, Partition
+    from ebbtide.job.graph import Graph
     from ebbtide.job.grid import Grid
     from ebbtide.job.local import Outcome, run
-    from ebbtide.job.native import Callbacks
     from ebbtide.job.sweep import Sweep
 
-__all__ = ["Block", "Callbacks", "Client", "Grid", "Halo", "Job", "JobError", "Outcome", "Partition", "Sweep", "run"]
+__all__ = ["Block", "Client", "Graph", "Grid", "Job", "JobError", "Outcome", "Sweep", "run"]
 
 # Every process of a cluster imports this package, and most need neither NumPy nor an HTTP client.
 _LAZY = {
-    "Callbacks": "job.native",
     "Client": "client",
+    "Graph": "job.graph",
     "Grid": "job.grid",
-    "Halo": "job.graph",
     "Outcome": "job.local",
-    "Partition": "job.graph",
     "Sweep": "job.sweep",
     "run": "job.local",
 }

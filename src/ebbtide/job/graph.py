@@ -1,0 +1,81 @@
+"""Shares out the nodes of a sparse graph, or the rows of a sparse matrix, and fetches the values that they read."""
+
+from types import SimpleNamespace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ebbtide.job.api import Block
+
+
+class Graph:
+    """`size` nodes, dealt to blocks in consecutive runs. Number the nodes so that neighbours are close."""
+
+    def __init__(self, size: int, blocks: int) -> None:
+        if not 1 <= blocks <= size:
+            raise ValueError(f"a graph of {size} nodes cannot be cut into {blocks} blocks")
+        self.size, self.blocks = size, blocks
+        self._starts = np.arange(blocks + 1) * size // blocks
+
+    def region(self, block: Block) -> slice:
+        """The block's nodes within the whole graph."""
+        return slice(int(self._starts[block.index]), int(self._starts[block.index + 1]))
+
+    def nodes(self, block: Block) -> NDArray[np.int64]:
+        region = self.region(block)
+        return np.arange(region.start, region.stop)
+
+    def split(self, block: Block, rows: Any, readers: Any = None) -> SimpleNamespace:
+        """Prepare a block's piece, to be kept as constant data, from its rows of the SciPy sparse matrix.
+
+        The piece's `matrix` is `rows` with the columns renumbered to match what `exchange` returns: the block's own
+        nodes, and then `ghosts`, the other nodes that it reads. If the pattern is not symmetric, pass the same rows of
+        the transpose as `readers`, so that the block knows who reads its nodes.
+        """
+        import scipy.sparse
+
+        region = self.region(block)
+        own = region.stop - region.start
+        rows = scipy.sparse.csr_array(rows)
+        readers = scipy.sparse.coo_array(rows if readers is None else readers)
+        if not rows.shape == readers.shape == (own, self.size):
+            raise ValueError(f"block {block.index} needs {own} rows of {self.size} columns, not {rows.shape}")
+        foreign = (rows.indices < region.start) | (rows.indices >= region.stop)
+        ghosts = np.unique(rows.indices[foreign]).astype(np.int64)
+        columns = np.where(foreign, own + np.searchsorted(ghosts, rows.indices), rows.indices - region.start)
+        matrix = scipy.sparse.csr_array(
+            (rows.data, columns.astype(rows.indices.dtype), rows.indptr), shape=(own, own + len(ghosts)), copy=True
+        )
+        matrix.sum_duplicates()  # SciPy does this in place when it needs to, which a read-only matrix would refuse
+        wanted_by, held_by = self._owners(readers.col), self._owners(ghosts)
+        partners = [int(partner) for partner in np.unique(wanted_by) if partner != block.index]
+        return SimpleNamespace(
+            matrix=matrix,
+            ghosts=ghosts,
+            sends={partner: np.unique(readers.row[wanted_by == partner]).astype(np.intp) for partner in partners},
+            sources=np.unique(held_by).tolist(),
+        )
+
+    def exchange(self, block: Block, piece: SimpleNamespace, values: NDArray[Any]) -> NDArray[Any]:
+        """Given a value (or a row) for each of the block's nodes, return them followed by those of its ghosts."""
+        if len(values) != piece.matrix.shape[0]:
+            raise ValueError(f"block {block.index} has {piece.matrix.shape[0]} nodes, not {len(values)}")
+        if block.iteration <= 0:
+            # A pattern wrongly taken for symmetric could deliver the right number of values for the wrong nodes.
+            if not np.array_equal(self._fetch(block, piece, self.nodes(block))[len(values) :], piece.ghosts):
+                raise ValueError("the graph is not symmetric: pass the rows of its transpose to split(), as `readers`")
+        return self._fetch(block, piece, values)
+
+    def gather(self, block: Block, values: NDArray[Any], root: int = 0) -> NDArray[Any] | None:
+        """Every node's value, in block `root`; None in the others."""
+        pieces = block.gather(values, root)
+        return None if pieces is None else np.concatenate(pieces)
+
+    def _owners(self, nodes: NDArray[Any]) -> NDArray[np.intp]:
+        return np.searchsorted(self._starts, nodes, side="right") - 1
+
+    @staticmethod
+    def _fetch(block: Block, piece: SimpleNamespace, values: NDArray[Any]) -> NDArray[Any]:
+        received = block.exchange({partner: values[nodes] for partner, nodes in piece.sends.items()}, piece.sources)
+        return np.concatenate([values, *received.values()])

@@ -1,0 +1,38 @@
+"""Deals independent cases out to blocks, and collects their results."""
+
+from collections.abc import Iterable, Sequence
+from itertools import product
+from typing import Any, Self
+
+from ebbtide.job.api import Block
+
+
+class Sweep:
+    """Cases are dealt like cards, since neighbouring cases tend to cost alike and should not share a block."""
+
+    def __init__(self, cases: Iterable[Any], blocks: int) -> None:
+        if isinstance(cases, set | frozenset):
+            raise TypeError("a set's order differs between workers: pass sorted(cases)")
+        self.cases = cases if isinstance(cases, Sequence) else list(cases)
+        if not 1 <= blocks <= len(self.cases):
+            raise ValueError(f"{len(self.cases)} cases cannot be dealt to {blocks} blocks")
+        self.blocks = blocks
+
+    @classmethod
+    def product(cls, blocks: int, **axes: Sequence[Any]) -> Self:
+        """A case for every combination, as a dict by axis name. The last axis varies fastest."""
+        return cls([dict(zip(axes, point, strict=True)) for point in product(*axes.values())], blocks)
+
+    def share(self, block: Block) -> Sequence[Any]:
+        """The block's cases."""
+        return self.cases[block.index :: self.blocks]
+
+    def gather(self, block: Block, results: Iterable[Any], root: int = 0) -> list[Any] | None:
+        """Given a result for each of the block's cases, return all cases' results, in order, in block `root`."""
+        mine = list(results)
+        if len(mine) != len(self.share(block)):
+            raise ValueError(f"block {block.index} has {len(self.share(block))} cases, but {len(mine)} results")
+        shares = block.gather(mine, root)
+        if shares is None:
+            return None
+        return [shares[case % self.blocks][case // self.blocks] for case in range(len(self.cases))]
