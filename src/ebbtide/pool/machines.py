@@ -1,10 +1,14 @@
 """The ledger's records, and the one table of a machine's legal moves."""
 
 from enum import StrEnum
+from typing import TypeVar
 
+import msgspec
 from msgspec import Struct
 
 RECORD_VERSION = 1
+PREFIX = "pool/"
+MACHINES, LAUNCHES, TOTALS = f"{PREFIX}machines/", f"{PREFIX}launches/", f"{PREFIX}totals"
 
 
 class State(StrEnum):
@@ -33,6 +37,7 @@ class Machine(Struct):
     reason: str  # why it did
     slots: int
     preempted: bool = False
+    overdue: bool = False  # so late in booting that it is no longer counted on
     ended_at: float | None = None  # billed until here
     version: int = RECORD_VERSION
 
@@ -57,6 +62,7 @@ class Totals(Struct):
     boots_s: list[float] = []  # the latest few
     failures_in_a_row: int = 0  # rounds of failed boots since a machine last came up
     last_failure_at: float = 0.0
+    last_boot_at: float = 0.0
     version: int = RECORD_VERSION
 
 
@@ -66,3 +72,40 @@ class Sighting(Struct, frozen=True):
     id: str
     token: str
     launched_at: float  # in policy seconds, like `now`
+
+
+class Note(Struct, frozen=True):
+    """One line for the event log."""
+
+    at: float
+    machine: str | None
+    kind: str
+    text: str
+
+
+class Actions(Struct):
+    """Commit `writes` first, in order. Only then may the calls be made, and each answer is reported to the ledger."""
+
+    writes: dict[str, bytes | None] = {}
+    launch: list[Launch] = []
+    terminate: list[str] = []
+    list_now: bool = False
+    lost: list[str] = []  # machines that were up and have left service: any seat on them is lost
+    notes: list[Note] = []
+
+
+class _Versioned(Struct):
+    version: int
+
+
+Record = TypeVar("Record", Machine, Launch, Totals)
+
+
+def decode(key: str, value: bytes, kind: type[Record]) -> Record:
+    try:
+        version = msgspec.json.decode(value, type=_Versioned).version
+        if version == RECORD_VERSION:
+            return msgspec.json.decode(value, type=kind)
+    except msgspec.DecodeError as error:
+        raise ValueError(f"record {key} is damaged: {error}") from None
+    raise ValueError(f"record {key} has version {version}, and this release reads version {RECORD_VERSION}")

@@ -20,8 +20,8 @@ class Demand(Struct):
     """One unfinished job, stated afresh for each pass. `ebbtide.pool.glue.demand_of` builds it.
 
     The allocator remembers no reservation: a slot is taken exactly while some demand lists it in `held`. So a job that
-    has ended, but whose seats are not yet freed, is listed as `busy`. A recovering job holds nothing, and `members`
-    says where it was; plan in the same instant as its slots are freed, and it gets them back.
+    has ended, but whose seats are not yet freed, is listed as `busy` with size 0. A recovering job holds nothing,
+    and `members` says where it was; plan in the same instant as its slots are freed, and it gets them back.
     """
 
     job: str
@@ -34,6 +34,7 @@ class Demand(Struct):
     coordinator: str | None = None  # the machine of the coordinator in charge
     pinned: Sequence[str] = ()  # machines of its other coordinator seats
     busy: bool = False  # an assignment is in flight, or the job is starting or ending: it gets no grant
+    exact: bool = False  # a person asked for `size`: it is granted whole or not at all
     slack_s: float = 0.0
     reason: str = ""  # why it wants `size`
     avoid: Sequence[str] = ()  # machines that it has found slow

@@ -11,6 +11,7 @@ class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
     max_spare_slots: int | None = None  # a cap on the warm slots kept for jobs that are short of slack
     billing_s: float = 60.0  # a machine is billed for every started period of this length
     release_margin_s: float = 3.0  # a machine is released this long before its next period starts
+    notice_s: float = 120.0  # the warning that the cloud gives of a preemption
     launch_burst: int = 5  # the cloud's limit on launch calls
     launches_per_s: float = 2.0
     list_every_s: float = 3.0
@@ -22,7 +23,7 @@ class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
         for name in (*positive, "call_timeout_s"):
             if not getattr(self, name) > 0:
                 raise ValueError(f"{name} must be above 0, not {getattr(self, name)}")
-        for name in ("boot_s", "min_spare_slots", "release_margin_s", "listing_lag_s"):
+        for name in ("boot_s", "min_spare_slots", "release_margin_s", "notice_s", "listing_lag_s"):
             if not getattr(self, name) >= 0:
                 raise ValueError(f"{name} must be 0 or more, not {getattr(self, name)}")
         if self.max_spare_slots is not None and self.max_spare_slots < self.min_spare_slots:

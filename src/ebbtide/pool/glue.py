@@ -1,0 +1,55 @@
+"""From a policy's wish to a demand, and from a grant to seats: shared by the controller and the simulator."""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+
+from ebbtide.policy.base import Wish
+from ebbtide.pool.plan import Demand, Slots, Stage
+from ebbtide.protocol.jobs import Limits
+
+
+def demand_of(
+    job: str,
+    limits: Limits,
+    stage: Stage,
+    submitted_at: float,
+    wish: Wish | None,
+    members: Slots,
+    held: Slots,
+    coordinator: str | None,
+    pinned: Sequence[str] = (),
+    busy: bool = False,
+    size: int | None = None,
+) -> Demand:
+    """`size` overrides the wish, and is granted whole or not at all; it is 0 for a job that has ended."""
+    demand = Demand(job, limits, stage, submitted_at, limits.workers, members, held, coordinator, pinned, busy)
+    demand.reason = "its fixed size"
+    if wish is not None:
+        demand.slack_s, demand.avoid = wish.slack_s, wish.avoid
+    if size is not None:
+        demand.size, demand.exact, demand.reason = size, True, "the size that was asked for"
+    elif wish is not None:
+        demand.size = min(max(wish.size, limits.min_workers), limits.max_workers)
+        demand.reason, demand.sizes, demand.standby = wish.reason, wish.steps, wish.standby
+    elif stage is Stage.RUNNING and members:
+        # Nothing is known of its load yet, as after a change of controller, so it stays as it is.
+        demand.size = min(max(sum(members.values()), limits.min_workers), limits.max_workers)
+        demand.reason = "its limits"
+    return demand
+
+
+def slots_of(seats: Mapping[int, str]) -> dict[str, int]:
+    return dict(Counter(seats.values()))
+
+
+def reseat(members: Mapping[int, str], target: Slots, next_seat: int) -> tuple[dict[int, str], int]:
+    """Seats for a grant, and the next unused number. The oldest members of each machine stay."""
+    wanted, seats = dict(target), {}
+    for seat, machine in sorted(members.items()):
+        if wanted.get(machine, 0) > 0:
+            wanted[machine] -= 1
+            seats[seat] = machine
+    for machine, count in sorted(wanted.items()):
+        seats.update(dict.fromkeys(range(next_seat, next_seat + count), machine))
+        next_seat += count
+    return seats, next_seat
