@@ -14,8 +14,15 @@ class Situation(Struct, frozen=True):
     limits: Limits
     size: int  # members
     asked: int  # the size last wished for, or on its way
-    boot_s: float  # measured: how long a machine takes to come
+    boot_s: float  # measured: about the longest that a machine takes to come
     slot_memory_bytes: int = 0  # 0 if unknown
+
+    def clamp(self, size: int) -> int:
+        return min(max(size, self.limits.min_workers), self.limits.max_workers)
+
+    def slack_s(self, load: Load) -> float:
+        """How much more time the job could lose and still be on time, were it to end now. A cautious bound."""
+        return self.limits.stretch * (load.shadow_s - load.doubt_s) - self.elapsed_s
 
 
 class Wish(Struct, frozen=True):

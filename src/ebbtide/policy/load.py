@@ -3,12 +3,39 @@
 from msgspec import Struct
 
 
+class Curve(Struct, frozen=True, array_like=True):
+    """The busiest worker's predicted part of the parallel work, by size: two little-endian arrays of one length."""
+
+    sizes: bytes = b""  # uint16, rising
+    shares: bytes = b""  # float32
+
+
 class Load(Struct, frozen=True):
-    """A whole view, so a report that is lost or repeated does no harm. Totals run from the job's first iteration."""
+    """A whole view, so a report that is lost or repeated does no harm. Totals run from the job's first iteration.
+
+    An iteration takes `serial_s + overhead_s + work_s * share`, and at fixed size it would take
+    `serial_s + credit_s + work_s * fixed_share`.
+    """
 
     iterations: int = 0  # observed so far
     size: int = 0  # the workers that ran the newest one
     shadow_s: float = 0.0  # total: what they would have taken at fixed size
+    doubt_s: float = 0.0  # how much of `shadow_s` may be error
     wall_s: float = 0.0  # total: what they did take
     busy_s: float = 0.0  # total: the mean worker's time in user code, so busy_s / wall_s is the classic load
-    iteration_s: float = 0.0  # moving average of an iteration's wall time
+    samples: int = 0  # total: the iterations that no handoff, checkpoint or stall disturbed; all below rests on these
+    worked_s: float = 0.0  # total: their parallel work, in worker-seconds
+    settled: int = 0  # how many of them ran at this size, since it was taken
+    iteration_s: float = 0.0  # an iteration's wall time lately
+    longest_s: float = 0.0  # the longest that one would have taken at fixed size
+    work_s: float = 0.0  # the parallel work of one, over the last few
+    serial_s: float = 0.0  # phases that one block has to itself
+    overhead_s: float = 0.0  # wall time that the busiest workers do not account for: communication, mostly
+    credit_s: float = 0.0  # the communication that the shadow clock allows for
+    share: float = 0.0  # measured at this size
+    fixed_share: float = 0.0
+    curve: Curve = Curve()  # empty until there is something to go by
+    miss: float = 1.0  # measured shares over the curve's, lately
+    pause_s: float = 0.0  # what a resize is expected to cost
+    state_bytes: int = 0
+    slow_machines: list[str] = []

@@ -1,0 +1,102 @@
+"""Tells a slow machine from heavy work, so that it does not look like slack.
+
+Work belongs to blocks and slowness to machines. So a machine is slow if all of its blocks have slowed alike while
+other machines' have not, or if blocks speed up on leaving it. It is cleared in the same two ways.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+from numpy.typing import NDArray
+
+Floats = NDArray[np.floating]
+Indices = NDArray[np.int64]
+
+LEAST_SHIFT = math.log(1.12)
+SHIFT_SIGMAS = 6.0
+LEAST_BLOCKS = 3
+CANARY_SHIFT = math.log(1.3)
+WORTH_LEAVING = 1.5
+
+
+@dataclass
+class Machines:
+    slowness: dict[str, float] = field(default_factory=dict)  # only of those that are slow
+
+    def factors(self, names: Sequence[str]) -> Floats:
+        return np.array([self.slowness.get(name, 1.0) for name in names])
+
+    def worth_leaving(self, names: Sequence[str]) -> list[str]:
+        return [name for name, factor in self.slowness.items() if factor >= WORTH_LEAVING and name in names]
+
+    def compare(self, times: Floats, weights: Floats, noise: float, hosts: Indices, names: Sequence[str]) -> bool:
+        """Holds each machine's blocks against the other machines'. True if it has changed its mind about one.
+
+        `times` are already divided by the present factors, and `hosts` index `names`.
+        """
+        expected = np.bincount(hosts, weights)
+        used = expected > 0
+        ratios = np.bincount(hosts, times)[used] / expected[used]
+        if ratios.max() < ratios.min() * math.exp(LEAST_SHIFT):
+            return False
+        surprise = np.log(times / weights + 1e-12)
+        groups = {host: surprise[hosts == host] for host in np.flatnonzero(used).tolist()}
+        middles = {host: _quartiles(group)[1] for host, group in groups.items()}
+        sound = [host for host in groups if names[host] not in self.slowness] or list(groups)
+        # Of two candidates the faster sets the standard: that errs towards less slack.
+        standard = sorted(middles[host] for host in sound)[(len(sound) - 1) // 2]
+        shifts = [self._scale(names[host], _shift(group, standard, noise)) for host, group in groups.items()]
+        return any(shift != 1 for shift in shifts)
+
+    def compare_leavers(
+        self, times: Floats, weights: Floats, noise: float, left: NDArray[np.bool_], was: Indices, names: Sequence[str]
+    ) -> bool:
+        """Holds the blocks that `left` a machine against those that stayed put, and corrects `weights` in place.
+
+        `was` gives each block's machine before the move, as an index into `names`.
+        """
+        if left.sum() < LEAST_BLOCKS or (~left).sum() < LEAST_BLOCKS:
+            return False
+        surprise = np.log(times / weights + 1e-12)
+        standard, changed = _quartiles(surprise[~left])[1], False
+        for host in np.unique(was[left]).tolist():
+            factor = self._scale(names[host], -_shift(surprise[left & (was == host)], standard, noise))
+            if factor != 1:
+                weights[was == host] /= factor
+                changed = True
+        return changed
+
+    def compare_serial(self, name: str, serial_ratio: float, work_ratio: float) -> bool:
+        """For a job on one machine, which has no other to go by: load seldom changes serial and parallel work alike."""
+        serial, work = math.log(serial_ratio), math.log(work_ratio)
+        return abs(serial) > CANARY_SHIFT and 0.5 < work / serial < 1.5 and self._scale(name, serial) != 1
+
+    def keep(self, names: Sequence[str]) -> None:
+        self.slowness = {name: factor for name, factor in self.slowness.items() if name in names}
+
+    def _scale(self, name: str, shift: float) -> float:
+        """Applies a logarithmic shift, and returns the factor by which the machine's slowness really changed."""
+        if not shift:
+            return 1.0
+        before = self.slowness.pop(name, 1.0)
+        if math.log(before) + shift > LEAST_SHIFT:
+            self.slowness[name] = before * math.exp(shift)
+        return self.slowness.get(name, 1.0) / before
+
+
+def _quartiles(values: Floats) -> tuple[float, float, float]:
+    ordered, last = np.sort(values), len(values) - 1
+    return ordered[last // 4], (ordered[last // 2] + ordered[(last + 1) // 2]) / 2, ordered[last - last // 4]
+
+
+def _shift(surprises: Floats, standard: float, noise: float) -> float:
+    """How far a group of blocks has moved as one; 0 if noise could explain it, or if only some of them have."""
+    if len(surprises) < LEAST_BLOCKS:
+        return 0.0
+    low, middle, high = _quartiles(surprises)
+    shift = middle - standard
+    clear = abs(shift) > max(LEAST_SHIFT, SHIFT_SIGMAS * 1.25 * noise / math.sqrt(len(surprises)))
+    alike = high - low < 2.5 * noise + abs(shift) / 4
+    return float(shift) if clear and alike else 0.0

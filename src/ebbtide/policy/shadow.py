@@ -1,0 +1,63 @@
+"""The shadow clock: how long the iterations so far would have taken at fixed size."""
+
+import math
+from dataclasses import dataclass, field
+
+from ebbtide.policy.crowding import Crowding
+
+LEAST_DOUBT = 0.003
+NOISE_SIGMAS = 3.0
+CROWDING_SIGMAS = 1.5
+INDEPENDENT_SAMPLES = 1000  # timing noise is never quite independent, so it stops averaging out
+OVERHEAD_SAMPLES = 15
+FREE_PART = 0.6  # of the allowed stretch: communication up to this is not allowed for
+
+
+@dataclass
+class Shadow:
+    other_s: float = 0.0  # serial phases and communication, which no size changes
+    # Kept by the size at which it was measured, so that what is learned about a size corrects the past as well.
+    parallel_s: dict[int, float] = field(default_factory=dict)
+    corrected_s: float = 0.0
+    crowding_error_s: float = 0.0
+    iterations: int = 0
+    squares: float = 0.0  # of the iterations' times, for the error of their sum
+    fixed_overheads_s: list[float] = field(default_factory=list)
+    fixed_overhead_s: float = 0.0
+
+    @property
+    def total_s(self) -> float:
+        return self.other_s + self.corrected_s
+
+    def add(self, size: int, parallel_s: float, other_s: float, factor: float, error: float) -> None:
+        self.other_s += other_s
+        self.parallel_s[size] = self.parallel_s.get(size, 0.0) + parallel_s
+        self.corrected_s += parallel_s / factor
+        self.crowding_error_s += parallel_s / factor * error
+        self.iterations += 1
+        self.squares += parallel_s * parallel_s
+
+    def correct(self, crowding: Crowding, fixed: int) -> None:
+        corrected = {size: total / crowding.factor(size, fixed) for size, total in self.parallel_s.items()}
+        self.corrected_s = sum(corrected.values())
+        self.crowding_error_s = sum(total * crowding.error(size, fixed) for size, total in corrected.items())
+
+    def doubt_s(self, noise: float) -> float:
+        """A bound on the error. Another fixed-size run would draw its slowest workers anew, with relative `noise`."""
+        luck_s = noise * max(math.sqrt(self.squares), self.corrected_s / math.sqrt(INDEPENDENT_SAMPLES))
+        return LEAST_DOUBT * self.total_s + NOISE_SIGMAS * luck_s + CROWDING_SIGMAS * self.crowding_error_s
+
+    def measure_overhead(self, overhead_s: float) -> None:
+        """Takes one undisturbed iteration at fixed size."""
+        self.fixed_overheads_s = [*self.fixed_overheads_s[1 - OVERHEAD_SAMPLES :], overhead_s]
+        self.fixed_overhead_s = sorted(self.fixed_overheads_s)[(len(self.fixed_overheads_s) - 1) // 2]
+
+    def credit_s(self, compute_s: float, at_most_s: float, stretch: float) -> float:
+        """How much communication to allow for in an iteration.
+
+        Where it is small it is paid out of the allowed stretch, so the job is on time even beside an ideal fixed-size
+        run with no overhead. Where it is larger than the whole stretch, no run could be, and all of it counts.
+        """
+        overhead_s = min(self.fixed_overhead_s, at_most_s)
+        beyond_s = overhead_s - FREE_PART * (stretch - 1) * compute_s
+        return min(beyond_s / (1 - FREE_PART), overhead_s) if beyond_s > 0 else 0.0
