@@ -59,8 +59,8 @@ class Departures:
         pauses: dict[str, float] = {}
         for demand in demands:
             if demand.move_s:
-                for machine in demand.members:
-                    pauses[machine] = pauses.get(machine, 0.0) + demand.move_s * demand.size
+                for name in demand.members:
+                    pauses[name] = pauses.get(name, 0.0) + demand.move_s * demand.size
         costs = []
         for machine in ledger.by_state[State.UP].values():
             left_s = ledger.paid_s(now, machine) - settings.release_margin_s

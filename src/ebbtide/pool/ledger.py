@@ -173,6 +173,9 @@ class Ledger:
         for machine in self.machines:
             self.lost(now, machine, reason)
 
+    def reopen(self) -> None:
+        self.closed = None
+
     # What the cloud says
 
     def launched(self, now: float, token: str, machines: Sequence[Sighting]) -> None:

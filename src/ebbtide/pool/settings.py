@@ -19,11 +19,11 @@ class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
     call_timeout_s: float = 10.0  # a cloud call with no answer by then is made again
 
     def __post_init__(self) -> None:
-        positive = ("slots_per_machine", "quota", "billing_s", "launch_burst", "launches_per_s", "list_every_s")
+        positive = ("slots_per_machine", "billing_s", "launch_burst", "launches_per_s", "list_every_s")
         for name in (*positive, "call_timeout_s"):
             if not getattr(self, name) > 0:
                 raise ValueError(f"{name} must be above 0, not {getattr(self, name)}")
-        for name in ("boot_s", "min_spare_slots", "release_margin_s", "notice_s", "listing_lag_s"):
+        for name in ("quota", "boot_s", "min_spare_slots", "release_margin_s", "notice_s", "listing_lag_s"):
             if not getattr(self, name) >= 0:
                 raise ValueError(f"{name} must be 0 or more, not {getattr(self, name)}")
         if self.max_spare_slots is not None and self.max_spare_slots < self.min_spare_slots:

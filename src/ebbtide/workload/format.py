@@ -1,0 +1,173 @@
+"""Workload files: a cloud, the jobs submitted to it, and what goes wrong. docs/workloads.md describes them."""
+
+import itertools
+import json
+from collections import Counter
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+from ebbtide.protocol.jobs import Limits
+
+MOST_BYTES = 256 * 2**20
+MOST_ITERATIONS = 10_000_000
+MOST_BLOCKS = 1_000_000
+
+Seconds = Annotated[float, Meta(ge=0, le=1e9)]
+Count = Annotated[int, Meta(ge=1, le=1_000_000)]
+Sigma = Annotated[float, Meta(ge=0, le=5)]
+Factor = Annotated[float, Meta(gt=0, le=1e6)]
+Kind = Literal["stencil", "relaxation", "sweep"]
+FaultKind = Literal[
+    "kill_worker",
+    "kill_machine",
+    "kill_controller",
+    "pause_machine",
+    "pause_controller",
+    "isolate_machine",
+    "slow_machine",
+    "fail_boot",
+    "lose_reply",
+]
+LASTING_FAULTS = ("pause_machine", "pause_controller", "isolate_machine", "slow_machine")
+
+
+class WorkloadError(ValueError):
+    """The file cannot be used. The message names the file, the key and what is wrong."""
+
+
+class _Strict(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    pass
+
+
+def _check_rising(key: str, values: list[float]) -> None:
+    for before, after in itertools.pairwise(values):
+        if after < before:
+            raise ValueError(f"`{key}` must be in rising order, but {after:g} follows {before:g}")
+
+
+class Cloud(_Strict, frozen=True):
+    slots_per_machine: Annotated[int, Meta(ge=1, le=4096)]
+    boot_s: tuple[Seconds, Seconds]
+    capacity: Annotated[list[tuple[Seconds, Annotated[int, Meta(ge=0)]]], Meta(min_length=1)]
+
+    def __post_init__(self) -> None:
+        _check_rising("boot_s", list(self.boot_s))
+        _check_rising("capacity", [since_s for since_s, _ in self.capacity])
+        if self.capacity[0][0] != 0:
+            raise ValueError(f"`capacity` must begin at second 0, not {self.capacity[0][0]:g}")
+
+    @property
+    def quota(self) -> int:
+        return self.capacity[0][1]
+
+
+class Hot(_Strict, frozen=True):
+    fraction: Annotated[float, Meta(ge=0, le=1)]
+    factor: Factor
+    drift: Annotated[float, Meta(ge=-1e6, le=1e6)] = 0.0
+
+
+class Noise(_Strict, frozen=True):
+    iteration: Sigma = 0.0
+    rho: Annotated[float, Meta(ge=-1, le=1)] = 0.0
+    block: Sigma = 0.0
+
+
+class Job(_Strict, frozen=True):
+    name: Annotated[str, Meta(min_length=1, max_length=200)]
+    kind: Kind
+    submit_s: Seconds
+    workers: Count
+    min_workers: Count
+    max_workers: Count
+    iterations: Annotated[int, Meta(ge=1, le=MOST_ITERATIONS)]
+    blocks: Annotated[int, Meta(ge=1, le=MOST_BLOCKS)]
+    block_bytes: Annotated[int, Meta(ge=0, le=2**40)]
+    work_s: Annotated[list[tuple[Annotated[float, Meta(ge=-1e12, le=1e12)], Seconds]], Meta(min_length=1)]
+    serial_s: Seconds
+    hot: Hot | None = None
+    noise: Noise = Noise()
+
+    def __post_init__(self) -> None:
+        _check_rising("work_s", [iteration for iteration, _ in self.work_s])
+        if not self.min_workers <= self.workers <= self.max_workers:
+            raise ValueError(
+                f"job {self.name}: `workers` ({self.workers}) must lie between"
+                f" `min_workers` ({self.min_workers}) and `max_workers` ({self.max_workers})"
+            )
+        if self.workers > self.blocks:
+            raise ValueError(f"job {self.name}: `workers` ({self.workers}) is more than `blocks` ({self.blocks})")
+
+    @property
+    def limits(self) -> Limits:
+        return Limits(self.workers, self.min_workers, min(self.max_workers, self.blocks))
+
+
+class Fault(_Strict, frozen=True):
+    at_s: Seconds
+    what: FaultKind
+    count: Count = 1
+    for_s: Seconds = 0.0
+    factor: Factor | None = None
+    during: Literal["handoff"] | None = None
+
+    def __post_init__(self) -> None:
+        if self.what in LASTING_FAULTS and not self.for_s:
+            raise ValueError(f"{self.what} needs `for_s`")
+        if self.what == "slow_machine" and self.factor is None:
+            raise ValueError("slow_machine needs `factor`")
+
+
+class Workload(_Strict, frozen=True):
+    name: str
+    seed: int
+    cloud: Cloud
+    jobs: Annotated[list[Job], Meta(min_length=1)]
+    faults: list[Fault] = []
+    version: Literal[1] = 1
+
+    def __post_init__(self) -> None:
+        name, count = Counter(job.name for job in self.jobs).most_common(1)[0]
+        if count > 1:
+            raise ValueError(f"{count} jobs have the `name` {name}")
+        slots = self.cloud.quota * self.cloud.slots_per_machine
+        for job in self.jobs:
+            if job.workers > slots:
+                raise ValueError(f"job {job.name}: `workers` ({job.workers}) is more than `capacity` holds ({slots})")
+
+
+def _without_repeats(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    found = dict(pairs)
+    if len(found) < len(pairs):
+        raise ValueError(f"the key `{Counter(key for key, _ in pairs).most_common(1)[0][0]}` is given twice")
+    return found
+
+
+def parse(document: Any, source: str = "the workload") -> Workload:
+    """From decoded JSON. A whole number may be written 16, 16.0 or "16"."""
+    try:
+        return msgspec.convert(document, Workload, strict=False)
+    except msgspec.ValidationError as error:
+        raise WorkloadError(f"{source}: {error}") from None
+
+
+def load(path: str | Path) -> Workload:
+    try:
+        with open(path, "rb") as file:
+            data = file.read(MOST_BYTES + 1)
+    except OSError as error:
+        raise WorkloadError(f"cannot read {path}: {error.strerror}") from None
+    if len(data) > MOST_BYTES:
+        raise WorkloadError(f"{path} is larger than {MOST_BYTES // 2**20} MiB")
+    try:
+        document = json.loads(data, object_pairs_hook=_without_repeats)
+    except (ValueError, RecursionError) as error:
+        raise WorkloadError(f"{path} is not valid JSON: {error}") from None
+    return parse(document, str(path))
+
+
+def save(workload: Workload, path: str | Path) -> None:
+    Path(path).write_bytes(msgspec.json.encode(workload) + b"\n")

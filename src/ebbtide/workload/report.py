@@ -1,0 +1,46 @@
+"""What a replay or a simulation found. Times are the workload's seconds. docs/workloads.md describes the file."""
+
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+from msgspec import Struct, field
+
+
+class Resize(Struct):
+    """One decision that changed the members or the partition map; the sizes are equal for a mere move."""
+
+    at_s: float
+    iteration: int
+    from_workers: int = field(name="from")
+    to_workers: int = field(name="to")
+    pause_s: float = 0.0
+
+
+class JobOutcome(Struct):
+    name: str
+    submitted_s: float
+    started_s: float | None = None
+    finished_s: float | None = None
+    answer_ok: bool | None = None
+    faults_hit: int = 0
+    rollbacks: int = 0
+    resizes: list[Resize] = []
+    details: dict[str, Any] = {}
+
+
+class Report(Struct):
+    mode: Literal["replay", "simulate"]
+    policy: str
+    machine_minutes: float
+    machines_left: int
+    longest_leak_s: float
+    faults_fired: int
+    jobs: list[JobOutcome]
+    workload: str = ""
+    details: dict[str, Any] = {}  # whatever else the mode measured
+    version: int = 1
+
+
+def write(report: Report, path: str | Path) -> None:
+    Path(path).write_bytes(msgspec.json.encode(report) + b"\n")
