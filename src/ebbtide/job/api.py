@@ -14,14 +14,16 @@ MAX_BLOCKS = 65_536
 class JobError(Exception):
     """The job's own fault, which no retry would mend. Its text is the whole traceback or cause."""
 
+    block: int | None = None  # the block whose code raised, if one did
+
     @classmethod
-    def caused_by(cls, error: BaseException, where: str) -> Self:
+    def caused_by(cls, error: BaseException, where: str, block: int | None = None) -> Self:
         """Report an exception from the job's code, without the frames that are Ebbtide's."""
         report = traceback.TracebackException.from_exception(error)
         ours = (f"{Path(__file__).parent}/", "<frozen importlib")
         report.stack[:] = [frame for frame in report.stack if not frame.filename.startswith(ours)]
         failure = cls(f"{where}:\n{''.join(report.format()).rstrip()}")
-        failure.__cause__ = error
+        failure.__cause__, failure.block = error, block
         return failure
 
 

@@ -5,21 +5,22 @@ The engine does no I/O. Its owner calls `begin`, and then, until `finished`: `ru
 After a JobError the engine is good only for `close`.
 """
 
-from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Mapping, Sequence
+import sys
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from enum import Enum
 from heapq import heappop, heappush
-from typing import Any, NoReturn
+from typing import Any
 
 import numpy as np
-from greenlet import getcurrent, greenlet
+from greenlet import getcurrent
 from msgspec import Struct
 from numpy.typing import NDArray
 
 from ebbtide.job import collectives
-from ebbtide.job.api import Block, Job, JobError, Op, count_blocks
-from ebbtide.job.collectives import ALLGATHER, BROADCAST, GATHER, REDUCTIONS, Contribution, Verdict
+from ebbtide.job.api import Job, JobError, count_blocks
+from ebbtide.job.collectives import Contribution, Verdict
+from ebbtide.job.fiber import Alone, Board, Fiber
 from ebbtide.job.frozen import freeze
 from ebbtide.job.values import dump_parts, dump_state, dumps, loads
 
@@ -49,149 +50,6 @@ class Held:
     outputs: list[Emitted]
 
 
-class _Alone(Block):
-    """What the `constant` and `cache` hooks get. They may run while no other block does, so it cannot communicate."""
-
-    def __init__(self, index: int, count: int, constant: Any) -> None:
-        self.index, self.count, self.iteration, self.constant, self.cache = index, count, -1, constant, None
-
-    def _refuse(self, *_args: Any, **_kwargs: Any) -> NoReturn:
-        raise JobError("the constant and cache hooks cannot communicate or emit; do that in setup")
-
-    exchange = allreduce = broadcast = gather = allgather = emit = _refuse
-
-
-class _Fiber(Block):
-    """A block at work. Its calls note what they wait for, and switch to the engine."""
-
-    __slots__ = ("calls", "engine", "greenlet", "held", "mail", "missing", "offer", "sent", "slot", "unread")
-
-    def __init__(self, engine: "Engine", index: int) -> None:
-        self.engine, self.index, self.count = engine, index, engine.blocks
-        self.greenlet = greenlet(self._serve)
-        self.slot = 0  # its place among the owned blocks
-        self.calls = 0
-        self.held: Held | None = None
-        self.mail: defaultdict[int, deque[bytes]] = defaultdict(deque)
-        self.unread = 0
-        self.missing: set[int] = set()  # the sources that its exchange still waits for
-        self.sent: set[int] = set()
-        self.offer: tuple[str, int] | None = None  # the collective that it waits in: call and root
-
-    def _serve(self) -> None:
-        # One greenlet serves all of a block's iterations, since starting one costs several switches.
-        engine = self.engine
-        while True:
-            try:
-                self._perform()
-            except BaseException as error:
-                where = "result" if engine._stage is Stage.RESULT else collectives.when(engine._iteration)
-                engine._failure = JobError.caused_by(error, f"block {self.index} failed in {where}")
-                return
-            self.held = self.constant = self.cache = None  # a block that moves away must leave no memory behind
-            engine._done.append(self.index)
-            engine._hub.switch()
-
-    def _perform(self) -> None:
-        engine, job = self.engine, self.engine.job
-        if engine._stage is Stage.SETUP:
-            # Both are passed through the codec, so that they start out as they would be after any move.
-            constant = job.constant(_Alone(self.index, self.count, None))
-            held = engine._furnish(self.index, loads(bytearray().join(dump_parts(constant, "constant"))))
-            del constant
-        else:
-            held = engine.held[self.index]
-        self.held, self.constant, self.cache, self.iteration = held, held.constant, held.cache, engine._iteration
-        if engine._stage is Stage.STEP:
-            if not job.step(self, held.state):
-                engine.all_stop = False
-        elif engine._stage is Stage.SETUP:
-            held.state = loads(bytearray().join(dump_state(job.setup(self))))
-            engine.held[self.index] = held
-        else:
-            result = job.result(self, held.state)
-            if self.index == 0:
-                engine.result = dumps(result, "result")
-
-    def post(self, source: int, payload: bytes) -> None:
-        self.mail[source].append(payload)
-        self.unread += 1
-        missing = self.missing
-        if source in missing:
-            missing.remove(source)
-            if not missing:
-                heappush(self.engine._ready, (self.calls, self.slot))
-
-    def _peer(self, number: Any) -> int:
-        if not isinstance(number, int | np.integer) or not 0 <= number < self.count:
-            raise JobError(f"{number!r} is not a block: this job's blocks are 0 to {self.count - 1}")
-        return int(number)
-
-    def _misplaced(self) -> NoReturn:
-        raise JobError(f"block {self.index} can be used only by the hook that it was passed to, on the same thread")
-
-    def exchange(self, outgoing: Mapping[int, Any], sources: Iterable[int] | None = None) -> dict[int, Any]:
-        if getcurrent() is not self.greenlet:
-            self._misplaced()
-        engine, index, count, mail = self.engine, self.index, self.count, self.mail
-        fibers = engine._fibers
-        for partner, value in outgoing.items():
-            if type(partner) is not int or not 0 <= partner < count:
-                partner = self._peer(partner)
-            if partner in fibers:
-                fibers[partner].post(index, dumps(value, "message"))
-            else:
-                engine._letters.append((index, partner, dumps(value, "message")))
-        self.sent.update(outgoing)
-        wanted = outgoing if sources is None else dict.fromkeys(map(self._peer, sources))
-        self.calls += 1
-        self.missing = {source for source in wanted if not mail[source]}
-        if not self.missing:  # it yields all the same, so that its letters leave before it computes on
-            heappush(engine._ready, (self.calls, self.slot))
-        engine._hub.switch()
-        self.unread -= len(wanted)
-        return {source: loads(mail[source].popleft()) for source in wanted}
-
-    def _collective(self, call: str, root: int, value: Any) -> Any:
-        if getcurrent() is not self.greenlet:
-            self._misplaced()
-        engine = self.engine
-        self.calls += 1
-        self.offer = call, root
-        engine._offers[self.slot] = value
-        engine._offered += 1
-        engine._hub.switch()
-        return engine._verdict.value_for(self.index)
-
-    def allreduce(self, value: Any, op: Op = "sum") -> Any:
-        if op not in REDUCTIONS:
-            raise JobError(f"{op!r} is not a reduction: choose from {', '.join(REDUCTIONS)}")
-        if type(value) is np.float64:
-            value, self.engine._boxed = float(value), True
-        elif type(value) is not float:
-            value = collectives.operand(value, op)
-        return self._collective(op, 0, value)
-
-    def broadcast(self, value: Any = None, root: int = 0) -> Any:
-        root = self._peer(root)
-        return self._collective(BROADCAST, root, dumps(value) if root == self.index else None)
-
-    def gather(self, value: Any, root: int = 0) -> list[Any] | None:
-        values: list[Any] | None = self._collective(GATHER, self._peer(root), dumps(value))
-        return values
-
-    def allgather(self, value: Any) -> list[Any]:
-        values: list[Any] = self._collective(ALLGATHER, 0, dumps(value))
-        return values
-
-    def emit(self, value: Any) -> None:
-        if self.held is None or getcurrent() is not self.greenlet:
-            self._misplaced()
-        if self.engine._stage is Stage.RESULT:
-            raise JobError("the result hook cannot emit; return the value instead")
-        self.held.outputs.append(Emitted(self.engine._iteration, self.index, dumps(value, "output")))
-
-
 class Engine:
     def __init__(self, job: Job, clock: Callable[[], float]) -> None:
         self.job = job
@@ -206,18 +64,12 @@ class Engine:
         self._stocked: dict[int, Held] = {}
         self._stage, self._iteration = Stage.SETUP, -1
         self._owned: list[int] = []
-        self._fibers: dict[int, _Fiber] = {}
-        self._slots: list[_Fiber] = []
+        self._slots: list[Fiber] = []
         self._absent: set[int] = set()  # owned, but still on their way here
-        self._ready: list[tuple[int, int]] = []  # a heap of (calls made, slot)
         self._done: list[int] = []
-        self._letters: list[tuple[int, int, bytes]] = []
-        self._offers: list[Any] = []
-        self._offered = 0
-        self._boxed = False
-        self._verdict = Verdict(None)
         self._seconds: list[list[float]] = []
-        self._hub = getcurrent()
+        self._board = Board(self._emit)
+        self._outer_hook = sys.unraisablehook
         self._failure: JobError | None = None
 
     def begin(self, stage: Stage, iteration: int, owned: Sequence[int]) -> None:
@@ -234,36 +86,98 @@ class Engine:
             fiber.calls = 0
             fiber.sent.clear()
             if stage is Stage.SETUP or fiber.index in self.held:
-                self._ready.append((0, fiber.slot))
+                self._board.ready.append((0, fiber.slot))
             else:
                 self._absent.add(fiber.index)
 
     def _own(self, owned: list[int]) -> None:
-        former = self._fibers
-        self._owned, self._offers = owned, [None] * len(owned)
-        self._fibers = {index: former.pop(index, None) or _Fiber(self, index) for index in owned}
-        self._slots = list(self._fibers.values())
+        board = self._board
+        former = board.fibers
+        self._slots = [
+            former.pop(index) if index in former else Fiber(board, index, self.blocks, self._serve) for index in owned
+        ]
         for slot, fiber in enumerate(self._slots):
             fiber.slot = slot
+        self._owned, board.offers = owned, [None] * len(owned)
+        board.fibers = dict(zip(owned, self._slots, strict=True))
         for fiber in former.values():
             fiber.greenlet.throw()  # the collector cannot free a suspended greenlet that is part of a cycle
 
     def close(self) -> None:
         """Unwind every block, finished or not."""
-        self._hub = getcurrent()
-        self._own([])
-        self._ready.clear()
+        self._enter()
+        try:
+            self._own([])
+        finally:
+            sys.unraisablehook = self._outer_hook
+        self._board.ready.clear()
+
+    def _enter(self) -> None:
+        self._board.hub = getcurrent()
+        self._outer_hook, sys.unraisablehook = sys.unraisablehook, self._on_unraisable
+
+    def _on_unraisable(self, event: "sys.UnraisableHookArgs") -> None:
+        # ctypes and cffi only print what a callback raises, and let the C code go on with a made-up return value.
+        # No exception can cross its frames, so the block is left where it stands and never resumed.
+        running, hub, message = getcurrent(), self._board.hub, event.err_msg or ""
+        if event.exc_value and running.parent is hub and ("ctypes callback" in message or "cffi callback" in message):
+            for fiber in self._slots:
+                if fiber.greenlet is running:
+                    self._fail(fiber, event.exc_value)
+            while True:
+                hub.switch()
+        self._outer_hook(event)
+
+    def _fail(self, fiber: Fiber, error: BaseException) -> None:
+        where = "result" if self._stage is Stage.RESULT else collectives.when(self._iteration)
+        self._failure = JobError.caused_by(error, f"block {fiber.index} failed in {where}", fiber.index)
+
+    def _serve(self, fiber: Fiber) -> None:
+        # One greenlet serves all of a block's iterations, since starting one costs as much as several switches.
+        while True:
+            try:
+                self._perform(fiber)
+            except BaseException as error:
+                self._fail(fiber, error)
+                return
+            fiber.constant = fiber.cache = None  # a block that moves away must leave no memory behind
+            self._done.append(fiber.index)
+            self._board.hub.switch()
+
+    def _perform(self, fiber: Fiber) -> None:
+        job, index = self.job, fiber.index
+        if self._stage is Stage.SETUP:
+            # Constant and state pass through the codec, so that they start out as they would be after any move.
+            parts = dump_parts(job.constant(Alone(index, self.blocks, None)), "constant")
+            self.held[index] = self._furnish(index, loads(bytearray().join(parts)))
+            del parts
+        held = self.held[index]
+        fiber.constant, fiber.cache, fiber.iteration = held.constant, held.cache, self._iteration
+        if self._stage is Stage.STEP:
+            if not job.step(fiber, held.state):
+                self.all_stop = False
+        elif self._stage is Stage.SETUP:
+            held.state = loads(bytearray().join(dump_state(job.setup(fiber))))
+        else:
+            result = job.result(fiber, held.state)
+            if index == 0:
+                self.result = dumps(result, "result")
+
+    def _emit(self, index: int, value: bytes) -> None:
+        if self._stage is Stage.RESULT:
+            raise JobError("the result hook cannot emit; return the value instead")
+        self.held[index].outputs.append(Emitted(self._iteration, index, value))
 
     def _furnish(self, index: int, constant: Any) -> Held:
         constant = freeze(constant)
-        return Held(None, constant, self.job.cache(_Alone(index, self.blocks, constant)), [])
+        return Held(None, constant, self.job.cache(Alone(index, self.blocks, constant)), [])
 
     def stock(self, index: int, constant: Any) -> None:
         """Ahead of a move or a restore: keep the block's decoded constant, and build its cache."""
         try:
             self._stocked[index] = self._furnish(index, constant)
         except BaseException as error:
-            raise JobError.caused_by(error, f"block {index} failed to rebuild its cache") from error
+            raise JobError.caused_by(error, f"block {index} failed to rebuild its cache", index) from error
 
     def unstock(self) -> None:
         """Forget the stocked blocks that never came."""
@@ -275,7 +189,7 @@ class Engine:
         held.state, held.outputs = state, list(outputs)
         if index in self._absent:
             self._absent.remove(index)
-            heappush(self._ready, (0, self._fibers[index].slot))
+            heappush(self._board.ready, (0, self._board.fibers[index].slot))
 
     def remove(self, index: int) -> Held:
         """Give up a block, between iterations."""
@@ -283,7 +197,7 @@ class Engine:
 
     @property
     def runnable(self) -> bool:
-        return bool(self._ready)
+        return bool(self._board.ready)
 
     def run(self) -> None:
         """Run blocks for about a millisecond, those that are furthest behind first.
@@ -291,23 +205,27 @@ class Engine:
         It returns early when letters wait and the next block is a call ahead, so that edges leave before the
         long computation that follows an exchange.
         """
-        ready, slots, clock = self._ready, self._slots, self._clock
+        board, slots, clock = self._board, self._slots, self._clock
+        ready = board.ready
         if not ready:
             return
-        self._hub = getcurrent()
         seconds = self._seconds[self.collectives % MAX_PHASES]
         started = clock()
         deadline = started + SLICE_S
-        while True:
-            calls, slot = heappop(ready)
-            slots[slot].greenlet.switch()
-            now = clock()
-            seconds[slot] += now - started
-            started = now
-            if self._failure is not None:
-                raise self._failure
-            if not ready or now >= deadline or (self._letters and ready[0][0] > calls):
-                break
+        self._enter()
+        try:
+            while True:
+                calls, slot = heappop(ready)
+                slots[slot].greenlet.switch()
+                now = clock()
+                seconds[slot] += now - started
+                started = now
+                if self._failure is not None:
+                    raise self._failure
+                if not ready or now >= deadline or (board.letters and ready[0][0] > calls):
+                    break
+        finally:
+            sys.unraisablehook = self._outer_hook
         if len(self._done) == len(slots):
             self._finish()
 
@@ -325,27 +243,27 @@ class Engine:
 
     def take_letters(self) -> list[tuple[int, int, bytes]]:
         """(source, destination, payload) for blocks on other workers, in the order sent."""
-        letters, self._letters = self._letters, []
+        letters, self._board.letters = self._board.letters, []
         return letters
 
     def deliver(self, source: int, destination: int, payload: bytes) -> None:
         """Take in a letter of the current iteration."""
         if self.finished:
             raise self._unreceived(source, destination)
-        self._fibers[destination].post(source, payload)
+        self._board.fibers[destination].post(source, payload)
 
     def take_contribution(self) -> Contribution | None:
         """This worker's part in a collective: given once, when every owned block waits in it."""
-        slots = self._slots
-        if not self._offered or (self._offered < len(slots) and not self._done):
+        board, slots = self._board, self._slots
+        if not board.offered or (board.offered < len(slots) and not self._done):
             return None
         offer = slots[0].offer
         for fiber in slots:
             if fiber.offer != offer:
                 raise self._mismatch()
         assert offer is not None
-        offers, boxed = self._offers, self._boxed
-        self._offers, self._offered, self._boxed = [None] * len(slots), 0, False
+        offers, boxed = board.offers, board.boxed
+        board.offers, board.offered, board.boxed = [None] * len(slots), 0, False
         return collectives.contribute(self._tree, *offer, self._iteration, self._owned, offers, boxed)
 
     def _mismatch(self) -> JobError:
@@ -357,13 +275,13 @@ class Engine:
 
     def resolve(self, verdict: Verdict) -> None:
         """End the collective that was contributed to."""
-        self._verdict = verdict
+        self._board.verdict = verdict
         self.collectives += 1
         if self.collectives < MAX_PHASES:
             self._seconds.append([0.0] * len(self._slots))
         for fiber in self._slots:
             fiber.offer = None
-            heappush(self._ready, (fiber.calls, fiber.slot))
+            heappush(self._board.ready, (fiber.calls, fiber.slot))
 
     def timings(self) -> NDArray[np.float32]:
         """Seconds in the job's code, by [phase, owned block]. Each collective ends a phase; p is in row p % 64."""

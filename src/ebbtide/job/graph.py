@@ -63,7 +63,8 @@ class Graph:
             raise ValueError(f"block {block.index} has {piece.matrix.shape[0]} nodes, not {len(values)}")
         if block.iteration <= 0:
             # A pattern wrongly taken for symmetric could deliver the right number of values for the wrong nodes.
-            if not np.array_equal(self._fetch(block, piece, self.nodes(block))[len(values) :], piece.ghosts):
+            nodes = self._fetch(block, piece, self.nodes(block))
+            if not np.array_equal(nodes[len(values) :], piece.ghosts):
                 raise ValueError("the graph is not symmetric: pass the rows of its transpose to split(), as `readers`")
         return self._fetch(block, piece, values)
 

@@ -69,7 +69,7 @@ def bundle(target: str, include: Iterable[str | os.PathLike[str]] = ()) -> tuple
         raise JobError(f"there is no Python file {source}")
     root = main.parent
     chosen: set[Path] = set()
-    wanted = [main.name, *map(os.fspath, include)]
+    wanted = [main.name, *(os.fspath(pattern) for pattern in include)]
     size = 0
     while wanted:
         pattern = wanted.pop()

@@ -1,8 +1,8 @@
 """Runs a whole job in this process: for debugging, and as the answer that every other run must match."""
 
 import time
-from collections.abc import Iterable, Mapping, Sequence
-from contextlib import closing
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -62,15 +62,21 @@ def decode_outputs(emitted: Iterable[Emitted]) -> list[Output]:
     return [Output(item.iteration, item.block, values.loads(item.value)) for item in ordered]
 
 
-def run(job: Job, max_iterations: int | None = None) -> Outcome:
-    """Run the job to its end, or for `max_iterations` if that comes first."""
+@contextmanager
+def interruptible() -> Iterator[None]:
+    """In the user's own process a KeyboardInterrupt is their Ctrl-C, not a fault of the job."""
     try:
-        with closing(Engine(job, time.perf_counter)) as engine:
-            return _run(engine, max_iterations)
+        yield
     except JobError as error:
-        if isinstance(error.__cause__, KeyboardInterrupt):  # here it is the user's Ctrl-C, not the job's fault
+        if isinstance(error.__cause__, KeyboardInterrupt):
             raise error.__cause__ from None
         raise
+
+
+def run(job: Job, max_iterations: int | None = None) -> Outcome:
+    """Run the job to its end, or for `max_iterations` if that comes first."""
+    with interruptible(), closing(Engine(job, time.perf_counter)) as engine:
+        return _run(engine, max_iterations)
 
 
 def _run(engine: Engine, max_iterations: int | None) -> Outcome:

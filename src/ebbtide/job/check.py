@@ -1,0 +1,226 @@
+"""Finds what a job remembers outside its blocks' state, before a resize turns that into a wrong answer.
+
+Two runs go in lockstep. The plain one keeps all blocks on one worker. In the moved one, every block goes before every
+iteration to a new worker with freshly loaded code, where it has other company and runs in the opposite order.
+"""
+
+import sys
+import tempfile
+import time
+import zipfile
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import ExitStack, closing, contextmanager
+from io import BytesIO
+from itertools import count
+from pathlib import Path
+from types import ModuleType, SimpleNamespace
+from typing import Any
+
+import numpy as np
+from msgspec import Struct
+
+from ebbtide.job import loader, local, values
+from ebbtide.job.api import JobError
+from ebbtide.job.collectives import when
+from ebbtide.job.engine import Engine, Stage
+
+WORKERS = 8
+LIBRARY_COPIES = 64  # a process never unloads a compiled library, so its copies are reused after a while
+
+
+class Difference(Struct, frozen=True):
+    block: int | None  # None if no one block is to blame
+    iteration: int  # -1 is setup; one past the last is the result
+    detail: str
+
+
+class Report(Struct, frozen=True):
+    ok: bool
+    blocks: int
+    iterations: int  # how many were the same in both runs
+    ended: bool  # the job came to its own end, so nothing was left unchecked
+    difference: Difference | None
+    summary: str  # all of the above, for a person
+
+
+class _Worker(Engine):
+    """An engine with its own copy of the job's modules, as if it were a process of its own."""
+
+    def __init__(self, folder: Path, entry: str, params: Mapping[str, Any]) -> None:
+        self._folder = folder
+        self._modules: dict[str, ModuleType] = {}
+        with self._own_modules():
+            super().__init__(loader.load(folder, entry, values.loads(values.dumps(dict(params)))), time.perf_counter)
+
+    @contextmanager
+    def _own_modules(self) -> Iterator[None]:
+        # They are swapped in for every stretch of the job's code, since a function may import as it runs.
+        path = sys.path[:]
+        sys.path.insert(0, str(self._folder))
+        sys.modules.update(self._modules)
+        before = len(sys.modules)
+        try:
+            yield
+        finally:
+            if len(sys.modules) != before or not self._modules:
+                self._modules = {name: module for name, module in sys.modules.copy().items() if self._holds(module)}
+            for name in self._modules:
+                del sys.modules[name]
+            sys.path[:] = path
+
+    def _holds(self, module: ModuleType) -> bool:
+        spec = getattr(module, "__dict__", {}).get("__spec__")
+        places = [spec.origin] if spec and spec.origin else getattr(spec, "submodule_search_locations", None)
+        return any(place.startswith(f"{self._folder}/") for place in places or ())
+
+    def run(self) -> None:
+        with self._own_modules():
+            super().run()
+
+    def stock(self, index: int, constant: Any) -> None:
+        with self._own_modules():
+            super().stock(index, constant)
+
+
+class _Lockstep:
+    def __init__(self, hire: Callable[[], _Worker]) -> None:
+        self._hire = hire
+        self._plain = hire()
+        self._moved: dict[Engine, list[int]] = {}
+        self.blocks = self._plain.blocks
+        self.stop = False
+        self._constants: dict[int, bytes] = {}  # as a checkpoint keeps them: saved once, after setup
+        self._states: dict[int, bytearray] = {}
+
+    def close(self) -> None:
+        for engine in (self._plain, *self._moved):
+            engine.close()
+
+    def advance(self, stage: Stage, iteration: int) -> Difference | None:
+        """Take both runs through one stage. A fault of the plain run is the job's own, and is raised."""
+        self.stop = local.perform(stage, iteration, {self._plain: range(self.blocks)})
+        held = self._plain.held if stage is not Stage.RESULT else {}
+        states = {index: local.encode_state(block.state, index, iteration) for index, block in held.items()}
+        try:
+            with local.interruptible():
+                self._move(iteration)
+                stop = local.perform(stage, iteration, self._moved)
+                if stage is Stage.RESULT:
+                    result = next(engine.result for engine in self._moved if 0 in engine.held)
+                    return _compare(0, iteration, "result", self._plain.result, result)
+                difference = self._compare_blocks(iteration, states)
+        except JobError as error:
+            return Difference(error.block, iteration, f"only the moved run fails: {error}")
+        if difference is None and stop != self.stop:
+            return Difference(None, iteration, f"only the {'moved' if stop else 'plain'} run ends here")
+        return difference
+
+    def _move(self, iteration: int) -> None:
+        for engine in self._moved:
+            engine.close()
+        self._moved = {}
+        workers = min(WORKERS, self.blocks)
+        for number in reversed(range(workers)):
+            worker = self._hire()
+            if worker.blocks != self.blocks:
+                raise JobError(f"the job has {self.blocks} blocks when loaded once, and {worker.blocks} the next time")
+            owned = self._moved[worker] = list(range(number, self.blocks, workers))[::-1]
+            for index in owned if iteration >= 0 else ():
+                worker.stock(index, values.loads(self._constants[index]))
+                worker.adopt(index, values.loads(self._states.pop(index)), [])
+
+    def _compare_blocks(self, iteration: int, states: Mapping[int, bytearray]) -> Difference | None:
+        for index, moved in sorted(item for engine in self._moved for item in engine.held.items()):
+            plain = self._plain.held[index]
+            self._states[index] = local.encode_state(moved.state, index, iteration)
+            outputs = [values.dumps([values.loads(item.value) for item in run.outputs]) for run in (plain, moved)]
+            plain.outputs.clear()
+            pairs = [("state", states[index], self._states[index]), ("output", *outputs)]
+            if iteration < 0:
+                self._constants[index] = values.dumps(moved.constant)
+                pairs.insert(0, ("constant", values.dumps(plain.constant), self._constants[index]))
+            for name, left, right in pairs:
+                if difference := _compare(index, iteration, name, left, right):
+                    return difference
+        return None
+
+
+def _compare(block: int, iteration: int, name: str, plain: Any, moved: Any) -> Difference | None:
+    if plain == moved:
+        return None
+    return Difference(block, iteration, _locate(name, values.loads(plain), values.loads(moved)))
+
+
+def _locate(where: str, plain: Any, moved: Any) -> str:
+    """Describe the first place at which two unequal values differ."""
+    keys: Iterable[Any] = ()
+    if type(plain) is type(moved):
+        if isinstance(plain, SimpleNamespace):
+            return _locate(where, vars(plain), vars(moved))
+        if isinstance(plain, dict) and list(plain) == list(moved):
+            keys = plain
+        elif isinstance(plain, list | tuple) and len(plain) == len(moved):
+            keys = range(len(plain))
+        elif isinstance(plain, np.ndarray) and (plain.shape, plain.dtype) == (moved.shape, moved.dtype):
+            unequal = np.frombuffer(plain.tobytes(), np.uint8) != np.frombuffer(moved.tobytes(), np.uint8)
+            if unequal.any():
+                place = tuple(map(int, np.unravel_index(unequal.argmax() // plain.itemsize, plain.shape)))
+                return _locate(f"{where}{list(place)}", plain[place].item(), moved[place].item())
+    for key in keys:
+        if values.dumps(plain[key]) != values.dumps(moved[key]):
+            return _locate(f"{where}[{key!r}]", plain[key], moved[key])
+    return f"{where} is {plain!r:.200} in the plain run, but {moved!r:.200} in the moved one"
+
+
+def _hiring(archive: bytes, entry: str, params: Mapping[str, Any], scratch: Path) -> Callable[[], _Worker]:
+    """Make workers from the bundle, so that a file which would not be shipped is missed here too."""
+    with zipfile.ZipFile(BytesIO(archive)) as zipped:
+        compiled = any(".so" in Path(name).suffixes for name in zipped.namelist())
+    numbers = count()
+
+    def hire() -> _Worker:
+        # Only a copy of a library at another path has static variables of its own. The first is the plain run's.
+        number = next(numbers)
+        folder = scratch / str(1 + number % LIBRARY_COPIES if number and compiled else 0)
+        if not folder.exists():
+            loader.unpack(archive, folder)
+        return _Worker(folder, entry, params)
+
+    return hire
+
+
+def check(
+    target: str,
+    params: Mapping[str, Any] | None = None,
+    include: Iterable[str] = (),
+    iterations: int | None = 20,
+    progress: Callable[[int], None] | None = None,
+) -> Report:
+    """Check FILE.py:Class for at most `iterations` (None: to its end). `progress` hears how many are done.
+
+    Raises JobError if the job fails even in the plain run.
+    """
+    archive, entry = loader.bundle(target, include)
+    with local.interruptible(), ExitStack() as stack:
+        scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="ebbtide-check-")))
+        runs = stack.enter_context(closing(_Lockstep(_hiring(archive, entry, params or {}, scratch))))
+        difference = runs.advance(Stage.SETUP, -1)
+        done, ended, place = 0, False, "setup"
+        while difference is None and not ended and (iterations is None or done < iterations):
+            difference, place = runs.advance(Stage.STEP, done), when(done)
+            if difference is None:
+                done, ended = done + 1, runs.stop
+                if progress:
+                    progress(done)
+        if difference is None:
+            difference, place = runs.advance(Stage.RESULT, done), "the result"
+    if difference is None:
+        extent = f"all {done}" if ended else f"the first {done}"
+        summary = f"Same bits, plain and moved, for {runs.blocks} blocks through {extent} iterations."
+    else:
+        summary = (
+            f"{'The job' if difference.block is None else f'Block {difference.block}'} differs in {place}: "
+            f"{difference.detail}\nSomething outside the block's state affects it: look for a global, an attribute "
+            "set on self, a cache that changes, the clock, or random numbers that do not come from the state."
+        )
+    return Report(difference is None, runs.blocks, done, ended, difference, summary)
