@@ -1,0 +1,57 @@
+"""Holds what jobs print until it can be reported, within a fixed rate. Of too much, the newest is kept."""
+
+import codecs
+from dataclasses import dataclass, field
+
+from ebbtide.protocol.control import LogChunk
+
+SEAT_BYTES = 16 << 10  # the most from one seat in a beat, and at its end
+MACHINE_BYTES = 64 << 10  # the most from all running seats in a beat
+MAX_SEATS = 256  # with output held; beyond that the oldest is dropped
+
+
+@dataclass
+class _Tail:
+    data: bytes = b""
+    dropped: int = 0
+    ended: bool = False
+    # A character may be split between two chunks.
+    decoder: codecs.IncrementalDecoder = field(default_factory=lambda: codecs.getincrementaldecoder("utf-8")("replace"))
+
+    def trim(self, limit: int) -> None:
+        self.dropped += max(len(self.data) - limit, 0)
+        self.data = self.data[-limit:]
+
+    def take(self) -> str:
+        text = self.decoder.decode(self.data, final=self.ended)
+        if self.dropped:
+            text = f"[{self.dropped} bytes of output dropped]\n{text}"
+        self.data, self.dropped = b"", 0
+        return text
+
+
+class Logs:
+    def __init__(self) -> None:
+        self._tails: dict[tuple[str, int], _Tail] = {}
+
+    def add(self, job: str, seat: int, data: bytes) -> None:
+        tail = self._tails.get((job, seat))
+        if tail is None:
+            if len(self._tails) >= MAX_SEATS:
+                del self._tails[next(iter(self._tails))]
+            tail = self._tails[job, seat] = _Tail()
+        tail.data += data
+        tail.trim(SEAT_BYTES)
+
+    def end(self, job: str, seat: int) -> None:
+        if tail := self._tails.get((job, seat)):
+            tail.ended = True
+
+    def take(self, beat: bool) -> list[LogChunk]:
+        """The last words of seats that have ended and, once a beat, what the others have printed."""
+        running = [tail for tail in self._tails.values() if tail.data and not tail.ended] if beat else []
+        for tail in running:
+            tail.trim(MACHINE_BYTES // len(running))
+        due = [(key, tail) for key, tail in self._tails.items() if tail.ended or beat]
+        self._tails = {key: tail for key, tail in self._tails.items() if not tail.ended}
+        return [LogChunk(*key, text) for key, tail in due if (text := tail.take())]

@@ -1,0 +1,185 @@
+"""The agent's shell: it feeds `Machine` what happens, carries out its actions and reports to the controller."""
+
+import asyncio
+import hashlib
+import logging
+import os
+import secrets
+import shutil
+import time
+from pathlib import Path
+
+import msgspec
+
+from ebbtide.agent import channel, machine
+from ebbtide.agent.children import Base, Children
+from ebbtide.agent.logs import Logs
+from ebbtide.agent.settings import ENLISTED_FILE, PREEMPTED_FILE, Settings
+from ebbtide.history import History
+from ebbtide.net import sockets
+from ebbtide.net.uplink import Uplink
+from ebbtide.protocol.control import BEAT_S, MachineReport, Orders
+
+REPORT_GAP_S = 0.003  # a first change is reported at once, and the rest of its burst together
+
+log = logging.getLogger(__name__)
+_orders_decoder = msgspec.msgpack.Decoder(Orders)
+
+
+async def serve(settings: Settings, first_base: Base) -> None:
+    """Returns when the machine should power off."""
+    try:
+        sockets.listen(settings.host).close()
+        for address in settings.enlistment.controllers:
+            sockets.split_address(address)
+    except OSError as error:
+        raise SystemExit(f"host: seats cannot listen on {settings.host!r}: {error}") from None
+    except ValueError as error:
+        raise SystemExit(f"enlistment.controllers: {error}") from None
+    ending = await Agent(settings, first_base).run()
+    if ending.failed:
+        raise SystemExit(ending.why)
+
+
+class Agent:
+    def __init__(self, settings: Settings, first_base: Base) -> None:
+        self._settings = settings
+        self._loop = asyncio.get_running_loop()
+        self._directory = Path(settings.directory).absolute()
+        self._incarnation = secrets.token_hex(8)
+        self._memory_bytes = settings.memory_bytes or os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+        age_s = time.time() - settings.launched_at if settings.launched_at else 0.0
+        self._machine = machine.Machine(self._incarnation, settings.slots, settings.timeouts, time.monotonic(), age_s)
+        self._history = History("agent", settings.history, machine=settings.machine, incarnation=self._incarnation)
+        self._children = Children(self, first_base)
+        self._logs = Logs()
+        self._authors: dict[int, tuple[str, int]] = {}  # whose output each process's is
+        self._uplink: Uplink | None = None
+        self._serial = 0
+        self._reported_at = 0.0
+        self._report_due = False
+        self._preempted = False
+        self._off: asyncio.Future[machine.PowerOff] = self._loop.create_future()
+
+    async def run(self) -> machine.PowerOff:
+        shutil.rmtree(self._directory / "jobs", ignore_errors=True)  # an earlier incarnation's
+        (self._directory / "jobs").mkdir(mode=0o700, parents=True)
+        try:
+            while not self._off.done():
+                self._beat()
+                await asyncio.wait([self._off], timeout=BEAT_S)
+            return self._off.result()
+        finally:
+            self._off.cancel()
+            why = "the agent was stopped" if self._off.cancelled() else self._off.result().why
+            log.info("powering off: %s", why)
+            self._history.note("powering_off", why=why)
+            self._children.close()
+            if self._uplink is not None:
+                self._uplink.close()
+
+    def on_news(self, number: int, news: channel.News) -> None:
+        now = time.monotonic()
+        match news:
+            case channel.Announce(pid, port):
+                self._act(self._machine.announced(number, pid, port, now))
+            case channel.Loading():
+                self._act(self._machine.reached(number, "loading", now))
+            case channel.Ready():
+                self._act(self._machine.reached(number, "ready", now))
+            case channel.Serving():
+                self._machine.serving(now)
+
+    def on_output(self, number: int, data: bytes) -> None:
+        if number in self._authors:
+            self._logs.add(*self._authors[number], data)
+
+    def on_stopped(self, number: int, stopped: bool) -> None:
+        self._machine.stopped(number, stopped, time.monotonic())
+
+    def on_gone(self, number: int, why: str) -> None:
+        if number in self._authors:
+            self._logs.end(*self._authors.pop(number))
+        self._act(self._machine.gone(number, why, time.monotonic()))
+
+    def _on_frame(self, frame: bytes) -> None:
+        self._act(self._machine.obey(_orders_decoder.decode(frame), time.monotonic()))
+
+    def _beat(self) -> None:
+        self._act(self._machine.tick(time.monotonic()))
+        self._children.reap()  # a process that was stopped before we adopted it raised no signal here
+        if not self._preempted and (self._directory / PREEMPTED_FILE).exists():
+            self._preempted = True
+            self._history.note("preempted")
+        self._report(beat=True)
+
+    def _act(self, actions: list[machine.Action]) -> None:
+        for action in actions:
+            if not self._off.done():
+                self._carry_out(action)
+        if self._machine.changed and not self._report_due:
+            self._report_due = True
+            self._loop.call_later(max(self._reported_at + REPORT_GAP_S - time.monotonic(), 0), self._report_change)
+
+    def _carry_out(self, action: machine.Action) -> None:
+        settings = self._settings
+        match action:
+            case machine.StartBase(process):
+                self._children.start_base(process, settings.seat_entry)
+            case machine.StartTemplate(process, base, job, ticket, failure):
+                # What the job prints as it loads counts as its first seat's.
+                self._authors[process] = (job, next((s.seat for s in self._machine.seats() if s.job == job), 0))
+                self._folder(job).mkdir(exist_ok=True)
+                brief = channel.Brief(
+                    ticket,
+                    failure,
+                    folder=str(self._folder(job) / "code"),
+                    machine=settings.machine,
+                    host=settings.host,
+                    controllers=settings.enlistment.controllers,
+                    history=settings.history and os.path.abspath(settings.history),
+                )
+                self._children.start_template(process, base, brief)
+            case machine.StartSeat(process, template, order):
+                self._authors[process] = (order.job, order.seat)
+                self._children.start_seat(process, template, order)
+            case machine.Kill(process):
+                self._children.kill(process)
+            case machine.ForgetJob(job):
+                shutil.rmtree(self._folder(job), ignore_errors=True)
+            case machine.Enlist():
+                (self._directory / ENLISTED_FILE).touch()
+                controllers, identity = settings.enlistment.controllers, settings.enlistment.identity
+                self._uplink = Uplink(controllers, identity, settings.machine, self._on_frame, self._report)
+            case machine.Note(event, facts):
+                self._history.note(event, **facts)
+            case machine.PowerOff():
+                self._off.set_result(action)
+
+    def _folder(self, job: str) -> Path:
+        return self._directory / "jobs" / hashlib.sha256(job.encode()).hexdigest()[:24]
+
+    def _report_change(self) -> None:
+        self._report_due = False
+        if self._machine.changed:
+            self._report()
+
+    def _report(self, beat: bool = False) -> None:
+        self._machine.changed = False
+        if self._uplink is None or self._off.done():
+            return
+        self._serial += 1
+        self._reported_at = time.monotonic()
+        report = MachineReport(
+            machine=self._settings.machine,
+            incarnation=self._incarnation,
+            serial=self._serial,
+            host=self._settings.host,
+            slots=self._settings.slots,
+            memory_bytes=self._memory_bytes,
+            seats=self._machine.seats(),
+            tickets=self._machine.tickets(),
+            preempted=self._preempted,
+            logs=self._logs.take(beat) if self._uplink.heard else [],
+        )
+        self._uplink.send(msgspec.msgpack.encode(report))

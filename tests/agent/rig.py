@@ -1,0 +1,153 @@
+"""A real agent, and just enough of a controller to give it orders."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+import textwrap
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from ebbtide.agent.settings import Settings, Timeouts
+from ebbtide.cloud.provider import Enlistment
+from ebbtide.job import loader, values
+from ebbtide.net import link, sockets
+from ebbtide.net.authority import Authority
+from ebbtide.protocol.control import MachineReport, Orders, Role, SeatOrder, SeatStatus, Ticket
+from ebbtide.protocol.jobs import JobSpec, Limits
+from ebbtide.store.blobs import DirectorySpec, open_blobs
+
+T = TypeVar("T")
+
+JOB = """
+import os, signal, subprocess, sys, time
+import ebbtide
+{on_import}
+class Probe(ebbtide.Job):
+    blocks = 4
+    def setup(self, block): ...
+    def step(self, block, state): ...
+    def act(self, seat):
+{act}
+"""
+
+
+class Rig:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.authority = Authority.create()
+        self.blobs = DirectorySpec(str(folder / "blobs"))
+        self.tickets: dict[str, Ticket] = {}
+        self.seats: list[SeatOrder] = []
+        self.serial = 0
+        self.answering = True
+        self.report: MachineReport | None = None
+        self.logs: dict[int, str] = {}
+        self.link: link.Link | None = None
+        self._reported = asyncio.Event()
+
+    async def start(self, slots: int = 4, entry: str = "tests.agent.seats:run", **timeouts: float) -> None:
+        listener = sockets.listen("127.0.0.1")
+        enlistment = Enlistment([sockets.address_of(listener)], self.authority.issue("launch-1"))
+        self.server = await link.serve(
+            listener,
+            self.authority.issue("controller"),
+            target="controller",
+            secret_for=self.authority.secret_for,
+            on_link=self._on_link,
+        )
+        settings = Settings(
+            machine="m-1",
+            host="127.0.0.1",
+            slots=slots,
+            directory=str(self.folder / "machine"),
+            enlistment=enlistment,
+            history=str(self.folder / "history"),
+            timeouts=Timeouts(**timeouts),
+            seat_entry=entry,
+        )
+        (self.folder / "agent.json").write_bytes(msgspec.json.encode(settings))
+        command = [sys.executable, "-m", "ebbtide.agent", str(self.folder / "agent.json")]
+        self.agent = subprocess.Popen(command, cwd=Path(__file__).parents[2], start_new_session=True)
+
+    def close(self) -> None:
+        if self.agent.poll() is None:
+            os.killpg(self.agent.pid, signal.SIGKILL)
+            self.agent.wait()
+        self.server.close()
+        if self.link:
+            self.link.close()
+
+    def add_job(self, name: str = "j", act: str = "pass", on_import: str = "", **spec: Any) -> None:
+        source = self.folder / f"{name}.py"
+        source.write_text(JOB.format(on_import=on_import, act=textwrap.indent(textwrap.dedent(act), " " * 8)))
+        archive, entry = loader.bundle(f"{source}:Probe")
+        key = f"jobs/{name}/code.zip"
+        open_blobs(self.blobs).put(key, [archive])
+        job = JobSpec(name, entry, {}, 4, Limits(2, 1, 4), "fixed", **spec)
+        identity = self.authority.issue(f"job-{name}")
+        self.tickets[name] = Ticket(job, identity, self.blobs, key, values.checksum([archive]))
+
+    def order(self, *seats: int | tuple[str, int], role: Role = "worker") -> None:
+        pairs = [("j", seat) if isinstance(seat, int) else seat for seat in seats]
+        self.seats = [SeatOrder(job, 1, seat, role) for job, seat in pairs]
+        self.serial += 1
+        self._send_orders()
+
+    def seat(self, number: int) -> SeatStatus | None:
+        return next((seat for seat in self.report.seats if seat.seat == number), None) if self.report else None
+
+    async def running(self, number: int) -> SeatStatus:
+        return await self.until(lambda: (seat := self.seat(number)) and seat.pid and seat)
+
+    async def ended(self, number: int) -> str:
+        return await self.until(lambda: (seat := self.seat(number)) and seat.ended)
+
+    async def until(self, condition: Callable[[], T | None], timeout_s: float = 40) -> T:
+        deadline = time.monotonic() + timeout_s
+        while not (result := condition()):
+            assert time.monotonic() < deadline, f"timed out; last report {self.report}, logs {self.logs}"
+            self._reported.clear()
+            timer = asyncio.get_running_loop().call_later(0.05, self._reported.set)
+            await self._reported.wait()
+            timer.cancel()
+        return result
+
+    def family(self, name: str = "") -> list[int]:
+        """The live processes of the agent's group whose names begin with `name`."""
+        found = []
+        for path in Path("/proc").glob("[0-9]*/stat"):
+            try:
+                head, _, tail = path.read_text().rpartition(") ")
+            except OSError:
+                continue
+            state, _, group = tail.split()[:3]
+            if int(group) == self.agent.pid and state != "Z" and head.partition("(")[2].startswith(name):
+                found.append(int(path.parent.name))
+        return found
+
+    def history(self, event: str) -> list[dict[str, Any]]:
+        lines = [line for path in self.folder.glob("history/agent-*") for line in path.read_bytes().splitlines()]
+        return [entry for entry in map(msgspec.json.decode, lines) if entry["e"] == event]
+
+    def _on_link(self, new: link.Link) -> None:
+        self.link = new
+        new.on_frame = self._on_report
+
+    def _on_report(self, frame: bytes) -> None:
+        self.report = msgspec.msgpack.decode(frame, type=MachineReport)
+        for chunk in self.report.logs:
+            self.logs[chunk.seat] = self.logs.get(chunk.seat, "") + chunk.text
+        self._send_orders()
+        self._reported.set()
+
+    def _send_orders(self) -> None:
+        if self.link and self.report and self.answering:
+            lacking = {order.job for order in self.seats} - set(self.report.tickets)
+            tickets = {job: self.tickets[job] for job in lacking}
+            self.link.send(msgspec.msgpack.encode(Orders(1, self.serial, self.report.incarnation, self.seats, tickets)))

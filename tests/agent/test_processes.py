@@ -1,0 +1,202 @@
+"""The agent as a real process, with real templates and seats."""
+
+import asyncio
+import os
+import re
+import signal
+import socket
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from ebbtide.agent.logs import SEAT_BYTES
+from ebbtide.agent.settings import ENLISTED_FILE, PREEMPTED_FILE
+from tests.agent.rig import Rig
+
+
+@pytest.fixture
+async def rig(tmp_path):
+    rig = Rig(tmp_path)
+    yield rig
+    rig.close()
+
+
+async def test_seats_start_listen_and_leave_with_their_orders(rig):
+    rig.add_job(on_import="print('loading')", act="print(seat.order.role, seat.machine, os.listdir())")
+    await rig.start(linger_s=1)
+    rig.order(1, 2)
+    first, second = await rig.running(1), await rig.running(2)
+    socket.create_connection(("127.0.0.1", first.port)).close()
+    await rig.until(lambda: all("worker m-1 [" in rig.logs.get(seat, "") for seat in (1, 2)))
+    assert "j.py" in rig.logs[2]
+    assert "".join(rig.logs.values()).count("loading") == 1
+    assert (rig.folder / "machine" / ENLISTED_FILE).exists()
+
+    rig.order(2)
+    await rig.until(lambda: not rig.seat(1))
+    assert rig.family("ebb-worker") == [second.pid]
+    assert [(entry["seat"], entry["why"]) for entry in rig.history("seat_ended")] == [
+        (1, "dismissed by the controller")
+    ]
+
+    rig.order()
+    await rig.until(lambda: not rig.report.tickets and not rig.family("ebb-template"))
+    assert not list((rig.folder / "machine" / "jobs").iterdir())
+
+    (rig.folder / "machine" / PREEMPTED_FILE).touch()
+    await rig.until(lambda: rig.report.preempted)
+
+
+async def test_row_09_a_signal_ends_only_the_worker_that_gets_it(rig):
+    """SIGINT, SIGTERM and SIGKILL each go to one worker. That one goes and is reported, and nothing else changes."""
+    rig.add_job(on_import="signal.signal(signal.SIGTERM, signal.SIG_IGN)")
+    await rig.start()
+    rig.order(1, 2, 3, 4)
+    for seat, number in enumerate([signal.SIGINT, signal.SIGTERM, signal.SIGKILL], start=1):
+        os.kill((await rig.running(seat)).pid, number)
+        assert await rig.ended(seat) == f"killed by {number.name}"
+    assert rig.family("ebb-worker") == [(await rig.running(4)).pid]
+    assert len(rig.history("seat_started")) == 4
+
+
+async def test_seats_outlive_their_template_and_the_base_and_new_ones_still_start(rig):
+    rig.add_job()
+    await rig.start()
+    rig.order(1)
+    first = await rig.running(1)
+    for pid in rig.family("ebb-template") + rig.family("ebb-base"):
+        os.kill(pid, signal.SIGKILL)
+    rig.order(1, 2)
+    await rig.running(2)
+    assert rig.seat(1) == first
+    os.kill(first.pid, signal.SIGKILL)
+    assert await rig.ended(1) == "killed by SIGKILL"
+
+
+async def test_a_stopped_worker_or_template_is_ended_but_a_frozen_machine_loses_nothing(rig):
+    rig.add_job()
+    await rig.start(stopped_s=1.5)
+    rig.order(1, 2)
+    first, second = await rig.running(1), await rig.running(2)
+    os.kill(first.pid, signal.SIGSTOP)
+    await asyncio.sleep(0.2)  # so that the agent sees one stop before it freezes too
+    os.killpg(rig.agent.pid, signal.SIGSTOP)
+    await asyncio.sleep(3.5)
+    os.killpg(rig.agent.pid, signal.SIGCONT)
+
+    os.kill(second.pid, signal.SIGSTOP)
+    os.kill(*rig.family("ebb-template"), signal.SIGSTOP)
+    rig.order(1, 2, 3)
+    assert "stayed stopped" in await rig.ended(2)
+    await rig.running(3)
+    assert rig.seat(1) == first
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM])
+async def test_nothing_outlives_the_agent(rig, number):
+    rig.add_job(act="subprocess.Popen(['sleep', '600'])")
+    await rig.start()
+    rig.order(1, 2)
+    await rig.until(lambda: len(rig.family("sleep")) == 2)
+    os.kill((await rig.running(1)).pid, signal.SIGSTOP)
+    rig.agent.send_signal(number)
+    await rig.until(lambda: not rig.family())
+
+
+@pytest.mark.parametrize(
+    ("on_import", "cause"),
+    [
+        ("raise ValueError('no mesh')", "ValueError: no mesh"),
+        ("os.abort()", "died 3 times: killed by SIGABRT"),
+        ("time.sleep(600)", "still loading after 2 s"),
+    ],
+)
+async def test_a_job_that_will_not_load_gives_its_seats_the_cause(rig, on_import, cause):
+    rig.add_job(on_import=on_import, stall_s=2 if "sleep" in on_import else 600)
+    await rig.start()
+    rig.order(1, role="coordinator")
+    assert await rig.ended(1) == "exited"
+    await rig.until(lambda: cause in rig.logs.get(1, ""))
+
+
+async def test_a_damaged_bundle_is_never_run(rig):
+    rig.add_job(on_import="print('it ran')")
+    rig.tickets["j"] = msgspec.structs.replace(rig.tickets["j"], code_checksum="0" * 32)
+    await rig.start()
+    rig.order(1)
+    await rig.ended(1)
+    assert "jobs/j/code.zip, fails its checksum" in rig.logs[1]
+    assert "it ran" not in rig.logs[1]
+
+
+async def test_the_bundle_is_fetched_once_the_store_is_back(rig):
+    rig.add_job()
+    stored = next(path for path in Path(rig.blobs.path).rglob("*") if path.is_file() and "code" in path.name)
+    stored.rename(rig.folder / "aside")
+    stored.mkdir()  # reading it now fails, as it would on a broken disk
+    await rig.start()
+    rig.order(1)
+    await rig.until(lambda: "trying again" in rig.logs.get(1, ""))
+    assert rig.seat(1).pid == 0
+    stored.rmdir()
+    (rig.folder / "aside").rename(stored)
+    assert (await rig.running(1)).ended is None
+
+
+async def test_a_worker_inherits_no_credentials_but_its_jobs_and_no_other_sockets(rig):
+    rig.add_job("other")
+    rig.add_job(act="print('up')")
+    await rig.start()
+    rig.order(("other", 1), 2)
+    await rig.running(1)
+    await rig.running(2)
+    rig.order(("other", 1), 2, 3)
+    pid = (await rig.running(3)).pid
+    await rig.until(lambda: rig.logs.get(3))
+
+    files = [os.readlink(path) for path in Path(f"/proc/{pid}/fd").iterdir()]
+    assert sum(name.startswith("socket:") for name in files) == 2, files  # its listener and its channel
+    assert len(os.listdir(f"/proc/{rig.family('ebb-template')[0]}/task")) == 1
+    memory = b""
+    with open(f"/proc/{pid}/mem", "rb") as file:
+        for start, end in re.findall(r"(\w+)-(\w+) rw-p", Path(f"/proc/{pid}/maps").read_text()):
+            file.seek(int(start, 16))
+            memory += file.read(int(end, 16) - int(start, 16))
+    found = [name for name in ("job-j", "job-other", "launch-1") if rig.authority.secret_for(name).encode() in memory]
+    assert found == ["job-j"]
+
+
+async def test_a_chatty_job_is_not_held_up_and_its_last_words_arrive(rig):
+    rig.add_job(
+        act="for _ in range(2000): print('x' * 10_000)\nprint('last words', file=sys.stderr)\nraise OSError('boom')"
+    )
+    await rig.start()
+    rig.order(1)
+    assert await rig.ended(1) == "exited with status 1: OSError('boom')"
+    assert "last words" in rig.logs[1]
+    assert "bytes of output dropped" in rig.logs[1]
+    assert len(rig.logs[1]) < 20 * SEAT_BYTES
+
+
+async def test_an_abandoned_machine_stays_up_only_while_it_serves_a_job(rig):
+    rig.add_job(act="while True: seat.serving(); time.sleep(0.1)")
+    await rig.start(abandoned_s=4)
+    rig.order(1)
+    pid = (await rig.running(1)).pid
+    rig.answering = False
+    await asyncio.sleep(6)
+    assert rig.agent.poll() is None
+    os.kill(pid, signal.SIGKILL)
+    await rig.until(lambda: not rig.family())
+    assert rig.agent.wait() == 0
+    assert len(rig.history("powering_off")) == 1
+
+
+async def test_a_machine_whose_runtime_is_broken_never_enlists(rig, capfd):
+    await rig.start(entry="no_such_module:run")
+    await rig.until(lambda: rig.agent.poll() is not None)
+    assert rig.agent.returncode == 1
+    assert "the runtime does not start" in capfd.readouterr().err
+    assert rig.report is None
+    assert not (rig.folder / "machine" / ENLISTED_FILE).exists()
