@@ -25,7 +25,7 @@ WORTH_LEAVING = 1.5
 class Machines:
     slowness: dict[str, float] = field(default_factory=dict)  # only of those that are slow
 
-    def factors(self, names: Sequence[str]) -> Floats:
+    def factors(self, names: Sequence[str]) -> NDArray[np.float64]:
         return np.array([self.slowness.get(name, 1.0) for name in names])
 
     def worth_leaving(self, names: Sequence[str]) -> list[str]:
