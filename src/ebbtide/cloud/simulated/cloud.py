@@ -149,7 +149,7 @@ class Cloud:
 
     async def _ask(self, host: str, question: m.Strike | m.Fetch, timeout_s: float) -> m.Answer:
         if host in self._lines:
-            answer = self._asked[host, question.request] = asyncio.get_running_loop().create_future()
+            answer = self._asked[host, question.request] = asyncio.Future[m.Answer]()
             try:
                 self._lines[host](question)
                 with contextlib.suppress(TimeoutError):

@@ -46,7 +46,7 @@ async def serve(settings: Settings) -> None:
     await runner.setup()
     rack = None
     try:
-        tls = settings.identity and server_context(settings.identity)
+        tls = server_context(settings.identity) if settings.identity else None
         await web.TCPSite(runner, settings.host, settings.port, ssl_context=tls, backlog=2048).start()
         if settings.local:
             # Only now that the port is ours: a second cloud started by mistake must not wipe the first one's disks.

@@ -1,0 +1,309 @@
+"""The simulated cloud and its hosts as real processes, running real agents that find no controller."""
+
+import asyncio
+import contextlib
+import json
+import os
+import signal
+import socket
+import struct
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from ebbtide.cloud.provider import CloudError, Enlistment, NoCapacityError, ThrottledError
+from ebbtide.cloud.simulated import messages as m
+from ebbtide.cloud.simulated.client import SimulatedProvider
+from ebbtide.cloud.simulated.settings import HostSettings, Settings, host_token
+from ebbtide.cloud.spec import SimulatedSpec
+from ebbtide.net.authority import Authority
+from ebbtide.replay.collect import collect_history
+
+TOKEN = "a-token-for-the-tests"
+AUTHORITY = Authority.create()
+
+
+async def until(probe, timeout_s=30):
+    async with asyncio.timeout(timeout_s):
+        while True:
+            found = probe()
+            if found := (await found if asyncio.iscoroutine(found) else found):
+                return found
+            await asyncio.sleep(0.03)
+
+
+def state(pid):
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0].strip("Z") or None
+
+
+class Bench:
+    def __init__(self, folder, stack):
+        self.folder, self._stack = folder, stack
+        nobody = stack.enter_context(socket.socket())
+        nobody.bind(("127.0.0.1", 0))  # never listens: the agents' dials are refused
+        self.enlistment = Enlistment([f"127.0.0.1:{nobody.getsockname()[1]}"], AUTHORITY.issue("launch-t"))
+
+    def spawn(self, module, name, settings):
+        path = self.folder / f"{name}.json"
+        path.write_bytes(msgspec.json.encode(settings))
+        with open(self.folder / f"{name}.log", "ab") as log:
+            process = subprocess.Popen([sys.executable, "-m", module, path], stderr=log)
+        self._stack.callback(process.wait)
+        self._stack.callback(process.terminate)
+        return process
+
+    def client(self, deployment="ours", **changes):
+        provider = SimulatedProvider(msgspec.structs.replace(self.spec, **changes), deployment)
+        self._stack.push_async_callback(provider.close)
+        return provider
+
+    async def start(self, tls=False, **terms):
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            self.port = free.getsockname()[1]
+        identity = AUTHORITY.issue("cloud") if tls else None
+        terms = {"boot_s": (0, 0), "history": str(self.folder / "history"), **terms}
+        settings = Settings(
+            directory=str(self.folder / "cloud"), port=self.port, token=TOKEN, identity=identity, **terms
+        )
+        self.process = self.spawn("ebbtide.cloud.simulated", "cloud", settings)
+        self.spec = SimulatedSpec(f"http{'s' * tls}://127.0.0.1:{self.port}", TOKEN, identity and identity.ca_pem)
+        self.cloud = self.client()
+
+        async def answers():
+            with contextlib.suppress(CloudError):
+                return await self.cloud.status()
+
+        await until(answers)
+        return self.cloud
+
+    def host(self, name, machines=1, **changes):
+        spec = msgspec.structs.replace(self.spec, **{"token": host_token(TOKEN), **changes})
+        settings = HostSettings(cloud=spec, directory=str(self.folder / name), machines=machines, name=name)
+        return self.spawn("ebbtide.cloud.simulated.host", name, settings)
+
+    async def connected(self, count):
+        async def enough():
+            return sum(host.connected for host in (await self.cloud.status()).hosts) == count
+
+        await until(enough)
+
+    async def entry(self, id, field):
+        """Waits for the books to fill in this field of a machine."""
+
+        async def filled():
+            return [
+                getattr(m, field) for m in (await self.cloud.statement()).machines if m.id == id and getattr(m, field)
+            ]
+
+        return (await until(filled))[0]
+
+    async def boot(self, token, count):
+        ids = [instance.id for instance in await self.cloud.launch(token, count, self.enlistment)]
+        for id in ids:
+            await self.entry(id, "up_s")
+        return ids
+
+    def home(self, id):
+        return next(self.folder.glob(f"*/machines/{id}"), None)
+
+    def agent(self, id):
+        settings = str(self.home(id) / "agent.json").encode()
+        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+            with contextlib.suppress(OSError):
+                if settings in Path(f"/proc/{pid}/cmdline").read_bytes() and os.getpgid(pid) == pid:
+                    return pid
+        raise AssertionError(f"machine {id} has no agent")
+
+
+@pytest.fixture
+async def bench(tmp_path):
+    async with contextlib.AsyncExitStack() as stack:
+        yield Bench(tmp_path, stack)
+
+
+async def test_a_machine_boots_enlists_and_goes_with_its_disk(bench):
+    cloud = await bench.start(speed=20, capacity=[(0, 1)])
+    (id,) = await bench.boot("t", 3)
+    agent = bench.agent(id)
+
+    async def listed():
+        return [instance.token for instance in await cloud.instances() if instance.enlisted]
+
+    assert await until(listed) == ["t"]
+    with pytest.raises(NoCapacityError):
+        await cloud.launch("more", 1, bench.enlistment)
+    stranger = bench.client("theirs")
+    await stranger.terminate([id])
+    assert not await stranger.strike(m.KillMachine(id)) and await stranger.instances() == []
+    assert state(agent)
+
+    await cloud.terminate([id, "unknown"])
+    await until(lambda: not state(agent) and not bench.home(id))
+    (path,) = (bench.folder / "history").glob("cloud-*")
+    events = [event for line in path.read_text().splitlines() if (event := json.loads(line)).get("machine") == id]
+    assert [(event["e"], event.get("why")) for event in events if event["e"] != "fault"] == [
+        ("requested", None),
+        ("up", None),
+        ("ended", "terminated"),
+    ]
+
+
+async def test_a_lost_reply_and_a_failed_boot_are_still_billed(bench):
+    cloud = await bench.start(speed=50)
+    await cloud.strike(m.LoseReply())
+    await cloud.strike(m.FailBoot())
+    with pytest.raises(CloudError, match="no answer"):
+        await cloud.launch("t", 2, bench.enlistment)
+    failed, booted = await cloud.launch("t", 2, bench.enlistment)
+    await bench.entry(booted.id, "up_s")
+    statement = await cloud.statement()
+    assert [(machine.up_s is None, machine.ended_s) for machine in statement.machines] == [(True, None), (False, None)]
+    assert (statement.boots_to_fail, statement.replies_to_lose) == (0, 0)
+    assert not bench.home(failed.id)
+
+
+async def test_refusals_name_their_cause(bench):
+    cloud = await bench.start(speed=0.001, boot_s=(60, 60))
+    for token in ("wrong-token-of-some-length", host_token(TOKEN)):
+        with pytest.raises(CloudError, match="does not accept this token"):
+            await bench.client(token=token).launch("t", 1, bench.enlistment)
+    with pytest.raises(CloudError, match="count"):
+        await cloud.launch("t", 0, bench.enlistment)
+    for call in range(5):
+        await cloud.launch(f"t{call}", 1, bench.enlistment)
+    with pytest.raises(ThrottledError):
+        await cloud.launch("sixth", 1, bench.enlistment)
+    host = bench.host("stranger", token="wrong")
+    assert await until(host.poll) == 1
+    assert "does not accept this host's token" in (bench.folder / "stranger.log").read_text()
+
+
+def test_it_will_not_listen_off_loopback_without_tls():
+    with pytest.raises(ValueError, match="needs an `identity`"):
+        Settings(directory="d", port=1, token=TOKEN, host="0.0.0.0")
+
+
+async def test_spells_overlap_and_end_by_themselves(bench):
+    cloud = await bench.start()
+    (id,) = await bench.boot("t", 1)
+    agent, home = bench.agent(id), bench.home(id)
+
+    def switches():
+        return state(agent) == "T", (home / "cable").read_bytes(), *struct.unpack("d", (home / "slowdown").read_bytes())
+
+    for fault in (m.SlowMachine(id, 600, 2), m.SlowMachine(id, 3, 5), m.IsolateMachine(id, 3), m.PauseMachine(id, 3)):
+        assert await cloud.strike(fault)
+    await until(lambda: switches() == (True, b"\1", 5))
+    await until(lambda: switches() == (False, b"\0", 2))
+
+
+async def test_the_books_say_why_each_machine_ended(bench):
+    cloud = await bench.start()
+    killed, crashed, preempted = await bench.boot("t", 3)
+    assert not await cloud.strike(m.KillWorker(killed, bench.agent(crashed))), "that is another machine's process"
+    assert await cloud.strike(m.KillWorker(crashed, bench.agent(crashed)))
+    assert await cloud.strike(m.KillMachine(killed))
+    assert await cloud.strike(m.Preempt(preempted, notice_s=3))
+    assert (bench.home(preempted) / "disk" / "preempted").exists()
+    assert [await bench.entry(id, "why") for id in (killed, crashed, preempted)] == [
+        "killed",
+        "its agent ended with status -9",
+        "preempted",
+    ]
+    assert not await cloud.strike(m.KillMachine(killed))
+
+
+@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL])
+async def test_no_process_outlives_the_cloud(bench, ending):
+    cloud = await bench.start()
+    ids = await bench.boot("t", 2)
+    agents = [bench.agent(id) for id in ids]
+    await cloud.strike(m.PauseMachine(ids[0], 600))
+    bench.process.send_signal(ending)
+    await until(lambda: not any(map(state, [bench.process.pid, *agents])))
+
+
+class Relay:
+    """Stands between a host and the cloud, and can be cut."""
+
+    def __init__(self, port):
+        self._port, self._writers, self._cut = port, [], False
+
+    def cut(self, cut):
+        self._cut = cut
+        while self._writers:
+            self._writers.pop().transport.abort()
+
+    async def serve(self, reader, writer):
+        async def pump(source, sink):
+            with contextlib.closing(sink), contextlib.suppress(ConnectionError):
+                while data := await source.read(1 << 16):
+                    sink.write(data)
+
+        far_reader, far_writer = await asyncio.open_connection("127.0.0.1", self._port)
+        self._writers += [writer, far_writer]
+        if self._cut:
+            self.cut(True)
+        await asyncio.gather(pump(reader, far_writer), pump(far_reader, writer))
+
+
+async def test_a_partitioned_host_runs_on_and_then_reconciles(bench):
+    cloud = await bench.start(tls=True, local=False)
+    with pytest.raises(NoCapacityError, match="room for 0"):
+        await cloud.launch("t", 1, bench.enlistment)
+    relay = Relay(bench.port)
+    async with await asyncio.start_server(relay.serve, "127.0.0.1", 0) as server:
+        bench.host("far", machines=3, url=f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}")
+        await bench.connected(1)
+        kept, released, died = ids = await bench.boot("t", 5)
+        agents = {id: bench.agent(id) for id in ids}
+
+        relay.cut(True)
+        await bench.connected(0)
+        await cloud.terminate([released])
+        os.kill(agents[died], signal.SIGKILL)
+        await until(lambda: not bench.home(died))
+        assert not await cloud.strike(m.KillMachine(kept))
+        assert [machine.why for machine in (await cloud.statement()).machines] == [None, "terminated", None]
+        assert state(agents[kept]) and state(agents[released])
+
+        relay.cut(False)
+        assert "status -9" in await bench.entry(died, "why")
+        await until(lambda: not state(agents[released]))
+        assert bench.agent(kept) == agents[kept] and not bench.home(died)
+
+        bench.process.terminate()
+        await until(lambda: not state(agents[kept]))
+        relay.cut(True)
+
+
+async def test_a_restarted_host_has_lost_its_machines_but_not_its_history(bench):
+    cloud = await bench.start(local=False)
+    host = bench.host("far")
+    await bench.connected(1)
+    (id,) = await bench.boot("t", 1)
+    agent = bench.agent(id)
+    host.kill()
+    await until(lambda: not state(agent))
+    bench.host("far")
+    assert await bench.entry(id, "why") == "its host restarted"
+
+    large = os.urandom(3 * m.HISTORY_CHUNK_BYTES // 2)
+    (bench.folder / "far" / "history").mkdir(exist_ok=True)
+    (bench.folder / "far" / "history" / "worker-0a.jsonl").write_bytes(large)
+    assert await collect_history(cloud, bench.folder / "collected") == []
+    assert (bench.folder / "collected" / "worker-0a.jsonl").read_bytes() == large
+
+
+async def test_of_two_hosts_with_one_name_the_older_stops_and_says_why(bench):
+    await bench.start(local=False)
+    older = bench.host("twin")
+    await bench.connected(1)
+    bench.host("twin")
+    assert await until(older.poll) == 1
+    assert "another host has signed up as 'twin'" in (bench.folder / "twin.log").read_text()
+    await bench.connected(1)
