@@ -22,6 +22,11 @@ class _Message(Struct, frozen=True, array_like=True, tag=True):
     pass
 
 
+class Place(Struct, frozen=True, array_like=True):
+    address: str  # "host:port"
+    machine: str
+
+
 class Epoch(Struct, frozen=True, array_like=True):
     """Who owns each block from iteration `first` on. The members are the seats that own any."""
 
@@ -43,7 +48,7 @@ class Prepare(_Message):
     """Get ready, while iterating, for a new map. A higher `plan` cancels a lower."""
 
     plan: int
-    addresses: dict[int, str]  # of the seats not yet introduced
+    places: dict[int, Place]  # of the seats not yet introduced
     peers: list[int]  # connect to these
     gives: dict[int, int]  # block to its future owner
     takes: list[int]
@@ -196,7 +201,6 @@ class Succeed(_Message):
     """Take charge from `epoch.first`, which is named already. Every earlier iteration is done."""
 
     epoch: Epoch
-    machines: dict[int, str]
     assignment: int
     plan: int
     retired: list[int]

@@ -16,4 +16,6 @@ class Seat:
     listener: socket.socket  # bound and listening
     controllers: list[str]
     job: Job | str  # the user's job, loaded before the fork; or the traceback of why it would not load
-    serving: Callable[[], None]  # tells the agent, without blocking, that this seat serves a job with a live coordinator
+    serving: Callable[
+        [], None
+    ]  # tells the agent, without blocking, that this seat serves a job with a live coordinator

@@ -111,7 +111,7 @@ class Shelf:
         return extents
 
     def commit(self, draft: Draft) -> tuple[CheckpointRef, Manifest]:
-        """Stores the rest of a checkpoint, its manifest last. It counts as saved only once the controller records it."""
+        """Stores the rest of a checkpoint, its manifest last. It is saved only once the controller records it."""
         stored = [*draft.extents, *self.store(draft.iteration, draft.term, draft.pieces)]
         extents = [extent for extent in stored if extent.kind != "output"]
         output = None

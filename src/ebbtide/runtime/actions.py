@@ -1,0 +1,88 @@
+"""What the worker's and the coordinator's state machines ask their shells to do.
+
+A shell carries actions out in order. In particular a `Note` is written before any later `Send` leaves.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from ebbtide.protocol.control import JobReport
+from ebbtide.protocol.jobs import CheckpointRef
+from ebbtide.protocol.peer import Move, PeerMessage, Place, Stock
+from ebbtide.store.blobs import Buffer
+from ebbtide.store.checkpoint import Draft, Extent, Piece
+
+
+@dataclass(slots=True)
+class Send:
+    """Dials any of the seats that has no link yet."""
+
+    seats: Sequence[int]
+    message: PeerMessage
+
+
+@dataclass(slots=True)
+class Connect:
+    """Learn these places and open links to `seats`. Each is answered by `on_connected` or `on_link_lost`."""
+
+    places: dict[int, Place]
+    seats: Sequence[int]
+
+
+@dataclass(slots=True)
+class Note:
+    event: str
+    facts: dict[str, object]
+
+
+@dataclass(slots=True)
+class Ship:
+    """Send a parcel, which may overtake messages or be overtaken. Its parts stay unchanged until it is acknowledged."""
+
+    seat: int
+    head: Stock | Move
+    parts: Sequence[Buffer]
+    bulk: bool  # on a connection of its own, which flows while user code computes
+
+
+@dataclass(slots=True)
+class Store:
+    """Answered by `on_stored`, after any number of `on_store_delayed`."""
+
+    iteration: int
+    pieces: list[Piece]
+
+
+@dataclass(slots=True)
+class Fetch:
+    """Answered by `on_fetched` for each piece, constants first, or by `on_damaged`."""
+
+    extents: list[Extent]
+
+
+@dataclass(slots=True)
+class Report:
+    report: JobReport
+
+
+@dataclass(slots=True)
+class FetchManifest:
+    """Answered by `on_manifest` or `on_damaged`."""
+
+    ref: CheckpointRef
+
+
+@dataclass(slots=True)
+class Commit:
+    """Answered by `on_committed`, after any number of `on_store_delayed`."""
+
+    draft: Draft
+
+
+@dataclass(slots=True)
+class Sweep:
+    keep_from: int
+
+
+WorkerAction = Send | Connect | Note | Ship | Store | Fetch
+CoordinatorAction = Send | Connect | Note | Report | FetchManifest | Commit | Sweep

@@ -1,0 +1,453 @@
+"""The coordinator's state machine: events in, actions out.
+
+It follows each iteration as a `Round`. When every member has finished k-1 it names k+1, with a new epoch if `Steering`
+has one ready, and with an order to copy the blocks if `Saving` is due. It tells the controller which seats it still
+needs, and that word alone frees them. If a seat that it cannot do without is lost, it reports the term broken and does
+nothing more.
+
+    waiting ──first directive, as founder──> starting ──> running ──> finishing
+       └──Succeed──────────────────────────────────────────┘ └──> succeeded
+"""
+
+from ebbtide.job.api import JobError
+from ebbtide.job.collectives import Collector
+from ebbtide.policy.load import Load
+from ebbtide.protocol import peer
+from ebbtide.protocol.control import Broken, Directive, JobReport, Phase, SeatOrder
+from ebbtide.protocol.jobs import CheckpointRef, JobSpec
+from ebbtide.runtime.actions import Commit, Connect, CoordinatorAction, FetchManifest, Note, Report, Send, Sweep
+from ebbtide.runtime.coordinator.handoff import Step
+from ebbtide.runtime.coordinator.meter import Meter
+from ebbtide.runtime.coordinator.rounds import Layout, Round
+from ebbtide.runtime.coordinator.saving import Saving
+from ebbtide.runtime.coordinator.steering import Steering
+from ebbtide.runtime.coordinator.watchdog import Deadlock, Stall, Watchdog
+from ebbtide.store.checkpoint import Extent, Manifest
+
+
+class Coordinator:
+    def __init__(self, order: SeatOrder, spec: JobSpec, speed: float, now: float) -> None:
+        self.phase: Phase = "waiting"
+        self.iteration = 0  # the oldest round that is not done
+        self.broken: Broken | None = None
+        self.failed: str | None = None
+        self._order, self._seat, self._spec, self._speed = order, order.seat, spec, speed
+        self._out: list[CoordinatorAction] = []
+        self.steering = Steering(order.seat, self._out)
+        self.saving = Saving(order.term, speed)
+        self._meter = Meter(spec, speed, None)
+        self._watchdog = Watchdog(now, spec.stall_s)
+        self._directive: Directive | None = None
+        self._rounds: dict[int, Round] = {}
+        self._first = 0  # our first round: until it is done, the workers may not hold their blocks
+        self._round_began = now
+        self._running_since: float | None = None
+        self._ended_at: float | None = None
+        self._result_ordered = False
+        self._predecessor: int | None = None  # held until every worker has turned to us
+        self._warming: tuple[int, int, set[int]] | None = None  # as a successor: who asked, the plan, links not open
+        self._early: list[tuple[int, peer.PeerMessage]] = []
+        self._holding: set[int] = set()
+        self._load: Load | None = None
+        self._serial = 0
+        self._reported: tuple[object, ...] = ()
+
+    @property
+    def live(self) -> bool:
+        """In charge of a term that can go on."""
+        return self.phase not in ("waiting", "succeeded") and not (self.broken or self.failed)
+
+    def take_actions(self) -> list[CoordinatorAction]:
+        actions = self._out[:]
+        self._out.clear()
+        return actions
+
+    def on_directive(self, now: float, directive: Directive) -> None:
+        known = self._directive
+        older = known is not None and (directive.leader, directive.serial) <= (known.leader, known.serial)
+        if older or directive.term != self._order.term:
+            return
+        self._directive = directive
+        self.steering.hear(directive)
+        if self.phase == "waiting" and directive.founder == self._seat:
+            self.phase = "starting"
+            if directive.restore:
+                self.iteration = directive.restore.iteration
+                self._out.append(FetchManifest(directive.restore))
+        self._obey(now)
+        self._review(now)
+
+    def on_message(self, now: float, sender: int, message: peer.PeerMessage) -> None:
+        if not self.live:
+            self._on_message_out_of_charge(now, sender, message)
+            return
+        match message:
+            case peer.Contribute():
+                self._on_contribute(now, message)
+                return
+            case peer.Done():
+                if not self._on_done(now, sender, message):
+                    return
+            case peer.Blocked():
+                self._watchdog.answered(sender, message)
+                return
+            case peer.Ready():
+                self.steering.ready(sender, message.plan)
+                return
+            case peer.Cleared():
+                self.steering.cleared(sender, message)
+            case peer.Part():
+                if draft := self.saving.add(sender, message):
+                    self._out.append(Commit(draft))
+            case peer.SaveDelayed():
+                self.saving.trouble = message.cause
+            case peer.Lost():
+                self._lose(message.seat, f"seat {sender} lost its link to seat {message.seat}: {message.cause}", sender)
+            case peer.Damaged():
+                self.broken = Broken(message.cause, damaged=True)
+            case peer.Failed() if sender not in self._needed():
+                # A newcomer's trouble may be its machine's, and the job can do without it.
+                self.steering.gone.setdefault(sender, f"failed while joining: {message.cause}")
+            case peer.Failed():
+                self.failed = message.cause
+        self._review(now)
+
+    def on_connected(self, seat: int) -> None:
+        if self._warming:
+            asker, plan, unconnected = self._warming
+            unconnected.discard(seat)
+            if not unconnected:
+                self._warming = None
+                self._out.append(Send([asker], peer.Ready(plan)))
+
+    def on_link_lost(self, now: float, seat: int, cause: str) -> None:
+        if self.phase == "waiting":
+            self._early.append((self._seat, peer.Lost(seat, cause)))
+        else:
+            self._lose(seat, f"the coordinator lost its link to seat {seat}: {cause}", self._seat)
+            self._review(now)
+
+    def on_manifest(self, now: float, manifest: Manifest) -> None:
+        self.saving.base, self.saving.trouble = manifest, None
+        self._meter = Meter(self._spec, self._speed, manifest.gauge)
+        self._obey(now)
+        self._review(now)
+
+    def on_damaged(self, now: float, cause: str) -> None:
+        self.broken = Broken(cause, damaged=True)
+        self._review(now)
+
+    def on_committed(self, now: float, ref: CheckpointRef, manifest: Manifest) -> None:
+        self.saving.committed(now, ref, manifest)
+        self._out.append(Note("offer", {"iteration": ref.iteration, "key": ref.key, "final": ref.final}))
+        self._review(now)
+
+    def on_store_delayed(self, now: float, cause: str) -> None:
+        self.saving.trouble = cause
+        self._review(now)
+
+    def fail(self, now: float, cause: str) -> None:
+        self.failed = cause
+        self._review(now)
+
+    def tick(self, now: float) -> None:
+        """Called every `BEAT_S`."""
+        if self.live:
+            self._watch(now)
+        if self.live and self.phase != "starting":
+            self._load = self._meter.gauge.load()
+        self._review(now, beat=True)
+
+    def on_uplink(self, now: float) -> None:
+        self._review(now, beat=True)
+
+    # Taking charge, and giving it up.
+
+    def _obey(self, now: float) -> None:
+        directive = self._directive
+        if directive is None:
+            return
+        self._meter.gauge.limits, self._meter.gauge.even = directive.limits, not directive.rebalance
+        for seat in directive.lost:
+            self._lose(seat, f"the process or machine of seat {seat} is gone", seat)
+        if self.saving.recorded(directive.saved):
+            self._out.append(Sweep(directive.keep_from))
+        if self.live and self.phase == "starting" and (self.saving.base or not directive.restore):
+            self._start(now)
+
+    def _start(self, now: float) -> None:
+        steering, base = self.steering, self.saving.base
+        assignment = steering.assignment
+        assert assignment
+        if gone := assignment.workers.keys() & steering.gone.keys():
+            self.broken = Broken(f"seat {min(gone)} is lost")
+            return
+        if not assignment.workers.keys() <= steering.places.keys():
+            return
+        if assignment.coordinator == self._seat:
+            steering.settled = assignment.number
+            self._out.append(Note("settled", {"assignment": assignment.number, "declined": None}))
+        first = base.iteration if base else peer.SETUP
+        epoch = peer.Epoch(0, first, self._meter.gauge.plan(assignment.workers).tolist(), self._seat)
+        layout = self._take_charge(now, epoch)
+        self._note_epoch(layout)
+        places = {seat: steering.places[seat] for seat in layout.members}
+        self._out.append(Connect(places, []))
+        self._out.append(Send(layout.members, peer.Prepare(0, places, [], {}, [])))
+        if base:
+            self._running_since = now
+            extents: dict[int, list[Extent]] = {seat: [] for seat in layout.members}
+            for extent in base.extents:
+                extents[epoch.owners[extent.block]].append(extent)
+            self._out += [Send([seat], peer.Go(first, 0, epoch, restore=own)) for seat, own in extents.items()]
+        else:
+            self._out.append(Send(layout.members, peer.Go(first, 0, epoch)))
+        self.saving.due_at = now + self.saving.interval_s
+        self._name(now, first + 1)
+
+    def _take_charge(self, now: float, epoch: peer.Epoch) -> Layout:
+        layout = self.steering.layout = Layout(epoch)
+        self.phase, self.iteration, self._round_began = "running", epoch.first, now
+        self._first = epoch.first
+        self._rounds[epoch.first] = Round(layout, Collector(self._spec.blocks), disturbed=True)
+        self._watchdog = Watchdog(now, self._spec.stall_s)
+        return layout
+
+    def _on_message_out_of_charge(self, now: float, sender: int, message: peer.PeerMessage) -> None:
+        if self.phase == "succeeded":
+            # From a worker that has not yet turned to the successor.
+            self._out.append(Send([self.steering.layout.epoch.coordinator], message))
+        elif self.phase != "waiting":
+            return
+        elif isinstance(message, peer.Prepare):
+            self.steering.places |= message.places
+            self._warming = sender, message.plan, set(message.peers)
+            self._out.append(Connect(message.places, message.peers))
+        elif isinstance(message, peer.Succeed):
+            self._succeed(now, sender, message)
+        else:
+            self._early.append((sender, message))
+
+    def _succeed(self, now: float, predecessor: int, word: peer.Succeed) -> None:
+        steering = self.steering
+        steering.settled, steering.plan = word.assignment, word.plan
+        steering.gone |= dict.fromkeys([*word.retired, predecessor], "has been let go")
+        steering.changes += word.changes
+        self._predecessor, self._running_since = predecessor, now - word.running_s
+        self._meter = Meter(self._spec, self._speed, word.gauge)
+        self.saving.base, self.saving.due_at = word.base, now + word.save_in_s
+        self._out.append(Note("settled", {"assignment": word.assignment, "declined": None}))
+        self._take_charge(now, word.epoch)
+        self._name(now, word.epoch.first + 1)
+        self._obey(now)
+        early, self._early = self._early, []
+        for sender, message in early:
+            self.on_message(now, sender, message)
+        self._review(now)
+
+    def _give_up_charge(self, now: float) -> None:
+        steering = self.steering
+        assert steering.handoff and steering.handoff.assignment and self._running_since is not None
+        self.phase = "succeeded"
+        word = peer.Succeed(
+            epoch=steering.layout.epoch,
+            assignment=steering.handoff.assignment.number,
+            plan=steering.plan,
+            retired=sorted(steering.gone),
+            changes=list(steering.changes),
+            running_s=now - self._running_since,
+            gauge=self._meter.gauge.snapshot(),
+            base=self.saving.base,
+            save_in_s=self.saving.due_at - now,
+        )
+        self._out.append(Note("succeeded", {"by": word.epoch.coordinator, "iteration": word.epoch.first}))
+        self._out.append(Send([word.epoch.coordinator], word))
+
+    # The iterations.
+
+    def _name(self, now: float, iteration: int) -> None:
+        """Called once for each iteration, while the one before it runs."""
+        old, directive = self.steering.layout, self._directive
+        epoch = save = None
+        if iteration > 0:
+            epoch = self.steering.next_epoch(iteration, self._meter, may_succeed=self.saving.idle)
+        layout = self.steering.layout
+        if layout.epoch.coordinator == self._seat:
+            if directive and iteration > 0 and self.saving.idle and (now >= self.saving.due_at or directive.save_now):
+                save = self.saving.order(iteration, old.members)
+            self._rounds[iteration] = Round(layout, Collector(self._spec.blocks), disturbed=bool(epoch or save))
+        if epoch:
+            self._note_epoch(layout)
+        seats = sorted({*old.members, *layout.members}) if epoch else old.members
+        self._out.append(Send(seats, peer.Go(iteration, layout.epoch.number, epoch, save)))
+
+    def _on_contribute(self, now: float, message: peer.Contribute) -> None:
+        self._watchdog.stir()
+        current = self._rounds[message.iteration]
+        try:
+            verdict = current.collector.add(message.contribution)
+        except JobError as error:
+            self.fail(now, str(error))
+            return
+        if verdict is None:
+            return
+        seats = current.layout.members
+        if verdict.only_for is not None:
+            root = current.layout.epoch.owners[verdict.only_for]
+            self._out.append(Send([root], peer.Resolve(message.iteration, verdict)))
+            seats, verdict = [seat for seat in seats if seat != root], verdict.hollow()
+        self._out.append(Send(seats, peer.Resolve(message.iteration, verdict)))
+
+    def _on_done(self, now: float, sender: int, done: peer.Done) -> bool:
+        """Returns whether that ended a round."""
+        self._watchdog.stir()
+        current = self._rounds[done.iteration]
+        assert done.epoch == current.layout.epoch.number, "an iteration has one epoch"
+        current.dones[sender] = done
+        self._meter.describe(done)
+        if done.stop:
+            current.asking.append(sender)
+        else:
+            current.goes_on = True
+        if current.goes_on and current.asking:
+            self._out.append(Send(current.asking, peer.Proceed(done.iteration)))
+            current.asking = []
+        before = len(self._rounds), self.iteration
+        while self.iteration in self._rounds and self._rounds[self.iteration].complete:
+            self._end_round(now, self._rounds.pop(self.iteration))
+        return (len(self._rounds), self.iteration) != before
+
+    def _end_round(self, now: float, ended: Round) -> None:
+        self._watchdog.next_round()
+        if ended.final:
+            return
+        steering, iteration = self.steering, self.iteration
+        wall_s, self._round_began, self._predecessor = now - self._round_began, now, None
+        self.iteration += 1
+        if iteration == peer.SETUP:
+            self._running_since = now
+        else:
+            self._out.append(
+                Note("iteration", {"iteration": iteration, "epoch": ended.layout.epoch.number, "wall_s": wall_s})
+            )
+            steering.passed(iteration, self._meter.observe(ended, wall_s, steering.places), self._meter)
+
+        if not ended.goes_on:
+            self.phase, self._ended_at = "finishing", now
+            self._rounds.clear()
+            steering.stop(self.iteration, ended.layout)
+            if self.saving.awaits(self.iteration):
+                self.saving.withdraw()
+        elif steering.layout.epoch.coordinator != self._seat:
+            self._give_up_charge(now)
+        else:
+            if self.saving.awaits(self.iteration):
+                self.saving.reach(now, self._meter.gauge.snapshot())
+            self._name(now, self.iteration + 1)
+            if iteration != peer.SETUP and self._directive and self._directive.rebalance and not steering.pending:
+                steering.rebalance(now, self.iteration, self._meter)
+
+    def _order_result(self, now: float) -> None:
+        layout = self.steering.layout
+        self._result_ordered = True
+        self._rounds[self.iteration] = Round(layout, Collector(self._spec.blocks), final=True)
+        save = self.saving.order(self.iteration, layout.members, final=True)
+        self.saving.reach(now, self._meter.gauge.snapshot())
+        self._out.append(Send(layout.members, peer.Finish(self.iteration, save)))
+
+    def _note_epoch(self, layout: Layout) -> None:
+        epoch = layout.epoch
+        machines = {str(seat): self.steering.places[seat].machine for seat in layout.members}
+        facts = {"number": epoch.number, "first": epoch.first, "owners": epoch.owners, "coordinator": epoch.coordinator}
+        self._out.append(Note("epoch", {**facts, "machines": machines}))
+
+    # Trouble, and what the controller is told.
+
+    def _watch(self, now: float) -> None:
+        current = self._rounds.get(self.iteration)
+        if current is None and (self.phase == "finishing" or self.saving.trouble):
+            self._watchdog.next_round()  # waiting for a store is no reason to begin again
+        verdict = self._watchdog.tick(now, current, self._meter.iteration_s)
+        if isinstance(verdict, Deadlock):
+            when = "setup" if self.iteration == peer.SETUP else f"iteration {self.iteration}"
+            self.failed = f"deadlock in {when}: the blocks' calls do not match\n  " + "\n  ".join(verdict.waits)
+        elif isinstance(verdict, Stall):
+            self.broken = Broken(verdict.cause)
+        elif verdict and current:
+            self._out.append(Send(current.layout.members, peer.Probe(self._watchdog.wave, self.iteration)))
+
+    def _needed(self) -> set[int]:
+        """The seats whose loss ends the term."""
+        if self.phase == "starting":
+            return {self._seat, *(self.steering.assignment.workers if self.steering.assignment else ())}
+        seats = {self._seat} | self.saving.owing | self.steering.committed_seats()
+        if not self._result_ordered:
+            seats.update(self.steering.layout.members)
+        for layout in {id(one.layout): one.layout for one in self._rounds.values() if not one.final}.values():
+            seats.update(layout.members)
+        return seats if self._predecessor is None else seats | {self._predecessor}
+
+    def _lose(self, seat: int, cause: str, witness: int) -> None:
+        """`witness` can no longer reach `seat`, so one of the two has to go."""
+        if self.phase == "succeeded" and seat == self.steering.layout.epoch.coordinator:
+            self.broken = self.broken or Broken(cause)
+        if not self.live:
+            return
+        needed = self._needed()
+        if seat in needed and witness in needed:
+            self.broken = Broken(cause)
+        elif witness in needed or witness not in self.steering.gone:
+            self.steering.gone.setdefault(witness if seat in needed else seat, f"is lost: {cause}")
+
+    def _review(self, now: float, beat: bool = False) -> None:
+        """Does whatever has become possible, lets go of seats that are no longer needed, and reports any news."""
+        steering = self.steering
+        if self.live:
+            if self.phase == "running" and self.iteration > self._first:
+                steering.steer(now, self.iteration, self._meter)
+            elif self.phase == "finishing" and self.saving.idle and not self._result_ordered:
+                self._order_result(now)
+            holding = self._needed() | (steering.wanted_seats() - steering.gone.keys())
+            if self.phase == "finishing":
+                holding |= self._holding
+            if released := self._holding - holding:
+                steering.gone = dict.fromkeys(released, "has been let go") | steering.gone
+                self._out.append(Note("released", {"seats": sorted(released)}))
+            self._holding = holding
+
+        phase = self.phase
+        if phase == "running" and steering.handoff:
+            phase = "switching" if steering.handoff.step is Step.SWITCHING else "preparing"
+        seen = max(steering.assignment.number if steering.assignment else 0, steering.settled)
+        saving = self.saving
+        news = phase, seen, steering.settled, self._holding, saving.offer, saving.trouble, self.broken, self.failed
+        if beat or news != self._reported:
+            self._reported = news
+            self._report(now, phase, seen)
+
+    def _report(self, now: float, phase: Phase, seen: int) -> None:
+        steering, since = self.steering, self._running_since
+        oldest = self._rounds.get(self.iteration)
+        begun = phase not in ("waiting", "starting")
+        self._serial += 1
+        report = JobReport(
+            job=self._order.job,
+            term=self._order.term,
+            seat=self._seat,
+            serial=self._serial,
+            phase=phase,
+            seen=seen if self.live else 0,  # `holding` is kept up only while the term lives
+            settled=steering.settled,
+            declined=steering.declined,
+            members=(oldest.layout if oldest else steering.layout).members if begun else [],
+            holding=sorted(self._holding),
+            iteration=max(self.iteration, 0),
+            running_s=None if since is None else (now if self._ended_at is None else self._ended_at) - since,
+            load=self._load,
+            changes=list(steering.changes),
+            offer=self.saving.offer,
+            save_trouble=self.saving.trouble,
+            broken=self.broken,
+            failed=self.failed,
+        )
+        self._out.append(Report(report))

@@ -1,0 +1,43 @@
+"""One iteration, as the coordinator follows it."""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ebbtide.job.collectives import Collector
+from ebbtide.protocol.peer import Done, Epoch
+
+
+class Layout:
+    """An epoch, with what follows from its map worked out once."""
+
+    def __init__(self, epoch: Epoch) -> None:
+        self.epoch = epoch
+        self.owners = np.array(epoch.owners, np.int32)
+        self._by_seat = np.argsort(self.owners, kind="stable")
+        seats, self._starts = np.unique(self.owners[self._by_seat], return_index=True)
+        self.members: list[int] = seats.tolist()
+
+    def timings(self, dones: dict[int, Done]) -> tuple[NDArray[np.float32], float]:
+        """Seconds by phase and block; and the sum, over the phases, of the busiest worker's."""
+        joined = b"".join([dones[seat].timings for seat in self.members])
+        by_seat = np.frombuffer(joined, np.float32).reshape(len(self.owners), -1)
+        by_block = np.empty_like(by_seat)
+        by_block[self._by_seat] = by_seat
+        return by_block.T, float(np.add.reduceat(by_seat, self._starts).max(axis=0).sum())
+
+
+@dataclass
+class Round:
+    layout: Layout
+    collector: Collector
+    disturbed: bool = False  # by a handoff, a checkpoint's copy or a restore
+    final: bool = False  # it works out the result
+    dones: dict[int, Done] = field(default_factory=dict)
+    goes_on: bool = False  # some block has voted not to stop
+    asking: list[int] = field(default_factory=list)  # workers that voted to stop, and have no answer yet
+
+    @property
+    def complete(self) -> bool:
+        return len(self.dones) == len(self.layout.members)

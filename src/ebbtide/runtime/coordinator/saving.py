@@ -1,0 +1,90 @@
+"""When to take a checkpoint, and the one that is under way."""
+
+from dataclasses import dataclass, field
+
+from ebbtide.protocol.jobs import CheckpointRef
+from ebbtide.protocol.peer import Part, SaveOrder
+from ebbtide.store.checkpoint import Draft, Extent, Manifest, Piece
+
+INTERVAL_S = 10.0  # policy seconds; with the boundaries on either side, a crash loses at most about 15
+COPY_SHARE = 0.005  # of the job's time, that copying may take
+STORE_SHARE = 1 / 3  # of the time, for which a job may keep the store busy
+INLINE_BYTES = 16 << 20  # the most that passes through the coordinator
+
+
+@dataclass
+class _Save:
+    iteration: int
+    final: bool
+    owing: set[int]
+    gauge: bytes = b""
+    began: float = 0.0
+    copy_s: float = 0.0
+    pieces: list[Piece] = field(default_factory=list)
+    extents: list[Extent] = field(default_factory=list)
+
+
+class Saving:
+    """One checkpoint at a time, and none is given up while the term lasts: each holds output that no other does."""
+
+    def __init__(self, term: int, speed: float) -> None:
+        self.base: Manifest | None = None  # the checkpoint that this run has come from, or last took
+        self.due_at = 0.0
+        self.offer: CheckpointRef | None = None
+        self.trouble: str | None = None
+        self.interval_s = INTERVAL_S / speed
+        self._term = term
+        self._save: _Save | None = None
+
+    @property
+    def idle(self) -> bool:
+        return self._save is None
+
+    @property
+    def owing(self) -> set[int]:
+        """Workers whose part is not stored yet, and so cannot be released."""
+        return self._save.owing if self._save else set()
+
+    def order(self, iteration: int, members: list[int], final: bool = False) -> SaveOrder:
+        self._save = _Save(iteration, final, set(members))
+        return SaveOrder(self.base is None, INLINE_BYTES // len(members))
+
+    def awaits(self, iteration: int) -> bool:
+        return self._save is not None and self._save.iteration == iteration
+
+    def reach(self, now: float, gauge: bytes) -> None:
+        """Every member is at the checkpoint's boundary."""
+        assert self._save
+        self._save.began, self._save.gauge = now, gauge
+
+    def withdraw(self) -> None:
+        """The job has ended at the checkpoint's boundary, so no worker has copied anything for it."""
+        self._save = None
+
+    def add(self, seat: int, part: Part) -> Draft | None:
+        """Returns the whole, once this part completes it."""
+        save = self._save
+        assert save and part.iteration == save.iteration
+        save.owing.remove(seat)
+        save.pieces += part.pieces
+        save.extents += part.extents
+        save.copy_s = max(save.copy_s, part.copy_s)
+        if save.owing:
+            return None
+        pieces, save.pieces = save.pieces, []
+        return Draft(save.iteration, self._term, pieces, save.extents, self.base, save.gauge, save.final)
+
+    def committed(self, now: float, ref: CheckpointRef, manifest: Manifest) -> None:
+        save = self._save
+        assert save
+        # After an outage the store's time says nothing about its load, and much is unsaved.
+        store_s = 0.0 if self.trouble else now - save.began
+        self.due_at = save.began + max(self.interval_s, save.copy_s / COPY_SHARE, store_s / STORE_SHARE)
+        self.offer, self.base, self.trouble = ref, manifest, None
+
+    def recorded(self, saved: CheckpointRef | None) -> bool:
+        """Whether this is the news that the controller has recorded the offer."""
+        if self.offer is None or saved != self.offer:
+            return False
+        self._save = self.offer = None
+        return True

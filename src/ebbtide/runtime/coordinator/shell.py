@@ -1,0 +1,126 @@
+"""Runs a coordinator's state machine on sockets."""
+
+import asyncio
+import contextlib
+import time
+
+import msgspec
+
+from ebbtide.history import History
+from ebbtide.net.uplink import Uplink
+from ebbtide.protocol import peer
+from ebbtide.protocol.control import BEAT_S, Directive
+from ebbtide.protocol.jobs import CheckpointRef
+from ebbtide.runtime.actions import Commit, Connect, FetchManifest, Note, Report, Send, Sweep
+from ebbtide.runtime.coordinator.core import Coordinator
+from ebbtide.runtime.errands import Errands
+from ebbtide.runtime.mesh import Mesh, TooLargeError, target_name
+from ebbtide.runtime.seat import Seat
+from ebbtide.store.blobs import BlobsError
+from ebbtide.store.checkpoint import Draft, Manifest, Shelf
+
+_now = time.monotonic
+_decode_directive = msgspec.msgpack.Decoder(Directive).decode
+
+
+class CoordinatorShell:
+    def __init__(self, seat: Seat, history: History) -> None:
+        self._seat, self._history = seat, history
+        self._loop = asyncio.get_running_loop()
+        order, ticket = seat.order, seat.ticket
+        self._core = Coordinator(order, ticket.spec, ticket.speed, _now())
+        self.mesh = Mesh(seat, self._on_messages, self._on_connected, self._on_lost)
+        self._errands = Errands(seat, self._on_store_delayed, self._on_damaged)
+        label = target_name(order.term, order.seat)
+        self._uplink = Uplink(seat.controllers, ticket.identity, label, self._on_directive, self._on_uplink)
+        self._loop.call_later(BEAT_S, self._tick)
+        if isinstance(seat.job, str):
+            self._core.fail(_now(), seat.job)
+        elif seat.job.blocks != ticket.spec.blocks:
+            self._core.fail(
+                _now(), f"the job has {seat.job.blocks} blocks, but was submitted with {ticket.spec.blocks}"
+            )
+
+    def _tick(self) -> None:
+        self._loop.call_later(BEAT_S, self._tick)
+        self._core.tick(_now())
+        if self._core.live:
+            self._seat.serving()
+        self._act()
+
+    def _on_uplink(self) -> None:
+        self._core.on_uplink(_now())
+        self._act()
+
+    def _on_directive(self, frame: bytes) -> None:
+        self._core.on_directive(_now(), _decode_directive(frame))
+        self._act()
+
+    def _on_messages(self, sender: int, messages: list[peer.PeerMessage]) -> None:
+        now = _now()
+        for message in messages:
+            self._core.on_message(now, sender, message)
+        self._act()
+
+    def _on_connected(self, seat: int) -> None:
+        self._core.on_connected(seat)
+        self._act()
+
+    def _on_lost(self, seat: int, cause: str) -> None:
+        self._core.on_link_lost(_now(), seat, cause)
+        self._act()
+
+    def _on_manifest(self, manifest: Manifest) -> None:
+        self._core.on_manifest(_now(), manifest)
+        self._act()
+
+    def _on_committed(self, ref: CheckpointRef, manifest: Manifest) -> None:
+        self._core.on_committed(_now(), ref, manifest)
+        self._act()
+
+    def _on_store_delayed(self, cause: str) -> None:
+        self._core.on_store_delayed(_now(), cause)
+        self._act()
+
+    def _on_damaged(self, cause: str) -> None:
+        self._core.on_damaged(_now(), cause)
+        self._act()
+
+    def _act(self) -> None:
+        while actions := self._core.take_actions():
+            for action in actions:
+                match action:
+                    case Send():
+                        self.mesh.post(action.seats, action.message)
+                    case Note():
+                        self._history.note(action.event, **action.facts)
+                    case Report():
+                        self._uplink.send(msgspec.msgpack.encode(action.report))
+                    case Connect():
+                        self.mesh.places |= action.places
+                        for seat in self.mesh.connect(action.seats):
+                            self._core.on_connected(seat)
+                    case FetchManifest():
+                        self._fetch_manifest(action.ref)
+                    case Commit():
+                        self._commit(action.draft)
+                    case Sweep():
+                        self._sweep(action.keep_from)
+            try:
+                self.mesh.flush()
+            except TooLargeError as error:
+                self._core.fail(_now(), str(error))
+
+    def _fetch_manifest(self, ref: CheckpointRef) -> None:
+        self._errands.start(lambda shelf: self._errands.answer(self._on_manifest, shelf.manifest(ref)))
+
+    def _commit(self, draft: Draft) -> None:
+        self._errands.start(lambda shelf: self._errands.answer(self._on_committed, *shelf.commit(draft)))
+
+    def _sweep(self, keep_from: int) -> None:
+        def sweep(shelf: Shelf) -> None:
+            with contextlib.suppress(BlobsError):  # the next sweep takes what this one leaves
+                shelf.sweep(keep_from)
+
+        self._history.note("sweep", keep_from=keep_from)
+        self._errands.start(sweep)

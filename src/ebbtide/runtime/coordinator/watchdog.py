@@ -1,0 +1,77 @@
+"""Tells a slow iteration from one that will never end."""
+
+from dataclasses import dataclass
+
+from ebbtide.protocol.peer import Blocked
+from ebbtide.runtime.coordinator.rounds import Round
+
+QUIET_S = 1.0, 10.0  # probing starts after two ordinary iterations without news, within these bounds
+UNDELIVERED_S = 30.0
+LONGEST_TICK_S = 3.0  # a longer gap is our own pause, in which we could not have heard anything
+
+
+@dataclass(frozen=True)
+class Deadlock:
+    """The job's own fault: every block waits, and no message is on its way."""
+
+    waits: list[str]
+
+
+@dataclass(frozen=True)
+class Stall:
+    cause: str
+
+
+class Watchdog:
+    """Probes the workers of a quiet iteration in waves. Two like waves in which all are blocked show a standstill."""
+
+    def __init__(self, now: float, stall_s: float) -> None:
+        self.wave = 0
+        self._stall_s = stall_s
+        self._ticked = now
+        self._quiet_s = self._round_s = self._still_s = 0.0
+        self._answers: dict[int, Blocked] = {}
+        self._before: dict[int, tuple[int, int]] | None = None
+
+    def stir(self) -> None:
+        """A worker has got somewhere."""
+        if self._quiet_s:
+            self._quiet_s = self._still_s = 0.0
+            self._before = None
+            self.wave += 1
+
+    def next_round(self) -> None:
+        self._round_s = 0.0
+
+    def answered(self, seat: int, blocked: Blocked) -> None:
+        if blocked.wave == self.wave:
+            self._answers[seat] = blocked
+
+    def tick(self, now: float, current: Round | None, iteration_s: float) -> Deadlock | Stall | bool:
+        """A verdict, or else whether to send a probe numbered `wave`."""
+        passed_s, self._ticked = min(now - self._ticked, LONGEST_TICK_S), now
+        self._round_s += passed_s
+        self._quiet_s += passed_s
+        answers, self._answers = self._answers, {}
+        answers = {seat: answer for seat, answer in answers.items() if answer.wave == self.wave}
+        if self._round_s > self._stall_s:
+            return Stall(f"no iteration has ended for {self._stall_s:g} s (the job's stall_s)")
+        if current is None:
+            return False
+
+        counts = None
+        if answers and len(answers.keys() | current.dones.keys()) == len(current.layout.members):
+            counts = {seat: (word.sent, word.received) for seat, word in (answers | current.dones).items()}
+        if counts and counts == self._before:
+            if sum(sent - received for sent, received in counts.values()) == 0:
+                waits = [wait for _, answer in sorted(answers.items()) for wait in answer.waits][:12]
+                if current.dones:
+                    waits.append(f"the blocks of {len(current.dones)} workers have finished the iteration")
+                return Deadlock(waits)
+            self._still_s += passed_s
+            if self._still_s > UNDELIVERED_S:
+                return Stall(f"messages between workers have not arrived for {UNDELIVERED_S:g} s")
+        elif counts:  # a wave with a late answer proves nothing either way
+            self._before, self._still_s = counts, 0.0
+        self.wave += 1
+        return self._quiet_s >= min(max(2 * iteration_s, QUIET_S[0]), QUIET_S[1])

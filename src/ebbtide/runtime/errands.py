@@ -1,0 +1,56 @@
+"""Runs a seat's calls to the checkpoint store in the background."""
+
+import asyncio
+import functools
+import threading
+import time
+from collections.abc import Callable
+from typing import ParamSpec
+
+from ebbtide.net import cable
+from ebbtide.runtime.seat import Seat
+from ebbtide.store.blobs import BlobsError, open_blobs
+from ebbtide.store.checkpoint import DamagedError, Shelf
+
+RETRY_S = 0.2, 5.0
+
+P = ParamSpec("P")
+
+
+class Errands:
+    """An errand is tried until the store answers, however long that takes. Callbacks run on the event loop."""
+
+    def __init__(self, seat: Seat, on_delayed: Callable[[str], None], on_damaged: Callable[[str], None]) -> None:
+        self._seat, self._on_delayed, self._on_damaged = seat, on_delayed, on_damaged
+        self._loop = asyncio.get_running_loop()
+
+    def start(self, errand: Callable[[Shelf], None]) -> None:
+        threading.Thread(target=self._run, args=(errand,), name="store", daemon=True).start()
+
+    def answer(self, callback: Callable[P, None], *args: P.args, **kwargs: P.kwargs) -> None:
+        self._loop.call_soon_threadsafe(functools.partial(callback, *args, **kwargs))
+
+    @functools.cached_property
+    def _shelf(self) -> Shelf:
+        return Shelf(open_blobs(self._seat.ticket.blobs), self._seat.order.job)
+
+    def _run(self, errand: Callable[[Shelf], None]) -> None:
+        wait_s = RETRY_S[0]
+        while True:
+            cable.wait()
+            try:
+                errand(self._shelf)
+            except BlobsError as error:
+                self.answer(self._on_delayed, str(error))
+                time.sleep(wait_s)
+                wait_s = min(2 * wait_s, RETRY_S[1])
+                continue
+            except DamagedError as error:
+                self.answer(self._on_damaged, str(error))
+            except Exception as error:
+                self.answer(_reraise, error)
+            return
+
+
+def _reraise(error: Exception) -> None:
+    raise error

@@ -1,0 +1,102 @@
+"""Blocks on their way to or from a worker."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+
+from ebbtide.job import values
+from ebbtide.job.engine import Engine, Held
+from ebbtide.protocol.peer import Acknowledge, Cleared, Move, Prepare, Ready, Stock
+from ebbtide.runtime.actions import Connect, Note, Send, Ship, WorkerAction
+from ebbtide.runtime.worker.copies import dump_block, size_of
+
+BULK_BYTES = 64 << 10
+
+
+class Cargo:
+    """The worker's side of a handoff: constant data goes ahead, and state goes at the boundary."""
+
+    def __init__(self, engine: Engine, out: list[WorkerAction], clock: Callable[[], float]) -> None:
+        self._engine = engine
+        self._out = out
+        self._clock = clock
+        self.sizes: dict[int, int] = {}
+        self._plan = 0
+        self._stocked: set[int] = set()
+        self._preparing: tuple[int, Prepare] | None = None  # who asked, until it is answered
+        self._unconnected: set[int] = set()
+        self._arrived: defaultdict[int, list[tuple[Move, memoryview]]] = defaultdict(list)
+        self._unacknowledged: dict[int, dict[int, Held]] = {}  # by iteration; kept whole until the new owner has them
+        self._given_at: dict[int, float] = {}
+
+    def prepare(self, coordinator: int, order: Prepare) -> None:
+        self._turn_to(order.plan)
+        self._preparing = coordinator, order
+        self._unconnected = set(order.peers)
+        self._out.append(Connect(order.places, order.peers))
+        for block, seat in order.gives.items():
+            held = self._engine.held[block]
+            parts = values.dump_parts(held.constant)
+            # Taking the road that the state will take opens it in good time.
+            bulk = max(size_of(parts), self.sizes.get(block, 0)) > BULK_BYTES
+            self._out.append(Ship(seat, Stock(order.plan, block), parts, bulk))
+        self._answer_if_ready()
+
+    def connected(self, seat: int) -> None:
+        self._unconnected.discard(seat)
+        self._answer_if_ready()
+
+    def stock(self, head: Stock, body: memoryview) -> None:
+        self._turn_to(head.plan)
+        if head.plan == self._plan and head.block not in self._stocked:
+            self._engine.stock(head.block, values.loads(body))
+            self._stocked.add(head.block)
+            self._answer_if_ready()
+
+    def give(self, iteration: int, owners: dict[int, int]) -> None:
+        """Sends each block to its new owner."""
+        if not owners:
+            return
+        self._out.append(Note("gave", {"iteration": iteration, "blocks": list(owners), "to": list(owners.values())}))
+        self._given_at[iteration] = self._clock()
+        kept = self._unacknowledged[iteration] = {}
+        for block, seat in owners.items():
+            held = kept[block] = self._engine.remove(block)
+            parts = dump_block(block, held.state)
+            self._out.append(Ship(seat, Move(iteration, block, held.outputs), parts, size_of(parts) > BULK_BYTES))
+
+    def acknowledged(self, sender: int, ack: Acknowledge, coordinator: int) -> None:
+        self._out.append(Note("acknowledged", {"iteration": ack.iteration, "block": ack.block, "by": sender}))
+        kept = self._unacknowledged[ack.iteration]
+        del kept[ack.block]
+        if not kept:
+            del self._unacknowledged[ack.iteration]
+            seconds = self._clock() - self._given_at.pop(ack.iteration)
+            self._out.append(Send([coordinator], Cleared(ack.iteration, seconds)))
+
+    def receive(self, sender: int, head: Move, body: memoryview) -> None:
+        self._arrived[head.iteration].append((head, body))
+        self._out.append(Note("took", {"iteration": head.iteration, "block": head.block, "from": sender}))
+        self._out.append(Send([sender], Acknowledge(head.iteration, head.block)))
+
+    def unpack(self, iteration: int) -> None:
+        """Hands the engine what has arrived for this iteration. Not sooner, or a checkpoint would copy it twice."""
+        for head, body in self._arrived.pop(iteration, ()):
+            self._engine.adopt(head.block, values.loads(body), head.outputs)
+
+    def measure(self, blocks: Iterable[int]) -> dict[int, int]:
+        """Sizes the blocks' states, which also finds out early if one could not be sent."""
+        self.sizes = {block: size_of(dump_block(block, self._engine.held[block].state)) for block in blocks}
+        return self.sizes
+
+    def _turn_to(self, plan: int) -> None:
+        if plan > self._plan:
+            self._plan, self._preparing = plan, None
+            self._stocked.clear()
+            self._engine.unstock()
+
+    def _answer_if_ready(self) -> None:
+        if self._preparing and not self._unconnected:
+            coordinator, order = self._preparing
+            if self._stocked.issuperset(order.takes):
+                self._preparing = None
+                self._out.append(Send([coordinator], Ready(order.plan)))

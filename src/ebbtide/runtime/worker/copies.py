@@ -1,0 +1,47 @@
+"""Turns the blocks that a worker holds into bytes."""
+
+from collections.abc import Mapping, Sequence
+
+import msgspec
+import numpy as np
+
+from ebbtide.job import values
+from ebbtide.job.api import JobError
+from ebbtide.job.engine import Held
+from ebbtide.store.blobs import Buffer
+from ebbtide.store.checkpoint import Piece
+
+
+def size_of(parts: Sequence[Buffer]) -> int:
+    return sum(map(len, parts))
+
+
+def dump_block(block: int, state: object) -> Sequence[Buffer]:
+    try:
+        return values.dump_state(state)
+    except JobError as error:
+        raise JobError(f"block {block}: {error}") from error
+
+
+def copy_states(held: Mapping[int, Held]) -> list[Piece]:
+    return [Piece("state", block, _joined(dump_block(block, one.state))) for block, one in held.items()]
+
+
+def copy_constants(held: Mapping[int, Held]) -> list[Piece]:
+    return [
+        Piece("constant", block, _joined(values.dump_parts(one.constant)))
+        for block, one in held.items()
+        if one.constant is not None
+    ]
+
+
+def take_outputs(held: Mapping[int, Held]) -> list[Piece]:
+    emitted = [record for one in held.values() for record in one.outputs]
+    for one in held.values():
+        one.outputs.clear()
+    return [Piece("output", emitted[0].block, memoryview(msgspec.msgpack.encode(emitted)))] if emitted else []
+
+
+def _joined(parts: Sequence[Buffer]) -> memoryview:
+    # NumPy asks for huge pages, which makes a large copy several times cheaper than bytes.join.
+    return np.concatenate([np.frombuffer(part, np.uint8) for part in parts]).data

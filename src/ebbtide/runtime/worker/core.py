@@ -1,0 +1,264 @@
+"""The worker's state machine: events in, actions out.
+
+    IDLE ──Go──> COMPUTING ──a block goes on──> BETWEEN ──Go──> COMPUTING, or IDLE once it owns nothing
+                     └──all vote to stop──> ASKING ──Proceed──> BETWEEN
+                                               └──Finish──> COMPUTING (the result) ──> ENDED
+
+All that changes at a boundary happens in `_enter`, in this order: copy for the checkpoint, take up the new epoch, send
+away the blocks that leave, start the iteration. Blocks that are still on their way join in as they arrive.
+
+The clock only times work. No decision depends on it.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from enum import Enum, auto
+
+import msgspec
+
+from ebbtide.job import values
+from ebbtide.job.api import Job, JobError
+from ebbtide.job.engine import Engine, Stage
+from ebbtide.protocol import peer
+from ebbtide.runtime.actions import Fetch, Note, Send, Store, WorkerAction
+from ebbtide.runtime.worker import copies
+from ebbtide.runtime.worker.cargo import Cargo
+from ebbtide.store.checkpoint import Extent, Piece
+
+DESCRIBE_EVERY = 32  # iterations between accounts of the blocks' partners and sizes
+
+
+class State(Enum):
+    IDLE = auto()
+    COMPUTING = auto()
+    BETWEEN = auto()
+    ASKING = auto()
+    ENDED = auto()
+
+
+class Worker:
+    def __init__(self, job: Job, seat: int, clock: Callable[[], float]) -> None:
+        self.seat = seat
+        self.state = State.IDLE
+        self.iteration = peer.SETUP  # under way, or the last one finished
+        self.epoch: peer.Epoch | None = None
+        self._clock = clock
+        self._out: list[WorkerAction] = []
+        self._engine = Engine(job, clock)
+        self._cargo = Cargo(self._engine, self._out, clock)
+        self._coordinator = -1
+        self._owners: list[int] = []
+        self._mine: list[int] = []
+        self._named: dict[int, peer.Go] = {}
+        self._early: defaultdict[int, list[peer.Letters]] = defaultdict(list)
+        self._sent = self._received = 0
+        self._describe_at = 0
+        self._restoring: dict[int, object] = {}  # constants that wait for their block's state
+        self._final: tuple[peer.SaveOrder, list[Piece]] | None = None
+        self._copy_s = 0.0
+
+    @property
+    def runnable(self) -> bool:
+        return self.state is State.COMPUTING and self._engine.runnable
+
+    def take_actions(self) -> list[WorkerAction]:
+        actions = self._out[:]
+        self._out.clear()
+        return actions
+
+    def compute(self) -> None:
+        """Runs user code for a short while, or for one stretch."""
+        with self._guard():
+            self._engine.run()
+            self._post_letters()
+            if contribution := self._engine.take_contribution():
+                self._tell(peer.Contribute(self.iteration, contribution))
+            elif self._engine.finished:
+                self._finish_round()
+
+    def on_message(self, sender: int, message: peer.PeerMessage) -> None:
+        if self.state is State.ENDED and not isinstance(message, peer.Acknowledge):
+            return
+        with self._guard():
+            match message:
+                case peer.Letters():
+                    self._on_letters(message)
+                case peer.Resolve():
+                    self._engine.resolve(message.verdict)
+                case peer.Go():
+                    self._named[message.iteration] = message
+                    self._advance()
+                case peer.Proceed():
+                    self.state = State.BETWEEN
+                    self._advance()
+                case peer.Parcel(head=peer.Move() as head):
+                    self._cargo.receive(sender, head, message.body)
+                    if self.state is State.COMPUTING:
+                        self._cargo.unpack(self.iteration)
+                case peer.Parcel(head=peer.Stock() as head):
+                    self._cargo.stock(head, message.body)
+                case peer.Acknowledge():
+                    self._cargo.acknowledged(sender, message, self._coordinator)
+                case peer.Prepare():
+                    if self.epoch is None:
+                        self._coordinator = sender
+                    self._cargo.prepare(sender, message)
+                case peer.Finish():
+                    self._final = message.save, self._copy(message.iteration, message.save)
+                    self._begin(Stage.RESULT, message.iteration)
+                case peer.Probe():
+                    self._on_probe(sender, message)
+
+    def on_connected(self, seat: int) -> None:
+        self._cargo.connected(seat)
+
+    def on_link_lost(self, seat: int, cause: str) -> None:
+        """Only the coordinator knows whether that seat still mattered."""
+        if seat != self._coordinator:
+            self._tell(peer.Lost(seat, cause))
+
+    def on_stored(self, iteration: int, extents: list[Extent]) -> None:
+        self._tell(peer.Part(iteration, extents, [], self._copy_s))
+
+    def on_store_delayed(self, cause: str) -> None:
+        self._tell(peer.SaveDelayed(cause))
+
+    def on_fetched(self, piece: Piece) -> None:
+        with self._guard():
+            if piece.kind == "constant":
+                self._restoring[piece.block] = values.loads(piece.data)
+            elif self.state is State.COMPUTING:
+                self._engine.stock(piece.block, self._restoring.pop(piece.block, None))
+                self._engine.adopt(piece.block, values.loads(piece.data), [])
+
+    def on_damaged(self, cause: str) -> None:
+        self.state = State.ENDED
+        self._tell(peer.Damaged(cause))
+
+    def fail(self, cause: str) -> None:
+        self.state = State.ENDED
+        self._tell(peer.Failed(cause))
+
+    def _advance(self) -> None:
+        if self.state is State.IDLE and self._named:
+            self._enter(self._named.pop(min(self._named)))
+        elif self.state is State.BETWEEN and self.iteration + 1 in self._named:
+            self._enter(self._named.pop(self.iteration + 1))
+
+    def _enter(self, go: peer.Go) -> None:
+        copied = self._copy(go.iteration, go.save) if go.save and self._mine else None
+        if go.new:
+            self._take_up(go.new)
+        assert self.epoch and self.epoch.number == go.epoch, "every change of epoch is named to each of its members"
+        if go.save and copied is not None:
+            self._hand_in(go.iteration, go.save, copied)
+        if go.restore is not None:
+            keys = sorted({extent.key for extent in go.restore if extent.kind == "state"})
+            self._out.append(Note("restoring", {"iteration": go.iteration, "blocks": self._mine, "keys": keys}))
+            self._out.append(Fetch(go.restore))
+        if self._mine:
+            self._begin(Stage.SETUP if go.iteration == peer.SETUP else Stage.STEP, go.iteration)
+        else:
+            self.state = State.IDLE
+            self._advance()
+
+    def _take_up(self, epoch: peer.Epoch) -> None:
+        leaving = {block: epoch.owners[block] for block in self._mine if epoch.owners[block] != self.seat}
+        if epoch.coordinator != self._coordinator or not self._mine:
+            self._describe_at = 0
+        self.epoch, self._owners, self._coordinator = epoch, epoch.owners, epoch.coordinator
+        self._mine = [block for block, seat in enumerate(epoch.owners) if seat == self.seat]
+        view = values.checksum([msgspec.msgpack.encode(epoch.owners)])
+        self._out.append(
+            Note("enter", {"epoch": epoch.number, "first": epoch.first, "map": view, "blocks": self._mine})
+        )
+        self._cargo.give(epoch.first, leaving)
+
+    def _begin(self, stage: Stage, iteration: int) -> None:
+        self.state, self.iteration = State.COMPUTING, iteration
+        self._sent = self._received = 0
+        self._engine.begin(stage, iteration, self._mine)
+        self._cargo.unpack(iteration)
+        for letters in self._early.pop(iteration, ()):
+            self._on_letters(letters)
+
+    def _on_letters(self, message: peer.Letters) -> None:
+        if self.state is State.IDLE or message.iteration > self.iteration:
+            self._early[message.iteration].append(message)
+            return
+        if message.iteration < self.iteration:
+            source, destination, _ = message.letters[0]
+            raise JobError(
+                f"block {source} sent block {destination} a message in iteration {message.iteration}, "
+                "which it never received: the blocks' exchanges do not match"
+            )
+        assert self.epoch and message.epoch == self.epoch.number, "an iteration has one epoch"
+        self._received += 1
+        for source, destination, payload in message.letters:
+            self._engine.deliver(source, destination, payload)
+
+    def _post_letters(self) -> None:
+        if letters := self._engine.take_letters():
+            assert self.epoch
+            by_seat = defaultdict(list)
+            for letter in letters:
+                by_seat[self._owners[letter[1]]].append(letter)
+            for seat, batch in by_seat.items():
+                self._out.append(Send([seat], peer.Letters(self.iteration, self.epoch.number, batch)))
+            self._sent += len(by_seat)
+
+    def _finish_round(self) -> None:
+        assert self.epoch
+        engine = self._engine
+        if self._final:
+            order, pieces = self._final
+            if engine.result is not None:
+                pieces.append(Piece("result", 0, memoryview(engine.result)))
+            self.state = State.ENDED
+            self._tell(peer.Done(self.iteration, self.epoch.number, True, b"", self._sent, self._received))
+            self._hand_in(self.iteration, order, pieces + copies.take_outputs(engine.held))
+            return
+        partners = sizes = None
+        if self.iteration >= self._describe_at:
+            partners, sizes = engine.partners(), self._cargo.measure(self._mine)
+            self._describe_at = self.iteration + DESCRIBE_EVERY
+        stop = self.iteration != peer.SETUP and engine.all_stop
+        timings = engine.timings().T.tobytes()
+        self._out.append(Note("computed", {"iteration": self.iteration, "epoch": self.epoch.number}))
+        self._tell(
+            peer.Done(self.iteration, self.epoch.number, stop, timings, self._sent, self._received, partners, sizes)
+        )
+        # One block that goes on proves that the job does, so only a worker with none has to ask.
+        self.state = State.ASKING if stop else State.BETWEEN
+        self._advance()
+
+    def _copy(self, iteration: int, order: peer.SaveOrder) -> list[Piece]:
+        held, began = self._engine.held, self._clock()
+        pieces = copies.copy_states(held) + copies.take_outputs(held)
+        self._copy_s = self._clock() - began
+        self._out.append(Note("copied", {"iteration": iteration, "blocks": self._mine}))
+        return pieces + copies.copy_constants(held) if order.constants else pieces
+
+    def _hand_in(self, iteration: int, order: peer.SaveOrder, pieces: list[Piece]) -> None:
+        if sum(piece.data.nbytes for piece in pieces) <= order.inline_bytes:
+            self._tell(peer.Part(iteration, [], pieces, self._copy_s))
+        else:
+            self._out.append(Store(iteration, pieces))
+
+    def _on_probe(self, sender: int, probe: peer.Probe) -> None:
+        here = self.state is State.COMPUTING and self.iteration == probe.iteration
+        if here and not self._engine.runnable and len(self._engine.held) == len(self._mine):
+            blocked = peer.Blocked(probe.wave, self._sent, self._received, self._engine.waiting()[:4])
+            self._out.append(Send([sender], blocked))
+
+    def _tell(self, message: peer.PeerMessage) -> None:
+        if self._coordinator >= 0:
+            self._out.append(Send([self._coordinator], message))
+
+    @contextmanager
+    def _guard(self) -> Iterator[None]:
+        try:
+            yield
+        except JobError as error:
+            self.fail(str(error))

@@ -1,0 +1,116 @@
+"""Runs a worker's state machine on sockets."""
+
+import asyncio
+import time
+
+from ebbtide.history import History
+from ebbtide.job.api import Job
+from ebbtide.protocol import peer
+from ebbtide.runtime.actions import Connect, Fetch, Note, Send, Ship, Store
+from ebbtide.runtime.errands import Errands
+from ebbtide.runtime.mesh import Mesh, TooLargeError
+from ebbtide.runtime.seat import Seat
+from ebbtide.runtime.worker.core import Worker
+from ebbtide.runtime.worker.freight import Freight
+from ebbtide.store.checkpoint import Extent, Piece, Shelf
+
+
+class WorkerShell:
+    """User code runs on the event loop, a stretch at a time, and the sockets are polled between stretches."""
+
+    def __init__(self, seat: Seat, job: Job, history: History) -> None:
+        self._seat, self._history = seat, history
+        self._loop = asyncio.get_running_loop()
+        self._worker = Worker(job, seat.order.seat, time.perf_counter)
+        self.mesh = Mesh(seat, self._on_messages, self._on_connected, self._on_lost)
+        self._freight = Freight(seat, self.mesh, self._on_messages, self._on_lost)
+        self._errands = Errands(seat, self._on_store_delayed, self._on_damaged)
+        self._scheduled = False
+
+    def _on_messages(self, sender: int, messages: list[peer.PeerMessage]) -> None:
+        for message in messages:
+            if type(message) is peer.BulkPort:
+                self._freight.on_port(sender, message.port)
+                continue
+            if type(message) in (peer.Go, peer.Probe):
+                self._seat.serving()
+            self._worker.on_message(sender, message)
+        self._act()
+
+    def _on_connected(self, seat: int) -> None:
+        self._worker.on_connected(seat)
+        self._act()
+
+    def _on_lost(self, seat: int, cause: str) -> None:
+        self._freight.forget(seat)
+        self._worker.on_link_lost(seat, cause)
+        self._act()
+
+    def _on_stored(self, iteration: int, extents: list[Extent]) -> None:
+        self._worker.on_stored(iteration, extents)
+        self._act()
+
+    def _on_store_delayed(self, cause: str) -> None:
+        self._worker.on_store_delayed(cause)
+        self._act()
+
+    def _on_fetched(self, piece: Piece) -> None:
+        self._worker.on_fetched(piece)
+        self._act()
+
+    def _on_damaged(self, cause: str) -> None:
+        self._worker.on_damaged(cause)
+        self._act()
+
+    def _compute(self) -> None:
+        self._scheduled = False
+        if self._worker.runnable:
+            self._worker.compute()
+            self._act()
+
+    def _act(self) -> None:
+        while actions := self._worker.take_actions():
+            for action in actions:
+                match action:
+                    case Send():
+                        self.mesh.post(action.seats, action.message)
+                    case Note():
+                        self._history.note(action.event, **action.facts)
+                    case Ship(bulk=True):
+                        self._freight.ship(action)
+                    case Ship():
+                        self.mesh.post([action.seat], peer.Parcel(action.head, memoryview(b"".join(action.parts))))
+                    case Connect():
+                        self.mesh.places |= action.places
+                        for seat in self.mesh.connect(action.seats):
+                            self._worker.on_connected(seat)
+                    case Store():
+                        self._store(action)
+                    case Fetch():
+                        self._fetch(action.extents)
+        try:
+            self.mesh.flush()
+        except TooLargeError as error:
+            self._worker.fail(str(error))
+            self._act()
+        if self._worker.runnable and not self._scheduled:
+            self._scheduled = True
+            self._loop.call_soon(self._compute)
+
+    def _store(self, action: Store) -> None:
+        def store(shelf: Shelf) -> None:
+            extents = shelf.store(action.iteration, self._seat.order.term, action.pieces)
+            self._errands.answer(self._on_stored, action.iteration, extents)
+
+        self._errands.start(store)
+
+    def _fetch(self, extents: list[Extent]) -> None:
+        unread = {(extent.kind, extent.block): extent for extent in extents}
+
+        def fetch(shelf: Shelf) -> None:
+            for kind in ("constant", "state"):
+                for piece in shelf.read([extent for extent in unread.values() if extent.kind == kind]):
+                    del unread[piece.kind, piece.block]
+                    self._errands.answer(self._on_fetched, piece)
+
+        self._errands.start(fetch)

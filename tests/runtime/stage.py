@@ -1,0 +1,133 @@
+"""One job's real workers and coordinators in virtual time, with the test in the controller's place."""
+
+import itertools
+
+import ebbtide
+from ebbtide.job import values
+from ebbtide.protocol.control import Assignment, Directive, SeatOrder
+from ebbtide.protocol.jobs import JobSpec, Limits
+from ebbtide.store.checkpoint import Shelf
+from tests.sim.kernel import Kernel
+from tests.sim.seats import CoordinatorShell, Ground, WorkerShell
+
+
+class Stage:
+    def __init__(self, job, workers, seed=0, stall_s=600.0):
+        self.job = job
+        self.kernel = Kernel(seed)
+        self.ground = Ground(self.kernel)
+        self.shelf = Shelf(self.ground.blobs, "j")
+        self.spec = JobSpec("j", "", {}, job.blocks, Limits(workers, 1, job.blocks), "fixed", stall_s=stall_s)
+        self.seats = {}
+        self.saves = []
+        self.report = None
+        self.term = 0
+        self.recording = True
+        self.new_terms = True
+        self._numbers, self._serials = itertools.count(1), itertools.count(1)
+        self._first_named = {}
+        self._begin_term(workers)
+
+    @property
+    def saved(self):
+        return self.saves[-1] if self.saves else None
+
+    @property
+    def ended(self):
+        return bool(self.saved and self.saved.final) or bool(self.report and self.report.failed)
+
+    def resize(self, workers, keep=None, move_coordinator=False):
+        """Returns the newcomers."""
+        usable = [seat for seat in self.assignment.workers if self.seats[seat].alive]
+        kept = self.kernel.random.sample(usable, min(workers if keep is None else keep, len(usable)))
+        new = [self._seat("worker") for _ in range(workers - len(kept))]
+        self._assign(kept + new, self._seat("coordinator") if move_coordinator else self.report.seat)
+        return [self.seats[seat] for seat in new]
+
+    def run(self, for_s=600.0, until=None):
+        return self.kernel.run(for_s, until or (lambda: self.ended))
+
+    def run_to(self, iteration):
+        assert self.run(until=lambda: self.report and self.report.iteration >= iteration)
+
+    def settle(self):
+        assert self.run(until=lambda: self.report and self.report.settled == self.assignment.number)
+
+    def notes(self, event):
+        return [note for note in self.ground.history if note["e"] == event]
+
+    def finish_right(self):
+        assert self.run(), self.report
+        assert not self.report.failed, self.report.failed
+        expected = ebbtide.run(self.job)
+        assert self.saved.iteration == expected.iterations
+        assert self.shelf.manifest(self.saved).digest == expected.digest
+        assert values.loads(self.shelf.result(self.saved)) == expected.result
+        published = [(one.iteration, one.block, values.loads(one.value)) for one in self.shelf.outputs(self.saved)]
+        assert published == [(one.iteration, one.block, one.value) for one in expected.outputs]
+
+    def _begin_term(self, workers):
+        for seat in self.seats.values():
+            seat.kill()
+        self.term += 1
+        self.report, self._restore = None, self.saved
+        self._founder = self._seat("coordinator")
+        self._assign([self._seat("worker") for _ in range(workers)], self._founder)
+
+    def _seat(self, role):
+        order = SeatOrder("j", self.term, len(self.seats), role)
+        host = f"host{order.seat // 3}"
+        if role == "worker":
+            self.seats[order.seat] = WorkerShell(self.ground, host, order, self.job)
+        else:
+            self.seats[order.seat] = CoordinatorShell(self.ground, host, order, self.spec, self._post)
+        return order.seat
+
+    def _assign(self, workers, coordinator):
+        hosts = {seat: self.seats[seat].host for seat in workers}
+        self.assignment = Assignment(next(self._numbers), hosts, coordinator)
+        for seat in [*workers, coordinator]:
+            self._first_named.setdefault(seat, self.assignment.number)
+        self.direct()
+
+    def direct(self):
+        seats = {number: seat for number, seat in self.seats.items() if seat.order.term == self.term}
+        directive = Directive(
+            leader=1,
+            serial=next(self._serials),
+            term=self.term,
+            founder=self._founder,
+            restore=self._restore,
+            assignment=self.assignment,
+            addresses={number: f"{seat.host}:{seat.port}" for number, seat in seats.items()},
+            lost=[number for number, seat in seats.items() if not seat.alive and number in self._first_named],
+            saved=self.saved,
+            keep_from=self.saves[-2].iteration if len(self.saves) > 1 else 0,
+            limits=self.spec.limits,
+            rebalance=False,
+        )
+        for seat in seats.values():
+            if seat.order.role == "coordinator":
+                seat.after(self.kernel.latency(), seat.on_directive, directive)
+
+    def _post(self, report):
+        self.kernel.after(self.kernel.latency(), self._hear, report)
+
+    def _hear(self, report):
+        if report.term != self.term or report.seat not in self._first_named or self.ended:
+            return
+        if report.broken and self.new_terms:
+            if report.broken.damaged:
+                self.saves.pop()
+            self._begin_term(len(self.assignment.workers))
+            return
+        if report.phase not in ("waiting", "succeeded"):
+            if not self.report or (report.seat, report.serial) > (self.report.seat, self.report.serial):
+                self.report = report
+            if self.recording and report.offer and (not self.saved or report.offer.iteration > self.saved.iteration):
+                self.saves.append(report.offer)
+            for seat, number in list(self._first_named.items()):
+                if number <= report.seen and seat not in report.holding:
+                    del self._first_named[seat]
+                    self.seats[seat].kill()
+        self.direct()

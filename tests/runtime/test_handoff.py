@@ -1,0 +1,140 @@
+from collections import Counter
+
+import pytest
+
+from ebbtide.protocol import peer
+from ebbtide.runtime.actions import Send, Ship
+from tests.runtime.stage import Stage
+from tests.sim.tangle import Tangle
+
+
+def sends(action, kind):
+    return isinstance(action, Send) and isinstance(action.message, kind)
+
+
+def test_a_job_of_fixed_size_gives_the_reference_answer():
+    stage = Stage(Tangle(), 4)
+    stage.finish_right()
+    assert len(stage.saves) > 1
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_row_03_each_block_is_computed_once_through_any_resizes(seed):
+    """Orderly arrivals and departures neither repeat work nor skip it, even when one overtakes another."""
+    stage = Stage(Tangle(iterations=80), 3, seed)
+    draw = stage.kernel.random
+    stage.run_to(1)
+    while not stage.run(draw.uniform(0.05, 4)):
+        size = draw.randint(1, 12)
+        stage.resize(size, keep=draw.randint(0, size), move_coordinator=draw.random() < 0.3)
+    stage.finish_right()
+    assert stage.term == 1
+    blocks = {(note["seat"], note["epoch"]): note["blocks"] for note in stage.notes("enter")}
+    computed = Counter(
+        (note["iteration"], block) for note in stage.notes("computed") for block in blocks[note["seat"], note["epoch"]]
+    )
+    assert computed == {(iteration, block): 1 for iteration in range(-1, 80) for block in range(12)}
+
+
+def test_large_state_moves_in_waves():
+    stage = Stage(Tangle(padding=8 << 20, iterations=30), 2)
+    stage.run_to(1)
+    stage.resize(4)
+    stage.settle()
+    assert len(stage.report.changes) == 1
+    assert len(stage.notes("epoch")) > 2
+    assert len(stage.report.members) == 4
+    stage.finish_right()
+
+
+def test_row_01_a_frozen_newcomer_is_dropped_while_the_job_carries_on():
+    """A worker that stalls while joining holds nobody up, and its slot is freed at a deadline."""
+    stage = Stage(Tangle(iterations=400), 3)
+    stage.run_to(2)
+    (newcomer,) = stage.resize(4)
+    newcomer.pause()
+    before = stage.report.iteration
+    stage.settle()
+    assert "not ready in time" in stage.report.declined
+    assert stage.report.iteration > before + 20
+    assert not newcomer.alive
+    stage.finish_right()
+    assert stage.term == 1
+
+
+def test_row_02_a_newcomer_that_dies_once_ready_is_dropped():
+    """Dying between saying "ready" and being named leaves one membership, without it."""
+    stage = Stage(Tangle(), 3)
+    stage.run_to(2)
+    (newcomer,) = stage.resize(4)
+    stage.ground.watchers.append(
+        lambda seat, action: seat is newcomer and sends(action, peer.Ready) and stage.kernel.after(0, newcomer.kill)
+    )
+    stage.settle()
+    assert stage.report.declined
+    assert len(stage.report.members) == 3
+    stage.finish_right()
+    assert stage.term == 1
+
+
+def test_row_04_a_leaver_is_held_until_its_blocks_are_acknowledged():
+    """However long the new owner takes, nobody is released before that."""
+    stage = Stage(Tangle(), 4)
+    stage.run_to(2)
+    before = set(stage.report.members)
+    stage.resize(1)
+    (stayer,) = stage.assignment.workers
+
+    def hold_up(seat, action):
+        if isinstance(action, Ship) and isinstance(action.head, peer.Move):
+            stage.seats[stayer].pause()
+
+    stage.ground.watchers.append(hold_up)
+    stage.run(15)
+    assert stage.notes("gave")
+    assert before <= set(stage.report.holding)
+    stage.ground.watchers.clear()
+    stage.seats[stayer].resume()
+    stage.settle()
+    stage.run(1)
+    assert [seat for seat in before if stage.seats[seat].alive] == [stayer]
+    stage.finish_right()
+    assert stage.term == 1
+
+
+def test_row_05_a_stuck_recipient_ends_the_handoff_in_bounded_time():
+    """A recipient that hangs while its machine looks well costs a rollback, and no data."""
+    stage = Stage(Tangle(), 3, stall_s=30)
+    stage.run_to(2)
+    (newcomer,) = stage.resize(4)
+    stage.ground.watchers.append(
+        lambda _, action: isinstance(action, Ship) and isinstance(action.head, peer.Move) and newcomer.pause()
+    )
+    assert stage.run(45, until=lambda: stage.term == 2)
+    stage.finish_right()
+
+
+def test_row_10_the_coordinator_and_the_first_worker_can_be_scaled_away():
+    """No seat is special: every one is replaced, with no rollback."""
+    stage = Stage(Tangle(), 3)
+    stage.run_to(2)
+    founders = list(stage.seats.values())
+    stage.resize(3, keep=0, move_coordinator=True)
+    stage.settle()
+    assert stage.run(5, until=lambda: not any(seat.alive for seat in founders))
+    stage.finish_right()
+    assert stage.term == 1
+
+
+def test_an_assignment_that_names_a_released_seat_is_declined():
+    stage = Stage(Tangle(), 4)
+    stage.run_to(2)
+    before = list(stage.assignment.workers)
+    stage.resize(2)
+    stage.settle()
+    stage.run(1)
+    stage._assign(before, stage.report.seat)
+    stage.settle()
+    assert stage.report.declined
+    assert len(stage.report.members) == 2
+    stage.finish_right()

@@ -1,0 +1,77 @@
+import pytest
+
+from tests.runtime.stage import Stage
+from tests.sim.tangle import Tangle
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_workers_killed_among_resizes_cost_only_time(seed):
+    stage = Stage(Tangle(iterations=100), 4, seed)
+    draw = stage.kernel.random
+    for _ in range(6):
+        if stage.run(draw.uniform(0.5, 12)):
+            break
+        if stage.report:
+            stage.resize(draw.randint(1, 8), move_coordinator=draw.random() < 0.3)
+        stage.run(draw.uniform(0, 1))
+        draw.choice([seat for seat in stage.seats.values() if seat.alive and seat.order.role == "worker"]).kill()
+    stage.finish_right()
+
+
+def test_a_reset_link_between_members_starts_a_new_term():
+    stage = Stage(Tangle(), 3)
+    stage.run_to(5)
+    one, other, _ = stage.report.members
+    stage.seats[one].reset_link(other)
+    stage.finish_right()
+    assert stage.term == 2
+
+
+def test_messages_that_never_arrive_start_a_new_term():
+    stage = Stage(Tangle(), 6)
+    stage.run_to(5)
+    stage.kernel.cuts.add(("host1", "host2"))
+    assert stage.run(45, until=lambda: stage.term == 2)
+    stage.finish_right()
+
+
+@pytest.mark.parametrize("victim", ["manifest", "state"])
+def test_a_damaged_checkpoint_is_never_restored(victim):
+    stage = Stage(Tangle(iterations=200), 3)
+    assert stage.run(until=lambda: len(stage.saves) == 2)
+    good, bad = stage.saves
+    state = next(extent for extent in stage.shelf.manifest(bad).extents if extent.kind == "state")
+    key = bad.key if victim == "manifest" else state.key
+    data = bytearray(stage.ground.blobs.objects[key])
+    data[len(data) // 2] ^= 1
+    stage.ground.blobs.objects[key] = bytes(data)
+    stage.seats[stage.report.members[0]].kill()
+    stage.finish_right()
+    assert min(note["iteration"] for note in stage.notes("computed") if note["term"] == 3) == good.iteration
+    assert not [note for note in stage.notes("computed") if note["term"] == 2]
+
+
+def test_a_store_that_is_down_delays_saving_visibly_and_loses_nothing():
+    stage = Stage(Tangle(iterations=150), 3)
+    stage.ground.blobs.down = True
+    assert not stage.run(2000)
+    assert (stage.report.iteration, stage.report.save_trouble, stage.saves) == (150, "the store is down", [])
+    stage.ground.blobs.down = False
+    stage.finish_right()
+    assert stage.term == 1
+
+
+def test_a_job_iterates_on_while_no_controller_records_its_saves():
+    stage = Stage(Tangle(iterations=150), 3)
+    stage.recording = False
+    stage.run_to(150)
+    stage.recording = True
+    stage.finish_right()
+
+
+def test_old_checkpoints_are_collected():
+    stage = Stage(Tangle(iterations=300), 3)
+    assert stage.run(until=lambda: len(stage.saves) == 5)
+    stage.run(2)
+    kept = {int(key.split("/")[3].split("-")[0]) for key in stage.ground.blobs.keys("jobs/j/state/")}
+    assert kept == {save.iteration for save in stage.saves[-2:]}

@@ -1,0 +1,241 @@
+"""Shells that run the real worker and coordinator in virtual time. Every message goes through the real codec."""
+
+import msgspec
+
+from ebbtide.protocol import peer
+from ebbtide.protocol.control import BEAT_S
+from ebbtide.runtime import actions
+from ebbtide.runtime.coordinator.core import Coordinator
+from ebbtide.runtime.worker.core import Worker
+from ebbtide.store.blobs import BlobsError, MissingBlobError
+from ebbtide.store.checkpoint import DamagedError, Shelf
+from tests.sim.kernel import Process
+
+_decode = msgspec.msgpack.Decoder(peer.PeerMessage).decode
+
+
+class MemoryBlobs:
+    def __init__(self):
+        self.objects = {}
+        self.down = False
+
+    def _reach(self):
+        if self.down:
+            raise BlobsError("the store is down")
+
+    def put(self, key, parts):
+        self._reach()
+        assert key not in self.objects, "a key is never written twice"
+        self.objects[key] = b"".join(parts)
+
+    def get(self, key, offset=0, length=None):
+        self._reach()
+        if key not in self.objects:
+            raise MissingBlobError(key)
+        return self.objects[key][offset:][:length]
+
+    def keys(self, prefix):
+        self._reach()
+        return [key for key in self.objects if key.startswith(prefix)]
+
+    def delete(self, keys):
+        self._reach()
+        for key in keys:
+            self.objects.pop(key, None)
+
+
+class Ground:
+    """What the seats of a simulation share: who listens where, the checkpoint store, and the history."""
+
+    def __init__(self, kernel):
+        self.kernel = kernel
+        self.listeners = {}
+        self.blobs = MemoryBlobs()
+        self.history = []
+        self.watchers = []  # each is called with (seat, action) before the action is carried out
+        self._ports = 0
+
+    def listen(self, seat):
+        self._ports += 1
+        self.listeners[f"{seat.host}:{self._ports}"] = seat
+        return self._ports
+
+
+class SeatShell(Process):
+    def __init__(self, ground, host, order):
+        super().__init__(ground.kernel, host)
+        self.ground, self.order = ground, order
+        self.port = ground.listen(self)
+        self.shelf = Shelf(ground.blobs, order.job)
+        self.places = {}
+        self.links = {}
+        self.lost = set()
+
+    def act(self):
+        while self.alive and (todo := self.core.take_actions()):
+            for action in todo:
+                for watcher in list(self.ground.watchers):
+                    watcher(self, action)
+                if not self.alive:
+                    return
+                self.carry_out(action)
+
+    def carry_out(self, action):
+        match action:
+            case actions.Send():
+                for seat in action.seats:
+                    self.send(seat, action.message)
+            case actions.Connect():
+                self.places |= action.places
+                for seat in action.seats:
+                    if other := self.link(seat):
+                        self.kernel.stream(self, other, self.kernel.stream, other, self, self.core.on_connected, seat)
+            case actions.Note():
+                who = {"role": self.order.role, "job": self.order.job, "term": self.order.term, "seat": self.order.seat}
+                self.ground.history.append({"e": action.event, "t": self.kernel.now, **who, **action.facts})
+            case _:
+                raise AssertionError(action)
+
+    def link(self, seat):
+        if seat not in self.links and seat not in self.lost:
+            other = self.links[seat] = self.ground.listeners[self.places[seat].address]
+            assert (other.order.job, other.order.term, other.order.seat) == (self.order.job, self.order.term, seat)
+            if other.alive and self.order.seat not in other.lost:
+                other.links.setdefault(self.order.seat, self)
+            elif other.announces_death:
+                self.kernel.stream(other, self, self.close, seat)
+        return None if seat in self.lost else self.links[seat]
+
+    def send(self, seat, message, lane=0):
+        if other := self.link(seat):
+            frame = msgspec.msgpack.encode(message)
+            self.kernel.stream(self, other, other.receive, self.order.seat, frame, lane=lane)
+
+    def receive(self, sender, frame):
+        if sender not in self.lost:
+            self.on_message(sender, _decode(frame))
+
+    def close(self, seat):
+        if seat not in self.lost:
+            self.lost.add(seat)
+            self.on_link_lost(seat)
+
+    def reset_link(self, seat):
+        """Whatever is in flight either way is lost."""
+        other = self.links[seat]
+        self.handle(self.close, seat)
+        other.after(self.kernel.latency(), other.close, self.order.seat)
+
+    announces_death = True
+
+    def kill(self, silently=False):
+        """A killed process's links close. Those of a machine that vanishes just go quiet."""
+        if self.alive:
+            super().kill()
+            self.announces_death = not silently
+            for other in [] if silently else self.links.values():
+                self.kernel.stream(self, other, other.close, self.order.seat)
+
+    def errand(self, work):
+        def attempt():
+            try:
+                if (self.host, "store") in self.kernel.cuts:
+                    raise BlobsError("the store is out of reach")
+                work()
+            except BlobsError as error:
+                self.on_store_delayed(str(error))
+                self.after(1.0, attempt)
+            except DamagedError as error:
+                self.on_damaged(str(error))
+
+        self.after(10 * self.kernel.latency(), attempt)
+
+
+class WorkerShell(SeatShell):
+    STRETCH_S = 0.02
+
+    def __init__(self, ground, host, order, job):
+        super().__init__(ground, host, order)
+        self.speed = 1.0
+        self._spent_s = 0.0
+        self._busy = False
+        self.core = Worker(job, order.seat, self._clock)
+        self.on_message, self.on_damaged = self.core.on_message, self.core.on_damaged
+        self.on_store_delayed = self.core.on_store_delayed
+
+    def _clock(self):
+        self._spent_s += self.STRETCH_S / self.speed
+        return self._spent_s
+
+    def on_link_lost(self, seat):
+        self.core.on_link_lost(seat, "reset")
+
+    def act(self):
+        super().act()
+        if self.core.runnable and not self._busy:
+            self._busy = True
+            self.after(self.STRETCH_S / self.speed, self._compute)
+
+    def _compute(self):
+        self._busy = False
+        if self.core.runnable:
+            self.core.compute()
+
+    def carry_out(self, action):
+        match action:
+            case actions.Ship():
+                parcel = peer.Parcel(action.head, memoryview(b"".join(action.parts)))
+                self.send(action.seat, parcel, lane=self.kernel.random.randrange(2))
+            case actions.Store():
+                at, term = action.iteration, self.order.term
+                self.errand(lambda: self.core.on_stored(at, self.shelf.store(at, term, action.pieces)))
+            case actions.Fetch():
+                self.errand(lambda: self._fetch(action.extents))
+            case _:
+                super().carry_out(action)
+
+    def _fetch(self, extents):
+        for piece in sorted(self.shelf.read(extents), key=lambda piece: piece.kind):
+            self.kernel.stream(self, self, self.core.on_fetched, piece)
+
+
+class CoordinatorShell(SeatShell):
+    """`report` is called with each report for the controller."""
+
+    def __init__(self, ground, host, order, spec, report, speed=1.0):
+        super().__init__(ground, host, order)
+        self.core = Coordinator(order, spec, speed, self.kernel.now)
+        self.report = report
+        self.after(self.kernel.latency(), self._tick)
+
+    def _tick(self):
+        self.after(BEAT_S, self._tick)
+        self.core.tick(self.kernel.now)
+
+    def on_directive(self, directive):
+        self.core.on_directive(self.kernel.now, directive)
+
+    def on_message(self, sender, message):
+        self.core.on_message(self.kernel.now, sender, message)
+
+    def on_link_lost(self, seat):
+        self.core.on_link_lost(self.kernel.now, seat, "reset")
+
+    def on_store_delayed(self, cause):
+        self.core.on_store_delayed(self.kernel.now, cause)
+
+    def on_damaged(self, cause):
+        self.core.on_damaged(self.kernel.now, cause)
+
+    def carry_out(self, action):
+        match action:
+            case actions.Report():
+                self.report(action.report)
+            case actions.FetchManifest():
+                self.errand(lambda: self.core.on_manifest(self.kernel.now, self.shelf.manifest(action.ref)))
+            case actions.Commit():
+                self.errand(lambda: self.core.on_committed(self.kernel.now, *self.shelf.commit(action.draft)))
+            case actions.Sweep():
+                self.errand(lambda: self.shelf.sweep(action.keep_from))
+            case _:
+                super().carry_out(action)
