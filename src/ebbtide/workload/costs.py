@@ -24,7 +24,8 @@ def iteration_noise(job: Job, seed: int) -> NDArray[np.float64]:
     for _ in range(job.iterations - 1):
         z = rho * z + fresh_part * inverse(draw())
         logs.append(z)
-    return np.exp(sigma * np.array(logs) - sigma * sigma / 2)
+    factors: NDArray[np.float64] = np.exp(sigma * np.array(logs) - sigma * sigma / 2)
+    return factors
 
 
 class Costs:

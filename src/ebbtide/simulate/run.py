@@ -1,0 +1,72 @@
+"""`simulate`: a whole workload in virtual time."""
+
+import os
+from collections.abc import Mapping
+
+from ebbtide.policy.registry import DEFAULT_POLICY, make_policy
+from ebbtide.pool.settings import PoolSettings
+from ebbtide.simulate.faults import Faults
+from ebbtide.simulate.job import Charges
+from ebbtide.simulate.shards import Shard, Shards
+from ebbtide.simulate.world import Trace, World
+from ebbtide.workload.format import Workload
+from ebbtide.workload.report import Report
+
+AFTERMATH_S = 120.0  # what still runs this long after the last job is reported as left
+GIVE_UP_S = 6 * 3600.0  # with no job running for this long, and no change to come, the rest are reported unfinished
+JOBS_PER_PROCESS = 12
+MOST_PROCESSES = 16
+
+
+def simulate(
+    workload: Workload,
+    policy: str = DEFAULT_POLICY,
+    options: Mapping[str, float] | None = None,
+    *,
+    processes: int | None = None,
+    charges: Charges | None = None,
+    settings: PoolSettings | None = None,
+    trace: Trace | None = None,
+) -> Report:
+    """The same arguments give the same report, whatever `processes` is. Raises ValueError for a bad policy."""
+    make_policy(policy, options)
+    if processes is None:
+        processes = max(1, min(len(os.sched_getaffinity(0)), MOST_PROCESSES, len(workload.jobs) // JOBS_PER_PROCESS))
+    elif processes < 1:
+        raise ValueError(f"processes must be 1 or more, not {processes}")
+    cloud = workload.cloud
+    settings = settings or PoolSettings(cloud.slots_per_machine, cloud.quota, cloud.boot_s[1])
+    shards = Shards(Shard(workload, policy, options or {}, charges or Charges()), processes)
+    try:
+        world = World(workload, settings, shards, trace)
+        faults = Faults(workload, world)
+        _play(workload, world, faults)
+    finally:
+        shards.close()
+
+    minutes = sum(machine.minutes(world.now) for machine in world.cloud.books.machines.values())
+    parts = {part: seconds / cloud.slots_per_machine / 60 for part, seconds in world.slot_seconds.items()}
+    counts = world.counts
+    details = {
+        "minutes": {part: round(m, 2) for part, m in (parts | {"rounding": minutes - sum(parts.values())}).items()},
+        "machines_launched": len(world.cloud.books.machines),
+        "launch_calls": world.cloud.launch_calls,
+        "moves": counts["moves"],
+        "coordinator_moves": counts["coordinator_moves"],
+        "machines_per_job": round(counts["job_machine_seconds"] / max(1, counts["job_seconds"]), 2),
+    }
+    left, leak_s = len(world.cloud.running), world.cloud.longest_leak_s
+    return Report("simulate", policy, minutes, left, leak_s, faults.fired, world.outcomes, workload.name, details)
+
+
+def _play(workload: Workload, world: World, faults: Faults) -> None:
+    hope_s = max(workload.cloud.capacity[-1][0], *(job.submit_s for job in workload.jobs))
+    while not world.done and world.now < hope_s + GIVE_UP_S:
+        world.skip_idle_time(faults.next_at_s)
+        faults.strike()
+        world.tick()
+        if any(run.machines() for run in world.runs.values()):
+            hope_s = max(hope_s, world.now)
+    end_s = world.now + AFTERMATH_S
+    while world.cloud.running and world.now < end_s:
+        world.tick()

@@ -1,0 +1,194 @@
+"""The jobs of a simulation, dealt over processes. Jobs never touch each other, so the deal cannot change a result."""
+
+import multiprocessing
+import traceback
+from collections.abc import Mapping, Sequence
+from multiprocessing.connection import Connection
+
+import msgspec
+from msgspec import Struct
+
+from ebbtide.policy.base import Wish
+from ebbtide.policy.registry import make_policy
+from ebbtide.simulate.job import Charges, VirtualJob
+from ebbtide.workload.format import Workload
+from ebbtide.workload.report import Resize
+
+REFRESH_S = 10.0  # a job that wants nothing new is heard this often, for its slack
+
+
+class Assign(Struct, tag=True, array_like=True):
+    job: int
+    workers: dict[int, str]
+
+
+class Crash(Struct, tag=True, array_like=True):
+    job: int
+
+
+class Stall(Struct, tag=True, array_like=True):
+    job: int
+    seconds: float
+
+
+class Slow(Struct, tag=True, array_like=True):
+    machine: str
+    factor: float
+
+
+class Forget(Struct, tag=True, array_like=True):
+    """The controller was replaced, and its policies with it."""
+
+
+Order = Assign | Crash | Stall | Slow | Forget
+
+
+class Tick(Struct, array_like=True):
+    now: float  # when the orders take effect
+    until: float
+    boot_s: float | None  # None while no controller decides
+    orders: list[Order]
+
+
+class Ending(Struct, array_like=True):
+    started_s: float
+    finished_s: float
+    rollbacks: int
+    resizes: list[Resize]
+
+
+class News(Struct, array_like=True):
+    job: int
+    changing: bool
+    wish: Wish | None = None
+    ending: Ending | None = None
+
+
+class _Tracked(Struct):
+    job: VirtualJob
+    asked: int
+    decided_iteration: int = -1
+    told: tuple[object, ...] = ()
+    told_at: float = 0.0
+
+
+class Shard:
+    def __init__(self, workload: Workload, policy: str, options: Mapping[str, float], charges: Charges) -> None:
+        self._workload, self._policy, self._options, self._charges = workload, policy, options, charges
+        self._jobs: dict[int, _Tracked] = {}
+        self._slow: dict[str, float] = {}
+
+    def tick(self, tick: Tick) -> list[News]:
+        for order in tick.orders:
+            self._obey(tick.now, order)
+        news = []
+        for index, tracked in list(self._jobs.items()):
+            job = tracked.job
+            job.advance(tick.until)
+            if job.started_s is not None and job.finished_s is not None:
+                resizes = msgspec.convert(job.resizes, list[Resize], from_attributes=True)
+                news.append(News(index, False, ending=Ending(job.started_s, job.finished_s, job.rollbacks, resizes)))
+                del self._jobs[index]
+                continue
+            wish, told = None, (job.changing, *tracked.told[1:])
+            if tick.boot_s is not None and job.iteration != tracked.decided_iteration:
+                wish = job.decide(tick.until, tracked.asked, tick.boot_s)
+                tracked.asked, tracked.decided_iteration = wish.size, job.iteration
+                told = (job.changing, wish.size, wish.standby, wish.avoid)
+            waiting = tracked.asked > len(job.members)
+            if told != tracked.told or (wish and (waiting or tick.until - tracked.told_at >= REFRESH_S)):
+                tracked.told, tracked.told_at = told, tick.until
+                news.append(News(index, job.changing, wish))
+        return news
+
+    def _obey(self, now: float, order: Order) -> None:
+        match order:
+            case Assign(index, workers):
+                if index not in self._jobs:
+                    spec, policy = self._workload.jobs[index], make_policy(self._policy, self._options)
+                    job = VirtualJob(spec, self._workload.seed, policy, self._charges)
+                    self._jobs[index] = _Tracked(job, spec.workers)
+                    for machine, factor in self._slow.items():
+                        job.slow(machine, factor)
+                self._jobs[index].job.assign(now, workers)
+                self._jobs[index].told = ()
+            case Crash(index):
+                self._jobs[index].job.crash(now)
+            case Stall(index, seconds):
+                self._jobs[index].job.stall(now, seconds)
+            case Slow(machine, factor):
+                self._slow[machine] = factor
+                for tracked in self._jobs.values():
+                    tracked.job.slow(machine, factor)
+            case Forget():
+                for tracked in self._jobs.values():
+                    tracked.job.forget()
+                    tracked.told = ()
+
+
+def _serve(shard: Shard, pipe: Connection, others: Sequence[Connection]) -> None:
+    for other in others:
+        other.close()  # or no shard would see the end of its pipe when the parent dies
+    decode = msgspec.msgpack.Decoder(Tick).decode
+    try:
+        while True:
+            tick = decode(pipe.recv_bytes())
+            try:
+                answer: list[News] | str = shard.tick(tick)
+            except Exception:
+                answer = traceback.format_exc()
+            pipe.send_bytes(msgspec.msgpack.encode(answer))
+    except (EOFError, ConnectionError, KeyboardInterrupt):
+        return
+
+
+class Shards:
+    """With one shard, the jobs run in this process."""
+
+    def __init__(self, shard: Shard, count: int) -> None:
+        self._local = shard
+        self._pipes: list[Connection] = []
+        self._processes = []
+        self._home: dict[int, int] = {}
+        self._jobs_in = [0] * count
+        self._decode = msgspec.msgpack.Decoder(list[News] | str).decode
+        context = multiprocessing.get_context("fork")
+        for _ in range(count if count > 1 else 0):
+            ours, theirs = context.Pipe()
+            self._pipes.append(ours)
+            self._processes.append(context.Process(target=_serve, args=(shard, theirs, self._pipes), daemon=True))
+            self._processes[-1].start()
+            theirs.close()
+
+    def tick(self, tick: Tick) -> list[News]:
+        news = self._spread(tick) if self._pipes else self._local.tick(tick)
+        return sorted(news, key=lambda item: item.job)
+
+    def _spread(self, tick: Tick) -> list[News]:
+        orders: list[list[Order]] = [[] for _ in self._pipes]
+        for order in tick.orders:
+            if isinstance(order, Slow | Forget):
+                for theirs in orders:
+                    theirs.append(order)
+                continue
+            if order.job not in self._home:
+                self._home[order.job] = self._jobs_in.index(min(self._jobs_in))
+                self._jobs_in[self._home[order.job]] += 1
+            orders[self._home[order.job]].append(order)
+        awake = [shard for shard, theirs in enumerate(orders) if theirs or self._jobs_in[shard]]
+        for shard in awake:
+            self._pipes[shard].send_bytes(msgspec.msgpack.encode(msgspec.structs.replace(tick, orders=orders[shard])))
+        news: list[News] = []
+        for shard in awake:
+            answer = self._decode(self._pipes[shard].recv_bytes())
+            if isinstance(answer, str):
+                raise RuntimeError(f"a simulated job failed:\n{answer}")
+            self._jobs_in[shard] -= sum(item.ending is not None for item in answer)
+            news += answer
+        return news
+
+    def close(self) -> None:
+        for pipe in self._pipes:
+            pipe.close()
+        for process in self._processes:
+            process.join()

@@ -1,0 +1,226 @@
+"""One simulated deployment, a second at a time: the controller's loop round the real ledger and allocator."""
+
+from collections import Counter
+from collections.abc import Callable
+
+from msgspec import Struct
+
+from ebbtide.control.settings import Tuning
+from ebbtide.policy.base import Wish
+from ebbtide.pool.allocator import Allocator
+from ebbtide.pool.glue import demand_of, reseat, slots_of
+from ebbtide.pool.ledger import Ledger
+from ebbtide.pool.machines import State
+from ebbtide.pool.plan import Demand, Grant, Stage
+from ebbtide.pool.settings import PoolSettings
+from ebbtide.protocol.jobs import Limits
+from ebbtide.simulate.cloud import VirtualCloud
+from ebbtide.simulate.shards import Assign, Crash, Forget, News, Order, Shards, Tick
+from ebbtide.workload.format import Workload
+from ebbtide.workload.report import JobOutcome
+
+TICK_S = 1.0
+
+Trace = Callable[[float, str, str], None]  # when, about which job or machine, and what
+
+
+class Run(Struct):
+    """The controller's view of one job."""
+
+    index: int
+    limits: Limits
+    outcome: JobOutcome
+    stage: Stage = Stage.NEW
+    members: dict[int, str] = {}
+    target: dict[int, str] | None = None  # an assignment in flight
+    coordinator: str | None = None
+    old_coordinator: str | None = None
+    next_seat: int = 0
+    changing: bool = False
+    wish: Wish | None = None
+    broken_until: float | None = None  # its term is broken, and the controller will know by then
+    demand: Demand | None = None  # None when it must be stated afresh
+
+    @property
+    def held(self) -> dict[int, str]:
+        return {} if self.stage is Stage.RECOVERING else self.members | (self.target or {})
+
+    def machines(self) -> set[str]:
+        """Those whose loss breaks its term."""
+        if self.stage is not Stage.RUNNING or self.coordinator is None:
+            return set()
+        return {*self.members.values(), self.old_coordinator or self.coordinator}
+
+
+class World:
+    def __init__(self, workload: Workload, settings: PoolSettings, shards: Shards, trace: Trace | None) -> None:
+        self.now = 0.0
+        self.cloud = VirtualCloud(workload)
+        self.outcomes = [JobOutcome(job.name, job.submit_s) for job in workload.jobs]
+        self.runs: dict[str, Run] = {}
+        self.orders: list[Order] = []
+        self.down_until = 0.0  # the controller's
+        self.silent_until: dict[str, float] = {}  # machines that are frozen, cut off or dead
+        self.slot_seconds = dict.fromkeys(("working", "warming", "booting", "idle"), 0.0)
+        self.counts: Counter[str] = Counter()
+
+        self._workload, self._settings, self._shards, self._trace = workload, settings, shards, trace
+        self._arrivals = sorted(range(len(workload.jobs)), key=lambda i: (-workload.jobs[i].submit_s, -i))
+        self._records: dict[str, bytes] = {}
+        self._spells = 0
+        self._ledger: Ledger | None = None
+        self._allocator = Allocator()
+        self._unheard: dict[str, float] = {}  # machines that are up or were, and since when they have not been heard
+
+    @property
+    def done(self) -> bool:
+        return not self._arrivals and not self.runs
+
+    def tick(self) -> None:
+        now = self.now
+        while self._arrivals and self._workload.jobs[self._arrivals[-1]].submit_s <= now:
+            index = self._arrivals.pop()
+            job = self._workload.jobs[index]
+            self.runs[job.name] = Run(index, job.limits, self.outcomes[index])
+        self._unheard.update((machine.id, now) for machine in self.cloud.boot(now))
+        ledger = self._control() if now >= self.down_until else None
+        self._account(ledger)
+        news = self._shards.tick(Tick(now, now + TICK_S, ledger.boot_s if ledger else None, self.orders))
+        self.orders = []
+        self.now += TICK_S
+        for item in news:
+            self._hear(item)
+
+    def skip_idle_time(self, until: float) -> None:
+        """With no job and no machine, nothing happens before the next submission."""
+        if self._arrivals and not self.runs and not self.cloud.running:
+            self.now = max(self.now, min(until, self._workload.jobs[self._arrivals[-1]].submit_s) // TICK_S * TICK_S)
+
+    def kill_controller(self) -> None:
+        self._ledger = None
+        self.orders.append(Forget())
+
+    def silence(self, machine: str, until: float) -> None:
+        self.silent_until[machine] = until
+        self._unheard.setdefault(machine, self.now)
+
+    def break_term(self, run: Run, noticed_in_s: float) -> None:
+        if run.broken_until is None:
+            self.orders.append(Crash(run.index))
+            run.broken_until, run.demand = self.now + noticed_in_s, None
+
+    def _control(self) -> Ledger:
+        now = self.now
+        if self._ledger is None:
+            self._spells += 1
+            self._ledger, self._allocator = Ledger(self._settings, now, f"s{self._spells}", self._records), Allocator()
+            serving = [m.id for m in self._ledger.machines.values() if m.state in (State.UP, State.DRAINING)]
+            self._unheard.update(dict.fromkeys(serving, now))
+        ledger = self._ledger
+        self._listen(ledger)
+        plan = self._allocator.plan(now, ledger, [self._demand(run) for run in self.runs.values()])
+        for grant in plan.grants:
+            self._grant(grant)
+        ledger.carry_out(now, plan)
+        actions = ledger.step(now)
+        for key, value in actions.writes.items():
+            if value is None:
+                self._records.pop(key, None)
+            else:
+                self._records[key] = value
+        for machine in actions.lost:
+            for run in self.runs.values() if machine not in plan.release else ():
+                if machine in run.machines() or machine in run.held.values():
+                    self.break_term(run, 0.0)
+        for note in actions.notes if self._trace else ():
+            self._say(note.machine or "pool", f"{note.kind}: {note.text}")
+        self.cloud.answer(now, ledger, actions)
+        return ledger
+
+    def _listen(self, ledger: Ledger) -> None:
+        now, patience_s = self.now, Tuning().silence_s
+        for name, since in list(self._unheard.items()):
+            machine = self.cloud.running.get(name)
+            if machine is not None and now >= self.silent_until.get(name, 0.0):
+                ledger.heard(now, name, machine.token, self._settings.slots_per_machine)
+                del self._unheard[name]
+            elif now - since >= patience_s:
+                ledger.lost(now, name, f"silent for {now - since:.0f} s")
+                del self._unheard[name]
+            else:
+                ledger.quiet(name)
+
+    def _demand(self, run: Run) -> Demand:
+        if run.broken_until is not None and self.now >= run.broken_until:
+            run.stage, run.target, run.old_coordinator, run.changing = Stage.RECOVERING, None, None, False
+            run.broken_until = run.demand = None
+        if run.demand is None:
+            run.demand = demand_of(
+                run.outcome.name,
+                run.limits,
+                run.stage,
+                run.outcome.submitted_s,
+                run.wish,
+                slots_of(run.members),
+                slots_of(run.held),
+                run.coordinator,
+                [run.old_coordinator] if run.old_coordinator else [],
+                busy=run.changing or run.target is not None or run.broken_until is not None,
+            )
+        return run.demand
+
+    def _grant(self, grant: Grant) -> None:
+        run = self.runs[grant.job]
+        running = run.stage is Stage.RUNNING
+        seats, run.next_seat = reseat(run.members if running else {}, grant.workers, run.next_seat)
+        if running and grant.coordinator != run.coordinator:
+            run.old_coordinator = run.coordinator
+            self.counts["coordinator_moves"] += 1
+        if running and len(seats) == len(run.members):
+            self.counts["moves"] += seats != run.members
+        if not running:
+            run.members = seats
+        run.stage, run.target, run.coordinator, run.demand = Stage.RUNNING, seats, grant.coordinator, None
+        self.orders.append(Assign(run.index, seats))
+        self._say(grant.job, grant.reason)
+
+    def _hear(self, news: News) -> None:
+        outcome = self.outcomes[news.job]
+        run = self.runs[outcome.name]
+        if ending := news.ending:
+            outcome.started_s, outcome.finished_s = ending.started_s, ending.finished_s
+            outcome.rollbacks, outcome.resizes = ending.rollbacks, ending.resizes
+            del self.runs[outcome.name]
+            self._say(outcome.name, "finished")
+            return
+        run.wish, run.changing, run.demand = news.wish or run.wish, news.changing, None
+        if run.target is not None and not news.changing and run.broken_until is None:
+            run.members, run.target, run.old_coordinator = run.target, None, None
+
+    def _account(self, ledger: Ledger | None) -> None:
+        """Where the bill goes, and which machines nobody cares for."""
+        running, slots = self.cloud.running, self._settings.slots_per_machine
+        working = [run for run in self.runs.values() if run.stage is Stage.RUNNING]
+        members = sum(len(run.members) for run in working)
+        moving = sum(len(run.held) - len(run.members) for run in working if run.target is not None)
+        booting = sum(machine.up_s is None for machine in running.values())
+        self.slot_seconds["working"] += members * TICK_S
+        self.slot_seconds["warming"] += moving * TICK_S
+        self.slot_seconds["booting"] += booting * slots * TICK_S
+        self.slot_seconds["idle"] += ((len(running) - booting) * slots - members - moving) * TICK_S
+        self.counts["job_seconds"] += len(working)
+        self.counts["job_machine_seconds"] += sum(len(run.demand.members) for run in working if run.demand)
+
+        if ledger is not None:
+            leaking = running.keys() - ledger.machines.keys() if ledger.launches else set()
+        else:
+            serving = [run.machines() for run in working if run.broken_until is None]
+            leaking = set(running).difference(*serving)
+        self.cloud.watch_leaks(self.now, leaking, abandoned=ledger is None)
+        if ledger is None:
+            for machine in leaking - running.keys():
+                self._unheard.setdefault(machine, self.now)
+
+    def _say(self, subject: str, text: str) -> None:
+        if self._trace:
+            self._trace(self.now, subject, text)
