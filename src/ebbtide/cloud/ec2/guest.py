@@ -1,0 +1,118 @@
+"""What runs on an EC2 machine: it marks the machine as enlisted, runs the agent and passes on a spot notice.
+
+When it exits, systemd powers the machine off. The mark comes before the agent, so a machine that the reaper may end
+has never been given work, however long the tagging call is throttled.
+"""
+
+import asyncio
+import logging
+import random
+import sys
+from collections.abc import Awaitable, Callable
+from datetime import datetime
+from pathlib import Path
+from typing import TypeVar
+
+import aiohttp
+import boto3
+import botocore.session
+import msgspec
+from botocore.config import Config
+from botocore.exceptions import BotoCoreError, ClientError
+
+from ebbtide.agent.settings import PREEMPTED_FILE, Settings
+from ebbtide.cloud.ec2.launch import ENLISTED_TAG, GuestSettings
+from ebbtide.service import ServiceError, run_service
+
+T = TypeVar("T")
+
+NOTICE_POLL_S = 2.0
+PATIENCE_S = 60.0  # for each step of the start
+RETRY_S = 2.0
+
+_TROUBLE = (aiohttp.ClientError, TimeoutError, BotoCoreError, ClientError)
+
+log = logging.getLogger(__name__)
+
+
+class _Document(msgspec.Struct, rename="camel"):
+    instance_id: str
+    private_ip: str
+    region: str
+    pending_time: datetime
+
+
+async def serve(guest: GuestSettings) -> None:
+    folder = Path(guest.directory)
+    async with aiohttp.ClientSession(guest.metadata_url, timeout=aiohttp.ClientTimeout(5)) as metadata:
+        text = await _insist("read its metadata", lambda: _ask(metadata, "dynamic/instance-identity/document"))
+        document = msgspec.json.decode(text, type=_Document)
+        await _insist("mark itself as enlisted", lambda: asyncio.to_thread(_mark, guest, document))
+        settings = Settings(
+            machine=document.instance_id,
+            host=document.private_ip,
+            slots=guest.slots,
+            directory=guest.directory,
+            enlistment=guest.enlistment,
+            launched_at=document.pending_time.timestamp(),
+        )
+        path = folder / "agent.json"
+        path.touch(0o600)
+        path.write_bytes(msgspec.json.encode(settings))
+        agent = await asyncio.create_subprocess_exec(sys.executable, "-m", "ebbtide.agent", path)
+        watching = asyncio.create_task(_await_notice(metadata, folder / PREEMPTED_FILE))
+        try:
+            await agent.wait()
+        finally:
+            watching.cancel()
+            if agent.returncode is None:
+                agent.terminate()
+                await agent.wait()
+    if agent.returncode:
+        raise ServiceError(f"the agent ended with status {agent.returncode}")
+
+
+async def _ask(metadata: aiohttp.ClientSession, path: str) -> bytes:
+    lifetime = {"X-aws-ec2-metadata-token-ttl-seconds": "60"}
+    async with metadata.put("/latest/api/token", headers=lifetime, raise_for_status=True) as response:
+        pass_header = {"X-aws-ec2-metadata-token": await response.text()}
+    async with metadata.get(f"/latest/{path}", headers=pass_header, raise_for_status=True) as response:
+        return await response.read()
+
+
+def _mark(guest: GuestSettings, document: _Document) -> None:
+    session = botocore.session.get_session()
+    session.set_config_variable("ec2_metadata_service_endpoint", guest.metadata_url)  # for the profile's credentials
+    config = Config(retries={"total_max_attempts": 1}, connect_timeout=5, read_timeout=10)
+    ec2 = boto3.Session(botocore_session=session).client(
+        "ec2", document.region, endpoint_url=guest.endpoint, config=config
+    )
+    ec2.create_tags(Resources=[document.instance_id], Tags=[{"Key": ENLISTED_TAG, "Value": "true"}])
+
+
+async def _insist(what: str, attempt: Callable[[], Awaitable[T]]) -> T:
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + PATIENCE_S
+    while True:
+        try:
+            return await attempt()
+        except _TROUBLE as error:
+            if loop.time() > deadline:
+                raise ServiceError(f"the machine could not {what}: {error}") from error
+            log.warning("could not %s, and will try again: %s", what, error)
+        await asyncio.sleep(random.uniform(0, RETRY_S))  # a whole launch's machines come up together
+
+
+async def _await_notice(metadata: aiohttp.ClientSession, notice: Path) -> None:
+    while True:
+        try:
+            await _ask(metadata, "meta-data/spot/instance-action")  # not found, until notice is given
+        except _TROUBLE:
+            await asyncio.sleep(NOTICE_POLL_S)
+        else:
+            notice.touch()
+            return
+
+
+if __name__ == "__main__":
+    run_service(GuestSettings, serve)

@@ -1,0 +1,74 @@
+"""What a launch asks of EC2, and what it tells the machines. One token always gives the very same request."""
+
+import hashlib
+import shlex
+from typing import Any
+
+import msgspec
+
+from ebbtide.cloud.provider import Enlistment
+from ebbtide.cloud.spec import Ec2Spec
+
+DEPLOYMENT_TAG = "ebbtide:deployment"
+TOKEN_TAG = "ebbtide:token"
+ENLISTED_TAG = "ebbtide:enlisted"
+
+
+class GuestSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """For `python -m ebbtide.cloud.ec2.guest`. It travels as user data, so it holds no key to the cloud."""
+
+    enlistment: Enlistment
+    slots: int
+    directory: str
+    metadata_url: str
+    endpoint: str | None
+
+
+def run_request(spec: Ec2Spec, deployment: str, token: str, count: int, enlistment: Enlistment) -> dict[str, Any]:
+    tags = {"Name": f"ebbtide-{deployment}", **spec.tags, DEPLOYMENT_TAG: deployment, TOKEN_TAG: token}
+    tag_list = [{"Key": key, "Value": value} for key, value in sorted(tags.items())]
+    request: dict[str, Any] = {
+        # Client tokens have at most 64 characters, and are shared by every deployment of the account.
+        "ClientToken": hashlib.sha256(f"{deployment}\0{token}".encode()).hexdigest(),
+        "MinCount": 1,
+        "MaxCount": count,
+        "ImageId": spec.image,
+        "InstanceType": spec.instance_type,
+        "SubnetId": spec.subnet,
+        "SecurityGroupIds": spec.security_groups,
+        "IamInstanceProfile": {"Name": spec.instance_profile},
+        "InstanceInitiatedShutdownBehavior": "terminate",
+        "MetadataOptions": {"HttpTokens": "required", "HttpPutResponseHopLimit": 1},
+        "TagSpecifications": [{"ResourceType": kind, "Tags": tag_list} for kind in ("instance", "volume")],
+        "UserData": user_data(spec, enlistment),  # boto3 encodes it
+    }
+    if spec.spot:
+        options = {"SpotInstanceType": "one-time", "InstanceInterruptionBehavior": "terminate"}
+        request["InstanceMarketOptions"] = {"MarketType": "spot", "SpotOptions": options}
+    return request
+
+
+def user_data(spec: Ec2Spec, enlistment: Enlistment) -> str:
+    """A script for cloud-init. However the guest ends, or fails to begin, the machine powers off."""
+    settings = GuestSettings(
+        enlistment=enlistment,
+        slots=spec.slots_per_machine,
+        directory=spec.directory,
+        metadata_url=spec.metadata_url,
+        endpoint=spec.endpoint,
+    )
+    path = f"{spec.directory}/guest.json"
+    start = [
+        "systemd-run",
+        "--unit=ebbtide-agent",
+        "--property=SuccessAction=poweroff-force",
+        "--property=FailureAction=poweroff-force",
+        "--property=OOMPolicy=continue",  # or one worker's running out of memory stops the whole unit
+        *(spec.python, "-m", "ebbtide.cloud.ec2.guest", path),
+    ]
+    steps = [
+        shlex.join(["mkdir", "-p", spec.directory]),
+        shlex.join(["printf", "%s", msgspec.json.encode(settings).decode()]) + f" > {shlex.quote(path)}",
+        shlex.join(start),
+    ]
+    return "#!/bin/sh\numask 077\n" + " &&\n".join(steps) + " ||\npoweroff -f\n"

@@ -1,0 +1,129 @@
+"""The `Provider` calls, on boto3."""
+
+import asyncio
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import TYPE_CHECKING, TypeVar
+
+import boto3
+from botocore.config import Config
+from botocore.exceptions import BotoCoreError, ClientError
+
+from ebbtide.cloud.ec2.launch import DEPLOYMENT_TAG, ENLISTED_TAG, TOKEN_TAG, run_request
+from ebbtide.cloud.provider import CloudError, Enlistment, Instance, NoCapacityError, ThrottledError
+from ebbtide.cloud.spec import Ec2Spec
+
+if TYPE_CHECKING:
+    from mypy_boto3_ec2.type_defs import FilterTypeDef, InstanceTypeDef
+
+T = TypeVar("T")
+
+THREADS = 16
+PAGE_SIZE = 1000
+IDS_A_CALL = 100  # a request may have 200 filter values in all
+
+_REFUSALS: dict[str, type[CloudError]] = {
+    "RequestLimitExceeded": ThrottledError,
+    "RequestResourceCountExceeded": ThrottledError,
+    "InsufficientInstanceCapacity": NoCapacityError,
+    "InsufficientCapacity": NoCapacityError,
+    "InsufficientFreeAddressesInSubnet": NoCapacityError,
+    "InstanceLimitExceeded": NoCapacityError,
+    "VcpuLimitExceeded": NoCapacityError,
+    "MaxSpotInstanceCountExceeded": NoCapacityError,
+    "SpotMaxPriceTooLow": NoCapacityError,
+}
+_TOKEN_SPENT = ("IdempotentParameterMismatch", "IdempotentInstanceTerminated")
+_ONE_BAD_ID = ("InvalidInstanceID.NotFound", "OperationNotPermitted")
+_HELD_STATES = ["pending", "running", "stopping", "stopped"]  # a stopped machine's disk is still billed
+
+# The caller retries, at its own pace. Were boto3 to, a refusal might follow a try that was carried out.
+_CONFIG = Config(retries={"total_max_attempts": 1}, connect_timeout=5, read_timeout=30, max_pool_connections=THREADS)
+
+
+class Ec2Provider:
+    def __init__(self, spec: Ec2Spec, deployment: str) -> None:
+        self._spec, self._deployment = spec, deployment
+        session = boto3.Session(spec.access_key, spec.secret_key, region_name=spec.region)
+        self._ec2 = session.client("ec2", endpoint_url=spec.endpoint, config=_CONFIG)
+        self._threads = ThreadPoolExecutor(THREADS, "ec2")  # its own, so that hung calls hold up nothing else
+
+    async def launch(self, token: str, count: int, enlistment: Enlistment) -> list[Instance]:
+        return await self._call(lambda: self._launch(token, count, enlistment))
+
+    async def instances(self) -> list[Instance]:
+        return await self._call(lambda: list(self._describe({"Name": "instance-state-name", "Values": _HELD_STATES})))
+
+    async def terminate(self, ids: Sequence[str]) -> None:
+        await self._call(lambda: self._terminate(list(ids)))
+
+    async def close(self) -> None:
+        self._threads.shutdown(wait=False, cancel_futures=True)
+        self._ec2.close()
+
+    async def _call(self, call: Callable[[], T]) -> T:
+        try:
+            return await asyncio.get_running_loop().run_in_executor(self._threads, call)
+        except ClientError as error:
+            raise _REFUSALS.get(_code(error), CloudError)(str(error)) from error
+        except BotoCoreError as error:
+            raise CloudError(f"no answer from EC2: {error}") from error
+
+    def _launch(self, token: str, count: int, enlistment: Enlistment) -> list[Instance]:
+        try:
+            reply = self._ec2.run_instances(**run_request(self._spec, self._deployment, token, count, enlistment))
+        except ClientError as error:
+            # The token has launched before, perhaps under settings that have since been changed.
+            if _code(error) in _TOKEN_SPENT and (earlier := list(self._describe(_tagged(TOKEN_TAG, token)))):
+                return earlier
+            raise
+        return [Instance(item["InstanceId"], token, item["LaunchTime"].timestamp()) for item in reply["Instances"]]
+
+    def _describe(self, *filters: "FilterTypeDef") -> Iterator[Instance]:
+        pages = self._ec2.get_paginator("describe_instances").paginate(
+            Filters=[_tagged(DEPLOYMENT_TAG, self._deployment), *filters], PaginationConfig={"PageSize": PAGE_SIZE}
+        )
+        for page in pages:
+            for reservation in page["Reservations"]:
+                for item in reservation["Instances"]:
+                    tags = _tags(item)
+                    if tags.get(DEPLOYMENT_TAG) == self._deployment:  # a filter takes * and ? for wildcards
+                        token, launched_at = tags.get(TOKEN_TAG, ""), item["LaunchTime"].timestamp()
+                        yield Instance(item["InstanceId"], token, launched_at, ENLISTED_TAG in tags)
+
+    def _terminate(self, ids: list[str]) -> None:
+        """A machine too new to be listed is passed over. It is listed later, and the caller then asks again."""
+        errors: list[ClientError] = []
+        for start in range(0, len(ids), IDS_A_CALL):
+            batch = ids[start : start + IDS_A_CALL]
+            ours = [found.id for found in self._describe({"Name": "instance-id", "Values": batch}) if found.id in batch]
+            errors += self._terminate_halving(ours)
+        if errors:
+            raise errors[0]
+
+    def _terminate_halving(self, ids: list[str]) -> list[ClientError]:
+        """One bad id fails a whole call, and must not keep the others running."""
+        try:
+            if ids:
+                self._ec2.terminate_instances(InstanceIds=ids)
+        except ClientError as error:
+            if _code(error) not in _ONE_BAD_ID:
+                raise
+            if len(ids) > 1:
+                half = len(ids) // 2
+                return self._terminate_halving(ids[:half]) + self._terminate_halving(ids[half:])
+            if _code(error) != "InvalidInstanceID.NotFound":
+                return [error]
+        return []
+
+
+def _code(error: ClientError) -> str:
+    return error.response.get("Error", {}).get("Code", "")
+
+
+def _tagged(key: str, value: str) -> "FilterTypeDef":
+    return {"Name": f"tag:{key}", "Values": [value]}
+
+
+def _tags(item: "InstanceTypeDef") -> dict[str, str]:
+    return {tag["Key"]: tag.get("Value", "") for tag in item.get("Tags", [])}
