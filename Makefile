@@ -1,0 +1,32 @@
+PYTHON ?= python3
+BIN := .venv/bin
+# Many tests run a whole cluster, so each gets about three cores.
+JOBS ?= $(shell $(PYTHON) -c "import os; print(max(2, len(os.sched_getaffinity(0)) // 3))")
+
+.PHONY: demo test lint
+
+demo: .venv/installed
+	$(BIN)/ebbtide demo
+
+test: .venv/installed-dev .tools/installed
+	PATH="$(CURDIR)/.tools/bin:$(CURDIR)/$(BIN):$$PATH" $(BIN)/pytest -n $(JOBS) --dist worksteal
+
+lint: .venv/installed-dev
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+
+$(BIN)/python:
+	$(PYTHON) -m venv .venv
+
+.venv/installed: pyproject.toml | $(BIN)/python
+	$(BIN)/pip install --quiet --editable .
+	touch $@
+
+.venv/installed-dev: pyproject.toml | $(BIN)/python
+	$(BIN)/pip install --quiet --editable ".[dev]"
+	touch $@ .venv/installed
+
+.tools/installed: scripts/install-servers | .venv/installed-dev
+	$(BIN)/python scripts/install-servers
+	touch $@
