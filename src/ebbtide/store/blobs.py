@@ -42,6 +42,7 @@ class S3Spec(Struct, frozen=True, tag="s3", tag_field="kind"):
     secret_key: str
     region: str = "garage"
     ca_pem: str | None = None
+    timeout_s: float = 30.0  # for one request, which carries 8 MiB at most
 
 
 BlobsSpec = DirectorySpec | S3Spec

@@ -1,0 +1,1 @@
+"""One etcd member: `python -m ebbtide.store.servers.etcd SETTINGS.json`."""

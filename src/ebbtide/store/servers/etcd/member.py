@@ -1,0 +1,161 @@
+"""Runs one etcd member under the rules of `admission`, and keeps its file small."""
+
+import asyncio
+import contextlib
+import logging
+import shutil
+import sys
+from collections.abc import Awaitable, Callable, Mapping
+from typing import Any, TypeVar
+
+from ebbtide.store import disk, gateway
+from ebbtide.store.gateway import Range, Status
+from ebbtide.store.records import RecordsError
+from ebbtide.store.servers.etcd import admission, wal
+from ebbtide.store.servers.etcd.admission import Report, Start, Wait
+from ebbtide.store.servers.launcher import Launcher
+from ebbtide.store.servers.settings import EtcdSettings, Peer, address
+
+POLL_S = 0.1
+CALL_S = 3.0
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+
+class EtcdMember(Launcher[EtcdSettings]):
+    """Runs one member of Ebbtide's etcd, which votes only when no disk, however old, could make that lose a write."""
+
+    program = "etcd"
+    _running = False
+    _answering = False  # until it has been in a quorum, etcd leaves its clients hanging
+
+    def answers(self) -> Mapping[str, Callable[[], Awaitable[Any]]]:
+        return {"report": self._report}
+
+    async def live(self) -> None:
+        founded = await self._admission()
+        self._running = True
+        try:
+            await self.supervise(self._arguments(founded), {}, lambda line: print(line, file=sys.stderr), self._tend)
+        finally:
+            self._running = self._answering = False
+
+    async def _report(self) -> Report:
+        leads = False
+        if self._answering:
+            with contextlib.suppress(RecordsError):
+                leads = (await self._status(self.settings.me)).leads
+        position = await asyncio.to_thread(wal.last_position, self.data / "member/wal")
+        return Report(position, self._running, leads, (self.folder / "has-served").exists())
+
+    async def _admission(self) -> bool:
+        """Returns, once this member may start, whether the cluster exists already."""
+        me, others = self.settings.me, self.settings.others
+        while True:
+            theirs = [self.ask(peer, "report", Report, 10 * CALL_S) for peer in others]
+            found = await asyncio.gather(self._report(), *theirs)
+            reports = {peer.name: report for peer, report in zip([me, *others], found, strict=True)}
+            verdict = Start("told to accept loss") if self.accept_loss else admission.decide(me.name, reports)
+            if isinstance(verdict, Start):
+                self.tell(f"starting: {verdict.reason}")
+                return admission.founded(reports)
+            if isinstance(verdict, Wait):
+                self.tell(verdict.reason)
+            elif await self._catch_up_others():
+                self.tell("starting: both other members hold every confirmed write")
+                if self.failed_starts == 3:
+                    self._set_disk_aside()
+                return True
+            await asyncio.sleep(POLL_S)
+
+    async def _catch_up_others(self) -> bool:
+        """Have the other two hand the lead from one to the other, and each serve a linearizable read in the new term.
+
+        With us away, the new term's first entry can commit only on both of them, and it follows everything that we ever
+        acknowledged. A new leader also expects nothing of us, where the old one would trust our earlier word.
+        """
+        others = self.settings.others
+        self.tell(f"waiting for {others[0].name} and {others[1].name} to agree on everything")
+        try:
+            before = await asyncio.gather(*map(self._status, others))
+            for leader, status, follower in zip(others, before, reversed(before), strict=True):
+                if status.leads:
+                    await self._call(leader, "maintenance/transfer-leadership", {"targetID": str(follower.header.member_id)}, dict)
+                    after = await asyncio.gather(*map(self._read, others))
+                    return all(read.header.raft_term > status.raft_term for read in after)
+        except RecordsError as error:
+            log.debug("%s", error)
+        return False
+
+    def _set_disk_aside(self) -> None:
+        """etcd has twice failed to run on it, and the other two hold all that it did."""
+        if (self.data / "member").exists():
+            log.warning("moving the unusable %s/member to member.discarded, and starting afresh", self.data)
+            shutil.rmtree(self.data / "member.discarded", ignore_errors=True)
+            (self.data / "member").rename(self.data / "member.discarded")
+
+    async def _tend(self) -> None:
+        while True:
+            try:
+                await self._read(self.settings.me)
+                self._answering, self.failed_starts = True, 0
+                if not (self.folder / "has-served").exists():
+                    disk.replace(self.folder / "has-served", b"")
+                self.tell("serving", ready=True)
+                await self._reclaim_space()
+                await asyncio.sleep(1.0)
+            except RecordsError:
+                self.tell("running, and waiting to catch up with a quorum")
+                await asyncio.sleep(POLL_S)
+
+    async def _reclaim_space(self) -> None:
+        """Compaction frees pages inside the file. Only defragmenting gives them back, and lifts a full store's alarm."""
+        me = self.settings.me
+        status = await self._status(me)
+        if status.db_size - status.db_size_in_use > max(self.settings.defragment_above_bytes, status.db_size // 2):
+            log.info("defragmenting: %d of %d bytes are in use", status.db_size_in_use, status.db_size)
+            await gateway.call(self.session, me.client_url, "maintenance/defragment", {}, dict, 120)
+        elif status.errors and status.db_size < self.settings.quota_bytes // 2:
+            lift = {"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": str(status.header.member_id)}
+            await self._call(me, "maintenance/alarm", lift, dict)
+
+    async def _status(self, peer: Peer) -> Status:
+        return await self._call(peer, "maintenance/status", {}, Status)
+
+    async def _read(self, peer: Peer) -> Range:
+        """Linearizable, so it returns only once that member has applied everything committed."""
+        return await self._call(peer, "kv/range", {"key": b"\0"}, Range)
+
+    async def _call(self, peer: Peer, method: str, request: Mapping[str, Any], reply: type[T]) -> T:
+        return await gateway.call(self.session, peer.client_url, method, request, reply, CALL_S)
+
+    def _arguments(self, founded: bool) -> list[str]:
+        settings, me = self.settings, self.settings.me
+        ca, certificate, key = self.certificates
+        flags: dict[str, object] = {
+            "name": me.name,
+            "data-dir": self.data,
+            "listen-client-urls": f"https://{address(settings.listen, me.client_port)}",
+            "listen-peer-urls": f"https://{address(settings.listen, me.peer_port)}",
+            "advertise-client-urls": me.client_url,
+            "initial-advertise-peer-urls": f"https://{me.address(me.peer_port)}",
+            "initial-cluster": ",".join(f"{p.name}=https://{p.address(p.peer_port)}" for p in settings.peers),
+            "initial-cluster-token": settings.cluster,
+            "initial-cluster-state": "existing" if founded else "new",  # matters only on an empty disk
+            "election-timeout": round(settings.election_s * 1000),
+            "heartbeat-interval": round(settings.election_s * 100),
+            "pre-vote": "true",  # a member that returns does not unseat the leader
+            "auto-compaction-mode": "periodic",
+            "auto-compaction-retention": f"{settings.keep_history_s}s",
+            "snapshot-count": 10_000,  # entries kept in memory
+            "quota-backend-bytes": settings.quota_bytes,
+            # Only members hold this authority's certificates, and the address they dial from need not be the one in them.
+            "experimental-peer-skip-client-san-verification": "true",
+            "logger": "zap",
+            "log-level": "error",
+        }
+        for side in ("", "peer-"):
+            flags[f"{side}client-cert-auth"] = "true"
+            flags |= {f"{side}trusted-ca-file": ca, f"{side}cert-file": certificate, f"{side}key-file": key}
+        return [f"--{name}={value}" for name, value in flags.items()]

@@ -1,0 +1,1 @@
+"""One Garage node: `python -m ebbtide.store.servers.garage SETTINGS.json`."""

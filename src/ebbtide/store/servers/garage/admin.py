@@ -1,0 +1,120 @@
+"""This node's Garage: its configuration, and its admin API."""
+
+import json
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+from msgspec import Struct
+
+from ebbtide.store.servers.settings import GarageSettings, address
+
+ADMIN_SOCKET, S3_SOCKET = "admin.sock", "s3.sock"
+JOURNAL = "meta/db.sqlite-wal"
+CALL_S = 10.0
+
+T = TypeVar("T")
+
+
+class GarageError(Exception):
+    """Garage did not answer, or refused."""
+
+
+class Node(Struct, rename="camel"):
+    id: str
+    is_up: bool
+
+
+class Cluster(Struct, rename="camel"):
+    layout_version: int
+    nodes: list[Node]
+
+    def connected(self, node_id: str) -> bool:
+        return any(node.id == node_id and node.is_up for node in self.nodes)
+
+
+class Worker(Struct, rename="camel"):
+    name: str
+    state: Any
+    queue_length: int | None = None
+
+
+class _ByNode(Struct):
+    success: dict[str, msgspec.Raw]
+    error: dict[str, str]
+
+
+def configuration(settings: GarageSettings, data: str, token: str) -> str:
+    """Both HTTP ports are Unix sockets, named through the working folder because a socket's path must be short."""
+    me = settings.me
+    values: dict[str, object] = {
+        "metadata_dir": f"{data}/meta",
+        "data_dir": f"{data}/blocks",
+        "db_engine": "sqlite",
+        "replication_factor": 3,
+        "consistency_mode": "consistent",
+        "metadata_fsync": True,
+        "data_fsync": True,
+        "block_size": "4M",
+        "compression_level": "none",  # checkpoints are mostly floats
+        "rpc_secret": settings.rpc_secret,
+        "rpc_bind_addr": address(settings.listen, me.peer_port),
+        "rpc_public_addr": me.address(me.peer_port),
+        "rpc_ping_timeout_msec": 2000,
+        "rpc_timeout_msec": 10_000,
+        "s3_api.api_bind_addr": f"/proc/self/cwd/{S3_SOCKET}",
+        "s3_api.s3_region": "garage",
+        "admin.api_bind_addr": f"/proc/self/cwd/{ADMIN_SOCKET}",
+        "admin.admin_token": token,
+    }
+    return "".join(f"{name} = {json.dumps(value, ensure_ascii=False)}\n" for name, value in values.items())
+
+
+class Admin:
+    def __init__(self, socket: str, token: str) -> None:
+        self.session = aiohttp.ClientSession(
+            connector=aiohttp.UnixConnector(socket),
+            headers={"Authorization": f"Bearer {token}"},
+            timeout=aiohttp.ClientTimeout(total=CALL_S),
+        )
+
+    async def call(self, name: str, body: object = None, **query: str) -> bytes:
+        method = "GET" if body is None else "POST"
+        try:
+            async with self.session.request(method, f"http://localhost/v2/{name}", json=body, params=query) as answer:
+                reply = await answer.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise GarageError(f"Garage does not answer: {error!r}") from error
+        if answer.status == 404:
+            raise LookupError(reply.decode())
+        if answer.status != 200:
+            raise GarageError(f"{name}: {reply[:300].decode(errors='replace')}")
+        return reply
+
+    async def cluster(self) -> Cluster:
+        return msgspec.json.decode(await self.call("GetClusterStatus"), type=Cluster)
+
+    async def workers(self) -> list[Worker]:
+        return msgspec.json.decode(await self._here("ListWorkers", {}), type=list[Worker])
+
+    async def repair(self, what: str) -> None:
+        await self._here("LaunchRepairOperation", {"repairType": what})
+
+    async def set(self, variable: str, value: int) -> None:
+        await self._here("SetWorkerVariable", {"variable": variable, "value": str(value)})
+
+    async def retry_blocks(self) -> None:
+        await self._here("RetryBlockResync", {"all": True})
+
+    async def unfetched_blocks(self) -> int:
+        errors = msgspec.json.decode(await self._here("ListBlockErrors", None))
+        return sum(error["refcount"] > 0 for error in errors)
+
+    async def bucket_id(self, name: str) -> str:
+        return str(msgspec.json.decode(await self.call("GetBucketInfo", globalAlias=name))["id"])
+
+    async def _here(self, name: str, body: object) -> msgspec.Raw:
+        reply = msgspec.json.decode(await self.call(name, body, node="self"), type=_ByNode)
+        if reply.error:
+            raise GarageError(f"{name}: {reply.error}")
+        return next(iter(reply.success.values()))

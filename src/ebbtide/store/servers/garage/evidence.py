@@ -1,0 +1,62 @@
+"""When Garage's word can be believed. No I/O.
+
+Garage writes to two nodes of three, and reads from two. A node with an empty or old disk, and one that missed a write,
+therefore agree that the object does not exist. Objects never change, so whatever is found is right; only an absence
+can be false. Every node starts out in doubt, until both others have pushed their tables to it, and an absence is passed
+on only if no node in doubt can have had a say in it.
+"""
+
+import re
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from msgspec import Struct
+
+TABLES = frozenset({"object", "version", "block_ref", "bucket_v2", "bucket_alias", "key"})
+
+_BEGUN = re.compile(r"(\w+): Adding full sync for")
+_FAILED = re.compile(r"\((\w+)\) Sync error with")
+_COMPLETED = re.compile(r"(\w+): Completed full sync for")
+
+
+class Report(Struct, frozen=True):
+    life: str  # new each time that Garage starts; empty while it is not running
+    current: bool  # both other nodes have pushed their tables to it in this life
+
+
+@dataclass(frozen=True)
+class Sighting:
+    report: Report | None  # None if the node's launcher did not answer
+    connected: bool  # to the Garage that takes the request
+
+
+def doubt(before: Mapping[str, Sighting], after: Mapping[str, Sighting]) -> str | None:
+    """Why an absence that Garage reported between two sightings of all the nodes may be false, if it may."""
+    for name, first in before.items():
+        last = after[name]
+        vouched = first.report is not None and first.report.current and first.report == last.report
+        away = not any(seen.connected or (seen.report and seen.report.life) for seen in (first, last))
+        if not vouched and not away:
+            return f"{name} has not been shown to be up to date, so what seems missing may exist"
+    return None
+
+
+@dataclass
+class Push:
+    """Follows a full sync in Garage's log. Its API calls a sync complete even if one of the other two got nothing."""
+
+    begun: set[str] = field(default_factory=set)
+    completed: set[str] = field(default_factory=set)
+    failed: bool = False
+
+    def observe(self, line: str) -> None:
+        if found := _BEGUN.search(line):
+            self.begun.add(found[1])
+        elif found := _FAILED.search(line):
+            self.failed |= found[1] in (self.begun & TABLES) - self.completed
+        elif (found := _COMPLETED.search(line)) and found[1] in self.begun:
+            self.completed.add(found[1])
+
+    @property
+    def over(self) -> bool:
+        return self.failed or self.completed >= TABLES

@@ -1,0 +1,97 @@
+"""The S3 port. It adds TLS, confirms a write only once it is on disk, and holds back an absence that may be false."""
+
+from collections.abc import Mapping
+from typing import Protocol
+from xml.sax.saxutils import escape
+
+import aiohttp
+from aiohttp import web
+from yarl import URL
+
+from ebbtide.store.servers.garage import evidence
+from ebbtide.store.servers.garage.admin import GarageError
+from ebbtide.store.servers.garage.evidence import Sighting
+
+SILENCE_S = 60.0
+_HOP_BY_HOP = {"connection", "keep-alive", "transfer-encoding", "expect"}
+
+
+class Nodes(Protocol):
+    """The calls raise `GarageError` when they cannot."""
+
+    def check_answering(self) -> None: ...
+
+    async def sight(self) -> Mapping[str, Sighting]: ...
+
+    async def flush_all(self) -> None: ...
+
+
+class Front:
+    """Bodies stream through unread. Garage checks the request's signature before it takes any."""
+
+    def __init__(self, socket: str, nodes: Nodes) -> None:
+        self._nodes = nodes
+        self.session = aiohttp.ClientSession(
+            connector=aiohttp.UnixConnector(socket, limit=0),
+            timeout=aiohttp.ClientTimeout(sock_read=SILENCE_S),
+            auto_decompress=False,
+            skip_auto_headers=["Accept", "Accept-Encoding", "Content-Type", "User-Agent"],
+            read_bufsize=1 << 20,
+        )
+        self.app = web.Application()
+        self.app.router.add_route("*", "/{path:.*}", self._handle)
+
+    async def _handle(self, request: web.Request) -> web.StreamResponse:
+        try:
+            self._nodes.check_answering()
+            if request.method not in ("GET", "HEAD"):
+                return await self._write(request)
+            if "/" in request.path.strip("/"):  # an object; anything else is a listing
+                async with await self._forward(request) as answer:
+                    if answer.status != 404:
+                        return await _relay(request, answer)
+            return await self._read_in_sight(request)
+        except (GarageError, aiohttp.ClientError, OSError) as error:
+            body = f"<Error><Code>ServiceUnavailable</Code><Message>{escape(str(error))}</Message></Error>"
+            return web.Response(status=503, text=body, content_type="application/xml")
+
+    async def _write(self, request: web.Request) -> web.StreamResponse:
+        async with await self._forward(request) as answer:
+            body = await answer.read()
+        # A part is flushed along with the request that completes its upload. A lost deletion leaves only garbage.
+        creates = "uploadId" in request.query if request.method == "POST" else "partNumber" not in request.query
+        if answer.ok and creates and request.method != "DELETE":
+            await self._nodes.flush_all()
+        return web.Response(status=answer.status, headers=_end_to_end(answer.headers), body=body)
+
+    async def _read_in_sight(self, request: web.Request) -> web.StreamResponse:
+        before = await self._nodes.sight()
+        async with await self._forward(request) as answer:
+            if answer.status != 403 and (reason := evidence.doubt(before, await self._nodes.sight())):
+                raise GarageError(reason)
+            return await _relay(request, answer)
+
+    async def _forward(self, request: web.Request) -> aiohttp.ClientResponse:
+        return await self.session.request(
+            request.method,
+            URL(f"http://localhost{request.rel_url.raw_path_qs}", encoded=True),  # as signed, byte for byte
+            headers=_end_to_end(request.headers),
+            data=request.content if request.body_exists else None,
+            allow_redirects=False,
+        )
+
+
+async def _relay(request: web.Request, answer: aiohttp.ClientResponse) -> web.StreamResponse:
+    response = web.StreamResponse(status=answer.status, headers=_end_to_end(answer.headers))
+    try:
+        await response.prepare(request)
+        async for chunk in answer.content.iter_any():
+            await response.write(chunk)
+    except (aiohttp.ClientError, OSError):
+        if request.transport is not None:  # too late for a status: the client must see that the body is unfinished
+            request.transport.abort()
+    return response
+
+
+def _end_to_end(headers: Mapping[str, str]) -> list[tuple[str, str]]:
+    return [(name, value) for name, value in headers.items() if name.lower() not in _HOP_BY_HOP]

@@ -1,0 +1,249 @@
+"""Runs one Garage node: sets the cluster up, repairs the node at every start, and answers for it."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import secrets
+import sys
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from pathlib import Path
+from typing import Any
+
+from ebbtide.net.identity import server_context
+from ebbtide.store import disk
+from ebbtide.store.servers.garage import admin
+from ebbtide.store.servers.garage.admin import Admin, GarageError
+from ebbtide.store.servers.garage.evidence import TABLES, Push, Report, Sighting
+from ebbtide.store.servers.garage.front import Front
+from ebbtide.store.servers.launcher import Launcher
+from ebbtide.store.servers.settings import GarageSettings, Peer
+
+POLL_S = 0.1
+SILENT_S = 3.0  # after which this node's Garage, or another's launcher, is taken to be paused
+FLUSH_GRACE_S = 1.0
+FLUSH_S = 20.0
+PUSH_S = 3600.0
+ABANDONED_UPLOAD_S = 3600
+
+
+class GarageNode(Launcher[GarageSettings]):
+    """Runs one node of Ebbtide's Garage behind TLS. An empty or old disk is repaired, and hides no object meanwhile."""
+
+    program = "garage"
+
+    def __init__(self, settings: GarageSettings, folder: Path, accept_loss: bool) -> None:
+        super().__init__(settings, folder, accept_loss)
+        sockets = f"/proc/self/fd/{os.open(folder, os.O_PATH)}"  # a socket's path must be short
+        self._token = secrets.token_hex(32)
+        self._admin = Admin(f"{sockets}/{admin.ADMIN_SOCKET}", self._token)
+        self._front = Front(f"{sockets}/{admin.S3_SOCKET}", self)
+        self._ids = dict(zip(settings.peers, settings.node_ids, strict=True))
+        self._report = Report("", False)
+        self._asked_at: float | None = None  # when Garage was asked a question that it has yet to answer
+        self._push = Push()
+        self._pushing = asyncio.Lock()
+        self._lagging: set[Peer] = set()
+        self._flushes: set[asyncio.Task[bool]] = set()
+
+    def answers(self) -> Mapping[str, Callable[[], Awaitable[Any]]]:
+        async def report() -> Report:
+            return self._report
+
+        return {"report": report, "push": self._push_tables, "flush": self._flush}
+
+    async def run(self) -> None:
+        front = self.serving(self._front.app, self.settings.me.client_port, server_context(self.settings.identity))
+        async with self._admin.session, self._front.session, front:
+            await super().run()
+
+    async def live(self) -> None:
+        settings, meta = self.settings, self.data / "meta"
+        disk.make_folder(meta)
+        disk.replace(meta / "node_key", bytes.fromhex(settings.node_seed + settings.node_ids[settings.index]))
+        disk.replace(meta / "node_key.pub", bytes.fromhex(settings.node_ids[settings.index]))
+        disk.replace(self.folder / "garage.toml", admin.configuration(settings, str(self.data), self._token).encode())
+        self._report = Report(secrets.token_hex(8), self.accept_loss)
+        environment = {"RUST_LOG": "warn,garage_table::sync=debug", "NO_COLOR": "1"}
+        try:
+            await self.supervise(["-c", "garage.toml", "server"], environment, self._on_line, self._tend)
+        finally:
+            self._report, self._push.failed = Report("", False), True
+
+    def _on_line(self, line: str) -> None:
+        self._push.observe(line)
+        if "garage_table::sync" not in line:  # hundreds of lines for each sync
+            print(line, file=sys.stderr)
+
+    # What the front needs.
+
+    def check_answering(self) -> None:
+        if self._asked_at is not None and time.monotonic() - self._asked_at > SILENT_S:
+            raise GarageError(f"the Garage of {self.settings.me.name} does not answer")
+
+    async def sight(self) -> Mapping[str, Sighting]:
+        cluster = await self._admin.cluster()
+
+        async def sight(peer: Peer) -> Sighting:
+            if peer == self.settings.me:
+                return Sighting(self._report, True)
+            if not cluster.connected(self._ids[peer]):  # not worth a wait
+                return Sighting(await self.ask(peer, "report", Report, 2 * POLL_S), False)
+            return Sighting(await self.ask(peer, "report", Report, SILENT_S), True)
+
+        peers = self.settings.peers
+        return dict(zip([peer.name for peer in peers], await asyncio.gather(*map(sight, peers)), strict=True))
+
+    async def flush_all(self) -> None:
+        """Even with `metadata_fsync`, Garage confirms a write before its database has synced it. So we sync it.
+
+        We cannot tell which two nodes took the write, so we wait for all three, except one that is known to be slow.
+        """
+
+        async def flush(peer: Peer) -> bool:
+            done = await (self._flush() if peer == self.settings.me else self.ask(peer, "flush", bool, FLUSH_S))
+            if done:
+                self._lagging.discard(peer)
+            return bool(done)
+
+        tasks = {asyncio.create_task(flush(peer)): peer for peer in self.settings.peers}
+        for task in tasks:  # the loop keeps no hold on them, and the slowest may outlive this call
+            self._flushes.add(task)
+            task.add_done_callback(self._flushes.discard)
+        pending, flushed = set(tasks), 0
+        while flushed < 2:
+            if not pending:
+                raise GarageError("fewer than two nodes could sync the write to disk")
+            done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            flushed += sum(task.result() for task in done)
+        for task in pending:
+            if tasks[task] not in self._lagging and (await asyncio.wait([task], timeout=FLUSH_GRACE_S))[1]:
+                self._lagging.add(tasks[task])
+
+    # What the other launchers ask for.
+
+    async def _flush(self) -> bool:
+        try:
+            await asyncio.to_thread(disk.sync, self.data / admin.JOURNAL)
+        except OSError:
+            return False
+        return True
+
+    async def _push_tables(self) -> bool:
+        """True once both other nodes have every entry that this one held when it was asked."""
+        async with self._pushing:
+            try:
+                async with asyncio.timeout(PUSH_S):
+                    return await self._push_once()
+            except (GarageError, TimeoutError):
+                return False
+
+    async def _push_once(self) -> bool:
+        cluster = await self._admin.cluster()
+        if not cluster.layout_version or not all(map(cluster.connected, self.settings.node_ids)):
+            return False
+        # A sync compares Merkle trees, which trail the tables.
+        trailing = {f"{table} Merkle" for table in TABLES}
+        while trailing := trailing - {worker.name for worker in await self._admin.workers() if not worker.queue_length}:
+            await asyncio.sleep(POLL_S)
+        self._push = push = Push()
+        await self._admin.repair("tables")
+        while not push.over:
+            await asyncio.sleep(POLL_S / 2)
+        return not push.failed
+
+    # One life of the server.
+
+    async def _tend(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._keep_connected())
+            await self._until(self._lay_out, "waiting for all three nodes, to learn or make the layout")
+            if not self.accept_loss:
+                for peer in self.settings.others:
+                    await self._until(
+                        lambda peer=peer: self.ask(peer, "push", bool, PUSH_S),  # type: ignore[misc]
+                        f"waiting for {peer.name} to push its tables here, which needs all three nodes",
+                    )
+                self._report = Report(self._report.life, True)
+            await self._until(self._make_bucket, "waiting for the bucket")
+            await self._until(self._fetch_blocks, "fetching the data that this disk lacks")
+            self.tell("serving", ready=True)
+            while True:
+                await asyncio.sleep(ABANDONED_UPLOAD_S / 6)
+                with contextlib.suppress(GarageError, LookupError):
+                    bucket = await self._admin.bucket_id(self.settings.bucket)
+                    await self._admin.call("CleanupIncompleteUploads", {"bucketId": bucket, "olderThanSecs": ABANDONED_UPLOAD_S})
+
+    async def _until(self, step: Callable[[], Awaitable[bool | None]], waiting: str) -> None:
+        self.tell(waiting)
+        for attempt in itertools.count(1):
+            try:
+                if await step():
+                    return
+            except (GarageError, LookupError) as error:
+                if attempt > 20:
+                    self.tell(f"{waiting} ({error})")
+            await asyncio.sleep(POLL_S if attempt < 100 else 1.0)
+
+    async def _keep_connected(self) -> None:
+        """Left to itself, Garage takes up to a minute to find a node again."""
+        dialling: dict[Peer, asyncio.Task[None]] = {}
+
+        async def dial(peer: Peer) -> None:
+            with contextlib.suppress(GarageError):
+                await self._admin.call("ConnectClusterNodes", [f"{self._ids[peer]}@{peer.address(peer.peer_port)}"])
+
+        async with asyncio.TaskGroup() as group:
+            while True:
+                self._asked_at = self._asked_at or time.monotonic()
+                with contextlib.suppress(GarageError):
+                    cluster = await self._admin.cluster()
+                    self._asked_at, self.failed_starts = None, 0
+                    for peer in self.settings.others:
+                        if not cluster.connected(self._ids[peer]) and (peer not in dialling or dialling[peer].done()):
+                            dialling[peer] = group.create_task(dial(peer))
+                await asyncio.sleep(1.0 if self.standing.ready else 2 * POLL_S)
+
+    async def _lay_out(self) -> bool:
+        """The layout never varies, so making it again on an emptied disk gives the one that the others have."""
+        cluster = await self._admin.cluster()
+        if not cluster.layout_version:
+            roles = [{"id": self._ids[p], "zone": p.name, "capacity": 1 << 40, "tags": []} for p in self.settings.peers]
+            if self.settings.index == 0 and all(map(cluster.connected, self.settings.node_ids)):
+                await self._admin.call("UpdateClusterLayout", {"roles": roles})
+                await self._admin.call("ApplyClusterLayout", {"version": 1})
+        return cluster.layout_version > 0
+
+    async def _make_bucket(self) -> bool:
+        """Only after the tables have come, or an emptied node would make a second bucket of the same name."""
+        settings = self.settings
+        if settings.index == 0:
+            try:
+                await self._admin.bucket_id(settings.bucket)
+            except LookupError:
+                await self._admin.call("CreateBucket", {"globalAlias": settings.bucket})
+            try:
+                await self._admin.call("GetKeyInfo", id=settings.access_key)
+            except LookupError:
+                await self._admin.call("ImportKey", {"accessKeyId": settings.access_key, "secretAccessKey": settings.secret_key})
+        bucket = await self._admin.bucket_id(settings.bucket)
+        if bucket.encode() in await self._admin.call("GetKeyInfo", id=settings.access_key):
+            return True
+        if settings.index == 0:
+            grant = {"bucketId": bucket, "accessKeyId": settings.access_key, "permissions": {"read": True, "write": True}}
+            await self._admin.call("AllowBucketKey", grant)
+        return False
+
+    async def _fetch_blocks(self) -> bool:
+        """At full speed: until this is done, some data has a copy fewer than it should."""
+        await self._admin.set("resync-tranquility", 0)
+        await self._admin.set("resync-worker-count", 4)
+        await self._admin.retry_blocks()
+        await self._admin.repair("blocks")
+        quiet_polls = 0
+        while quiet_polls < 3:
+            await asyncio.sleep(POLL_S)
+            workers = [w for w in await self._admin.workers() if w.name.startswith(("Block repair", "Block resync"))]
+            quiet_polls = quiet_polls + 1 if all(worker.state in ("idle", "done") for worker in workers) else 0
+        return not await self._admin.unfetched_blocks()

@@ -1,0 +1,230 @@
+"""What the etcd and Garage launchers share: the command line, the member's folder, the server's process and their link."""
+
+import argparse
+import asyncio
+import contextlib
+import ctypes
+import fcntl
+import logging
+import os
+import shutil
+import signal
+import ssl
+import sys
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Generic, TypeVar
+
+import aiohttp
+import msgspec
+import uvloop
+from aiohttp import web
+
+from ebbtide.net.identity import Identity, client_context
+from ebbtide.store import disk, gateway
+from ebbtide.store.servers.settings import MemberSettings, Peer, Standing
+
+STOP_S = 3.0
+LOCK_S = 10.0
+FAILED_STARTS = 4  # in a row, before the launcher gives up
+_PR_SET_PDEATHSIG = 1
+
+S = TypeVar("S", bound=MemberSettings)
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+
+class LaunchError(Exception):
+    """The member cannot run until somebody acts."""
+
+
+def write_certificates(folder: Path, identity: Identity) -> list[Path]:
+    """Returns the files of the authority, the certificate and the key."""
+    disk.make_folder(folder)
+    files = {folder / "ca.pem": identity.ca_pem, folder / "cert.pem": identity.cert_pem, folder / "key.pem": identity.key_pem}
+    for path, text in files.items():
+        if not path.exists() or path.read_text() != text:
+            disk.replace(path, text.encode())
+    return list(files)
+
+
+class Launcher(Generic[S]):
+    """Subclasses say how one life of the server goes, and what the other launchers may ask."""
+
+    program: str
+
+    def __init__(self, settings: S, folder: Path, accept_loss: bool) -> None:
+        self.settings = settings
+        self.folder = folder
+        self.data = folder / settings.data
+        self.accept_loss = accept_loss
+        self.standing = Standing(False, "starting")
+        self.failed_starts = 0
+        self.binary = self._find_binary()
+        self._lock = self._lock_folder()
+        self.certificates = write_certificates(folder, settings.identity)
+        self.session = gateway.open_session(client_context(settings.identity.ca_pem, settings.identity))
+
+    def answers(self) -> Mapping[str, Callable[[], Awaitable[Any]]]:
+        raise NotImplementedError
+
+    async def live(self) -> None:
+        """Start the server once that is safe, and return when it has ended."""
+        raise NotImplementedError
+
+    async def run(self) -> None:
+        async def standing() -> Standing:
+            return self.standing
+
+        app = web.Application(client_max_size=1024)
+        for name, answer in {"standing": standing, **self.answers()}.items():
+            app.router.add_get(f"/{name}", _handler(answer))
+        ca, certificate, key = self.certificates
+        members_only = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=ca)
+        members_only.verify_mode = ssl.CERT_REQUIRED
+        members_only.load_cert_chain(certificate, key)
+        async with self.session, self.serving(app, self.settings.me.launcher_port, members_only):
+            while self.failed_starts < FAILED_STARTS:
+                self._claim_disk()
+                self.failed_starts += 1  # until it serves
+                await self.live()
+                self.accept_loss = False
+                self.tell(f"{self.program} has exited")
+                await asyncio.sleep(0.2 * 2**self.failed_starts)
+        raise LaunchError(f"{self.program} failed {FAILED_STARTS} times in a row; its own messages are above")
+
+    def tell(self, detail: str, *, ready: bool = False) -> None:
+        if (now := Standing(ready, detail)) != self.standing:
+            self.standing = now
+            log.info("%s: %s", self.settings.me.name, detail)
+
+    async def ask(self, peer: Peer, question: str, reply: type[T], seconds: float) -> T | None:
+        """None if that member's launcher does not answer."""
+        try:
+            timeout = aiohttp.ClientTimeout(total=seconds)
+            async with self.session.get(f"{peer.launcher_url}/{question}", timeout=timeout, raise_for_status=True) as got:
+                return msgspec.json.decode(await got.read(), type=reply)
+        except (aiohttp.ClientError, OSError):
+            return None
+
+    @contextlib.asynccontextmanager
+    async def serving(self, app: web.Application, port: int, context: ssl.SSLContext) -> AsyncIterator[None]:
+        runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1, auto_decompress=False)
+        await runner.setup()
+        try:
+            await web.TCPSite(runner, self.settings.listen, port, ssl_context=context, backlog=4096).start()
+            yield
+        finally:
+            await runner.cleanup()
+
+    async def supervise(
+        self,
+        arguments: Sequence[str],
+        environment: Mapping[str, str],
+        on_line: Callable[[str], None],
+        tend: Callable[[], Awaitable[None]],
+    ) -> None:
+        """Run the server until it exits, and `tend` beside it. It never outlives this process."""
+        prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
+
+        def die_with_parent() -> None:
+            prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+            if os.getppid() != parent:
+                os._exit(1)
+
+        server = await asyncio.create_subprocess_exec(
+            self.binary,
+            *arguments,
+            cwd=self.folder,
+            env=environment,  # not ours, where a stray variable would override a setting
+            stdin=asyncio.subprocess.DEVNULL,
+            stderr=asyncio.subprocess.PIPE,
+            limit=1 << 24,
+            pass_fds=[self._lock],  # so that a successor waits until this server is really gone
+            preexec_fn=die_with_parent,
+        )
+
+        async def read_log() -> None:
+            assert server.stderr is not None
+            async for line in server.stderr:
+                on_line(line.decode(errors="replace").rstrip())
+
+        tasks = [asyncio.ensure_future(tend()), asyncio.create_task(read_log())]
+        try:
+            for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
+                task.result()
+        finally:
+            tasks[0].cancel()
+            await _stop(server)
+            tasks[1].cancel()
+
+    def _find_binary(self) -> str:
+        folder = self.settings.programs or os.environ.get("EBBTIDE_SERVERS")
+        found = shutil.which(self.program, path=folder and self.folder / folder)
+        if found is None:
+            raise LaunchError(
+                f"{self.program} is not in {folder or 'PATH'}. Install it (scripts/install-servers in Ebbtide's source "
+                "does), and put its folder on PATH or in EBBTIDE_SERVERS"
+            )
+        return os.path.abspath(found)
+
+    def _lock_folder(self) -> int:
+        lock = os.open(self.folder, os.O_RDONLY)
+        deadline = time.monotonic() + LOCK_S
+        while time.monotonic() < deadline:
+            with contextlib.suppress(BlockingIOError):
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                return lock
+            time.sleep(0.05)
+        raise LaunchError(f"{self.settings.me.name} is already running in {self.folder}")
+
+    def _claim_disk(self) -> None:
+        label, ours = self.data / "ebbtide-member", f"format 1 {self.settings.cluster} {self.settings.me.name}"
+        disk.make_folder(self.data)
+        if not label.exists():
+            disk.replace(label, ours.encode())
+        if (found := label.read_text(errors="replace")) != ours:
+            raise LaunchError(f"{self.data} is another member's disk: it is labelled {found!r}, and this is {ours!r}")
+
+
+def _handler(answer: Callable[[], Awaitable[Any]]) -> Callable[[web.Request], Awaitable[web.Response]]:
+    async def handle(_: web.Request) -> web.Response:
+        return web.Response(body=msgspec.json.encode(await answer()), content_type="application/json")
+
+    return handle
+
+
+async def _stop(server: asyncio.subprocess.Process) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        server.terminate()
+        try:
+            await asyncio.wait_for(server.wait(), STOP_S)
+        except TimeoutError:
+            server.kill()
+    await server.wait()
+
+
+def main(kind: type[Launcher[S]], settings_type: type[S]) -> None:
+    parser = argparse.ArgumentParser(f"python -m ebbtide.store.servers.{kind.program}", description=kind.__doc__)
+    parser.add_argument("settings", type=Path)
+    parser.add_argument(
+        "--accept-loss",
+        action="store_true",
+        help="trust this disk without the other members' word, once; confirmed writes may be lost",
+    )
+    arguments = parser.parse_args()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+
+    async def run() -> None:
+        settings = msgspec.json.decode(arguments.settings.read_bytes(), type=settings_type)
+        work = asyncio.create_task(kind(settings, arguments.settings.absolute().parent, arguments.accept_loss).run())
+        for number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(number, work.cancel)
+        with contextlib.suppress(asyncio.CancelledError):
+            await work
+
+    try:
+        uvloop.run(run())
+    except (LaunchError, OSError, msgspec.DecodeError) as error:
+        sys.exit(f"{arguments.settings}: {error}")

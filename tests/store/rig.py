@@ -1,0 +1,98 @@
+"""Real store servers on loopback, and the faults that can be done to them."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from ebbtide.store.servers.plan import LOOPBACK, plan_stores
+from ebbtide.store.servers.ready import standing, wait_until_ready
+
+TOOLS = Path(__file__).parents[2] / ".tools/bin"
+PATIENCE_S = 50
+
+
+def eventually(check: Callable[[], Any], what: str) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while not check():
+        assert time.monotonic() < deadline, f"gave up waiting until {what}"
+        time.sleep(0.1)
+
+
+class Rig:
+    """The three members of one kind, by number."""
+
+    def __init__(self, folder: Path, kind: str, hosts: tuple[str, ...] = LOOPBACK, **settings: Any) -> None:
+        self.stores = plan_stores(folder, hosts, programs=TOOLS if TOOLS.exists() else None)
+        self.members = [member for member in self.stores.members if member.name.startswith(kind)]
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        for member in self.members:
+            member.settings.write_bytes(msgspec.json.encode(msgspec.json.decode(member.settings.read_bytes()) | settings))
+
+    def start(self, *numbers: int, flags: tuple[str, ...] = (), without: str = "") -> None:
+        """`without` is Python that runs first, to take a safety rule out."""
+        for number in numbers:
+            python, _, module, settings = command = self.members[number].command
+            if without:
+                command = [python, "-c", f"{without}\nimport runpy; runpy.run_module({module!r})", settings]
+            self.processes[number] = subprocess.Popen([*command, *flags], start_new_session=True)
+
+    def ready(self, *numbers: int) -> None:
+        wait_until_ready(self.stores, PATIENCE_S, [self.members[number] for number in numbers or range(3)])
+
+    def detail(self, number: int) -> str:
+        return standing(self.stores, self.members[number]).detail
+
+    def says(self, number: int, words: str) -> None:
+        eventually(lambda: words in self.detail(number), f"member {number} says {words!r}")
+
+    def signal(self, number: int, which: signal.Signals) -> None:
+        os.killpg(self.processes[number].pid, which)
+
+    def server_pid(self, number: int) -> int:
+        pid = self.processes[number].pid
+        return int(Path(f"/proc/{pid}/task/{pid}/children").read_text())
+
+    def kill(self, *numbers: int) -> None:
+        for number in numbers:
+            with contextlib.suppress(ProcessLookupError):
+                self.signal(number, signal.SIGKILL)
+        for number in numbers:
+            self.processes.pop(number).wait()
+            subprocess.run(["flock", self.members[number].settings.parent, "true"], check=True)  # the server is gone too
+
+    def empty_disk(self, number: int) -> None:
+        shutil.rmtree(self.members[number].data)
+
+    def copy_disk(self, number: int) -> None:
+        """A snapshot, as a crash at this moment would leave it."""
+        data = self.members[number].data
+        self.signal(number, signal.SIGSTOP)
+        shutil.rmtree(data.with_name("old"), ignore_errors=True)
+        subprocess.run(["cp", "-a", "--sparse=always", data, data.with_name("old")], check=True)
+        self.signal(number, signal.SIGCONT)
+
+    def spoil_disk(self, number: int, how: str) -> None:
+        self.empty_disk(number)
+        if how == "old":
+            data = self.members[number].data
+            data.with_name("old").rename(data)
+
+
+@contextlib.contextmanager
+def running(folder: Path, kind: str, without: str = "", **settings: Any) -> Iterator[Rig]:
+    rig = Rig(folder, kind, **settings)
+    try:
+        rig.start(0, 1, 2, without=without)
+        rig.ready()
+        yield rig
+    finally:
+        rig.kill(*rig.processes)
+        shutil.rmtree(folder)  # etcd reserves 128 MB for each member's log
