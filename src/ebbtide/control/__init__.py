@@ -1,1 +1,1 @@
-"""The controller: terms, assignments, records and the HTTP API."""
+"""The controller: `core` decides, with no I/O and no clock, and `shell` runs it on sockets and stores."""

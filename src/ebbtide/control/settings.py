@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from ebbtide.cloud.spec import ProviderSpec
+from ebbtide.protocol.control import BEAT_S
 from ebbtide.store.blobs import BlobsSpec
 from ebbtide.store.records import RecordsSpec
 
@@ -10,14 +11,28 @@ from ebbtide.store.records import RecordsSpec
 class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     """The controller's patience, in real seconds."""
 
-    quiet_s: float = 1.5  # no new term begins on a machine that has been silent for this long
-    silence_s: float = 5.0  # a machine, or a coordinator, that has been silent for this long is lost
-    first_contact_s: float = 20.0  # the same for one not yet heard by this controller, which may still be dialling
+    quiet_s: float = 1.75  # a machine that has been silent for this long gets no new seats
+    silence_s: float = 5.0  # a machine that has been silent for this long is lost
+    roll_call_s: float = 0.5  # how long a broken term's machines have to show that they are alive
+    redial_s: float = 15.0  # how long all have to dial in after a takeover, or after the controller could not hear
+    mass_silence_s: float = 120.0  # when most machines fall silent at once, it blames its own network for this long
+    coordinator_s: float = 15.0  # a job with no word from a coordinator in charge for this long starts a new term
+    start_s: float = 300.0  # the same for a new term, whose coordinator must first load the job's code
     suspend_s: float = 300.0  # how long a suspension waits for its checkpoint before it is called off
-    max_rollbacks: int = 8  # in a row, with nothing saved between them
+    max_rollbacks: int = 10  # in a row without progress, and the job fails
     retain_s: float = 7 * 86400.0  # how long ended jobs, their results and idempotency keys are kept
     max_ended_jobs: int = 10_000  # beyond this the oldest go early
     max_jobs: int = 10_000  # unfinished ones
+    max_keys: int = 100_000  # idempotency keys; beyond this the oldest go early
+    cost_period_s: int = 3600  # the finest period of the cost report
+    cost_retain_s: float = 400 * 86400.0
+
+    def __post_init__(self) -> None:
+        for name in self.__struct_fields__:
+            if not getattr(self, name) > 0:
+                raise ValueError(f"{name} must be above 0, not {getattr(self, name)}")
+        if not BEAT_S < self.quiet_s <= self.silence_s:
+            raise ValueError(f"quiet_s must be above the heartbeat's {BEAT_S} s, and at most silence_s")
 
 
 class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):

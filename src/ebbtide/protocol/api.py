@@ -28,8 +28,9 @@ repeated key takes no further effect. `{job}` is a job's id, or its name (the ne
     POST /v1/pool                          PoolChange    -> PoolLimits
     GET  /v1/cost?since=T&until=T&period=S               -> Cost
     GET  /v1/fleet                                       -> Fleet
-    GET  /v1/handoff?wait=S&resize=1                     -> Handoff | null     the next one to begin within S
-    POST /v1/teardown?wait=S                             -> Teardown
+    GET  /v1/fleet/series                                -> list[FleetSample]  since this controller took the lead
+    GET  /v1/handoff?wait=S&resize=1&phase=switching     -> Handoff | null     the next one to begin within S
+    POST /v1/teardown?wait=S                             -> Teardown           spares suspended jobs
     GET  /metrics                                        -> Prometheus text, from standbys too
     GET  /health                                         -> Health             no token; 200 from standbys too
 
@@ -157,7 +158,8 @@ class Sample(Struct, frozen=True):
     upper: float | None
     lower: float | None
     slack_s: float | None
-    work_s: float | None  # worker-seconds of user code in one iteration, averaged since the sample before
+    work_s: float | None  # worker-seconds of parallel work in one iteration, averaged since the sample before
+    serial_s: float | None  # the seconds of an iteration that one block has to itself
     saved: int | None
     rollbacks: int  # so far
 
@@ -237,20 +239,23 @@ class Cost(Struct, frozen=True):
     machine_minutes: float  # their sum
 
 
-class Fleet(Struct, frozen=True):
+class FleetSample(Struct, frozen=True, kw_only=True):
     at: float
-    speed: float
-    limits: PoolLimits
     machines: int  # held, booting ones included
     booting: int
     spare: int  # up and empty
-    draining: int
-    slots: int
     slots_used: int
-    boot_s: float
-    trouble: str | None  # why launches are held back
     machine_minutes: float  # billed so far
     fixed_machine_minutes: float  # the same work at fixed size, each job on machines of its own
+
+
+class Fleet(FleetSample, frozen=True, kw_only=True):
+    speed: float
+    limits: PoolLimits
+    draining: int
+    slots: int
+    boot_s: float
+    trouble: str | None  # why launches are held back
     queue: list[JobSummary]  # jobs that wait to start or to grow
     jobs: list[JobSummary]  # unfinished jobs, least slack first
 

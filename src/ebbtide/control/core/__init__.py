@@ -1,0 +1,1 @@
+"""The controller's decisions. `controller.Controller` is the way in."""

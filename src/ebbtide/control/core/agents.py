@@ -1,0 +1,104 @@
+"""What each machine's agent has been told to run, and what it says that it runs."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from ebbtide.control.core.outbox import Outbox
+from ebbtide.control.core.records import AgentRecord
+from ebbtide.protocol.control import MachineReport, Orders, SeatOrder, SeatStatus, Ticket
+
+SeatKey = tuple[str, int]
+_RETIRED_KEPT = 16
+
+
+@dataclass(slots=True)
+class Agent:
+    record: AgentRecord
+    serial: int = -1
+    seats: list[SeatStatus] = field(default_factory=list)
+    status: dict[SeatKey, SeatStatus] = field(default_factory=dict)
+    tickets: list[str] | None = None  # None until it has reported to this controller
+
+
+class Agents:
+    def __init__(self, outbox: Outbox, records: dict[str, AgentRecord]) -> None:
+        self._outbox = outbox
+        self.known = {machine: Agent(record) for machine, record in records.items()}
+        self.slot_memory_bytes = 0
+        self._ordered: dict[str, dict[SeatKey, SeatOrder]] = {}
+
+    def order(self, machine: str, order: SeatOrder) -> None:
+        self._ordered.setdefault(machine, {})[order.job, order.seat] = order
+        self._outbox.stale_machines[machine] = None
+
+    def withdraw(self, machine: str, job: str, seat: int) -> None:
+        ordered = self._ordered.get(machine, {})
+        if ordered.pop((job, seat), None):
+            self._outbox.stale_machines[machine] = None
+            if not ordered:
+                del self._ordered[machine]
+
+    def ordered(self, machine: str) -> list[SeatOrder]:
+        return list(self._ordered.get(machine, {}).values())
+
+    def is_busy(self, machine: str) -> bool:
+        return machine in self._ordered
+
+    def status(self, machine: str, job: str, seat: int) -> SeatStatus | None:
+        agent = self.known.get(machine)
+        return agent.status.get((job, seat)) if agent else None
+
+    def host(self, machine: str) -> str:
+        agent = self.known.get(machine)
+        return agent.record.host if agent else ""
+
+    def is_stale(self, report: MachineReport) -> bool:
+        agent = self.known.get(report.machine)
+        if agent is None:
+            return False
+        if report.incarnation == agent.record.incarnation:
+            return report.serial <= agent.serial
+        return report.incarnation in agent.record.retired
+
+    def meet(self, report: MachineReport) -> bool:
+        """Records an incarnation on its first report. True if it replaces another, whose seats are then lost."""
+        known = self.known.get(report.machine)
+        if known and known.record.incarnation == report.incarnation:
+            return False
+        retired = [*known.record.retired, known.record.incarnation][-_RETIRED_KEPT:] if known else []
+        record = AgentRecord(report.incarnation, report.host, retired)
+        self.known[report.machine] = Agent(record)
+        self._outbox.write_last(f"agents/{report.machine}", record)
+        self._outbox.note("agent", machine=report.machine, incarnation=report.incarnation)
+        return known is not None
+
+    def absorb(self, report: MachineReport) -> list[SeatStatus]:
+        """Returns the statuses that have changed."""
+        agent = self.known[report.machine]
+        agent.serial = report.serial
+        if report.tickets != agent.tickets:
+            # Orders need rebuilding only if the tickets that ride with them would differ.
+            moved = set(report.tickets).symmetric_difference(agent.tickets or ())
+            if agent.tickets is None or any(order.job in moved for order in self.ordered(report.machine)):
+                self._outbox.stale_machines[report.machine] = None
+            agent.tickets = report.tickets
+            self.slot_memory_bytes = report.memory_bytes // max(report.slots, 1)
+        if report.seats == agent.seats:
+            return []
+        before, agent.seats = agent.status, report.seats
+        agent.status = {(status.job, status.seat): status for status in report.seats}
+        return [status for key, status in agent.status.items() if before.get(key) != status]
+
+    def forget(self, machine: str) -> None:
+        if self.known.pop(machine, None):
+            self._outbox.write_last(f"agents/{machine}", None)
+            self._outbox.batch.messages[machine] = None
+
+    def orders(self, machine: str, ticket_of: Callable[[str], Ticket]) -> Orders | None:
+        agent = self.known.get(machine)
+        if agent is None or agent.tickets is None:
+            return None
+        seats = self.ordered(machine)
+        lacking = sorted({order.job for order in seats}.difference(agent.tickets))
+        tickets = {job: ticket_of(job) for job in lacking}
+        return Orders(self._outbox.leader, self._outbox.serial(), agent.record.incarnation, seats, tickets)

@@ -1,0 +1,348 @@
+"""One spell of leadership, as a state machine. `now` is Unix time in real seconds, and never goes back.
+
+A driver builds it from all the records, and then:
+
+1. passes in events as they come: `machine_report`, `job_report`, `link_closed`, the cloud's replies (to `machines`),
+   `chore_done` and the operator's `commands.Commands`;
+2. calls `tick` every `tick_s`, even while a commit is under way;
+3. whenever `pending` is true and no commit is under way, calls `step`, commits the batch's `steps`, and only then
+   carries out the rest of it. Events that come meanwhile share the next commit;
+4. drops it, with any batch not yet committed, on being deposed.
+
+So the state in memory runs ahead of the records, and nothing may leave except through a batch. Whoever reads the
+state must wait for the next batch's commit before telling anyone.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+
+from ebbtide.control.core import records as stored
+from ebbtide.control.core.accounts import Accounts
+from ebbtide.control.core.agents import Agents
+from ebbtide.control.core.diary import Diary
+from ebbtide.control.core.hearing import TICK_S, Hearing
+from ebbtide.control.core.job import Job, Surroundings
+from ebbtide.control.core.keys import CLUSTER, Keys
+from ebbtide.control.core.machines import Machines
+from ebbtide.control.core.outbox import Batch, Chore, Outbox
+from ebbtide.control.core.retention import Retention
+from ebbtide.control.core.rollcall import RollCalls
+from ebbtide.control.core.thinned import Thinned
+from ebbtide.control.settings import PoolSettings, Tuning
+from ebbtide.net.identity import Identity
+from ebbtide.pool.allocator import Allocator
+from ebbtide.pool.machines import Actions, State
+from ebbtide.pool.plan import Demand, Wait
+from ebbtide.protocol.api import FleetSample
+from ebbtide.protocol.control import Broken, JobReport, MachineReport, Ticket
+from ebbtide.store.blobs import BlobsSpec
+
+_FASTEST_TICK_S = 0.05
+
+
+@dataclass(frozen=True)
+class Setup:
+    identify: Callable[[str], Identity]
+    blobs: BlobsSpec
+    pool: PoolSettings = field(default_factory=PoolSettings)
+    tuning: Tuning = field(default_factory=Tuning)
+    speed: float = 1.0
+
+
+class Controller:
+    def __init__(self, setup: Setup, leader: int, stem: str, records: Mapping[str, bytes], now: float) -> None:
+        """`stem` begins this spell's launch tokens, and must never have been used in this deployment."""
+        self.setup = setup
+        self.tick_s = min(TICK_S, max(_FASTEST_TICK_S, 1 / setup.speed))
+        self.pace_s = 0.0  # the least time between passes of the allocator that no recovery waits for
+        loaded, tuning, speed = stored.Loaded(records), setup.tuning, setup.speed
+        cluster = loaded.one(CLUSTER, stored.ClusterRecord)
+        self.outbox = outbox = Outbox(leader)
+        self.hearing = Hearing(tuning, now)
+        self.agents = Agents(outbox, loaded.folder("agents", stored.AgentRecord))
+        self.machines = Machines(now, setup.pool, speed, stem, records, cluster, outbox, self.hearing)
+        self.ledger = ledger = self.machines.ledger
+        self.keys = Keys(outbox, tuning, loaded.folder("keys", stored.KeyRecord))
+        self.accounts = Accounts(
+            outbox,
+            tuning,
+            speed,
+            setup.pool.slots_per_machine,
+            lambda at: ledger.billed_minutes(at * speed),
+            cluster,
+            loaded.folder("bill", stored.BillRecord),
+        )
+        self.jobs: dict[str, Job] = {}  # both in order of submission
+        self.active: dict[str, Job] = {}
+        self.passes = 0
+        self.fleet_series: Thinned[FleetSample] = Thinned()
+        self._around = Surroundings(outbox, self.agents, self.hearing, tuning, speed, lambda: ledger.boot_s)
+        self._allocator = Allocator()
+        self._calls = RollCalls(outbox, self.hearing, tuning.roll_call_s)
+        self._retention = Retention(outbox, tuning)
+        self._tickets: dict[str, Ticket] = {}
+        self._ticked_at = now
+        self._planned_at = 0.0
+        self._ticked = self._stirred = self._urgent = True
+        self._take_over(now, loaded)
+
+    @property
+    def pending(self) -> bool:
+        return self._ticked or self._calls.pending or self.machines.stirred or self.outbox.pending
+
+    def machine_report(self, now: float, name: str, report: MachineReport) -> bool:
+        """`name` is what the link proved. False if the sender is not this machine's present agent, in our service."""
+        with self.outbox.containing(f"machine {report.machine}"):
+            return self._hear_machine(now, name, report)
+        return False
+
+    def job_report(self, now: float, name: str, report: JobReport) -> bool:
+        """False if the sender is no coordinator of the job's current term."""
+        job = self.active.get(report.job)
+        if job is None or name != f"job-{report.job}":
+            return False
+        accepted = True
+        with self.outbox.containing(f"job {job.id}"):
+            accepted = job.hear(now, report)
+        self.review(now, job)
+        return accepted
+
+    def link_closed(self, machine: str) -> None:
+        """Often the first sign of a machine's death, but no proof."""
+        self._doubt(machine)
+
+    def chore_done(self, now: float, chore: Chore, error: str | None = None) -> None:
+        if job := self._retention.done(now, chore, error):
+            self.accounts.forget(now, job)
+            del self.jobs[job.id]
+            self.outbox.note("forgotten", job=job.id)
+
+    def add_job(self, id: str, submitted: stored.SpecRecord) -> Job:
+        record, diary = stored.JobRecord(submitted.spec.limits), Diary(id, self.outbox)
+        job = self.jobs[id] = self.active[id] = Job(id, submitted, record, stored.SeatsRecord(), diary, self._around)
+        self.outbox.write(id, f"specs/{id}", submitted)
+        job.save()
+        self._stirred = True
+        return job
+
+    def review(self, now: float, job: Job) -> None:
+        """Follows up on whatever has just happened to a job."""
+        self._stirred |= job.stirred
+        job.stirred = False
+        self.keys.review(now, job)
+        if job.broken is not None:
+            self._calls.open(now, job.id, job.seating.machines())
+        elif not job.seating.seats:
+            self._calls.cancel(job.id)
+        if job.ended and job.id in self.active:
+            del self.active[job.id]
+            self._tickets.pop(job.id, None)
+            self._retention.keep(job)
+
+    def tick(self, now: float) -> None:
+        self._ticked_at, self._ticked = now, True
+        tuning, silence = self.setup.tuning, self.hearing.check(now)
+        if silence.paused:
+            # Nothing leaves, and nothing is read, until this write shows that nobody took over meanwhile.
+            self.outbox.write_last("pulse", stored.Record())
+            self.outbox.note("paused")
+        for machine in silence.quiet:
+            self._doubt(machine)
+        for machine in silence.machines:
+            self.ledger.lost(now * self.setup.speed, machine, f"it was silent for {tuning.silence_s:g} s or more")
+            self._lose_machine(now, machine)
+        for job in [self.active[id] for id in silence.jobs]:
+            job.break_term(Broken("no coordinator in charge was heard from in time"))
+            self.review(now, job)
+        for job in self.active.values():
+            if job.record.state == "suspending" and now - (job.record.suspending_at or now) > tuning.suspend_s:
+                job.resume(now, f"the suspension is called off, since nothing was saved in {tuning.suspend_s:g} s")
+        self._retention.tick(now)
+        self.keys.expire(now)
+        self.machines.tick(now)
+        if self.fleet_series.due(now, self.setup.speed):
+            self.fleet_series.add(self.fleet_sample(now))
+        self.accounts.tick(now)
+
+    def step(self, now: float) -> Batch:
+        if now - self._ticked_at > 2 * self.tick_s:
+            self.tick(now)
+        self._close_roll_calls(now)
+        if self._plan_is_due(now):
+            with self.outbox.containing("the allocator"):
+                self._plan(now)
+        actions = Actions()
+        if self._ticked or self.machines.stirred:
+            with self.outbox.containing("the ledger"):
+                actions = self.ledger.step(now * self.setup.speed)
+        for machine in actions.lost:
+            self._lose_machine(now, machine)
+        for note in actions.notes:
+            self.outbox.note("pool", machine=note.machine, kind=note.kind, text=note.text)
+        self._ticked = self.machines.stirred = False
+        self._compose()
+        batch = self.outbox.take(actions.writes)
+        batch.launch, batch.terminate, batch.list_now = actions.launch, actions.terminate, actions.list_now
+        return batch
+
+    def fleet_sample(self, now: float) -> FleetSample:
+        ledger, by_state = self.ledger, self.ledger.by_state
+        return FleetSample(
+            at=now,
+            machines=len(ledger.machines) - len(by_state[State.GONE]),
+            booting=len(by_state[State.BOOTING]),
+            spare=sum(not self.agents.is_busy(machine) for machine in by_state[State.UP]),
+            slots_used=sum(job.seating.held.total() for job in self.active.values()),
+            machine_minutes=self.accounts.billed(now),
+            fixed_machine_minutes=self.accounts.all_fixed_minutes(self.jobs.values()),
+        )
+
+    def _take_over(self, now: float, loaded: stored.Loaded) -> None:
+        pages: dict[str, dict[int, stored.ResizesRecord]] = defaultdict(dict)
+        for name, page in loaded.folder("resizes", stored.ResizesRecord).items():
+            id, _, number = name.partition("/")
+            pages[id][int(number)] = page
+        specs = loaded.folder("specs", stored.SpecRecord)
+        for id, submitted in sorted(specs.items(), key=lambda item: item[1].submitted_at):
+            record, seats = loaded.one(f"jobs/{id}", stored.JobRecord), loaded.one(f"seats/{id}", stored.SeatsRecord)
+            diary = Diary(id, self.outbox, loaded.one(f"series/{id}", stored.SeriesRecord), pages[id])
+            self.jobs[id] = Job(id, submitted, record, seats, diary, self._around)
+        for job in sorted((job for job in self.jobs.values() if job.ended), key=lambda job: job.record.ended_at or 0):
+            self._retention.keep(job)
+        self.active.update((id, job) for id, job in self.jobs.items() if not job.ended)
+
+        by_state = self.ledger.by_state
+        cared_for = [machine for machine in self.ledger.machines if machine not in by_state[State.GONE]]
+        self.outbox.note("leading", leader=self.outbox.leader, machines=cared_for)
+        for job in self.active.values():
+            record, tuning = job.record, self.setup.tuning
+            assignment = job.seating.record.assignment
+            self.outbox.note(
+                "inherited",
+                job=job.id,
+                state=record.state,
+                term=record.term,
+                saved=record.saved,
+                checkpoints=list(record.checkpoints),
+                assignment=assignment and assignment.number,
+            )
+            if job.seating.seats:
+                self.outbox.stale_jobs[job.id] = None
+                starting = record.term_began_at is None
+                self.hearing.expect_job(job.id, now + (tuning.start_s if starting else tuning.coordinator_s))
+                job.check_coordinator(now)
+        seated = [machine for job in self.active.values() for machine in job.seating.machines()]
+        for machine in dict.fromkeys([*self.machines.serving(), *self.agents.known, *seated]):
+            known = self.ledger.machines.get(machine)
+            if known is None or known.state in (State.RELEASING, State.GONE):
+                self._lose_machine(now, machine)
+            else:
+                self.hearing.expect(now, machine)
+        for job in list(self.active.values()):
+            self.review(now, job)
+        self.accounts.tick(now)
+
+    def _hear_machine(self, now: float, name: str, report: MachineReport) -> bool:
+        machine, token = report.machine, name.removeprefix("launch-")
+        if token == name or self.agents.is_stale(report):
+            return False
+        returning = machine not in self.ledger.reachable
+        if not self.ledger.heard(now * self.setup.speed, machine, token, report.slots, report.preempted):
+            return False
+        self._stirred |= returning
+        self.hearing.heard(now, machine)
+        self._calls.strike(machine)
+        if self.agents.meet(report):
+            self._lose_seats(now, machine, "its agent was restarted")
+        for status in self.agents.absorb(report):
+            job = self.active.get(status.job)
+            seat = job.seating.seats.get(status.seat) if job else None
+            if job and seat and seat.machine == machine:
+                self.outbox.stale_jobs[job.id] = None
+                if status.ended is not None:
+                    job.lose_seat(now, status.seat, status.ended)
+                    self.review(now, job)
+        for chunk in report.logs:
+            if job := self.jobs.get(chunk.job):
+                job.printed(now, machine, chunk)
+        return True
+
+    def _doubt(self, machine: str) -> None:
+        self.hearing.doubt(machine)
+        self.ledger.quiet(machine)
+        self._calls.strike(machine)
+
+    def _lose_machine(self, now: float, machine: str) -> None:
+        known = self.ledger.machines.get(machine)
+        self.hearing.forget(machine)
+        self._calls.strike(machine)
+        self._lose_seats(now, machine, f"its machine is gone: {known.reason}" if known else "its machine is gone")
+        self.agents.forget(machine)
+
+    def _lose_seats(self, now: float, machine: str, why: str) -> None:
+        for order in self.agents.ordered(machine):
+            with self.outbox.containing(f"job {order.job}"):
+                job = self.active[order.job]
+                job.lose_seat(now, order.seat, why)
+                self.review(now, job)
+
+    def _close_roll_calls(self, now: float) -> None:
+        ids, absent = self._calls.close(now)
+        for machine in absent:
+            self._doubt(machine)
+        for id in ids:
+            with self.outbox.containing(f"job {id}"):
+                job = self.active[id]
+                job.roll_back(now)
+                self.review(now, job)
+                self._urgent = True
+
+    def _plan_is_due(self, now: float) -> bool:
+        if self.hearing.settling(now):
+            return False
+        idle_s = now - self._planned_at
+        every_s = self.tick_s / 2 if self._stirred else 1 / self.setup.speed - self.tick_s / 2
+        return self._urgent or idle_s >= max(every_s, self.pace_s)
+
+    def _plan(self, now: float) -> None:
+        self._planned_at, self._stirred, self._urgent = now, False, False
+        self.passes += 1
+        demands: list[Demand] = []
+        for job in self.active.values():
+            # Not contained, since a pass that overlooked one job's seats would give their slots away.
+            if demand := job.demand(now):
+                demands.append(demand)
+        plan = self._allocator.plan(now * self.setup.speed, self.ledger, demands)
+        for grant in plan.grants:
+            with self.outbox.containing(f"job {grant.job}"):
+                self.active[grant.job].grant(now, grant)
+        waits: dict[str, Wait] = {wait.job: wait for wait in reversed(plan.waits)}
+        for job in self.active.values():
+            wait = job.sizing.wait = waits.get(job.id)
+            if wait is not None:
+                job.diary.decide(now, f"wait: {wait.cause.value}", wait.reason)
+        self.ledger.carry_out(now * self.setup.speed, plan)
+        self.machines.stirred = True
+
+    def _compose(self) -> None:
+        outbox = self.outbox
+        machines, outbox.stale_machines = outbox.stale_machines, {}
+        jobs, outbox.stale_jobs = outbox.stale_jobs, {}
+        for machine in machines:
+            with outbox.containing(f"machine {machine}"):
+                if orders := self.agents.orders(machine, self._ticket):
+                    outbox.batch.messages[machine] = orders
+        for job in filter(None, map(self.active.get, jobs)):
+            with outbox.containing(f"job {job.id}"):
+                if coordinators := job.seating.live_coordinators():
+                    outbox.batch.messages.update(dict.fromkeys([(job.id, n) for n in coordinators], job.directive()))
+
+    def _ticket(self, id: str) -> Ticket:
+        if id not in self._tickets:
+            setup, job = self.setup, self.jobs[id]
+            identity, checksum = setup.identify(f"job-{id}"), job.submitted.code_checksum
+            self._tickets[id] = Ticket(
+                job.spec, identity, setup.blobs, stored.code_key(id, checksum), checksum, setup.speed
+            )
+        return self._tickets[id]

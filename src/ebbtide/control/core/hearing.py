@@ -1,0 +1,108 @@
+"""Failure detection: who has been silent for too long, counting only silence that the controller could have heard."""
+
+import math
+
+from msgspec import Struct
+
+from ebbtide.control.settings import Tuning
+from ebbtide.protocol.control import BEAT_S
+
+TICK_S = 0.25
+_PAUSE_S = 3 * TICK_S  # a longer gap between checks means that this process was not running
+_LINKS_LAST_S = 2 * BEAT_S  # after a longer silence of ours, peers may have hung up to look for another leader
+_SETTLE_S = 3 * BEAT_S
+_MANY = 8
+
+
+class Silence(Struct):
+    quiet: list[str] = []  # machines that have just become doubtful
+    machines: list[str] = []  # lost
+    jobs: list[str] = []  # whose coordinator is overdue
+    paused: bool = False  # for long enough that another controller might lead by now
+
+
+class Hearing:
+    def __init__(self, tuning: Tuning, now: float) -> None:
+        self._tuning = tuning
+        self._heard_at: dict[str, float] = {}
+        self._quiet: set[str] = set()
+        self._job_due: dict[str, float] = {}
+        self._checked_at = now
+        self._cloud_at = -math.inf
+        self._unlisted: list[str] = []
+        self._excused_until = now + tuning.redial_s
+        self._settled_at = now + _SETTLE_S
+
+    def heard(self, now: float, machine: str) -> None:
+        self._heard_at[machine] = now
+        self._quiet.discard(machine)
+
+    def expect(self, now: float, machine: str) -> None:
+        """For a machine that the records name, and that has yet to dial this controller."""
+        self._heard_at[machine] = now
+        self._quiet.add(machine)
+
+    def doubt(self, machine: str) -> None:
+        if machine in self._heard_at:
+            self._quiet.add(machine)
+
+    def trusts(self, machine: str) -> bool:
+        return machine in self._heard_at and machine not in self._quiet
+
+    def forget(self, machine: str) -> None:
+        self._heard_at.pop(machine, None)
+        self._quiet.discard(machine)
+
+    def expect_job(self, job: str, by: float) -> None:
+        self._job_due[job] = by
+
+    def hasten_job(self, job: str, by: float) -> None:
+        self._job_due[job] = min(by, self._job_due.get(job, by))
+
+    def forget_job(self, job: str) -> None:
+        self._job_due.pop(job, None)
+
+    def cloud_answered(self, now: float, unlisted: list[str]) -> None:
+        """`unlisted` are machines that the listing lacks, though they are too old for its lag to explain that."""
+        self._cloud_at, self._unlisted = now, unlisted
+
+    def settling(self, now: float) -> bool:
+        """Just after a takeover or a pause, planning would buy machines to replace ones that are about to dial in."""
+        return now < self._settled_at and bool(self._quiet)
+
+    def check(self, now: float) -> Silence:
+        """Call every `TICK_S`."""
+        gap_s, self._checked_at = now - self._checked_at, now
+        if gap_s > _PAUSE_S:
+            self._excuse(now, gap_s)
+            self._settled_at = now + (_SETTLE_S if gap_s > _LINKS_LAST_S else BEAT_S)
+        edge = now - self._tuning.quiet_s
+        silent = {machine: at for machine, at in self._heard_at.items() if at < edge}
+        quiet = [machine for machine in silent if machine not in self._quiet]
+        self._quiet.update(quiet)
+        if deaf_s := self._deaf_s(now, silent):
+            self._excuse(now, deaf_s)
+        silence = Silence(quiet, paused=gap_s > _LINKS_LAST_S)
+        excused = now < self._excused_until
+        # Silence that the cloud's listing bears out needs no excuse to end, so a power loss is not waited out.
+        suspects = [m for m in self._unlisted if m in silent and now >= self._settled_at] if excused else silent
+        silence.machines = [machine for machine in suspects if now - silent[machine] >= self._tuning.silence_s]
+        if not excused:
+            silence.jobs = [job for job, due in self._job_due.items() if now >= due]
+        return silence
+
+    def _excuse(self, now: float, deaf_s: float) -> None:
+        grace_s = self._tuning.redial_s if deaf_s > _LINKS_LAST_S else self._tuning.quiet_s
+        self._excused_until = max(self._excused_until, now + grace_s)
+
+    def _deaf_s(self, now: float, silent: dict[str, float]) -> float:
+        """For how long the silence has been more likely ours than theirs; 0 if it is not."""
+        count, total = len(silent), len(self._heard_at)
+        if count == 0 or (count < total and (count < _MANY or 2 * count <= total)):
+            return 0.0
+        since = sorted(silent.values())[count // 2]
+        cloud_is_heard = self._cloud_at > max(since + self._tuning.quiet_s, now - self._tuning.redial_s)
+        # One machine dies easily. Many seldom do at once without the cloud's listing saying so.
+        if cloud_is_heard and (count == 1 or now - since > self._tuning.mass_silence_s):
+            return 0.0
+        return now - since

@@ -1,0 +1,121 @@
+"""The controller's side of the ledger: its clock in policy seconds, the operator's limits, and the cloud's replies."""
+
+import math
+from collections.abc import Mapping, Sequence
+
+from ebbtide.cloud.provider import CloudError, Instance
+from ebbtide.control import settings
+from ebbtide.control.core.hearing import Hearing
+from ebbtide.control.core.keys import CLUSTER
+from ebbtide.control.core.outbox import Outbox
+from ebbtide.control.core.records import ClusterRecord
+from ebbtide.pool.ledger import PREFIX, SERVING, Ledger
+from ebbtide.pool.machines import Sighting
+from ebbtide.pool.settings import PoolSettings
+from ebbtide.protocol.api import PoolLimits
+
+_TEARDOWN = "the cluster is being torn down"
+_STAYS_SHUT_S = 60.0  # a successor that lives this long is not being stopped with the rest: the cluster was restarted
+
+
+class Machines:
+    def __init__(
+        self,
+        now: float,
+        given: settings.PoolSettings,
+        speed: float,
+        stem: str,
+        records: Mapping[str, bytes],
+        cluster: ClusterRecord,
+        outbox: Outbox,
+        hearing: Hearing,
+    ) -> None:
+        self.given = given
+        self.cluster = cluster
+        self._speed = speed
+        self._outbox = outbox
+        self._hearing = hearing
+        own = {key: value for key, value in records.items() if key.startswith(PREFIX)}
+        self.ledger = Ledger(self._settings(), now * speed, stem, own)
+        self.stirred = True  # the ledger may have something to write or to call
+        self._reopen_at = now + _STAYS_SHUT_S if cluster.torn_down else math.inf
+        if cluster.torn_down:
+            self.ledger.close(now * speed, _TEARDOWN)
+
+    @property
+    def limits(self) -> PoolLimits:
+        cap, floor = self.cluster.max_machines, self.cluster.spare_machines
+        return PoolLimits(
+            self.given.max_machines if cap is None else cap, self.given.spare_machines if floor is None else floor
+        )
+
+    def serving(self) -> list[str]:
+        return [machine for state in SERVING for machine in self.ledger.by_state[state]]
+
+    def set_limits(self, max_machines: int | None, spare_machines: int | None) -> None:
+        if max_machines is not None:
+            self.cluster.max_machines = max_machines
+        if spare_machines is not None:
+            self.cluster.spare_machines = spare_machines
+        self.ledger.settings = self._settings()
+        self._save()
+
+    def tear_down(self, now: float) -> None:
+        """Durable, or a standby that took over while the cluster was being stopped would launch its warm spares."""
+        self.cluster.torn_down, self._reopen_at = True, math.inf
+        self.ledger.close(now * self._speed, _TEARDOWN)
+        self._save()
+
+    def tick(self, now: float) -> None:
+        if now >= self._reopen_at:
+            self.reopen()
+
+    def reopen(self) -> None:
+        if self.cluster.torn_down:
+            self.cluster.torn_down = False
+            self.ledger.reopen()
+            self._save()
+
+    def launched(self, now: float, token: str, reply: Sequence[Instance] | CloudError) -> None:
+        self.stirred = True
+        if isinstance(reply, CloudError):
+            self._outbox.note("launch_failed", token=token, error=repr(reply))
+            self.ledger.launch_failed(now * self._speed, token, reply)
+        else:
+            self._outbox.note("launched", token=token, machines=[instance.id for instance in reply])
+            self.ledger.launched(now * self._speed, token, self._sightings(reply))
+
+    def listed(self, now: float, reply: Sequence[Instance] | CloudError) -> None:
+        self.stirred = True
+        if isinstance(reply, CloudError):
+            self.ledger.listed(now * self._speed, None)
+            return
+        ledger, listed = self.ledger, {instance.id for instance in reply}
+        ledger.listed(now * self._speed, self._sightings(reply))
+        old = now * self._speed - ledger.settings.listing_lag_s
+        unlisted = [m for m in self.serving() if m not in listed and ledger.machines[m].launched_at < old]
+        self._hearing.cloud_answered(now, unlisted)
+
+    def terminated(self, now: float, ids: Sequence[str], error: CloudError | None) -> None:
+        self.stirred = True
+        self._outbox.note("terminated", machines=list(ids), error=error and repr(error))
+        (self.ledger.terminate_failed if error else self.ledger.terminated)(now * self._speed, ids)
+
+    def _sightings(self, instances: Sequence[Instance]) -> list[Sighting]:
+        return [Sighting(instance.id, instance.token, instance.launched_at * self._speed) for instance in instances]
+
+    def _settings(self) -> PoolSettings:
+        limits, slots = self.limits, self.given.slots_per_machine
+        return PoolSettings(
+            slots_per_machine=slots,
+            quota=limits.max_machines,
+            boot_s=self.given.boot_s,
+            min_spare_slots=limits.spare_machines * slots,
+            # A call takes real time, however fast the policy's clock runs.
+            call_timeout_s=max(10.0, 2 * self._speed),
+            release_margin_s=min(max(3.0, 0.2 * self._speed), 20.0),
+        )
+
+    def _save(self) -> None:
+        self.stirred = True
+        self._outbox.write(CLUSTER, CLUSTER, self.cluster)

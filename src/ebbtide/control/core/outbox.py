@@ -1,0 +1,127 @@
+"""What the core has decided and not yet handed to its driver."""
+
+import traceback
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
+
+from msgspec import Struct
+
+from ebbtide.control.core.records import Record, encode
+from ebbtide.pool.machines import Launch
+from ebbtide.protocol.control import Directive, Orders
+from ebbtide.store.steps import MAX_STEP_BYTES, MAX_STEP_WRITES
+
+Peer = str | tuple[str, int]  # a machine's agent, or a job's coordinator seat
+Writes = dict[str, bytes | None]
+
+
+class Tidy(Struct, frozen=True):
+    """Store an ended job's diary, and sweep its older checkpoints."""
+
+    job: str
+    key: str
+    diary: bytes
+    keep_from: int
+
+
+class Erase(Struct, frozen=True):
+    """Delete all that an expired job has in the checkpoint store."""
+
+    job: str
+
+
+Chore = Tidy | Erase
+
+
+class Batch(Struct):
+    """Commit `steps` in order, one call each. Nothing else in it, or in a later batch, may act or be seen before."""
+
+    steps: list[Writes] = []
+    messages: dict[Peer, Orders | Directive | None] = {}  # None: the peer is gone. Repeat the newest as the heartbeat
+    launch: list[Launch] = []  # answer the cloud's replies to `Controller.cloud`
+    terminate: list[str] = []
+    list_now: bool = False
+    chores: list[Chore] = []  # answer each to `Controller.chore_done`
+    notes: list[tuple[str, dict[str, object]]] = []  # for the history
+    handoffs: list[str] = []  # jobs that have entered a phase of a handoff
+    changed: list[str] = []  # jobs whose state, log or request has changed
+    errors: list[str] = []  # bugs that were contained; a test should fail on any
+
+
+class Outbox:
+    """Dicts stand for sets wherever order matters, so that a seeded run repeats exactly."""
+
+    def __init__(self, leader: int) -> None:
+        self.leader = leader
+        self.batch = Batch()
+        self.stale_machines: dict[str, None] = {}  # their orders must be rebuilt
+        self.stale_jobs: dict[str, None] = {}  # their directives must be
+        self.changed: dict[str, None] = {}
+        self._groups: dict[str, dict[str, Record | None]] = {}
+        self._last: dict[str, Record | None] = {}
+        self._serial = 0
+
+    @property
+    def pending(self) -> bool:
+        batch = self.batch
+        marked = self._groups or self._last or self.stale_machines or self.stale_jobs or self.changed
+        return bool(marked or batch.messages or batch.chores or batch.notes or batch.handoffs or batch.errors)
+
+    def serial(self) -> int:
+        self._serial += 1
+        return self._serial
+
+    def write(self, group: str, key: str, record: Record | None) -> None:
+        """A group's writes land together or not at all. A record is encoded as it stands when the batch is taken."""
+        self._groups.setdefault(group, {})[key] = record
+
+    def write_last(self, key: str, record: Record | None) -> None:
+        """Lands only after every group of the batch."""
+        self._last[key] = record
+
+    def defer(self, group: str) -> None:
+        """Makes a group land after those written so far."""
+        self._groups[group] = self._groups.pop(group)
+
+    def backlog(self, group: str) -> int:
+        return len(self._groups.get(group, ()))
+
+    def note(self, event: str, /, **facts: object) -> None:
+        self.batch.notes.append((event, facts))
+
+    @contextmanager
+    def containing(self, subject: str) -> Iterator[None]:
+        """An error over one job or machine must not stop the others."""
+        try:
+            yield
+        except Exception:
+            self.batch.errors.append(f"{subject}: {traceback.format_exc()}")
+
+    def take(self, ledger_writes: Mapping[str, bytes | None]) -> Batch:
+        """Jobs go first: a crash part way must not leave a live seat on a released machine or a new incarnation."""
+        groups = [_encoded(group) for group in self._groups.values()]
+        groups += [{key: value} for key, value in _encoded(self._last).items()]
+        groups.append(dict(ledger_writes))
+        batch, self.batch = self.batch, Batch()
+        batch.steps = _pack(groups)
+        batch.changed = list(self.changed)
+        self._groups, self._last, self.changed = {}, {}, {}
+        return batch
+
+
+def _encoded(records: Mapping[str, Record | None]) -> Writes:
+    return {key: None if record is None else encode(record) for key, record in records.items()}
+
+
+def _pack(groups: Iterable[Writes]) -> list[Writes]:
+    """As few commits as can be, each small enough to be atomic, with no group cut in two."""
+    steps: list[Writes] = []
+    room = 0
+    for group in filter(None, groups):
+        size = sum(len(key.encode()) + len(value or b"") for key, value in group.items())
+        if size > room or len(steps[-1]) + len(group) > MAX_STEP_WRITES:
+            steps.append({})
+            room = MAX_STEP_BYTES
+        steps[-1].update(group)
+        room -= size
+    return steps

@@ -1,0 +1,153 @@
+"""What the controller keeps in the record store (format 1). The ledger keeps its own records under `pool/`.
+
+specs/<job>           what was submitted; written once
+jobs/<job>            its state, term and checkpoints: one record, so that they advance together
+seats/<job>           its seats and assignment, and the slot time that they have used
+series/<job>          its thinned time series and recent decisions, until it is archived
+resizes/<job>/<page>  its resizes, until it is archived
+agents/<machine>      the incarnation that may be given orders
+keys/<key>            an idempotency key, and what came of its request
+bill/<period>         the bill at the start of each period
+cluster               the operator's limits
+pulse                 rewritten to prove leadership after a pause
+"""
+
+from collections import defaultdict
+from collections.abc import Mapping
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from ebbtide.control.core.thinned import Thinned
+from ebbtide.protocol.api import Decision, JobState, Resize, Sample, ScaleStatus
+from ebbtide.protocol.control import Assignment, Role
+from ebbtide.protocol.jobs import CheckpointRef, JobSpec, Limits
+
+FORMAT = 1
+
+
+class Record(Struct, kw_only=True):
+    format: int = FORMAT
+
+
+class SpecRecord(Record):
+    key: str  # the submission's idempotency key
+    spec: JobSpec
+    code_checksum: str
+    submitted_at: float
+
+
+class JobRecord(Record):
+    limits: Limits
+    state: JobState = "queued"
+    term: int = 1
+    restore: CheckpointRef | None = None  # where this term begins
+    checkpoints: list[CheckpointRef] = []  # the newest two that are not known to be damaged, oldest first
+    saved: int | None = None  # only advances
+    iteration: int = 0
+    furthest: int = 0  # the most iterations that any broken term had done
+    rollbacks: int = 0
+    fruitless: int = 0  # broken terms since it last made progress
+    shadow_s: float = 0.0
+    started_at: float | None = None
+    term_began_at: float | None = None  # None until this term iterates
+    finished_at: float | None = None
+    ended_at: float | None = None  # when the end was recorded
+    suspending_at: float | None = None
+    suspend_from: int = 0  # a checkpoint of this iteration or later completes the suspension
+    suspended_at: float | None = None  # None once it iterates again
+    suspended_s: float = 0.0
+    pinned: int | None = None
+    request: str | None = None  # the key of the newest scaling request
+    resizes: int = 0
+    last_change: tuple[int, int] = (0, -1)  # the term and epoch of the newest resize
+    error: str | None = None
+    archive: str | None = None  # where its diary lies in the checkpoint store, once it has ended
+
+
+class SeatRecord(Struct, array_like=True):
+    machine: str
+    role: Role
+    named_by: int  # the first assignment that named it
+    lost: str | None = None  # why
+
+
+class SeatsRecord(Record):
+    seats: dict[int, SeatRecord] = {}  # all that it holds; all of the current term
+    assignment: Assignment | None = None  # the newest ever, so that numbers keep rising
+    reason: str = ""
+    founder: int = 0
+    in_charge: int = 0
+    next_seat: int = 0
+    slot_s: dict[int, float] = {}  # slot-seconds held, by the start of each period
+    metered_at: float = 0.0
+
+
+class SeriesRecord(Record):
+    series: Thinned[Sample] = msgspec.field(default_factory=Thinned)
+    decisions: list[Decision] = []
+
+
+class ResizesRecord(Record):
+    resizes: list[Resize] = []
+
+
+class AgentRecord(Record):
+    incarnation: str
+    host: str
+    retired: list[str] = []  # the last few incarnations, whose late reports must not revive them
+
+
+class KeyRecord(Record):
+    action: str
+    at: float
+    job: str | None = None
+    scale: ScaleStatus | None = None
+
+
+class BillRecord(Record):
+    billed_before: float  # machine-minutes
+    expired: float = 0.0  # what jobs that are now forgotten used in this period
+
+
+class ClusterRecord(Record):
+    max_machines: int | None = None  # None: as the settings say
+    spare_machines: int | None = None
+    torn_down: bool = False
+    expired_fixed_minutes: float = 0.0
+
+
+R = TypeVar("R", bound=Record)
+
+encode = msgspec.msgpack.Encoder().encode
+
+
+def decode(key: str, data: bytes, kind: type[R]) -> R:
+    found = msgspec.msgpack.decode(data, type=Record).format
+    if found != FORMAT:
+        raise ValueError(f"record {key} has format {found}, and this Ebbtide reads format {FORMAT}")
+    return msgspec.msgpack.decode(data, type=kind)
+
+
+class Loaded:
+    """Everything in the store, by folder."""
+
+    def __init__(self, records: Mapping[str, bytes]) -> None:
+        self._records = records
+        self._names: dict[str, list[str]] = defaultdict(list)
+        for key in sorted(records):
+            folder, _, name = key.partition("/")
+            self._names[folder].append(name)
+
+    def folder(self, folder: str, kind: type[R]) -> dict[str, R]:
+        return {name: self.one(f"{folder}/{name}", kind) for name in self._names[folder]}
+
+    def one(self, key: str, kind: type[R]) -> R:
+        """A missing record reads as its defaults."""
+        return decode(key, self._records[key], kind) if key in self._records else kind()
+
+
+def code_key(job: str, checksum: str) -> str:
+    """In the checkpoint store. Two submissions that race with one idempotency key cannot spoil each other's code."""
+    return f"jobs/{job}/code-{checksum}.zip"

@@ -1,0 +1,151 @@
+"""One job's seats: which it holds, which are lost, and when each may be freed."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable
+
+from ebbtide.control.core.agents import Agents
+from ebbtide.control.core.outbox import Outbox
+from ebbtide.control.core.records import SeatRecord, SeatsRecord
+from ebbtide.pool.glue import reseat
+from ebbtide.pool.plan import Grant
+from ebbtide.protocol.control import Assignment, JobReport, Role, SeatOrder
+
+
+class Seating:
+    def __init__(self, job: str, term: int, record: SeatsRecord, outbox: Outbox, agents: Agents, period_s: int) -> None:
+        self.record = record
+        self.seats = record.seats
+        self._job = job
+        self._outbox = outbox
+        self._agents = agents
+        self._period_s = period_s
+        self.members: list[int] = []  # as the coordinator in charge last said
+        self.settled = 0
+        self._word: tuple[int, int, list[int]] = (0, 0, [])
+        for number, seat in self.seats.items():
+            if seat.lost is None:
+                agents.order(seat.machine, SeatOrder(job, term, number, seat.role))
+        self._recount()
+
+    @property
+    def in_flight(self) -> bool:
+        """Also true after a takeover, until the coordinator has said where it stands."""
+        return bool(self.seats and self.record.assignment and self.record.assignment.number > self.settled)
+
+    def machines(self) -> list[str]:
+        return list(dict.fromkeys(seat.machine for seat in self.seats.values()))
+
+    def live_coordinators(self) -> list[int]:
+        return [number for number in self.coordinators if self.seats[number].lost is None]
+
+    def assign(self, now: float, term: int, grant: Grant) -> Assignment:
+        """Members keep their seats where the grant keeps slots on their machine. Leavers are never named again."""
+        self._meter(now)
+        record, founding = self.record, not self.seats
+        members = {number: self.seats[number].machine for number in self.members}
+        workers, record.next_seat = reseat(members, grant.workers, record.next_seat)
+        coordinator = record.in_charge
+        if founding or self.seats[coordinator].machine != grant.coordinator:
+            coordinator, record.next_seat = record.next_seat, record.next_seat + 1
+        if founding:
+            record.founder = record.in_charge = coordinator
+        number = record.assignment.number + 1 if record.assignment else 1
+        record.assignment, record.reason = Assignment(number, workers, coordinator), grant.reason
+        # The coordinator is ordered first, since everyone else waits for it.
+        self._add(term, coordinator, grant.coordinator, "coordinator", number)
+        for seat, machine in workers.items():
+            self._add(term, seat, machine, "worker", number)
+        self._changed()
+        return record.assignment
+
+    def take_word(self, now: float, report: JobReport) -> bool:
+        """Frees what the coordinator in charge has let go. True if any seat was freed."""
+        if report.seat != self.record.in_charge:
+            self.record.in_charge = report.seat
+            self._changed()
+        self.settled = max(self.settled, report.settled)
+        word = (report.seen, report.settled, report.holding)
+        if word == self._word and report.members == self.members:
+            return False
+        self._word = word
+        self.members = [number for number in report.members if number in self.seats]
+        needed = {*report.holding, *report.members, report.seat}
+        if self.in_flight and (newest := self.record.assignment):
+            needed.update(newest.workers, [newest.coordinator])
+        freed = [n for n, seat in self.seats.items() if seat.named_by <= report.seen and n not in needed]
+        if freed:
+            self._outbox.note("freed", job=self._job, term=report.term, seats=freed, seen=report.seen)
+            self._free(now, freed)
+        else:
+            self._recount()
+        return bool(freed)
+
+    def vacate(self, now: float) -> None:
+        """Only together with raising the term, or ending the job."""
+        self.members, self._word = [], (0, 0, [])
+        if self.seats:
+            self._free(now, list(self.seats))
+
+    def lose(self, number: int, why: str) -> bool:
+        """A lost seat keeps its slot, like any other, until it is freed."""
+        seat = self.seats.get(number)
+        if seat is None or seat.lost is not None:
+            return False
+        seat.lost = why
+        self._withdraw(number, seat)
+        self._save()
+        return True
+
+    def addresses(self) -> dict[int, str]:
+        found = {}
+        for number, seat in self.seats.items():
+            status = self._agents.status(seat.machine, self._job, number)
+            if status and status.port:
+                found[number] = f"{self._agents.host(seat.machine)}:{status.port}"
+        return found
+
+    def slot_seconds(self, now: float) -> dict[int, float]:
+        """By period, up to now."""
+        used, at = dict(self.record.slot_s), self.record.metered_at
+        while self._slots and at < now:
+            period = math.floor(at / self._period_s) * self._period_s
+            until = min(now, period + self._period_s)
+            used[period] = used.get(period, 0.0) + self._slots * (until - at)
+            at = until
+        return used
+
+    def _meter(self, now: float) -> None:
+        self.record.slot_s = self.slot_seconds(now)
+        self.record.metered_at = max(now, self.record.metered_at)
+
+    def _add(self, term: int, number: int, machine: str, role: Role, assignment: int) -> None:
+        if number not in self.seats:
+            self.seats[number] = SeatRecord(machine, role, assignment)
+            self._agents.order(machine, SeatOrder(self._job, term, number, role))
+
+    def _free(self, now: float, numbers: Iterable[int]) -> None:
+        self._meter(now)
+        for number in numbers:
+            self._withdraw(number, self.seats.pop(number))
+        self._changed()
+
+    def _withdraw(self, number: int, seat: SeatRecord) -> None:
+        self._agents.withdraw(seat.machine, self._job, number)
+        if seat.role == "coordinator":
+            self._outbox.batch.messages[self._job, number] = None
+
+    def _changed(self) -> None:
+        self._recount()
+        self._save()
+
+    def _save(self) -> None:
+        self._outbox.write(self._job, f"seats/{self._job}", self.record)
+        self._outbox.stale_jobs[self._job] = None
+
+    def _recount(self) -> None:
+        """Kept ready, since every pass of the allocator wants them for every job."""
+        self.held = Counter(seat.machine for seat in self.seats.values() if seat.role == "worker")
+        self.member_slots = Counter(self.seats[number].machine for number in self.members)
+        self.coordinators = [number for number, seat in self.seats.items() if seat.role == "coordinator"]
+        self._slots = self.held.total()

@@ -1,0 +1,204 @@
+"""The state as the API shows it. A view is a copy, so it can wait for the commit that it rests on."""
+
+from collections import Counter
+from typing import Literal
+
+from msgspec import structs
+
+from ebbtide.control.core.controller import Controller
+from ebbtide.control.core.job import Job
+from ebbtide.control.core.retention import LINGER_S
+from ebbtide.pool.machines import Machine, State
+from ebbtide.protocol import api
+
+SeatState = Literal["joining", "member", "leaving", "lost"]
+
+
+def summary(core: Controller, now: float, job: Job) -> api.JobSummary:
+    record, wish = job.record, job.sizing.wish
+    return api.JobSummary(
+        id=job.id,
+        name=job.spec.name,
+        state=record.state,
+        reason=_reason(job),
+        policy=job.spec.policy,
+        limits=record.limits,
+        workers=len(job.seating.members) or (job.size if record.state == "running" else 0),
+        wanted=0 if job.ended or record.state == "suspended" else job.wanted,
+        pinned=record.pinned,
+        iteration=record.iteration,
+        saved=record.saved,
+        load=wish.load if wish else None,
+        upper=wish.upper if wish else None,
+        lower=wish.lower if wish else None,
+        slack_s=wish.slack_s if wish else None,
+        resizes=record.resizes,
+        rollbacks=record.rollbacks,
+        machine_minutes=core.accounts.minutes(now, job),
+        submitted_at=job.submitted.submitted_at,
+        started_at=record.started_at,
+        finished_at=record.finished_at,
+    )
+
+
+def status(core: Controller, now: float, job: Job) -> api.JobStatus:
+    request = core.keys.request_of(job)
+    return api.JobStatus(
+        **structs.asdict(summary(core, now, job)),
+        spec=job.spec,
+        term=job.record.term,
+        phase=job.phase,
+        machines=dict(job.seating.member_slots),
+        error=job.record.error,
+        save_trouble=job.save_trouble,
+        request=request and scale_status(job, request),
+    )
+
+
+def scale_status(job: Job, request: api.ScaleStatus) -> api.ScaleStatus:
+    """A queued request gives the reason of the moment."""
+    if request.state != "queued":
+        return request
+    return structs.replace(request, reason=_obstacle(job) or "waiting for the allocator's next pass")
+
+
+def explanation(core: Controller, now: float, job: Job, decisions: list[api.Decision]) -> api.Explanation:
+    growing, shrinking = _why_not(job, grow=True), _why_not(job, grow=False)
+    return api.Explanation(status(core, now, job), _why_this_size(job), growing, shrinking, decisions)
+
+
+def seats(core: Controller, job: Job) -> list[api.SeatView]:
+    seating, views = job.seating, []
+    present = {*seating.members, seating.record.in_charge}
+    newest = seating.record.assignment
+    named = {*newest.workers, newest.coordinator} if newest and seating.in_flight else present
+    for number, seat in seating.seats.items():
+        state: SeatState = "leaving" if number not in named else "member" if number in present else "joining"
+        found = core.agents.status(seat.machine, job.id, number)
+        host, pid = core.agents.host(seat.machine), found.pid if found else 0
+        views.append(api.SeatView(number, seat.role, seat.machine, host, pid, state if seat.lost is None else "lost"))
+    return views
+
+
+def handoff(core: Controller, job: Job) -> api.Handoff | None:
+    assignment = job.seating.record.assignment
+    if assignment is None or job.phase not in ("preparing", "switching"):
+        return None
+    parties = sorted((seat for seat in seats(core, job) if seat.state != "lost"), key=lambda s: s.state == "member")
+    to_workers = len(assignment.workers) if job.seating.in_flight else job.size
+    return api.Handoff(
+        job.id, job.spec.name, job.record.term, assignment.number, job.phase, job.size, to_workers, parties
+    )
+
+
+def log_ended(core: Controller, now: float, job: Job) -> bool:
+    """An agent sends a seat's last lines before it stops listing the seat."""
+    if job.record.ended_at is None:
+        return False
+    agents = filter(None, map(core.agents.known.get, job.former))
+    return now - job.record.ended_at > LINGER_S or not any(seat.job == job.id for a in agents for seat in a.seats)
+
+
+def machine(core: Controller, known: Machine) -> api.MachineView:
+    jobs: Counter[str] = Counter()
+    for order in core.agents.ordered(known.id):
+        jobs[order.job] += order.role == "worker"
+    return api.MachineView(
+        id=known.id,
+        state=known.state.value,
+        host=core.agents.host(known.id) or None,
+        slots=known.slots,
+        used=jobs.total(),
+        jobs=dict(jobs),
+        launched_at=known.launched_at / core.setup.speed,
+        draining=known.state is State.DRAINING,
+        reason=known.reason,
+    )
+
+
+def machines(core: Controller) -> list[api.MachineView]:
+    return [machine(core, known) for known in core.ledger.machines.values() if known.state is not State.GONE]
+
+
+def machines_left(core: Controller) -> list[str]:
+    launches = [f"launch {token}, which the cloud has not answered" for token in core.ledger.launches]
+    return [*core.ledger.machines, *launches]
+
+
+def fleet(core: Controller, now: float) -> api.Fleet:
+    ledger, by_state, at = core.ledger, core.ledger.by_state, now * core.setup.speed
+    jobs = [summary(core, now, job) for job in core.active.values()]
+    return api.Fleet(
+        **structs.asdict(core.fleet_sample(now)),
+        speed=core.setup.speed,
+        limits=core.machines.limits,
+        draining=len(by_state[State.DRAINING]),
+        slots=sum(ledger.machines[machine].slots for machine in core.machines.serving()),
+        boot_s=ledger.boot_s,
+        trouble=ledger.trouble(at),
+        queue=[job for job in jobs if job.state == "queued" or core.active[job.id].sizing.wait],
+        jobs=sorted(jobs, key=lambda job: (job.slack_s is None, job.slack_s)),
+    )
+
+
+def _reason(job: Job) -> str:
+    record, wish = job.record, job.sizing.wish
+    if job.ended:
+        lines = (record.error or "").strip().splitlines()
+        return lines[0][:300] if lines else ""
+    if obstacle := _obstacle(job):
+        return obstacle
+    if record.pinned:
+        return f"pinned at {record.pinned} workers"
+    return wish.reason if wish else job.seating.record.reason
+
+
+def _obstacle(job: Job) -> str | None:
+    """What stands between the job and the size that it wants."""
+    record, seating, sizing = job.record, job.seating, job.sizing
+    if record.state == "suspended":
+        return f"suspended at iteration {record.iteration}"
+    if record.state == "suspending":
+        return f"saving before it suspends{f': {job.save_trouble}' if job.save_trouble else ''}"
+    if sizing.wait is not None:
+        return sizing.wait.reason
+    if not seating.seats:
+        return "waiting for the allocator's next pass"
+    if record.state != "running":
+        return f"term {record.term} is starting on {job.size} workers"
+    if job.phase is None:
+        return "its coordinator has not yet reported to this controller"
+    if seating.in_flight and (assignment := seating.record.assignment):
+        return f"changing from {job.size} to {len(assignment.workers)} workers: {seating.record.reason}"
+    if sizing.declined is not None and job.wanted != job.size:
+        return f"its last change was declined, and will be asked again: {sizing.declined}"
+    return None
+
+
+def _why_this_size(job: Job) -> str:
+    if job.ended or not job.seating.seats:
+        return f"it has no workers: it is {job.record.state}"
+    limits, assignment = job.record.limits, job.seating.record.assignment
+    bounds = f"fixed size {limits.workers}, limits {limits.min_workers} to {limits.max_workers}"
+    granted = len(assignment.workers) if assignment else 0
+    return f"{job.size} workers ({bounds}); it was last granted {granted}: {job.seating.record.reason}"
+
+
+def _why_not(job: Job, grow: bool) -> str:
+    record, wish, size = job.record, job.sizing.wish, job.size
+    if job.ended:
+        return f"it is {record.state}"
+    if not job.seating.members:
+        return _obstacle(job) or "it has not started"
+    if job.wanted > size if grow else job.wanted < size:
+        return f"it wants {job.wanted} workers: {_obstacle(job) or 'the allocator has yet to answer'}"
+    if record.pinned:
+        return f"it is pinned at {record.pinned} workers"
+    if size >= record.limits.max_workers if grow else size <= record.limits.min_workers:
+        return f"it is at its {'maximum' if grow else 'minimum'} of {size} workers"
+    if wish is None:
+        return "its load has not been measured yet"
+    name, threshold = ("upper", wish.upper) if grow else ("lower", wish.lower)
+    side = "above" if wish.load > threshold else "below" if wish.load < threshold else "at"
+    gauges = f"load {wish.load:.2f} is {side} the {name} threshold {threshold:.2f}, with {wish.slack_s:.1f} s of slack"
+    return f"{gauges}; {job.spec.policy} says: {wish.reason}"

@@ -1,0 +1,1 @@
+"""Runs the controller's core on sockets, the stores and the cloud."""

@@ -1,0 +1,116 @@
+"""Calls to the cloud and to the checkpoint store. Each runs apart, so one that hangs holds up nothing else."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Coroutine
+from dataclasses import dataclass
+from typing import TypeVar
+
+from ebbtide.cloud.provider import CloudError, Enlistment, Provider
+from ebbtide.control.core.controller import Controller
+from ebbtide.control.core.outbox import Batch, Chore, Tidy
+from ebbtide.control.settings import Settings
+from ebbtide.history import History
+from ebbtide.net.authority import Authority
+from ebbtide.pool.machines import Launch
+from ebbtide.store.blobs import Blobs
+from ebbtide.store.checkpoint import Shelf
+
+_CALL_S = 60.0  # the ledger tries again much sooner; this only keeps hung calls from piling up
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Outside:
+    """What outlasts a spell of leadership."""
+
+    settings: Settings
+    authority: Authority
+    provider: Provider
+    blobs: Blobs
+    history: History
+
+
+class Errands:
+    def __init__(
+        self, outside: Outside, core: Controller, clock: Callable[[], float], wake: Callable[[], None]
+    ) -> None:
+        self._outside = outside
+        self._core = core
+        self._clock = clock
+        self._wake = wake
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def start(self, batch: Batch) -> None:
+        for launch in batch.launch:
+            self._spawn(self._launch(launch))
+        if batch.terminate:
+            self._spawn(self._terminate(batch.terminate))
+        if batch.list_now:
+            self._spawn(self._list())
+        for chore in batch.chores:
+            self._spawn(self._chore(chore))
+
+    def cancel(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+
+    def _spawn(self, errand: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(errand)
+        self._tasks.add(task)
+        task.add_done_callback(self._finished)
+
+    def _finished(self, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and task.exception():
+            log.error("an errand failed", exc_info=task.exception())
+        self._wake()
+
+    async def _launch(self, launch: Launch) -> None:
+        outside, settings = self._outside, self._outside.settings
+        enlistment = Enlistment(settings.controllers, outside.authority.issue(f"launch-{launch.token}"), settings.speed)
+        outside.history.note("launch", token=launch.token, count=launch.count)
+        reply = await _ask(outside.provider.launch(launch.token, launch.count, enlistment))
+        self._core.machines.launched(self._clock(), launch.token, reply)
+
+    async def _terminate(self, ids: list[str]) -> None:
+        self._outside.history.note("terminate", machines=ids)
+        error = await _ask(self._outside.provider.terminate(ids))
+        self._core.machines.terminated(self._clock(), ids, error)
+
+    async def _list(self) -> None:
+        reply = await _ask(self._outside.provider.instances())
+        self._core.machines.listed(self._clock(), reply)
+
+    async def _chore(self, chore: Chore) -> None:
+        error = None
+        try:
+            await asyncio.to_thread(_do, self._outside.blobs, chore)
+        except Exception as trouble:
+            error = repr(trouble)
+            log.warning("could not clear up after job %s, and will try again: %s", chore.job, error)
+        self._core.chore_done(self._clock(), chore, error)
+
+
+async def _ask(call: Awaitable[T]) -> T | CloudError:
+    try:
+        async with asyncio.timeout(_CALL_S):
+            return await call
+    except CloudError as error:
+        log.warning("the cloud: %r", error)
+        return error
+    except Exception as error:
+        log.exception("a call to the cloud failed")
+        return CloudError(repr(error))
+
+
+def _do(blobs: Blobs, chore: Chore) -> None:
+    shelf = Shelf(blobs, chore.job)
+    if isinstance(chore, Tidy):
+        # The sweep comes first, since it makes room in a store that is full.
+        shelf.sweep(chore.keep_from)
+        blobs.put(chore.key, [chore.diary])
+    else:
+        shelf.erase()

@@ -1,0 +1,93 @@
+"""The HTTP server: who may ask, how a refusal looks, and that no answer leaves before what it rests on is recorded."""
+
+import hmac
+import os
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from prometheus_client import CONTENT_TYPE_LATEST
+
+from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError, Refusal, UnknownError
+from ebbtide.control.settings import Settings
+from ebbtide.control.shell import metrics
+from ebbtide.control.shell.call import Call, TooLargeError
+from ebbtide.control.shell.routes import ROUTES
+from ebbtide.control.shell.spell import Spell
+from ebbtide.protocol import api
+from ebbtide.web import routes as page
+
+_STATUS = {InvalidError: 400, UnknownError: 404, ConflictError: 409, TooLargeError: 413, BusyError: 503}
+
+
+@dataclass
+class Office:
+    settings: Settings
+    timings: metrics.Timings
+    spell: Spell | None = None  # while this controller leads
+
+
+def application(office: Office) -> web.Application:
+    @web.middleware
+    async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
+        is_open = request.path == "/health" or request.path in page.PUBLIC_PATHS
+        if not is_open and not _bears(request, office.settings.token):
+            response = _problem(401, "the token is missing or wrong: send `Authorization: Bearer TOKEN`")
+            response.headers["WWW-Authenticate"] = "Bearer"
+            return response
+        try:
+            return await handler(request)
+        except Refusal as refusal:
+            return _problem(_STATUS.get(type(refusal), 500), str(refusal))
+        except web.HTTPException as error:
+            return _problem(error.status, f"{error.reason}: {request.method} {request.path[:200]}")
+
+    async def health(request: web.Request) -> web.Response:
+        spell = office.spell
+        return _json(
+            api.Health(
+                office.settings.name, spell is not None, spell.core.outbox.leader if spell else None, os.getpid()
+            )
+        )
+
+    async def measure(request: web.Request) -> web.Response:
+        spell = office.spell
+        state = (spell.core, spell.now(), spell.switchboard.reports) if spell else ()
+        return web.Response(body=metrics.render(office.timings, *state), headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    def led(route: Callable[[Call], Awaitable[object]]) -> Handler:
+        async def handle(request: web.Request) -> web.Response:
+            spell = office.spell
+            if spell is None:
+                raise BusyError(f"{office.settings.name} is a standby")
+            try:
+                answer = await route(Call(request, spell))
+            except (UnknownError, ConflictError):
+                await spell.committed()  # these tell of the state too
+                raise
+            response = answer if isinstance(answer, web.Response) else _json(answer)
+            await spell.committed()
+            return response
+
+        return handle
+
+    app = web.Application(middlewares=[guard])
+    app.add_routes([web.route(method, f"/v1{path}", led(route)) for method, path, route in ROUTES])
+    app.add_routes([web.get("/health", health), web.get("/metrics", measure)])
+    page.add_routes(app)
+    return app
+
+
+def _bears(request: web.Request, token: str | None) -> bool:
+    given = request.headers.get("Authorization", "").encode(errors="replace")
+    return token is None or hmac.compare_digest(given, f"Bearer {token}".encode())
+
+
+def _json(body: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(body), status=status, content_type="application/json")
+
+
+def _problem(status: int, text: str) -> web.Response:
+    return _json(api.Problem(text.encode(errors="replace").decode()), status)

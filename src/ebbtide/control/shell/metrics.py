@@ -1,0 +1,79 @@
+"""Prometheus metrics. No label grows with the number of jobs, machines or workers."""
+
+from collections import Counter as Tally
+from collections.abc import Iterator
+from typing import get_args
+
+from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from ebbtide.control.core import views
+from ebbtide.control.core.controller import Controller
+from ebbtide.pool.machines import State
+from ebbtide.protocol.api import JobState
+
+_BUCKETS = (0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1, 3, 10)
+
+
+class Timings:
+    """Of this process, over all its spells."""
+
+    def __init__(self) -> None:
+        self.registry = registry = CollectorRegistry()
+        ProcessCollector(registry=registry)
+        self.commit = Histogram("ebbtide_commit_seconds", "Commits of records", buckets=_BUCKETS, registry=registry)
+        self.plan = Histogram("ebbtide_plan_seconds", "Passes of the allocator", buckets=_BUCKETS, registry=registry)
+        self.errors = Counter("ebbtide_errors", "Errors contained to one job, machine or pass", registry=registry)
+
+
+class _State(Collector):
+    def __init__(self, core: Controller | None, now: float, reports: int) -> None:
+        self._core, self._now, self._reports = core, now, reports
+
+    def collect(self) -> Iterator[Metric]:
+        core = self._core
+        yield GaugeMetricFamily("ebbtide_leading", "Whether this controller leads", core is not None)
+        if core is None:
+            return
+        fleet, jobs = views.fleet(core, self._now), core.jobs.values()
+        states = Tally(job.record.state for job in jobs)
+        yield _by_state("ebbtide_jobs", "Jobs", {state: states[state] for state in get_args(JobState)})
+        yield _by_state("ebbtide_machines", "Machines", {s.value: len(core.ledger.by_state[s]) for s in State})
+        slacks = [job.slack_s for job in fleet.jobs if job.slack_s is not None]
+        gauges = {
+            "machines_spare": ("Machines that are up and empty", fleet.spare),
+            "machines_max": ("The cap on machines", fleet.limits.max_machines),
+            "slots": ("Slots on machines that are up", fleet.slots),
+            "slots_used": ("Slots that jobs hold", fleet.slots_used),
+            "jobs_waiting": ("Jobs that wait to start or to grow", len(fleet.queue)),
+            "jobs_behind": ("Jobs with no slack left", sum(slack < 0 for slack in slacks)),
+            "jobs_not_saving": ("Jobs whose saving is delayed", sum(job.save_trouble is not None for job in jobs)),
+            "least_slack_seconds": ("The least slack of any job", min(slacks, default=0.0)),
+            "boot_seconds": ("A cautious figure for a boot", fleet.boot_s),
+            "resizes": ("Resizes of the jobs still on record", sum(job.record.resizes for job in jobs)),
+            "rollbacks": ("Rollbacks of the jobs still on record", sum(job.record.rollbacks for job in jobs)),
+        }
+        for name, (text, value) in gauges.items():
+            yield GaugeMetricFamily(f"ebbtide_{name}", text, value)
+        totals = core.ledger.totals
+        counters = {
+            "billed_machine_seconds": ("Machine time billed", fleet.machine_minutes * 60),
+            "machines_launched": ("Machines launched", totals.launched),
+            "boots_failed": ("Machines that never came up", totals.failed_boots),
+            "orphans": ("Machines found that no launch accounts for", totals.orphans),
+            "reports": ("Reports from agents and coordinators, in this spell as leader", self._reports),
+        }
+        for name, (text, value) in counters.items():
+            yield CounterMetricFamily(f"ebbtide_{name}", text, value)
+
+
+def _by_state(name: str, text: str, counts: dict[str, int]) -> Metric:
+    family = GaugeMetricFamily(name, f"{text} by state", labels=["state"])
+    for state, count in counts.items():
+        family.add_metric([state], count)
+    return family
+
+
+def render(timings: Timings, core: Controller | None = None, now: float = 0.0, reports: int = 0) -> bytes:
+    return generate_latest(timings.registry) + generate_latest(_State(core, now, reports))

@@ -1,0 +1,230 @@
+"""The leader's routes, as `ebbtide.protocol.api` lists them. Each returns what is to be sent as JSON."""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable
+
+from aiohttp import web
+
+from ebbtide.control.core import records, views
+from ebbtide.control.core.commands import Commands, ConflictError, InvalidError, UnknownError, job_id
+from ebbtide.control.core.diary import Archive
+from ebbtide.control.core.job import Job
+from ebbtide.control.shell.call import Call, TooLargeError
+from ebbtide.job import values
+from ebbtide.protocol import api
+from ebbtide.protocol.jobs import CheckpointRef
+from ebbtide.store.checkpoint import Shelf
+
+_SUBMISSION_BYTES = api.MAX_CODE_BYTES * 4 // 3 + 16 * api.MAX_SPEC_BYTES
+
+Route = Callable[[Call], Awaitable[object]]
+
+
+async def submit(call: Call) -> api.JobStatus:
+    key, commands = call.key, call.spell.commands
+    submission = await call.body(api.Submission, _SUBMISSION_BYTES)
+    if len(submission.code) > api.MAX_CODE_BYTES:
+        raise TooLargeError(f"the code takes {len(submission.code)} bytes, over the limit of {api.MAX_CODE_BYTES}")
+    checksum = values.checksum([submission.code])
+    if commands.vet(key, submission.spec, checksum) is None:
+        where = records.code_key(job_id(key), checksum)
+        await call.stored(lambda: call.spell.outside.blobs.put(where, [submission.code]))
+    return _status(call, commands.submit(call.now, key, submission.spec, checksum))
+
+
+async def jobs(call: Call) -> list[api.JobSummary]:
+    now = call.now
+    return [views.summary(call.core, now, job) for job in call.core.jobs.values()]
+
+
+async def status(call: Call) -> api.JobStatus:
+    job = call.job
+    await call.spell.until(job.id, lambda: job.ended, call.wait_s)
+    return _status(call, job)
+
+
+async def logs(call: Call) -> api.Logs:
+    job, after = call.job, int(call.number("after", 0))
+
+    def ended() -> bool:
+        return views.log_ended(call.core, call.now, job)
+
+    await call.spell.until(job.id, lambda: ended() or bool(job.diary.lines_after(after)), call.wait_s)
+    is_over = ended()
+    diary = job.diary if job.record.archive is None else await _archive(call, job)
+    return api.Logs(diary.lines_after(after), diary.next_line, is_over)
+
+
+async def result(call: Call) -> api.Result:
+    shelf, final = _completed(call)
+    return await call.stored(lambda: api.Result(shelf.result(final), shelf.manifest(final).digest, final.iteration))
+
+
+async def outputs(call: Call) -> list[api.Output]:
+    job = call.job
+    if not job.record.checkpoints:
+        return []
+    shelf, newest = Shelf(call.spell.outside.blobs, job.id), job.record.checkpoints[-1]
+    return await call.stored(lambda: [api.Output(e.iteration, e.block, e.value) for e in shelf.outputs(newest)])
+
+
+async def block(call: Call) -> web.Response:
+    (shelf, final), index = _completed(call), int(call.request.match_info["block"])
+    state = await call.stored(lambda: bytes(shelf.state(final, index)))
+    return web.Response(body=state, content_type="application/octet-stream")
+
+
+async def explain(call: Call) -> api.Explanation:
+    job = call.job
+    decisions = (await _archive(call, job)).decisions
+    return views.explanation(call.core, call.now, job, decisions)
+
+
+async def series(call: Call) -> api.Series:
+    job = call.job
+    return api.Series(job.spec, call.core.setup.speed, (await _archive(call, job)).samples)
+
+
+async def resizes(call: Call) -> list[api.Resize]:
+    return (await _archive(call, call.job)).resizes
+
+
+async def seats(call: Call) -> list[api.SeatView]:
+    return views.seats(call.core, call.job)
+
+
+async def scale(call: Call) -> api.ScaleStatus:
+    key, body = call.key, await call.body(api.Scale)
+    call.spell.commands.scale(call.now, key, call.name, body.workers)
+    return await _scale_status(call, key)
+
+
+async def scale_status(call: Call) -> api.ScaleStatus:
+    return await _scale_status(call, call.request.match_info["key"])
+
+
+async def limits(call: Call) -> api.JobStatus:
+    key, change = call.key, await call.body(api.LimitsChange)
+    return _status(call, call.spell.commands.change_limits(call.now, key, call.name, change))
+
+
+def _command(command: Callable[[Commands, float, str, str], Job]) -> Route:
+    async def route(call: Call) -> api.JobStatus:
+        return _status(call, command(call.spell.commands, call.now, call.key, call.name))
+
+    return route
+
+
+async def machines(call: Call) -> list[api.MachineView]:
+    return views.machines(call.core)
+
+
+async def drain(call: Call) -> api.MachineView:
+    machine = call.request.match_info["machine"]
+    call.spell.commands.drain(call.now, call.key, machine)
+    return views.machine(call.core, call.core.ledger.machines[machine])
+
+
+async def pool(call: Call) -> api.PoolLimits:
+    return call.core.machines.limits
+
+
+async def change_pool(call: Call) -> api.PoolLimits:
+    key, change = call.key, await call.body(api.PoolChange)
+    call.spell.commands.change_pool(call.now, key, change)
+    return call.core.machines.limits
+
+
+async def cost(call: Call) -> api.Cost:
+    since, until, period_s = call.number("since", 0.0), call.number("until", math.inf), call.number("period", 0)
+    finest_s = call.core.setup.tuning.cost_period_s
+    if period_s % finest_s:
+        raise InvalidError(f"period must be a multiple of {finest_s} seconds, not {period_s:g}")
+    return call.core.accounts.cost(call.now, call.core.jobs.values(), since, until, int(period_s))
+
+
+async def fleet(call: Call) -> api.Fleet:
+    return views.fleet(call.core, call.now)
+
+
+async def fleet_series(call: Call) -> list[api.FleetSample]:
+    return call.core.fleet_series.samples
+
+
+async def handoff(call: Call) -> api.Handoff | None:
+    resize, phase = call.number("resize", 0), call.request.query.get("phase")
+    if phase not in (None, "preparing", "switching"):
+        raise InvalidError(f"phase must be preparing or switching, not {phase!r:.50}")
+
+    def wanted(found: api.Handoff) -> bool:
+        return phase in (None, found.phase) and not (resize and found.from_workers == found.to_workers)
+
+    return await call.spell.next_handoff(wanted, call.wait_s)
+
+
+async def teardown(call: Call) -> api.Teardown:
+    deadline = call.now + call.wait_s
+    cancelled = call.spell.commands.tear_down(call.now, call.key)
+    while views.machines_left(call.core) and call.now < deadline:
+        await call.spell.committed()
+        await asyncio.sleep(0.05)
+    return api.Teardown(cancelled, views.machines_left(call.core))
+
+
+def _status(call: Call, job: Job) -> api.JobStatus:
+    return views.status(call.core, call.now, job)
+
+
+def _completed(call: Call) -> tuple[Shelf, CheckpointRef]:
+    job = call.job
+    if job.record.state != "completed":
+        raise ConflictError(f"job {job.id} has no result: it is {job.record.state}")
+    return Shelf(call.spell.outside.blobs, job.id), job.record.checkpoints[-1]
+
+
+async def _archive(call: Call, job: Job) -> Archive:
+    key = job.record.archive
+    if key is None:
+        return job.diary.archive()
+    return await call.stored(lambda: records.decode(key, bytes(call.spell.outside.blobs.get(key)), Archive))
+
+
+async def _scale_status(call: Call, key: str) -> api.ScaleStatus:
+    record = call.core.keys.known.get(key)
+    if record is None or record.scale is None:
+        raise UnknownError(f"there is no scaling request with the key {key!r:.200}")
+    job = call.spell.commands.find(record.job or "")
+    await call.spell.until(job.id, lambda: record.scale is None or record.scale.state != "queued", call.wait_s)
+    return views.scale_status(job, record.scale)
+
+
+ROUTES: list[tuple[str, str, Route]] = [
+    ("POST", "/jobs", submit),
+    ("GET", "/jobs", jobs),
+    ("GET", "/jobs/{job}", status),
+    ("GET", "/jobs/{job}/logs", logs),
+    ("GET", "/jobs/{job}/result", result),
+    ("GET", "/jobs/{job}/outputs", outputs),
+    ("GET", "/jobs/{job}/blocks/{block:[0-9]{1,9}}", block),
+    ("GET", "/jobs/{job}/explain", explain),
+    ("GET", "/jobs/{job}/series", series),
+    ("GET", "/jobs/{job}/resizes", resizes),
+    ("GET", "/jobs/{job}/seats", seats),
+    ("POST", "/jobs/{job}/scale", scale),
+    ("GET", "/jobs/{job}/scale/{key}", scale_status),
+    ("POST", "/jobs/{job}/unpin", _command(Commands.unpin)),
+    ("POST", "/jobs/{job}/limits", limits),
+    ("POST", "/jobs/{job}/suspend", _command(Commands.suspend)),
+    ("POST", "/jobs/{job}/resume", _command(Commands.resume)),
+    ("POST", "/jobs/{job}/cancel", _command(Commands.cancel)),
+    ("GET", "/machines", machines),
+    ("POST", "/machines/{machine}/drain", drain),
+    ("GET", "/pool", pool),
+    ("POST", "/pool", change_pool),
+    ("GET", "/cost", cost),
+    ("GET", "/fleet", fleet),
+    ("GET", "/fleet/series", fleet_series),
+    ("GET", "/handoff", handoff),
+    ("POST", "/teardown", teardown),
+]

@@ -1,0 +1,174 @@
+"""One spell as leader: step the core, commit its writes, and only then let the rest of the batch out."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import time
+from collections import defaultdict
+from collections.abc import Callable, Mapping
+
+from ebbtide.control.core import views
+from ebbtide.control.core.commands import BusyError, Commands
+from ebbtide.control.core.controller import Controller, Setup
+from ebbtide.control.core.outbox import Batch
+from ebbtide.control.shell.errands import Errands, Outside
+from ebbtide.control.shell.metrics import Timings
+from ebbtide.control.shell.switchboard import Switchboard
+from ebbtide.protocol.api import Handoff
+from ebbtide.store.records import Leadership
+
+_COMMIT_PATIENCE_S = 10.0  # of a caller of the API, who then tries another controller
+_PLANNING_SHARE = 0.2  # of one core, at most, for passes that no recovery waits for
+_SWEEP_S = 10.0
+_LOGGED = frozenset({"term", "ended", "pool", "paused"})
+
+log = logging.getLogger(__name__)
+
+
+class Spell:
+    def __init__(
+        self, outside: Outside, leadership: Leadership, records: Mapping[str, bytes], timings: Timings
+    ) -> None:
+        settings = outside.settings
+        self.outside = outside
+        self._leadership = leadership
+        self._timings = timings
+        # Unix time that cannot jump, so that setting the host's clock kills nobody.
+        self._epoch = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
+        setup = Setup(outside.authority.issue, settings.blobs, settings.pool, settings.tuning, settings.speed)
+        self.core = Controller(setup, leadership.number, secrets.token_hex(6), records, self.now())
+        self.commands = Commands(self.core)
+        self._woken = asyncio.Event()
+        self.switchboard = Switchboard(self.core, self.now, self._woken.set)
+        self._errands = Errands(outside, self.core, self.now, self._woken.set)
+        self._next_commit: list[asyncio.Future[None]] = []
+        self._this_commit: list[asyncio.Future[None]] = []
+        self._watchers: dict[str, set[asyncio.Future[None]]] = defaultdict(set)
+        self._handoff_watchers: dict[asyncio.Future[Handoff], Callable[[Handoff], bool]] = {}
+        self._over = False
+
+    def now(self) -> float:
+        return self._epoch + time.clock_gettime(time.CLOCK_BOOTTIME)
+
+    async def run(self) -> None:
+        """Returns once deposed, and raises whatever else ends the spell."""
+        tasks = [asyncio.create_task(part) for part in (self._commit(), self._tick(), self._leadership.deposed())]
+        try:
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            for task in done:
+                task.result()
+        finally:
+            self._over = True
+            for task in tasks:
+                task.cancel()
+            self._errands.cancel()
+            self.switchboard.close()
+            watchers = [future for futures in self._watchers.values() for future in futures]
+            for waiter in (*self._next_commit, *self._this_commit, *watchers):
+                _abandon(waiter)
+            for watcher in self._handoff_watchers:
+                _abandon(watcher)
+
+    async def committed(self) -> None:
+        """Returns once everything that the core now holds is in the records."""
+        self._check()
+        future = asyncio.get_running_loop().create_future()
+        self._next_commit.append(future)
+        self._woken.set()
+        try:
+            await asyncio.wait_for(future, _COMMIT_PATIENCE_S)
+        except TimeoutError:
+            raise BusyError("the record store is not answering") from None
+
+    async def until(self, job: str, ready: Callable[[], bool], wait_s: float) -> None:
+        """Waits for a condition on one job. It is tested when the job changes, and now and then besides."""
+        deadline = self.now() + wait_s
+        while not ready() and (left_s := deadline - self.now()) > 0:
+            self._check()
+            future = asyncio.get_running_loop().create_future()
+            self._watchers[job].add(future)
+            try:
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(future, min(left_s, self.core.tick_s))
+            finally:
+                self._watchers[job].discard(future)
+                if not self._watchers[job]:
+                    del self._watchers[job]
+
+    async def next_handoff(self, wanted: Callable[[Handoff], bool], wait_s: float) -> Handoff | None:
+        self._check()
+        future: asyncio.Future[Handoff] = asyncio.get_running_loop().create_future()
+        self._handoff_watchers[future] = wanted
+        try:
+            return await asyncio.wait_for(future, wait_s)
+        except TimeoutError:
+            return None
+        finally:
+            del self._handoff_watchers[future]
+
+    def _check(self) -> None:
+        if self._over:
+            raise BusyError("this controller no longer leads")
+
+    async def _tick(self) -> None:
+        swept_at = self.now()
+        while True:
+            self._woken.set()
+            await asyncio.sleep(self.core.tick_s)
+            self.core.tick(now := self.now())
+            if now - swept_at > _SWEEP_S:
+                swept_at = now
+                self.switchboard.drop_idle()
+
+    async def _commit(self) -> None:
+        while True:
+            await self._woken.wait()
+            self._woken.clear()
+            self._this_commit, self._next_commit = self._next_commit, []
+            batch = self._step()
+            handoffs = self._describe(batch.handoffs)
+            for step in batch.steps:
+                with self._timings.commit.time():
+                    await self._leadership.commit(step)
+            self._release(batch, handoffs)
+            if self.core.pending:
+                self._woken.set()
+            await asyncio.sleep(0)
+
+    def _step(self) -> Batch:
+        passes, began = self.core.passes, time.thread_time()
+        batch = self.core.step(self.now())
+        if self.core.passes != passes:
+            took_s = time.thread_time() - began
+            self._timings.plan.observe(took_s)
+            self.core.pace_s = took_s / _PLANNING_SHARE
+        return batch
+
+    def _describe(self, jobs: list[str]) -> list[Handoff]:
+        active = filter(None, map(self.core.active.get, jobs if self._handoff_watchers else ()))
+        return list(filter(None, (views.handoff(self.core, job) for job in active)))
+
+    def _release(self, batch: Batch, handoffs: list[Handoff]) -> None:
+        for event, facts in batch.notes:
+            self.outside.history.note(event, **{"leader": self._leadership.number, **facts})
+        self.switchboard.publish(batch.messages)
+        self._errands.start(batch)
+        for event, facts in batch.notes:
+            if event in _LOGGED:
+                log.info("%s %s", event, " ".join(f"{name}={value!r:.300}" for name, value in facts.items()))
+        for error in batch.errors:
+            self._timings.errors.inc()
+            log.error("%s", error)
+        watchers = [future for job in batch.changed for future in self._watchers.get(job, ())]
+        for waiter in (*self._this_commit, *watchers):
+            if not waiter.done():
+                waiter.set_result(None)
+        for watcher, wanted in self._handoff_watchers.items():
+            if not watcher.done() and (handoff := next(filter(wanted, handoffs), None)):
+                watcher.set_result(handoff)
+
+
+def _abandon(waiter: "asyncio.Future[None] | asyncio.Future[Handoff]") -> None:
+    if not waiter.done():
+        waiter.set_exception(BusyError("this controller no longer leads"))

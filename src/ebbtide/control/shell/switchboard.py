@@ -1,0 +1,107 @@
+"""The links to agents and coordinators, and the newest committed message for each."""
+
+import logging
+from collections.abc import Callable, Mapping
+
+import msgspec
+
+from ebbtide.control.core.controller import Controller
+from ebbtide.control.core.outbox import Peer
+from ebbtide.net.link import Link
+from ebbtide.protocol.control import BEAT_S, Directive, JobReport, MachineReport, Orders
+
+_IDLE_S = 60.0
+
+log = logging.getLogger(__name__)
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(MachineReport | JobReport).decode
+
+
+class _Line:
+    __slots__ = ("heard_at", "link", "peer", "sent_at")
+
+    def __init__(self, link: Link, now: float) -> None:
+        self.link = link
+        self.peer: Peer | None = None
+        self.heard_at = now
+        self.sent_at = 0.0
+
+
+class Switchboard:
+    """A heartbeat is the cached frame, sent in answer to a report: it needs no timer, no scan and no encoding."""
+
+    def __init__(self, core: Controller, clock: Callable[[], float], wake: Callable[[], None]) -> None:
+        self._core = core
+        self._clock = clock
+        self._wake = wake
+        self._lines: set[_Line] = set()
+        self._line_of: dict[Peer, _Line] = {}
+        self._frames: dict[Peer, bytes] = {}
+        self.reports = 0
+
+    def __len__(self) -> int:
+        return len(self._lines)
+
+    def connect(self, link: Link) -> None:
+        line = _Line(link, self._clock())
+        self._lines.add(line)
+        link.on_frame = lambda frame: self._receive(line, frame)
+        link.on_close = lambda reason: self._drop(line)
+
+    def publish(self, messages: Mapping[Peer, Orders | Directive | None]) -> None:
+        now = self._clock()
+        for peer, message in messages.items():
+            if message is None:
+                self._frames.pop(peer, None)
+                continue
+            self._frames[peer] = _encode(message)
+            if line := self._line_of.get(peer):
+                self._send(line, peer, now)
+
+    def drop_idle(self) -> None:
+        """A machine that vanishes closes nothing."""
+        edge = self._clock() - _IDLE_S
+        for line in [line for line in self._lines if line.heard_at < edge]:
+            self._drop(line)
+
+    def close(self) -> None:
+        for line in self._lines:
+            line.link.close()
+
+    def _receive(self, line: _Line, frame: bytes) -> None:
+        now = line.heard_at = self._clock()
+        self.reports += 1
+        try:
+            report = _decode(frame)
+        except msgspec.DecodeError as error:
+            log.warning("%s sent a report that cannot be read: %s", line.link.name, error)
+            self._drop(line)
+            return
+        peer: Peer
+        if isinstance(report, MachineReport):
+            peer, accepted = report.machine, self._core.machine_report(now, line.link.name, report)
+        else:
+            peer, accepted = (report.job, report.seat), self._core.job_report(now, line.link.name, report)
+        if accepted and line.peer in (None, peer):
+            line.peer, self._line_of[peer] = peer, line
+            if now - line.sent_at >= BEAT_S / 2:
+                self._send(line, peer, now)
+        if self._core.pending:
+            self._wake()
+
+    def _send(self, line: _Line, peer: Peer, now: float) -> None:
+        # Each message states the whole, so a peer that is not reading misses nothing: its next report fetches it.
+        if line.link.backlog:
+            line.sent_at = 0.0
+        elif frame := self._frames.get(peer):
+            line.sent_at = now
+            line.link.send(frame)
+
+    def _drop(self, line: _Line) -> None:
+        line.link.close()
+        self._lines.discard(line)
+        if line.peer is not None and self._line_of.get(line.peer) is line:
+            del self._line_of[line.peer]
+            if isinstance(line.peer, str):
+                self._core.link_closed(line.peer)
+                self._wake()
