@@ -51,6 +51,11 @@ class Average:
             self.spread += (abs(sample - self.mean) - self.spread) * gain
         self.mean += (sample - self.mean) * gain
 
+    @property
+    def error(self) -> float:
+        """The standard error of the mean."""
+        return 1.25 * self.spread / math.sqrt(min(self.count, 2 * self.memory) or 1)
+
     def surprised_by(self, sample: float) -> bool:
         return self.count > 1 and abs(sample - self.mean) > SURPRISE_SIGMAS * 1.25 * self.spread + 0.02 * self.mean
 
@@ -221,6 +226,7 @@ class Gauge:
             overhead_s=books.overhead_s.mean,
             credit_s=self._credit_s,
             share=self._share.mean * self._crowded,
+            share_error=self._share.error,
             fixed_share=books.fixed_share.mean,
             curve=self._forecast.curve,
             miss=books.miss.mean or 1.0,

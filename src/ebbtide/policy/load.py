@@ -33,6 +33,7 @@ class Load(Struct, frozen=True):
     overhead_s: float = 0.0  # wall time that the busiest workers do not account for: communication, mostly
     credit_s: float = 0.0  # the communication that the shadow clock allows for
     share: float = 0.0  # measured at this size
+    share_error: float = 0.0  # its standard error
     fixed_share: float = 0.0
     curve: Curve = Curve()  # empty until there is something to go by
     miss: float = 1.0  # measured shares over the curve's, lately
