@@ -1,24 +1,27 @@
 """The cluster file: everything that describes one deployment. Every key has a default that runs on this host."""
 
+import ipaddress
+import re
 from pathlib import Path
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct, field, structs
+from msgspec import Meta, Struct, structs
 
-from ebbtide.cluster.tomlfile import ConfigError, read_toml
+from ebbtide.cloud.spec import Ec2Spec
+from ebbtide.cluster.errors import ConfigError
+from ebbtide.cluster.tomlfile import read_toml
+from ebbtide.control.settings import Tuning
 
 LOOPBACK = "127.0.0.1"
 STORE_MEMBERS = 3
 
 Count = Annotated[int, Meta(ge=0, le=1_000_000)]
-Positive = Annotated[float, Meta(gt=0)]
 Seconds = Annotated[float, Meta(ge=0)]
-Port = Annotated[int, Meta(ge=1, le=65000)]
 
 
 class PoolConfig(Struct, frozen=True):
     max_machines: Count | None = None  # a cap below the cloud's quota
-    warm_spares: Count = 0  # idle machines to keep at the least
+    spare_machines: Count = 0  # idle machines to keep at the least
 
 
 class CloudConfig(Struct, frozen=True):
@@ -26,36 +29,152 @@ class CloudConfig(Struct, frozen=True):
     slots_per_machine: Annotated[int, Meta(ge=1, le=1024)] = 16
     quota: Annotated[int, Meta(ge=1, le=1_000_000)] = 64  # the most machines that the cloud lets us hold
     boot_s: tuple[Seconds, Seconds] = (30.0, 90.0)
-    capacity: list[tuple[float, int]] = []  # later steps of [from second, machines]; the controller is not told
+    host: str = LOOPBACK  # where the reaper and the simulated cloud run
+    capacity: list[tuple[Seconds, Count]] = []  # steps of [from second, machines], of which the controller is not told
     seed: int = 0
-    host: str = LOOPBACK  # where the simulated cloud and the reaper run
-    hosts: list[str] = []  # where simulated machines run; by default beside the cloud
+    local_machines: bool = True  # whether simulated machines run beside the cloud too, or only on hosts that sign up
+    machines_per_host: Annotated[int, Meta(ge=1)] = 1  # on each host that signs up
+    ec2: Ec2Spec | None = None
 
 
 class ControllersConfig(Struct, frozen=True):
-    count: Annotated[int, Meta(ge=1, le=9)] | None = None  # by default 1, or 3 when replicated, or one a host
+    count: Annotated[int, Meta(ge=1, le=9)] | None = None
     hosts: list[str] = []
+
+
+class BucketConfig(Struct, frozen=True):
+    endpoints: Annotated[list[str], Meta(min_length=1)]
+    bucket: str
+    region: str
+    access_key: str
+    secret_key: str
 
 
 class StoresConfig(Struct, frozen=True):
     hosts: list[str] = []  # one etcd member and one Garage node on each of three
+    checkpoints: str | None = None  # a folder that every machine sees, for a cluster that is not replicated
+    s3: BucketConfig | None = None  # an existing bucket for checkpoints, in place of the folder or of Garage
 
 
 class ClusterConfig(Struct, frozen=True):
     directory: str = ".ebbtide"  # credentials, settings, logs and stored data
     replicated: bool = False  # three etcd members, three Garage nodes and standby controllers
-    speed: Positive = 1.0  # shortens boots, the billing minute and the policies' windows this many times
+    speed: Annotated[float, Meta(ge=0.01, le=1000)] = 1.0  # shortens boots, billing minutes and the policies' windows
     history: str | None = None  # a directory in which every process records what it saw
-    first_port: Port | None = None  # services take consecutive ports from here; by default, any that are free
-    pool: PoolConfig = field(default_factory=PoolConfig)
-    cloud: CloudConfig = field(default_factory=CloudConfig)
-    controllers: ControllersConfig = field(default_factory=ControllersConfig)
-    stores: StoresConfig = field(default_factory=StoresConfig)
+    first_port: Annotated[int, Meta(ge=1024, le=65000)] | None = None  # by default, any ports that are free
+    pool: PoolConfig = PoolConfig()
+    cloud: CloudConfig = CloudConfig()
+    controllers: ControllersConfig = ControllersConfig()
+    stores: StoresConfig = StoresConfig()
+    tuning: Tuning = Tuning()
+
+    @property
+    def controller_hosts(self) -> list[str]:
+        """One entry for each controller."""
+        hosts = self.controllers.hosts or [LOOPBACK]
+        count = self.controllers.count or len(self.controllers.hosts) or (3 if self.replicated else 1)
+        return [hosts[number % len(hosts)] for number in range(count)]
+
+    @property
+    def store_hosts(self) -> list[str]:
+        return (self.stores.hosts or [LOOPBACK] * STORE_MEMBERS) if self.replicated else []
+
+    @property
+    def spread(self) -> bool:
+        """Whether its services are reached over a network."""
+        return not is_loopback(self.cloud.host)
+
+
+def is_loopback(host: str) -> bool:
+    return host == "localhost" or (is_ip(host) and ipaddress.ip_address(host).is_loopback)
+
+
+def is_ip(host: str) -> bool:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True
 
 
 def load_config(path: Path) -> ClusterConfig:
     """Reads a cluster file. Relative paths in it are relative to the file."""
-    config = read_toml(path, ClusterConfig)
-    base = path.resolve().parent
-    history = config.history and str(base / config.history)
-    return structs.replace(config, directory=str(base / config.directory), history=history)
+    config = anchored(read_toml(path, ClusterConfig), path.absolute().parent)
+    try:
+        check(config)
+    except ConfigError as error:
+        raise ConfigError(f"{path}: {error}") from None
+    return config
+
+
+def anchored(config: ClusterConfig, base: Path) -> ClusterConfig:
+    """With every path made absolute, since services run from folders of their own."""
+
+    def whole(path: str) -> str:
+        return str((base / Path(path).expanduser()).resolve())
+
+    stores = structs.replace(config.stores, checkpoints=config.stores.checkpoints and whole(config.stores.checkpoints))
+    return structs.replace(
+        config, directory=whole(config.directory), history=config.history and whole(config.history), stores=stores
+    )
+
+
+def check(config: ClusterConfig) -> None:
+    """The rules that tie keys together."""
+    cloud, pool, stores = config.cloud, config.pool, config.stores
+    if cloud.boot_s[0] > cloud.boot_s[1]:
+        raise ConfigError("`cloud.boot_s` is [shortest, longest]; swap its two numbers")
+    if cloud.capacity != sorted(cloud.capacity):
+        raise ConfigError("`cloud.capacity` must list its [from second, machines] steps in order of time")
+    if (pool.max_machines or 0) > cloud.quota:
+        raise ConfigError(f"`pool.max_machines` is above `cloud.quota` ({cloud.quota}); raise the quota too")
+    if pool.spare_machines > (cap := cloud.quota if pool.max_machines is None else pool.max_machines):
+        raise ConfigError(f"`pool.spare_machines` is above the cap of {cap} machines; lower it")
+    if stores.hosts and not config.replicated:
+        raise ConfigError("`stores.hosts` needs `replicated = true` at the top of the file")
+    if stores.hosts and len(stores.hosts) != STORE_MEMBERS:
+        raise ConfigError(f"`stores.hosts` must name {STORE_MEMBERS} hosts, not {len(stores.hosts)}")
+    if stores.checkpoints and (config.replicated or stores.s3):
+        raise ConfigError("`stores.checkpoints` is unused beside `replicated` or [stores.s3]; remove one of them")
+    if len(config.controller_hosts) < len(config.controllers.hosts):
+        raise ConfigError("`controllers.count` is below the number of `controllers.hosts`; remove it")
+    if len(set(config.controller_hosts)) > 1 and not config.replicated:
+        raise ConfigError("controllers on several hosts cannot share SQLite; set `replicated = true`")
+    for key in Tuning.__struct_fields__:
+        if getattr(config.tuning, key) <= 0:
+            raise ConfigError(f"`tuning.{key}` must be above 0")
+    _check_hosts(config)
+    _check_ec2(config)
+
+
+def _check_ec2(config: ClusterConfig) -> None:
+    cloud = config.cloud
+    if (cloud.kind == "ec2") != (cloud.ec2 is not None):
+        raise ConfigError('`cloud.kind = "ec2"` and a [cloud.ec2] table go together; add the other, or remove this one')
+    if cloud.ec2 is None:
+        return
+    if cloud.ec2.slots_per_machine not in (cloud.slots_per_machine, CloudConfig().slots_per_machine):
+        raise ConfigError("move `cloud.ec2.slots_per_machine` under [cloud]")
+    if config.speed != 1:
+        raise ConfigError("`speed` cannot shorten a real cloud's boots or minutes; remove it")
+    if not config.spread:
+        raise ConfigError("EC2 machines cannot reach controllers on loopback; set `controllers.hosts` and `cloud.host`")
+    if not (config.replicated or config.stores.s3 or config.stores.checkpoints):
+        raise ConfigError("EC2 machines cannot see this host's disk; add [stores.s3], or set `replicated = true`")
+
+
+def _check_hosts(config: ClusterConfig) -> None:
+    groups = {
+        "cloud.host": [config.cloud.host],
+        "controllers.hosts": config.controller_hosts,
+        "stores.hosts": config.store_hosts,
+    }
+    named = [(key, host) for key, hosts in groups.items() for host in hosts]
+    for key, host in named:
+        valid = not ipaddress.ip_address(host).is_unspecified if is_ip(host) else re.fullmatch(r"\w[\w.-]*", host, re.A)
+        if not valid:
+            raise ConfigError(f"`{key}` has {host!r}; write the name or address by which others reach it, with no port")
+    if any(not is_loopback(host) for _, host in named):
+        for key, host in named:
+            if is_loopback(host):
+                raise ConfigError(f"`{key}` is {host}, which the other hosts cannot reach; give the host's real name")

@@ -10,6 +10,8 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec import inspect
 
+from ebbtide.cluster.errors import ConfigError
+
 T = TypeVar("T")
 
 MAX_FILE_BYTES = 1 << 20
@@ -21,10 +23,6 @@ _TYPE_WORDS = {
     "array": "a list in square brackets",
     "object": "a table",
 }
-
-
-class ConfigError(Exception):
-    """A setting is wrong. The message names it and says what to write instead."""
 
 
 def read_toml(path: Path, kind: type[T]) -> T:

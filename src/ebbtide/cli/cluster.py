@@ -1,0 +1,202 @@
+"""Commands about the services themselves: up, down, dashboard, services, restart, configure and serve."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+from msgspec import structs
+
+from ebbtide.cli import output
+from ebbtide.cli.options import IN_FILE, Number, cluster_option, json_option, with_client
+from ebbtide.client import Client
+from ebbtide.client.access import CLUSTER_VARIABLE, find_cluster
+from ebbtide.cluster.services import Service, find_service
+
+if TYPE_CHECKING:
+    from ebbtide.cluster.cluster import Cluster
+    from ebbtide.cluster.config import ClusterConfig
+
+replicated_option = click.option(
+    "--replicated", is_flag=True, help="Use three etcd members, three Garage nodes and three controllers."
+)
+
+
+def _attach(place: Path | None) -> "Cluster":
+    from ebbtide.cluster.cluster import attach
+
+    return attach(find_cluster(place))
+
+
+def _config(file: Path | None, place: Path | None) -> "ClusterConfig":
+    """From the file; or else as the deployment was last configured; or else the defaults."""
+    from ebbtide.cluster.config import ClusterConfig, load_config
+    from ebbtide.cluster.deployment import read_deployment
+
+    if file is None and place is not None and place.suffix == ".toml":
+        file, place = place, None
+    if file is not None:
+        config = load_config(file)
+        return structs.replace(config, directory=str(find_cluster(place))) if place else config
+    directory = find_cluster(place)
+    existing = read_deployment(directory)
+    return structs.replace(existing.config if existing else ClusterConfig(), directory=str(directory))
+
+
+def _note_outdated(cluster: "Cluster") -> None:
+    if cluster.outdated:
+        names = " ".join(cluster.outdated)
+        output.remark(f"These still run on their old settings. To apply the new ones: ebbtide restart {names}")
+
+
+@click.command()
+@click.argument("file", metavar="[CLUSTER.toml]", type=IN_FILE, required=False)
+@replicated_option
+@click.option(
+    "--speed",
+    type=Number(min=0.01, max=1000),
+    help="Shorten the simulated boots, the billing minute and the policies' windows this many times.",
+)
+@cluster_option
+def up(file: Path | None, replicated: bool, speed: float | None, place: Path | None) -> None:
+    """Start a cluster on this host, or whatever part of it has stopped."""
+    from ebbtide.cli.progress import Bar
+    from ebbtide.cluster.cluster import up as start
+
+    config = _config(file, place)
+    config = structs.replace(config, replicated=replicated or config.replicated, speed=speed or config.speed)
+    with Bar("Starting") as bar:
+        cluster = start(config, bar.show)
+    cloud = config.cloud
+    shortest, longest = (seconds / config.speed for seconds in cloud.boot_s)
+    machines = f"up to {cloud.quota} machines of {output.count(cloud.slots_per_machine, 'slot')}"
+    simulated = f"simulated on this host; {machines}, which boot in {shortest:.3g} to {longest:.3g} s"
+    click.echo("The cluster is up.")
+    output.print_fields(
+        [
+            ("Directory", str(cluster.directory)),
+            ("Controllers", ", ".join(service.address or "" for service in cluster.services("controller"))),
+            ("Records", "etcd, three members" if config.replicated else "SQLite"),
+            ("Cloud", simulated if cloud.kind == "simulated" else f"EC2; {machines}"),
+        ]
+    )
+    if find_cluster().resolve() != cluster.directory:
+        output.remark(f"For other commands to find it: export {CLUSTER_VARIABLE}={cluster.directory}")
+    _note_outdated(cluster)
+
+
+@click.command()
+@click.option("--erase", is_flag=True, help="Also delete its results, checkpoints, records and credentials.")
+@cluster_option
+def down(erase: bool, place: Path | None) -> None:
+    """Cancel running jobs, release every machine and stop every service.
+
+    Results and suspended jobs are kept, and are there again after `ebbtide up`.
+    """
+    from ebbtide.cli.progress import Bar
+
+    cluster = _attach(place)
+    with Bar("Stopping") as bar:
+        outcome = cluster.down(erase=erase, report=bar.show)
+    if outcome.cancelled:
+        click.echo(f"Cancelled {', '.join(outcome.cancelled)}.")
+    if outcome.terminated:
+        click.echo(f"Terminated {output.count(len(outcome.terminated), 'machine')} that no controller had released.")
+    kept = "Its directory is erased." if erase else f"Its results stay in {cluster.directory}."
+    click.echo(f"The cluster is down, with no process or machine left. {kept}")
+
+
+@click.command()
+@click.option("--open", "open_it", is_flag=True, help="Open it in a browser too.")
+@with_client
+def dashboard(client: Client, open_it: bool) -> None:
+    """Print the address of the live page. It holds the cluster's token."""
+    url = client.dashboard_url()
+    click.echo(url)
+    if open_it:
+        click.launch(url)
+
+
+def _state(cluster: "Cluster", service: Service, local: bool) -> str:
+    if local and not service.running:
+        return "stopped"
+    if service.kind != "controller":
+        return "running" if service.running else "elsewhere"
+    health = cluster.health(service)
+    return "silent" if health is None else "leading" if health.leading else "standby"
+
+
+@click.command()
+@json_option
+@cluster_option
+def services(place: Path | None, as_json: bool) -> None:
+    """List the cluster's services, and which controller leads."""
+    cluster = _attach(place)
+    local = cluster.local_services()
+    rows = [
+        {
+            "name": service.name,
+            "state": _state(cluster, service, service in local),
+            "host": service.manifest.host,
+            "pid": service.pid,
+            "address": service.address,
+            "log": str(service.log) if service.log.exists() else None,
+        }
+        for service in cluster.services()
+    ]
+    if as_json:
+        return output.print_json(rows)
+    output.print_table(["NAME", "STATE", "HOST", ">PID", "ADDRESS", "LOG"], (list(row.values()) for row in rows))
+
+
+@click.command()
+@click.argument("names", metavar="[NAME]...", nargs=-1)
+@cluster_option
+def restart(names: tuple[str, ...], place: Path | None) -> None:
+    """Restart the controllers one at a time, or the named services.
+
+    Restarting controllers disturbs no job. Restarting the simulated cloud ends its machines.
+    """
+    from ebbtide.cli.progress import Bar
+
+    cluster = _attach(place)
+    chosen = [cluster.service(name) for name in names] or cluster.services("controller")
+    with Bar("Restarting") as bar:
+        cluster.restart(chosen, bar.show)
+    click.echo(f"Restarted {', '.join(service.name for service in chosen)}.")
+
+
+@click.command()
+@click.argument("file", metavar="CLUSTER.toml", type=IN_FILE)
+@json_option
+@cluster_option
+def configure(file: Path, place: Path | None, as_json: bool) -> None:
+    """Write each service's settings, credentials and systemd unit, and start nothing.
+
+    Copy each service's folder to the same path on its host, and run `ebbtide serve NAME` there.
+    """
+    from ebbtide.cluster.cluster import configure as write
+
+    cluster = write(_config(file, place))
+    rows = [{"name": each.name, "host": each.manifest.host, "folder": str(each.folder)} for each in cluster.services()]
+    if as_json:
+        return output.print_json(rows)
+    output.print_table(
+        ["SERVICE", "HOST", "FOLDER"], ([row["name"], row["host"] or "(any)", row["folder"]] for row in rows)
+    )
+    _note_outdated(cluster)
+
+
+@click.command()
+@click.argument("name")
+@click.option(
+    "--accept-loss",
+    is_flag=True,
+    help="For a store member: trust its disk without the other members' word. Confirmed writes may be lost.",
+)
+@cluster_option
+def serve(name: str, accept_loss: bool, place: Path | None) -> None:
+    """Run one service in the foreground, for systemd or any other launcher."""
+    service = find_service(find_cluster(place), name)
+    if accept_loss and service.kind not in ("etcd", "garage"):
+        raise click.UsageError(f"--accept-loss is for etcd and Garage members, and {name} is neither")
+    service.become(*["--accept-loss"] * accept_loss)

@@ -1,0 +1,163 @@
+"""Commands that look at jobs: list, status, explain and logs."""
+
+import sys
+import time
+from typing import get_args
+
+import click
+
+from ebbtide.cli import output
+from ebbtide.cli.options import job_argument, json_option, with_client
+from ebbtide.client import Client
+from ebbtide.protocol import api
+
+
+def elapsed_s(job: api.JobSummary) -> float | None:
+    return None if job.started_at is None else (job.finished_at or time.time()) - job.started_at
+
+
+def size(job: api.JobSummary) -> str:
+    return (
+        str(job.workers) if job.wanted in (0, job.workers) or job.state in api.ENDED else f"{job.workers}->{job.wanted}"
+    )
+
+
+@click.command("list")
+@click.option(
+    "--state", "states", multiple=True, type=click.Choice(get_args(api.JobState)), help="Only these. Repeatable."
+)
+@click.option("--active", is_flag=True, help="Only jobs that have not ended.")
+@json_option
+@with_client
+def list_jobs(client: Client, states: tuple[str, ...], active: bool, as_json: bool) -> None:
+    """List jobs, one a line, oldest first."""
+    jobs = [
+        job for job in client.jobs() if (not states or job.state in states) and not (active and job.state in api.ENDED)
+    ]
+    if as_json:
+        return output.print_json(jobs)
+    output.print_table(
+        [
+            "ID",
+            "NAME",
+            "STATE",
+            ">WORKERS",
+            ">FIXED",
+            ">ITERATION",
+            ">TIME",
+            ">LOAD",
+            ">SLACK",
+            ">MACHINE-MIN",
+            "REASON",
+        ],
+        (
+            [
+                job.id,
+                job.name,
+                job.state,
+                size(job),
+                job.limits.workers,
+                job.iteration,
+                output.duration(elapsed_s(job)),
+                output.number(job.load),
+                output.duration(job.slack_s),
+                output.number(job.machine_minutes, 1),
+                job.reason,
+            ]
+            for job in jobs
+        ),
+    )
+
+
+def _print_status(job: api.JobStatus) -> None:
+    limits, request = job.limits, job.request
+    thresholds = f"lower threshold {output.number(job.lower)}, upper {output.number(job.upper)}"
+    pinned = "" if job.pinned is None else f", pinned at {job.pinned}"
+    output.print_fields(
+        [
+            ("Job", f"{job.id} ({job.name})"),
+            ("State", job.state),
+            ("Reason", job.reason),
+            ("Code", f"{job.spec.entry}, {output.count(job.spec.blocks, 'block')}"),
+            ("Parameters", ", ".join(f"{key}={value!r}" for key, value in job.spec.params.items())[:300]),
+            ("Policy", f"{job.policy}, allowed stretch {limits.stretch:.2f}"),
+            (
+                "Workers",
+                f"{size(job)} (fixed size {limits.workers}, limits {limits.min_workers}-{limits.max_workers}{pinned})",
+            ),
+            ("Machines", ", ".join(f"{machine} ({workers})" for machine, workers in job.machines.items())),
+            ("Request", request and f"{request.workers} workers, {request.state}: {request.reason}".rstrip(": ")),
+            ("Iterations", f"{job.iteration} done, {job.saved or 0} saved"),
+            ("Saving", job.save_trouble and f"delayed: {job.save_trouble}"),
+            ("Load", None if job.load is None else f"{job.load:.2f} ({thresholds})"),
+            ("Slack", None if job.slack_s is None else output.duration(job.slack_s)),
+            ("Changes", f"{output.count(job.resizes, 'resize')}, {output.count(job.rollbacks, 'rollback')}"),
+            ("Submitted", output.moment(job.submitted_at)),
+            ("Started", output.moment(job.started_at)),
+            ("Ended", output.moment(job.finished_at)),
+            ("Time", None if job.started_at is None else output.duration(elapsed_s(job))),
+            ("Cost", f"{job.machine_minutes:.2f} machine-minutes"),
+        ]
+    )
+    if job.error:
+        click.echo("\n" + output.plain(job.error.rstrip()))
+
+
+@click.command()
+@job_argument
+@json_option
+@with_client
+def status(client: Client, job: str, as_json: bool) -> None:
+    """Show one job, named by its id or its name."""
+    found = client.job(job)
+    if as_json:
+        return output.print_json(found)
+    _print_status(found)
+
+
+@click.command()
+@job_argument
+@json_option
+@with_client
+def explain(client: Client, job: str, as_json: bool) -> None:
+    """Say why a job has its size, and why it is not growing or shrinking."""
+    why = client.explain(job)
+    if as_json:
+        return output.print_json(why)
+    _print_status(why.job)
+    click.echo()
+    output.print_fields([("Size", why.size), ("Growing", why.not_growing), ("Shrinking", why.not_shrinking)])
+    click.echo()
+    output.print_table(
+        ["EVENT", "AGE", "MESSAGE"],
+        (
+            [
+                decision.kind,
+                output.age(decision.last_at)
+                + (f" (x{decision.count} over {output.age(decision.first_at)})" if decision.count > 1 else ""),
+                decision.message,
+            ]
+            for decision in why.decisions
+        ),
+    )
+
+
+@click.command()
+@job_argument
+@click.option("-f", "--follow", is_flag=True, help="Keep printing until the job ends.")
+@click.option("-t", "--timestamps", is_flag=True, help="Put the time and the process before each line.")
+@click.option("--json", "as_json", is_flag=True, help="Print one JSON object a line.")
+@with_client
+def logs(client: Client, job: str, follow: bool, timestamps: bool, as_json: bool) -> None:
+    """Print what a job printed, with the controller's remarks on it."""
+    import msgspec
+
+    for entry in client.logs(job, follow=follow):
+        if as_json:
+            click.echo(msgspec.json.encode(entry))
+            continue
+        prefix = "ebbtide: " if entry.seat is None else f"process {entry.seat}: " if timestamps else ""
+        if timestamps:
+            prefix = f"{output.moment(entry.at)} {prefix}"
+        for line in entry.text.splitlines():
+            click.echo(prefix + (output.plain(line) if sys.stdout.isatty() else line))

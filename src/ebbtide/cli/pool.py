@@ -1,0 +1,140 @@
+"""Commands about the shared machines: machines, drain, pool and cost."""
+
+import csv
+import re
+import sys
+import time
+from datetime import UTC, datetime
+from typing import Any
+
+import click
+
+from ebbtide.cli import output
+from ebbtide.cli.options import json_option, with_client
+from ebbtide.client import Client
+from ebbtide.protocol import api
+
+_UNIT_S = {"s": 1, "m": 60, "h": 3600, "d": 86400, "w": 604800}
+_PERIOD_S = {"hour": 3600, "day": 86400}
+
+
+@click.command()
+@json_option
+@with_client
+def machines(client: Client, as_json: bool) -> None:
+    """List the machines that are held, and what runs on them."""
+    held = client.machines()
+    if as_json:
+        return output.print_json(held)
+    output.print_table(
+        ["ID", "STATE", "HOST", ">SLOTS", ">AGE", "JOBS", "REASON"],
+        (
+            [
+                machine.id,
+                "draining" if machine.draining else machine.state,
+                machine.host,
+                f"{machine.used}/{machine.slots}",
+                output.age(machine.launched_at),
+                ",".join(f"{job}({workers})" for job, workers in machine.jobs.items()) or None,
+                machine.reason,
+            ]
+            for machine in held
+        ),
+    )
+
+
+@click.command()
+@click.argument("machine")
+@click.option("--wait", is_flag=True, help="Return only once the machine is released.")
+@with_client
+def drain(client: Client, machine: str, wait: bool) -> None:
+    """Move every job off a machine, with no rollback, and release it."""
+    view: api.MachineView | None = client.drain(machine)
+    if not wait:
+        return click.echo(f"{machine} is draining.")
+    from ebbtide.cli.progress import Bar
+
+    with Bar(f"Draining {machine}") as bar:
+        while view:
+            bar.show(f"{output.count(view.used, 'worker')} left")
+            time.sleep(0.3)
+            view = next((held for held in client.machines() if held.id == machine), None)
+    click.echo(f"{machine} is released.")
+
+
+@click.command()
+@click.option("--max-machines", type=click.IntRange(min=0), help="Hold no more machines than this.")
+@click.option("--spare-machines", type=click.IntRange(min=0), help="Keep at least this many warm and idle.")
+@json_option
+@with_client
+def pool(client: Client, max_machines: int | None, spare_machines: int | None, as_json: bool) -> None:
+    """Show the pool, or set its cap on machines and its floor of warm spares."""
+    if max_machines is not None or spare_machines is not None:
+        client.set_pool(max_machines=max_machines, spare_machines=spare_machines)
+    fleet = client.fleet()
+    if as_json:
+        return output.print_json(fleet)
+    output.print_fields(
+        [
+            ("Machines", f"{fleet.machines} ({fleet.booting} booting, {fleet.spare} spare, {fleet.draining} draining)"),
+            ("Cap", output.count(fleet.limits.max_machines, "machine")),
+            ("Floor", output.count(fleet.limits.spare_machines, "warm spare")),
+            ("Slots", f"{fleet.slots_used} of {fleet.slots} in use"),
+            ("Jobs", f"{len(fleet.jobs)} unfinished, {len(fleet.queue)} waiting to start or grow"),
+            ("Boot", output.duration(fleet.boot_s)),
+            ("Trouble", fleet.trouble),
+            ("Billed", f"{fleet.machine_minutes:.0f} machine-minutes"),
+            ("At fixed size", f"about {fleet.fixed_machine_minutes:.0f}, each job on machines of its own"),
+        ]
+    )
+
+
+class When(click.ParamType):
+    name = "time"
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> float:
+        if ago := re.fullmatch(r"(\d+(?:\.\d+)?)([smhdw])", value):
+            return time.time() - float(ago[1]) * _UNIT_S[ago[2]]
+        try:
+            given = datetime.fromisoformat(value)
+        except ValueError:
+            self.fail(f"write {value!r} as 2030-01-31, 2030-01-31T09:00 or an age such as 90m, 12h or 7d.", param, ctx)
+        return given.replace(tzinfo=given.tzinfo or UTC).timestamp()
+
+
+def _cell(text: str) -> str:
+    """A spreadsheet would run a cell that starts like a formula."""
+    text = output.one_line(text)
+    return "'" + text if text.startswith(("=", "+", "-", "@")) else text
+
+
+def _period(at: float) -> str:
+    return datetime.fromtimestamp(at, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+
+
+@click.command()
+@click.option("--since", type=When(), help="From a date or time (UTC, unless it says), or an age such as 7d.")
+@click.option("--until", type=When(), help="Up to this date, time or age.")
+@click.option("--by", type=click.Choice(list(_PERIOD_S)), help="One line for each job in each such period (UTC).")
+@click.option("--csv", "as_csv", is_flag=True, help="Print CSV, for spreadsheets.")
+@json_option
+@with_client
+def cost(client: Client, since: float | None, until: float | None, by: str | None, as_csv: bool, as_json: bool) -> None:
+    """Show machine-minutes by job and period. They add up to the cloud's bill."""
+    if as_csv and as_json:
+        raise click.UsageError("give --csv or --json, not both")
+    if since is not None and until is not None and since >= until:
+        raise click.UsageError("--since must be earlier than --until")
+    bill = client.cost(since=since, until=until, period_s=_PERIOD_S[by] if by else None)
+    if as_json:
+        return output.print_json(bill)
+    first = 0 if by else 1
+    if as_csv:
+        rows = [["period", "job", "name", "machine_minutes"]] + [
+            [_period(line.period_at), line.job or "", _cell(line.name), f"{line.machine_minutes:.6f}"]
+            for line in bill.lines
+        ]
+        return csv.writer(sys.stdout, lineterminator="\n").writerows(row[first:] for row in rows)
+    lines = [[_period(line.period_at), line.job, line.name, f"{line.machine_minutes:.2f}"] for line in bill.lines]
+    lines.append(["", "", "total", f"{bill.machine_minutes:.2f}"])
+    output.print_table(["PERIOD", "JOB", "NAME", ">MACHINE-MINUTES"][first:], (line[first:] for line in lines))

@@ -1,0 +1,95 @@
+"""The result command, and how a job's values are shown and saved."""
+
+import json
+import math
+import pprint
+from pathlib import Path
+from typing import Any
+
+import click
+
+from ebbtide.cli import output
+from ebbtide.cli.options import OutFile, job_argument, json_option, with_client
+from ebbtide.client import Client, ClientError
+
+
+def jsonable(value: Any) -> Any:
+    """JSON has no arrays, complex numbers, bytes, infinities or keys other than text."""
+    import numpy as np
+
+    if isinstance(value, np.ndarray | np.generic):
+        plain = value.tolist()
+        return str(value) if isinstance(plain, np.generic) else jsonable(plain)
+    if isinstance(value, dict):
+        return {key if isinstance(key, str) else str(key): jsonable(item) for key, item in value.items()}
+    if isinstance(value, list | tuple | set | frozenset):
+        return [jsonable(item) for item in value]
+    if isinstance(value, complex):
+        return {"real": jsonable(value.real), "imag": jsonable(value.imag)}
+    if isinstance(value, bytes | bytearray):
+        return value.hex()
+    if value is None or isinstance(value, str | int) or (isinstance(value, float) and math.isfinite(value)):
+        return value
+    return str(value)
+
+
+def print_value(value: Any) -> None:
+    import numpy as np
+
+    with np.printoptions(legacy="1.25"):  # 0.5 rather than np.float64(0.5)
+        click.echo(
+            output.plain(value if isinstance(value, str) else pprint.pformat(value, width=100, sort_dicts=False))
+        )
+
+
+def _save(value: Any, path: Path) -> None:
+    import numpy as np
+
+    if path.suffix == ".json":
+        path.write_text(json.dumps(jsonable(value)) + "\n")
+        return
+    if path.suffix == ".npy" and isinstance(value, dict):
+        raise ClientError("this value has several parts; save it as .npz or .json")
+    parts = value if isinstance(value, dict) else {"result": value}
+    try:
+        arrays: dict[str, Any] = {str(name): np.asarray(part) for name, part in parts.items()}
+        fits = not any(array.dtype.hasobject for array in arrays.values())
+    except ValueError:
+        fits = False
+    if not fits:
+        raise ClientError("this value is not made of plain arrays; save it as .json")
+    if path.suffix == ".npy":
+        np.save(path, arrays["result"])
+    else:
+        np.savez(path, **arrays)
+
+
+@click.command()
+@job_argument
+@click.option("--block", type=click.IntRange(min=0), help="The final state of this block, instead.")
+@click.option("--outputs", is_flag=True, help="What the job has emitted up to its last saved iteration, instead.")
+@click.option("--digest", is_flag=True, help="The checksum of the final state, instead: equal bits give equal digests.")
+@click.option("--save", type=OutFile(), help="Write it to a .npy, .npz or .json file.")
+@json_option
+@with_client
+def result(
+    client: Client, job: str, block: int | None, outputs: bool, digest: bool, save: Path | None, as_json: bool
+) -> None:
+    """Print or save the result of a completed job."""
+    if (block is not None) + outputs + digest > 1:
+        raise click.UsageError("give only one of --block, --outputs and --digest")
+    if save and save.suffix not in (".npy", ".npz", ".json"):
+        raise click.UsageError("--save takes a name that ends in .npy, .npz or .json")
+    if digest:
+        value = client.answer(job).digest
+    elif outputs:
+        value = [{"iteration": step, "block": index, "value": item} for step, index, item in client.outputs(job)]
+    else:
+        value = client.result(job) if block is None else client.state(job, block)
+    if save:
+        _save(value, save)
+        output.remark(f"Wrote {save}")
+    elif as_json:
+        click.echo(json.dumps(jsonable(value)))
+    else:
+        print_value(value)

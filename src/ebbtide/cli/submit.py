@@ -1,0 +1,184 @@
+"""Commands that take a job's code, or follow it to its end: check, submit and wait."""
+
+import contextlib
+import sys
+import threading
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any
+
+import click
+from msgspec import structs
+
+from ebbtide.cli import output
+from ebbtide.cli.inspect import elapsed_s, size
+from ebbtide.cli.options import (
+    POSITIVE,
+    WORKERS,
+    Number,
+    job_argument,
+    json_option,
+    params_option,
+    policy_options_option,
+    with_client,
+)
+from ebbtide.cli.results import print_value
+from ebbtide.client import Client, ClientError
+from ebbtide.protocol import api
+
+if TYPE_CHECKING:
+    from ebbtide.cli.progress import Bar
+
+INTERRUPTED = 130
+LAST_LOGS_S = 2.0
+
+include_option = click.option(
+    "--include", multiple=True, metavar="PATH", help="Ship this file, folder or pattern from FILE's folder. Repeatable."
+)
+
+
+@contextlib.contextmanager
+def _users_code() -> Iterator[None]:
+    """What the job prints must not mix with what scripts read, and its traceback is the user's to see."""
+    from ebbtide.job.api import JobError
+
+    try:
+        with contextlib.redirect_stdout(sys.stderr):
+            yield
+    except JobError as error:
+        raise ClientError(str(error).rstrip()) from None
+
+
+@click.command()
+@click.argument("target", metavar="FILE.py:Class|JOB.toml")
+@params_option
+@click.option("-n", "--workers", type=WORKERS, help="The size that you would run it at without Ebbtide. [default: 8]")
+@click.option("--min-workers", type=WORKERS, help="The smallest size that it may take. [default: 1]")
+@click.option("--max-workers", type=WORKERS, help="The largest. [default: one worker a block]")
+@click.option("--stretch", type=Number(min=1), help="How much longer than at fixed size it may take. [default: 1.10]")
+@click.option("--policy", help="What decides its size. [default: adaptive]")
+@policy_options_option
+@click.option("--name", help="A name for the job. [default: that of the class]")
+@include_option
+@click.option("--stall-s", type=POSITIVE, help="An iteration that takes longer counts as hung. [default: 600]")
+@click.option("--submission-id", help="Any name for this submission. Repeating it makes no second job.")
+@click.option("--wait", is_flag=True, help="Follow the job, print its result, and exit with 0 only if it completed.")
+@click.option("--parsable", is_flag=True, help="Print only the job's id.")
+@json_option
+@with_client
+def submit(
+    client: Client, target: str, submission_id: str | None, wait: bool, parsable: bool, as_json: bool, **given: Any
+) -> None:
+    """Ship a job's code to the cluster, and run it.
+
+    Options override the keys of a job file. The modules that FILE.py imports from its own folder go with it.
+    """
+    from ebbtide.client.submission import load_job_config, prepare
+
+    if parsable and as_json:
+        raise click.UsageError("give --parsable or --json, not both")
+    config = load_job_config(target)
+    given["include"] = [*config.include, *given["include"]]
+    for table in ("params", "policy_options"):
+        given[table] = getattr(config, table) | given[table]
+    config = structs.replace(config, **{key: value for key, value in given.items() if value is not None})
+    with _users_code():
+        submission = prepare(config)
+    job = client.send(submission, submission_id)
+    if parsable:
+        click.echo(job.id)
+    elif not as_json:
+        limits = job.limits
+        click.echo(
+            f"Submitted {job.id} ({output.one_line(job.name)}): {output.count(job.spec.blocks, 'block')} on "
+            f"{output.count(limits.workers, 'worker')}, free to take {limits.min_workers} to {limits.max_workers}.",
+            err=wait,
+        )
+    if wait:
+        _finish(client, job, as_json=as_json, show_result=not parsable)
+    elif as_json:
+        output.print_json(job)
+
+
+@click.command()
+@click.argument("target", metavar="FILE.py:Class|JOB.toml")
+@params_option
+@include_option
+@click.option("--iterations", type=click.IntRange(min=0), default=20, show_default=True, help="0 checks to the end.")
+@json_option
+def check(target: str, params: dict[str, Any], include: tuple[str, ...], iterations: int, as_json: bool) -> None:
+    """Find out, with no cluster, whether moving a job's blocks changes its answer.
+
+    Runs the job in one process, and again with every block moved and restored before each iteration. Names the first
+    block and iteration that differ, and then exits with 1.
+    """
+    from ebbtide.cli.progress import Bar
+    from ebbtide.client.submission import as_file, as_sent, load_job_config
+    from ebbtide.job.check import check as run_check
+
+    config = load_job_config(target)
+    with _users_code(), Bar("Checking") as bar:
+        report = run_check(
+            as_file(config.target),
+            as_sent(config.params | params),
+            [*config.include, *include],
+            iterations or None,
+            lambda done: bar.show(
+                f"{output.count(done, 'iteration')} the same", done / iterations if iterations else None
+            ),
+        )
+    if as_json:
+        output.print_json(report)
+    else:
+        click.echo(output.plain(report.summary))
+    sys.exit(0 if report.ok else 1)
+
+
+@click.command()
+@job_argument
+@json_option
+@with_client
+def wait(client: Client, job: str, as_json: bool) -> None:
+    """Follow a job to its end, and exit with 0 only if it completed."""
+    _finish(client, client.job(job), as_json=as_json, show_result=True)
+
+
+def _finish(client: Client, job: api.JobStatus, *, as_json: bool, show_result: bool) -> None:
+    try:
+        job = _follow(client, job)
+    except KeyboardInterrupt:
+        output.remark(
+            f"{job.id} runs on. Follow it with `ebbtide wait {job.id}`, or end it with `ebbtide cancel {job.id}`."
+        )
+        sys.exit(INTERRUPTED)
+    if as_json:
+        output.print_json(job)
+    if job.state != "completed":
+        output.remark(f"{job.id} {job.state}: {output.plain((job.error or job.reason).rstrip())}")
+        sys.exit(1)
+    output.remark(
+        f"{job.id} completed {output.count(job.iteration, 'iteration')} in {output.duration(elapsed_s(job))}, with "
+        f"{output.count(job.resizes, 'resize')} and {output.count(job.rollbacks, 'rollback')}."
+    )
+    if show_result and not as_json and (value := client.result(job.id)) is not None:
+        print_value(value)
+
+
+def _follow(client: Client, job: api.JobStatus) -> api.JobStatus:
+    from ebbtide.cli.progress import Bar
+
+    with Bar(job.name) as bar:
+        relay = threading.Thread(target=_relay_logs, args=(client, job.id, bar), daemon=True)
+        relay.start()
+        while job.state not in api.ENDED:
+            running = f"iteration {job.iteration}, {size(job)} workers, load {output.number(job.load)}"
+            bar.show(running if job.state == "running" else f"{job.state}: {job.reason}")
+            job = client.job(job.id, wait_s=0.5)
+        relay.join(LAST_LOGS_S)
+    return job
+
+
+def _relay_logs(client: Client, job: str, bar: "Bar") -> None:
+    with contextlib.suppress(ClientError):  # the main thread meets the same trouble, and reports it
+        for entry in client.logs(job, follow=True):
+            text = output.plain(entry.text.rstrip("\n"))
+            bar.say(text if entry.seat is not None else "ebbtide: " + text.partition("\n")[0])

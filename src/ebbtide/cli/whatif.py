@@ -1,0 +1,248 @@
+"""Commands that try policies on a workload: simulate, replay, compare and export."""
+
+import contextlib
+import sys
+import tempfile
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, get_args
+
+import click
+import msgspec
+
+from ebbtide.cli import output
+from ebbtide.cli.cluster import replicated_option
+from ebbtide.cli.options import IN_FILE, Command, Number, OutFile, cluster_option, json_option, policy_options_option
+from ebbtide.client import Client
+from ebbtide.client.access import find_cluster
+from ebbtide.cluster.errors import ConfigError
+from ebbtide.workload import format as workloads
+from ebbtide.workload import report as reports
+from ebbtide.workload.report import Report
+
+if TYPE_CHECKING:
+    from ebbtide.cli.progress import Bar
+
+workload_argument = click.argument("path", metavar="WORKLOAD.json", type=click.Path(path_type=Path))
+page_option = click.option("--page", type=OutFile(), help="Write a self-contained HTML page of plots.")
+
+
+def _run_options(command: Command) -> Command:
+    policy = click.option(
+        "--policy", "policies", multiple=True, help="Repeat it to compare several. [default: adaptive]"
+    )
+    report = click.option("--report", type=OutFile(), help="Write the report; with several policies, OUT-POLICY.json.")
+    return workload_argument(policy(policy_options_option(report(page_option(json_option(command))))))
+
+
+@contextlib.contextmanager
+def _bad_input() -> Iterator[None]:
+    try:
+        yield
+    except ValueError as error:
+        raise ConfigError(str(error)) from None
+
+
+def _run_all(
+    run: Callable[[workloads.Workload, str, "Bar"], Report],
+    path: Path,
+    policies: Sequence[str],
+    options: Mapping[str, float],
+    report: Path | None,
+    page: Path | None,
+    as_json: bool,
+) -> None:
+    from ebbtide.cli.progress import Bar
+    from ebbtide.policy.registry import DEFAULT_POLICY, make_policy
+
+    policies = list(dict.fromkeys(policies)) or [DEFAULT_POLICY]
+    with _bad_input():
+        workload = workloads.load(path)
+        for policy in policies:
+            make_policy(policy, options)
+    found = []
+    for policy in policies:
+        with Bar(f"{workload.name}, {policy}") as bar:
+            found.append(run(workload, policy, bar))
+        if report:
+            reports.write(found[-1], report if len(policies) == 1 else report.with_stem(f"{report.stem}-{policy}"))
+    if as_json:
+        output.print_json(found if len(found) > 1 else found[0])
+    _show(workload, found, page, table=not as_json)
+    if failures := [f"{each.policy}: {failure}" for each in found for failure in _failures(each)]:
+        output.remark("\n".join(map(output.one_line, failures)))
+        sys.exit(1)
+
+
+def _failures(report: Report) -> Iterator[str]:
+    for job in report.jobs:
+        if job.finished_s is None:
+            yield f"{job.name} did not finish"
+        elif job.answer_ok is False:
+            yield f"{job.name} gave a wrong answer"
+    if report.machines_left:
+        yield f"{output.count(report.machines_left, 'machine')} left running"
+
+
+def _show(workload: workloads.Workload, found: Sequence[Report], page: Path | None, *, table: bool) -> None:
+    from ebbtide.web import compare as comparing
+
+    with _bad_input():
+        comparison = comparing.compare(workload, found)
+    if page:
+        page.write_text(comparing.page(comparison), "utf-8")
+        output.remark(f"Wrote {page}")
+    if not table:
+        return
+    rows = []
+    for run, report in zip(comparison.runs, found, strict=True):
+        row = {
+            "POLICY": run.label,
+            ">MACHINE-MINUTES": f"{run.machine_minutes:.0f}",
+            ">FINISHED": f"{run.finished}/{len(report.jobs)}",
+            ">RESIZES": run.resizes,
+            ">MOVES": run.moves,
+            ">ROLLBACKS": run.rollbacks,
+            ">FAULTS": f"{report.faults_fired}/{len(workload.faults)}",
+        }
+        if any(each.mode == "replay" for each in found):
+            row[">RIGHT"] = sum(job.answer_ok is True for job in report.jobs) if report.mode == "replay" else None
+        if len(found) > 1:
+            row[f">BILL/{comparison.baseline.upper()}"] = output.number(run.bill_ratio, 3)
+            row[f">WORST-TIME/{comparison.baseline.upper()}"] = output.number(max(run.time_ratios, default=None), 3)
+        rows.append(row)
+    output.print_table(list(rows[0]), (list(row.values()) for row in rows))
+
+
+@click.command()
+@_run_options
+@click.option("--processes", type=click.IntRange(min=1), help="How many to use. The report does not depend on it.")
+@click.option("--trace", is_flag=True, help="Print each decision and its reason.")
+def simulate(policy_options: dict[str, float], processes: int | None, trace: bool, **common: Any) -> None:
+    """Run a workload in virtual time, through the real policy, allocator and ledger."""
+    from ebbtide.simulate.run import simulate as run_simulation
+
+    def run(workload: workloads.Workload, policy: str, bar: "Bar") -> Report:
+        def tell(now_s: float, subject: str, text: str) -> None:
+            bar.say(output.one_line(f"{now_s:.0f} s {subject}: {text}"))
+
+        return run_simulation(workload, policy, policy_options, processes=processes, trace=tell if trace else None)
+
+    _run_all(run, options=policy_options, **common)
+
+
+@click.command()
+@_run_options
+@click.option("--speed", type=Number(min=0.01, max=1000), help="Shorten all of the workload's times this many times.")
+@replicated_option
+@click.option(
+    "--directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    help="Keep the cluster's logs and history here. [default: a temporary one, kept only if the replay fails]",
+)
+@click.option(
+    "-C",
+    "--cluster",
+    "place",
+    type=click.Path(path_type=Path),
+    help="Use this cluster, which is already up, instead of starting one. It will suffer the workload's faults.",
+)
+def replay(
+    policy_options: dict[str, float],
+    speed: float | None,
+    replicated: bool,
+    directory: Path | None,
+    place: Path | None,
+    **common: Any,
+) -> None:
+    """Run a workload on real processes, with its faults, and check every answer."""
+    import shutil
+
+    from ebbtide.cluster.cluster import attach
+    from ebbtide.replay.run import Progress
+    from ebbtide.replay.run import replay as run_replay
+
+    cluster = attach(find_cluster(place)) if place else None
+    if cluster and (replicated or speed not in (None, cluster.config.speed)):
+        raise click.UsageError(
+            "a cluster that is already up keeps its own speed and stores; drop --speed and --replicated"
+        )
+
+    def run(workload: workloads.Workload, policy: str, bar: "Bar") -> Report:
+        def show(now: Progress) -> None:
+            bar.show(
+                f"at {output.duration(now.now_s)}: {now.finished}/{now.jobs} jobs done, {now.workers} workers on "
+                f"{now.machines} machines, {now.machine_minutes:.0f} machine-minutes, {now.faults_fired} faults",
+                (now.finished + now.checked) / (2 * now.jobs),
+            )
+
+        folder = directory or Path(tempfile.mkdtemp(prefix="ebbtide-replay-"))
+        clean = False
+        try:
+            report = run_replay(
+                workload,
+                policy,
+                options=policy_options,
+                speed=cluster.config.speed if cluster else speed or 1.0,
+                directory=folder / policy if len(common["policies"]) > 1 else folder,
+                replicated=replicated,
+                cluster=cluster,
+                on_progress=show,
+            )
+            clean = not any(_failures(report))
+        finally:
+            if directory is None and clean:
+                shutil.rmtree(folder)
+            elif directory is None:
+                bar.say(f"Logs and history are in {folder}")
+        return report
+
+    _run_all(run, options=policy_options, **common)
+
+
+@click.command()
+@workload_argument
+@click.argument("paths", metavar="REPORT.json...", type=IN_FILE, nargs=-1, required=True)
+@page_option
+@json_option
+def compare(path: Path, paths: tuple[Path, ...], page: Path | None, as_json: bool) -> None:
+    """Compare the reports of earlier runs of one workload."""
+    from ebbtide.web.compare import compare as comparison
+
+    with _bad_input():
+        workload, found = workloads.load(path), list(map(_read_report, paths))
+    _show(workload, found, page, table=not as_json)
+    if as_json:
+        output.print_json(comparison(workload, found))
+
+
+def _read_report(path: Path) -> Report:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=Report)
+    except msgspec.DecodeError as error:
+        raise ValueError(f"{path} is not a report of simulate or replay: {error}") from None
+
+
+@click.command()
+@click.argument("jobs", metavar="JOB...", nargs=-1, required=True)
+@click.option(
+    "--kind", type=click.Choice(get_args(workloads.Kind)), default="stencil", help="How their blocks exchange."
+)
+@click.option("--save", type=OutFile(), help="Write it to this file, instead of printing it.")
+@click.option("--json", is_flag=True, expose_value=False, help="Changes nothing: a workload is always JSON.")
+@cluster_option
+def export(jobs: tuple[str, ...], kind: workloads.Kind, save: Path | None, place: Path | None) -> None:
+    """Write the measured load of completed jobs as a workload, for simulate and replay."""
+    from ebbtide.client.export import export as export_jobs
+    from ebbtide.cluster.config import CloudConfig
+    from ebbtide.cluster.deployment import read_deployment
+
+    deployment = read_deployment(find_cluster(place))
+    config = deployment.config.cloud if deployment else CloudConfig()
+    cloud = workloads.Cloud(config.slots_per_machine, config.boot_s, [(0.0, config.quota)])
+    with Client.connect(place) as client, _bad_input():
+        workload = export_jobs(client, jobs, cloud, kind)
+    if save is None:
+        return output.print_json(workload)
+    workloads.save(workload, save)
+    output.remark(f"Wrote {save}")

@@ -1,0 +1,278 @@
+"""One method for each thing that a user can ask of a cluster."""
+
+import http.client
+import re
+import secrets
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Self, TypeVar
+from urllib.parse import quote, urlencode
+
+import msgspec
+
+from ebbtide.client.access import Access, find_cluster, read_access
+from ebbtide.client.errors import ClientError, RefusedError
+from ebbtide.client.transport import Transport
+from ebbtide.history import History
+from ebbtide.protocol import api
+
+T = TypeVar("T")
+
+PATIENCE_S = 30.0  # three times what a standby may take to lead
+POLL_S = 4.0  # short, since a poll of a controller that is paused meanwhile has to run out
+
+
+class Client:
+    """A synchronous client, safe to share among threads.
+
+    Each call finds the leading controller and rides out a failover. Calls that change something carry an idempotency
+    key, so that retries take effect once. `job` is a job's id, or its name.
+    """
+
+    def __init__(self, access: Access, *, patience_s: float = PATIENCE_S, history: Path | str | None = None) -> None:
+        self._transport = Transport(access, patience_s)
+        self._history = History("client", history)
+
+    @classmethod
+    def connect(cls, place: Path | str | None = None, *, patience_s: float = PATIENCE_S) -> Self:
+        """`place` is a cluster's directory, its TOML file or its client.json. By default, as for the commands."""
+        return cls(read_access(find_cluster(place)), patience_s=patience_s)
+
+    def close(self) -> None:
+        self._history.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def submit(
+        self,
+        target: str,
+        params: Mapping[str, Any] | None = None,
+        *,
+        name: str | None = None,
+        workers: int | None = None,
+        min_workers: int | None = None,
+        max_workers: int | None = None,
+        stretch: float | None = None,
+        policy: str | None = None,
+        policy_options: Mapping[str, float] | None = None,
+        stall_s: float | None = None,
+        include: Sequence[str] = (),
+        submission_id: str | None = None,
+    ) -> api.JobStatus:
+        """Ships `target`, which is "FILE.py:Class" or "package.module:Class". One `submission_id` makes one job."""
+        from ebbtide.client.submission import JobConfig, prepare
+
+        config = JobConfig(
+            target=target,
+            params=dict(params or {}),
+            name=name,
+            workers=workers,
+            min_workers=min_workers,
+            max_workers=max_workers,
+            stretch=stretch,
+            policy=policy,
+            policy_options=dict(policy_options or {}),
+            stall_s=stall_s,
+            include=list(include),
+        )
+        return self.send(prepare(config), submission_id)
+
+    def send(self, submission: api.Submission, submission_id: str | None = None) -> api.JobStatus:
+        """Submits code that is already bundled."""
+        return self._post("/v1/jobs", api.JobStatus, submission, submission_id, noted=submission.spec)
+
+    def jobs(self) -> list[api.JobSummary]:
+        return self._get("/v1/jobs", list[api.JobSummary])
+
+    def job(self, job: str, wait_s: float = 0.0) -> api.JobStatus:
+        """Its status; sooner than `wait_s` only if it has ended."""
+        status = self._get(_job(job), api.JobStatus, wait=wait_s)
+        self._history.note(
+            "status", job=status.id, state=status.state, term=status.term, saved=status.saved, workers=status.workers
+        )
+        return status
+
+    def wait(self, job: str, timeout_s: float = float("inf")) -> api.JobStatus:
+        """Returns once the job has completed, failed or been cancelled. Raises `TimeoutError` after `timeout_s`."""
+        deadline = time.monotonic() + timeout_s
+        while (status := self.job(job, _poll_s(deadline))).state not in api.ENDED:
+            if time.monotonic() >= deadline:
+                raise TimeoutError(f"job {job} is still {status.state} after {timeout_s:g} s: {status.reason}")
+            job = status.id  # its name may pass to a newer job
+        return status
+
+    def logs(self, job: str, *, follow: bool = False) -> Iterator[api.LogLine]:
+        job, after = self.job(job).id, 0
+        while True:
+            logs = self._get(_job(job, "logs"), api.Logs, after=after, wait=POLL_S if follow else 0.0)
+            yield from logs.lines
+            if not logs.lines and (logs.ended or not follow):
+                return
+            after = logs.next
+
+    def answer(self, job: str) -> api.Result:
+        """The result still encoded, with the digest of the final state."""
+        result = self._get(_job(job, "result"), api.Result)
+        self._history.note("result", job=job, digest=result.digest, iterations=result.iterations)
+        return result
+
+    def result(self, job: str) -> Any:
+        """What block 0 returned from the job's `result`."""
+        return _decode(self.answer(job).value)
+
+    def outputs(self, job: str) -> list[tuple[int, int, Any]]:
+        """(iteration, block, value) for all that the job has emitted, up to its last saved iteration."""
+        outputs = self._get(_job(job, "outputs"), list[api.Output])
+        return [(output.iteration, output.block, _decode(output.value)) for output in outputs]
+
+    def state(self, job: str, block: int) -> Any:
+        """The final state of one block."""
+        return _decode(self._transport.request("GET", _job(job, f"blocks/{block}"), None, None))
+
+    def explain(self, job: str) -> api.Explanation:
+        return self._get(_job(job, "explain"), api.Explanation)
+
+    def series(self, job: str) -> api.Series:
+        return self._get(_job(job, "series"), api.Series)
+
+    def resizes(self, job: str) -> list[api.Resize]:
+        return self._get(_job(job, "resizes"), list[api.Resize])
+
+    def seats(self, job: str) -> list[api.SeatView]:
+        return self._get(_job(job, "seats"), list[api.SeatView])
+
+    def scale(self, job: str, workers: int, *, key: str | None = None) -> api.ScaleStatus:
+        """Asks for this size, and pins the job there until `unpin`."""
+        return self._post(_job(job, "scale"), api.ScaleStatus, api.Scale(workers), key)
+
+    def wait_scaled(self, job: str, key: str, timeout_s: float = float("inf")) -> api.ScaleStatus:
+        """Returns once the request is granted or refused; or, after `timeout_s`, while it is still queued."""
+        deadline = time.monotonic() + timeout_s
+        while True:
+            request = self._get(_job(job, f"scale/{quote(key, safe='')}"), api.ScaleStatus, wait=_poll_s(deadline))
+            if request.state != "queued" or time.monotonic() >= deadline:
+                self._history.note("scaled", job=job, key=key, workers=request.workers, state=request.state)
+                return request
+
+    def unpin(self, job: str) -> api.JobStatus:
+        return self._post(_job(job, "unpin"), api.JobStatus)
+
+    def set_limits(
+        self, job: str, *, min_workers: int | None = None, max_workers: int | None = None, stretch: float | None = None
+    ) -> api.JobStatus:
+        return self._post(_job(job, "limits"), api.JobStatus, api.LimitsChange(min_workers, max_workers, stretch))
+
+    def suspend(self, job: str) -> api.JobStatus:
+        return self._post(_job(job, "suspend"), api.JobStatus)
+
+    def resume(self, job: str) -> api.JobStatus:
+        return self._post(_job(job, "resume"), api.JobStatus)
+
+    def cancel(self, job: str) -> api.JobStatus:
+        return self._post(_job(job, "cancel"), api.JobStatus)
+
+    def machines(self) -> list[api.MachineView]:
+        return self._get("/v1/machines", list[api.MachineView])
+
+    def drain(self, machine: str) -> api.MachineView:
+        return self._post(f"/v1/machines/{quote(machine, safe='')}/drain", api.MachineView)
+
+    def pool(self) -> api.PoolLimits:
+        return self._get("/v1/pool", api.PoolLimits)
+
+    def set_pool(self, *, max_machines: int | None = None, spare_machines: int | None = None) -> api.PoolLimits:
+        return self._post("/v1/pool", api.PoolLimits, api.PoolChange(max_machines, spare_machines))
+
+    def cost(
+        self, *, since: float | None = None, until: float | None = None, period_s: float | None = None
+    ) -> api.Cost:
+        return self._get("/v1/cost", api.Cost, since=since, until=until, period=period_s)
+
+    def fleet(self) -> api.Fleet:
+        return self._get("/v1/fleet", api.Fleet)
+
+    def next_handoff(self, wait_s: float, *, resize_only: bool = True) -> api.Handoff | None:
+        """The next handoff to begin within `wait_s`, so that a fault can be aimed at it."""
+        reply = self._fetch("/v1/handoff", wait_s, resize=int(resize_only))
+        handoff: api.Handoff | None = msgspec.json.decode(reply, type=api.Handoff | None)
+        return handoff
+
+    def teardown(self, wait_s: float) -> api.Teardown:
+        """Cancels every unfinished job, and waits up to `wait_s` for the cloud to list no machine."""
+        return self._post(f"/v1/teardown?wait={wait_s}", api.Teardown, wait_s=wait_s)
+
+    def metrics(self) -> str:
+        return self._transport.request("GET", "/metrics", None, None).decode()
+
+    def health(self, address: str, timeout_s: float = 1.0) -> api.Health | None:
+        """Asks one controller, once. None if it does not answer."""
+        try:
+            _, reply = self._transport.once(address, "GET", "/health", None, None, timeout_s)
+            return msgspec.json.decode(reply, type=api.Health)
+        except (OSError, http.client.HTTPException, msgspec.DecodeError):
+            return None
+
+    def dashboard_url(self) -> str:
+        """The live page on the leading controller. The token rides in the fragment, which browsers never send."""
+        self.pool()
+        return f"{self._transport.leader}/#token={self._transport.access.token}"
+
+    def _fetch(self, path: str, wait_s: float, **query: float | None) -> bytes:
+        given = {name: value for name, value in {**query, "wait": wait_s or None}.items() if value is not None}
+        return self._transport.request("GET", f"{path}?{urlencode(given)}" if given else path, None, None, wait_s)
+
+    def _get(self, path: str, kind: type[T], *, wait: float = 0.0, **query: float | None) -> T:
+        return _parse(self._fetch(path, wait, **query), kind)
+
+    def _post(
+        self,
+        path: str,
+        kind: type[T],
+        body: object = None,
+        key: str | None = None,
+        *,
+        noted: object = None,
+        wait_s: float = 0.0,
+    ) -> T:
+        key = secrets.token_hex(12) if key is None else key
+        if not re.fullmatch(rf"[!-~]{{1,{api.MAX_KEY_CHARS}}}", key):
+            raise ClientError(f"an id for a request is 1 to {api.MAX_KEY_CHARS} ASCII characters, without spaces")
+        self._history.note("request", key=key, path=path, body=noted or body)
+        try:
+            reply = self._transport.request(
+                "POST", path, None if body is None else msgspec.json.encode(body), key, wait_s
+            )
+        except ClientError as error:
+            self._history.note("refused" if isinstance(error, RefusedError) else "unknown", key=key, error=str(error))
+            raise
+        answer = _parse(reply, kind)
+        self._history.note("reply", key=key, path=path, body=answer)
+        return answer
+
+
+def _job(job: str, part: str = "") -> str:
+    if not job:
+        raise ClientError("a job's id or name cannot be empty")
+    return f"/v1/jobs/{quote(job, safe='')}/{part}".rstrip("/")
+
+
+def _poll_s(deadline: float) -> float:
+    return round(min(POLL_S, max(0.0, deadline - time.monotonic())), 3)
+
+
+def _parse(reply: bytes, kind: type[T]) -> T:
+    try:
+        return msgspec.json.decode(reply, type=kind)
+    except msgspec.DecodeError as error:
+        raise ClientError(f"the controller's answer is not one that this version understands: {error}") from None
+
+
+def _decode(value: bytes) -> Any:
+    from ebbtide.job.values import loads  # brings in NumPy, which most commands do without
+
+    return loads(value)

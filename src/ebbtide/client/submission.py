@@ -1,0 +1,108 @@
+"""The job file, and the way from it to a submission."""
+
+import importlib.util
+import os
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+from msgspec import Meta, Struct, structs
+
+from ebbtide.cluster.errors import ConfigError
+from ebbtide.cluster.tomlfile import from_table, read_toml
+from ebbtide.job import loader
+from ebbtide.job.api import count_blocks
+from ebbtide.policy.registry import DEFAULT_POLICY
+from ebbtide.protocol import api
+from ebbtide.protocol.jobs import JobSpec, Limits
+
+DEFAULT_WORKERS = 8
+
+Size = Annotated[int, Meta(ge=1)]
+
+
+class JobConfig(Struct, frozen=True):
+    """None stands for the default, so that options on the command line can be laid over a file."""
+
+    target: str  # "FILE.py:Class" or "package.module:Class"
+    name: str | None = None
+    workers: Size | None = None  # the size that it would run at without Ebbtide
+    min_workers: Size | None = None
+    max_workers: Size | None = None
+    stretch: Annotated[float, Meta(ge=1)] | None = None
+    policy: str | None = None
+    stall_s: Annotated[float, Meta(gt=0)] | None = None
+    include: list[str] = []  # further files to ship, within the folder of the target
+    params: dict[str, Any] = {}
+    policy_options: dict[str, float] = {}
+
+
+def load_job_config(target: str) -> JobConfig:
+    """`target` is a job file, in which paths are relative to the file, or else the target itself."""
+    if not target.lower().endswith(".toml"):
+        return JobConfig(target)
+    config = read_toml(Path(target), JobConfig)
+    if config.target.rpartition(":")[0].endswith(".py"):
+        return structs.replace(config, target=os.path.join(os.path.dirname(target), config.target))
+    return config
+
+
+def as_sent(params: dict[str, Any]) -> dict[str, Any]:
+    """The parameters as the cluster will see them, so that a job built here is the job that runs there."""
+    try:
+        return msgspec.json.decode(msgspec.json.encode(params), type=dict[str, Any])
+    except (TypeError, msgspec.MsgspecError) as error:
+        raise ConfigError(f"`params` may hold numbers, text, booleans, lists and tables: {error}") from None
+
+
+def prepare(config: JobConfig) -> api.Submission:
+    """Builds the job once in this process, which finds its mistakes before a machine is paid for."""
+    config = from_table(structs.asdict(config), JobConfig)
+    params = as_sent(config.params)
+    code, entry = loader.bundle(as_file(config.target), config.include)
+    blocks = count_blocks(loader.load(None, config.target, params))
+    if len(code) > api.MAX_CODE_BYTES:
+        raise ConfigError(
+            f"the job's files come to {len(code) >> 20} MiB zipped, over the limit of {api.MAX_CODE_BYTES >> 20} MiB; "
+            "read large data in the job's `constant` instead"
+        )
+    spec = JobSpec(
+        name=entry.rpartition(":")[2].lower() if config.name is None else config.name,
+        entry=entry,
+        params=params,
+        blocks=blocks,
+        limits=_limits(config, blocks),
+        policy=config.policy or DEFAULT_POLICY,
+        policy_options=config.policy_options,
+    )
+    return api.Submission(structs.replace(spec, stall_s=config.stall_s or spec.stall_s), code)
+
+
+def as_file(target: str) -> str:
+    source, name = loader.split_target(target)
+    if source.endswith(".py"):
+        return target
+    try:
+        module = importlib.util.find_spec(source)
+    except (ImportError, ValueError):
+        module = None
+    if module is None or module.origin is None:
+        raise ConfigError(f"there is no module called {source}; name a job as FILE.py:Class or package.module:Class")
+    return f"{module.origin}:{name}"
+
+
+def _limits(config: JobConfig, blocks: int) -> Limits:
+    for key in ("workers", "min_workers", "max_workers"):
+        if (given := getattr(config, key)) and given > blocks:
+            raise ConfigError(
+                f"`{key}` is {given}, but the job has {blocks} blocks and each worker needs one; "
+                "lower it, or give the job more blocks"
+            )
+    least, most = config.min_workers or 1, config.max_workers or blocks
+    if least > most:
+        raise ConfigError(f"`min_workers` ({least}) is above `max_workers` ({most}); swap or change them")
+    workers = config.workers or max(least, min(DEFAULT_WORKERS, most))
+    if not least <= workers <= most:
+        raise ConfigError(f"`workers` ({workers}) must lie from `min_workers` ({least}) to `max_workers` ({most})")
+    limits = Limits(workers, least, most)
+    return structs.replace(limits, stretch=config.stretch or limits.stretch)

@@ -1,0 +1,217 @@
+"""Starts, finds and stops a whole deployment."""
+
+import socket
+import time
+import urllib.parse
+from collections.abc import Callable
+from pathlib import Path
+from typing import Self
+
+import msgspec
+from msgspec import Struct
+
+from ebbtide.client import Client
+from ebbtide.client.access import read_access
+from ebbtide.client.calls import PATIENCE_S
+from ebbtide.cloud.spec import ProviderSpec
+from ebbtide.cluster.config import ClusterConfig, anchored, check
+from ebbtide.cluster.deployment import Deployment, plan_deployment, read_deployment
+from ebbtide.cluster.errors import ClusterError
+from ebbtide.cluster.services import SETTINGS, Kind, Service, find_service, list_services, locked
+from ebbtide.cluster.shutdown import Shutdown, shut_down
+from ebbtide.protocol.api import Health
+from ebbtide.store import disk
+
+READY_S = 90.0
+POLL_S = 0.05
+
+Report = Callable[[str], None]
+
+
+def _quiet(_: str) -> None:
+    return None
+
+
+class _HasProvider(Struct):
+    provider: ProviderSpec
+
+
+class Cluster:
+    """A handle on a deployment. It keeps no state of its own, so any process may hold one."""
+
+    def __init__(self, deployment: Deployment) -> None:
+        self.name = deployment.name
+        self.config = deployment.config
+        self.directory = deployment.directory
+        self.history = Path(self.config.history) if self.config.history else None
+        self.outdated: list[str] = []  # services that `up` found running on older settings
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.down()
+
+    @property
+    def provider(self) -> ProviderSpec:
+        return msgspec.json.decode((self.service("reaper").folder / SETTINGS).read_bytes(), type=_HasProvider).provider
+
+    def client(self, patience_s: float = PATIENCE_S) -> Client:
+        return Client(read_access(self.directory), patience_s=patience_s, history=self.history)
+
+    def services(self, kind: Kind | None = None) -> list[Service]:
+        return list_services(self.directory, kind)
+
+    def service(self, name: str) -> Service:
+        return find_service(self.directory, name)
+
+    def health(self, controller: Service, timeout_s: float = 1.0) -> Health | None:
+        assert controller.address is not None
+        with Client(read_access(self.directory)) as client:
+            return client.health(controller.address, timeout_s)
+
+    def leader(self, timeout_s: float = PATIENCE_S) -> Service:
+        """The active controller. One that has just woken from a pause may not yet know that it was replaced."""
+        deadline = time.monotonic() + timeout_s
+        while True:
+            claims = [(self.health(service), service) for service in self.services("controller")]
+            if leading := [(health.leader or 0, service) for health, service in claims if health and health.leading]:
+                return max(leading, key=lambda claim: claim[0])[1]
+            if time.monotonic() >= deadline:
+                raise ClusterError(f"no controller took the lead within {timeout_s:g} s")
+            time.sleep(POLL_S)
+
+    def start(self, report: Report = _quiet) -> None:
+        """Starts whatever is not running, and returns once the cluster takes jobs."""
+        services = self.local_services()
+        if elsewhere := [service for service in self.services() if service.manifest.host and service not in services]:
+            raise ClusterError(
+                f"{elsewhere[0].name} belongs on {elsewhere[0].manifest.host}. The settings are in {self.directory}: "
+                "copy each service's folder to its host, and run `ebbtide serve NAME` there"
+            )
+        for service in services:
+            service.start()
+        for service in sorted(services, key=lambda service: service.kind == "controller"):
+            report(f"waiting for {service.name}")
+            self._await_ready(service, services)
+        self._await_leader(services, report)
+
+    def local_services(self) -> list[Service]:
+        return [service for service in self.services() if service.manifest.host and is_local(service.manifest.host)]
+
+    def restart(self, services: list[Service], report: Report = _quiet) -> None:
+        """One at a time, each ready before the next goes. The leader is last, so that leadership moves only once."""
+        local = self.local_services()
+        if elsewhere := [service for service in services if service not in local]:
+            raise ClusterError(
+                f"{elsewhere[0].name} runs on another host; restart services there, one at a time, "
+                "ending with the one that `ebbtide services` shows as leading"
+            )
+        with locked(self.directory):
+            for service in sorted(services, key=lambda service: service.kind == "controller" and self._leads(service)):
+                report(f"restarting {service.name}")
+                service.restart()
+                self._await_ready(service, [service])
+            self._await_leader(services, report)
+
+    def down(self, *, erase: bool = False, report: Report = _quiet) -> Shutdown:
+        """Leaves no machine and no process, or raises `ClusterError` to name what is left."""
+        if not self.directory.exists():
+            return Shutdown()
+        with locked(self.directory):
+            return shut_down(self, erase, report)
+
+    def _leads(self, controller: Service) -> bool:
+        health = self.health(controller)
+        return health is not None and health.leading
+
+    def _await_ready(self, service: Service, watched: list[Service]) -> None:
+        if service.kind == "controller":
+            self._await(lambda: self.health(service) is not None, watched, service)
+        elif service.kind == "cloud":
+            self._await(lambda: _listens(service), watched, service)
+        elif service.kind in ("etcd", "garage"):
+            from ebbtide.cluster.layout import plan_store_members
+            from ebbtide.store.servers.ready import standing
+
+            stores = plan_store_members(self.config)
+            member = next(member for member in stores.members if member.name == service.name)
+            self._await(lambda: standing(stores, member).ready, watched, service)
+
+    def _await_leader(self, watched: list[Service], report: Report) -> None:
+        report("waiting for a controller to lead")
+        controllers = self.services("controller")
+        self._await(lambda: any(map(self._leads, controllers)), watched, controllers[0])
+
+    def _await(self, ready: Callable[[], bool], watched: list[Service], subject: Service) -> None:
+        deadline = time.monotonic() + READY_S
+        while True:
+            done = ready()
+            for service in watched:
+                if not service.running:
+                    raise ClusterError(f"{service.name} did not start: {service.last_words()}")
+            if done:
+                return
+            if time.monotonic() >= deadline:
+                raise ClusterError(f"{subject.name} was not ready within {READY_S:g} s: {subject.last_words()}")
+            time.sleep(POLL_S)
+
+
+def is_local(host: str) -> bool:
+    try:
+        with socket.create_server((host, 0), family=socket.AF_INET6 if ":" in host else socket.AF_INET):
+            return True
+    except OSError:
+        return False
+
+
+def _listens(service: Service) -> bool:
+    url = urllib.parse.urlsplit(service.address or "")
+    try:
+        with socket.create_connection((url.hostname, url.port or 0), timeout=1):
+            return True
+    except OSError:
+        return False
+
+
+def configure(config: ClusterConfig) -> Cluster:
+    """Writes every service's settings and credentials, and starts nothing."""
+    from ebbtide.cluster.layout import Layout  # brings in cryptography, which most commands do without
+
+    config = anchored(config, Path.cwd())
+    check(config)
+    disk.make_folder(Path(config.directory))
+    with locked(Path(config.directory)):
+        deployment = plan_deployment(config)
+        changed = Layout(deployment).write()
+    cluster = Cluster(deployment)
+    cluster.outdated = [service.name for service in cluster.services() if service.name in changed and service.running]
+    return cluster
+
+
+def up(config: ClusterConfig, report: Report = _quiet) -> Cluster:
+    """Starts a deployment on this host, or whichever of its services have stopped."""
+    cluster = configure(config)
+    with locked(cluster.directory):
+        stopped = [service for service in cluster.services() if not service.running]
+        try:
+            cluster.start(report)
+        except BaseException:
+            for service in stopped:  # what already ran may have jobs, and is left alone
+                service.stop()
+            raise
+    return cluster
+
+
+def attach(directory: Path | str) -> Cluster:
+    """A deployment that already exists, whether its services run here, elsewhere or not at all."""
+    deployment = read_deployment(Path(directory))
+    if deployment is None:
+        raise ClusterError(f"no cluster at {directory}; start one with `ebbtide up`, or name one with --cluster")
+    if deployment.directory != Path(directory).resolve():
+        raise ClusterError(f"this deployment was made in {deployment.directory}, and works only there; move it back")
+    return Cluster(deployment)
+
+
+def down(directory: Path | str, *, erase: bool = False) -> Shutdown:
+    return attach(directory).down(erase=erase)

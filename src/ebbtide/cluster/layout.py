@@ -1,0 +1,190 @@
+"""Writes each service's folder from the cluster file. A folder holds only the secrets that its service needs."""
+
+import sys
+from pathlib import Path
+
+import msgspec
+from msgspec import structs
+
+from ebbtide.client.access import ACCESS_FILE, Access
+from ebbtide.cloud import reaper
+from ebbtide.cloud.simulated import settings as simulated
+from ebbtide.cloud.spec import ProviderSpec, SimulatedSpec
+from ebbtide.cluster.config import ClusterConfig, is_ip, is_loopback
+from ebbtide.cluster.deployment import (
+    AUTHORITY,
+    CA_FILE,
+    CHECKPOINTS,
+    RECORD,
+    RECORDS,
+    STORE_PORT_OFFSET,
+    Deployment,
+    first_port,
+)
+from ebbtide.cluster.services import MANIFEST, SERVICES, SETTINGS, Kind, Manifest
+from ebbtide.cluster.systemd import unit_file
+from ebbtide.control import settings as control
+from ebbtide.net.authority import Authority
+from ebbtide.net.sockets import join_address
+from ebbtide.store import disk
+from ebbtide.store.blobs import BlobsSpec, DirectorySpec, S3Spec
+from ebbtide.store.records import EtcdSpec, RecordsSpec, SqliteSpec
+from ebbtide.store.servers.launcher import write_certificates
+from ebbtide.store.servers.plan import Stores, plan_stores
+
+
+class Layout:
+    def __init__(self, deployment: Deployment) -> None:
+        self._deployment = deployment
+        self._config = deployment.config
+        self._root = deployment.directory
+        self._changed: set[str] = set()
+
+    def write(self) -> set[str]:
+        """Safe to repeat. Returns the services whose settings it has changed."""
+        self._put(self._root / RECORD, self._deployment)
+        if not (self._root / AUTHORITY).exists():
+            Authority.create().save(self._root / AUTHORITY)
+        authority = Authority.load(self._root / AUTHORITY)
+        self._put(self._root / CA_FILE, authority.ca_pem.encode())
+        provider = self._cloud(authority)
+        addresses = self._controllers(authority, provider)
+        self._reaper(provider)
+        self._put(self._root / ACCESS_FILE, Access(addresses, authority.secret_for("operator"), authority.ca_pem))
+        return self._changed
+
+    def _reaper(self, provider: ProviderSpec) -> None:
+        config = self._config
+        settings = reaper.Settings(provider, self._deployment.name, config.history)
+        settings = structs.replace(settings, boot_s=max(settings.boot_s, config.cloud.boot_s[1] / config.speed))
+        self._service("reaper", "reaper", config.cloud.host, "ebbtide.cloud.reaper", settings)
+
+    def _stores(self, folder: Path, members: Stores | None) -> tuple[RecordsSpec, BlobsSpec]:
+        """As seen by the controller that runs from `folder`."""
+        config = self._config
+        records: RecordsSpec = SqliteSpec(str(self._root / RECORDS))
+        blobs: BlobsSpec = DirectorySpec(config.stores.checkpoints or str(self._root / CHECKPOINTS))
+        if members:
+            files = map(str, write_certificates(folder / "etcd", members.identity))
+            records, blobs = EtcdSpec(members.records.endpoints, next(files), next(files), next(files)), members.blobs
+        if bucket := config.stores.s3:
+            blobs = S3Spec(bucket.endpoints, bucket.bucket, bucket.access_key, bucket.secret_key, bucket.region)
+        return records, blobs
+
+    def _store_members(self) -> Stores:
+        stores = plan_store_members(self._config)
+        for member in stores.members:
+            kind: Kind = "etcd" if member.name.startswith("etcd") else "garage"
+            self._describe(
+                Manifest(member.name, kind, self._deployment.name, member.host, f"ebbtide.store.servers.{kind}")
+            )
+        return stores
+
+    def _cloud(self, authority: Authority) -> ProviderSpec:
+        config, cloud, port = self._config, self._config.cloud, self._deployment.ports[0]
+        if cloud.ec2:
+            return structs.replace(cloud.ec2, slots_per_machine=cloud.slots_per_machine)
+        token = authority.secret_for("cloud-token")
+        spec = SimulatedSpec(_url(cloud.host, port), token, authority.ca_pem if config.spread else None)
+        starts_at_zero = cloud.capacity and cloud.capacity[0][0] == 0
+        settings = simulated.Settings(
+            directory=str(self._folder("cloud") / "data"),
+            port=port,
+            token=token,
+            host=_listen_on(cloud.host),
+            identity=authority.issue("cloud", [cloud.host]) if config.spread else None,
+            slots_per_machine=cloud.slots_per_machine,
+            boot_s=cloud.boot_s,
+            capacity=cloud.capacity if starts_at_zero else [(0.0, cloud.quota), *cloud.capacity],
+            speed=config.speed,
+            seed=cloud.seed,
+            local=cloud.local_machines,
+            machine_host=cloud.host,
+            history=config.history,
+        )
+        self._service("cloud", "cloud", cloud.host, "ebbtide.cloud.simulated", settings, spec.url)
+        if config.spread or not cloud.local_machines:
+            host = simulated.HostSettings(
+                cloud=SimulatedSpec(spec.url, simulated.host_token(token), spec.ca_pem),
+                directory=str(self._folder("cloud-host") / "data"),
+                machines=cloud.machines_per_host,
+            )
+            self._service("cloud-host", "cloud-host", None, "ebbtide.cloud.simulated.host", host)
+        return spec
+
+    def _controllers(self, authority: Authority, provider: ProviderSpec) -> list[str]:
+        config, ports = self._config, self._deployment.ports
+        members = self._store_members() if config.replicated else None
+        places = list(zip(config.controller_hosts, ports[1::2], ports[2::2], strict=True))
+        pool = control.PoolSettings(
+            slots_per_machine=config.cloud.slots_per_machine,
+            max_machines=config.cloud.quota if config.pool.max_machines is None else config.pool.max_machines,
+            spare_machines=config.pool.spare_machines,
+            boot_s=config.cloud.boot_s[1],
+        )
+        for number, (host, api_port, link_port) in enumerate(places):
+            name = f"controller-{number}"
+            folder = self._folder(name)
+            self._put(folder / AUTHORITY, (self._root / AUTHORITY).read_bytes())
+            records, blobs = self._stores(folder, members)
+            settings = control.Settings(
+                name=name,
+                deployment=self._deployment.name,
+                api=join_address(_listen_on(host), api_port),
+                link=join_address(_listen_on(host), link_port),
+                controllers=[join_address(other, port) for other, _, port in places],
+                hosts=[host],
+                authority=str(folder / AUTHORITY),
+                token=authority.secret_for("operator"),
+                records=records,
+                blobs=blobs,
+                provider=provider,
+                pool=pool,
+                tuning=config.tuning,
+                speed=config.speed,
+                history=config.history,
+            )
+            self._service(name, "controller", host, "ebbtide.control", settings, _url(host, api_port))
+        return [_url(host, api_port) for host, api_port, _ in places]
+
+    def _service(
+        self, name: str, kind: Kind, host: str | None, module: str, settings: object, address: str | None = None
+    ) -> None:
+        if self._put(self._folder(name) / SETTINGS, settings):
+            self._changed.add(name)
+        self._describe(Manifest(name, kind, self._deployment.name, host, module, address))
+
+    def _describe(self, manifest: Manifest) -> None:
+        folder = self._folder(manifest.name)
+        command = [sys.executable, "-m", "ebbtide", "serve", manifest.name, "--cluster", str(self._root)]
+        self._put(folder / f"ebbtide-{manifest.name}.service", unit_file(manifest.name, command).encode())
+        self._put(folder / MANIFEST, manifest)
+
+    def _folder(self, name: str) -> Path:
+        return self._root / SERVICES / name
+
+    def _put(self, path: Path, content: object) -> bool:
+        """Whether the file had to change. Only its owner can read it."""
+        if not isinstance(content, bytes):
+            content = msgspec.json.format(msgspec.json.encode(content)) + b"\n"
+        if path.exists() and path.read_bytes() == content:
+            return False
+        disk.make_folder(path.parent)
+        disk.replace(path, content)
+        return True
+
+
+def plan_store_members(config: ClusterConfig) -> Stores:
+    first = first_port(config)
+    return plan_stores(Path(config.directory) / SERVICES, config.store_hosts, first and first + STORE_PORT_OFFSET)
+
+
+def _url(host: str, port: int) -> str:
+    return f"{'http' if is_loopback(host) else 'https'}://{join_address(host, port)}"
+
+
+def _listen_on(host: str) -> str:
+    """On many systems a host's own name resolves to loopback, where nobody else could reach it."""
+    if is_ip(host):
+        return host
+    return "127.0.0.1" if is_loopback(host) else "0.0.0.0"

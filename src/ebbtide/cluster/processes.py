@@ -1,0 +1,91 @@
+"""Finds and signals processes without ever hitting one that merely reuses a pid."""
+
+import contextlib
+import os
+import select
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+from msgspec import Struct
+
+MARK_VARIABLE = "EBBTIDE_DEPLOYMENT"
+
+
+class Process(Struct, frozen=True):
+    """The kernel reuses pids, but within one boot never with the same start time."""
+
+    pid: int
+    started: int  # clock ticks after boot
+    boot: str
+
+    @property
+    def alive(self) -> bool:
+        return identify(self.pid) == self
+
+    @property
+    def group(self) -> int | None:
+        try:
+            return os.getpgid(self.pid)
+        except ProcessLookupError:
+            return None
+
+    def send(self, number: signal.Signals) -> None:
+        """Does nothing if the process has gone."""
+        with self._pinned() as descriptor, contextlib.suppress(ProcessLookupError):
+            if descriptor is not None:
+                signal.pidfd_send_signal(descriptor, number)
+
+    def wait(self, timeout_s: float) -> bool:
+        """Whether it has ended in time, and so has let go of its ports and locks."""
+        with self._pinned() as descriptor:
+            if descriptor is None:
+                return True
+            poller = select.poll()
+            poller.register(descriptor, select.POLLIN)
+            return bool(poller.poll(max(0.0, timeout_s) * 1000))
+
+    def describe(self) -> str:
+        try:
+            words = Path(f"/proc/{self.pid}/cmdline").read_text(errors="replace").split("\0")
+        except OSError:
+            words = []
+        return f"process {self.pid} ({' '.join(words).strip()[:120]})"
+
+    @contextlib.contextmanager
+    def _pinned(self) -> Iterator[int | None]:
+        """A descriptor stays with its process, so checking after opening it leaves no gap for the pid to be reused."""
+        try:
+            descriptor = os.pidfd_open(self.pid)
+        except OSError:  # gone, or the number now names a thread
+            yield None
+            return
+        try:
+            yield descriptor if identify(self.pid, zombies=True) == self else None
+        finally:
+            os.close(descriptor)
+
+
+def identify(pid: int, *, zombies: bool = False) -> Process | None:
+    try:
+        stat = Path(f"/proc/{pid}/stat").read_bytes()
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+    fields = stat.rpartition(b")")[2].split()  # the name before this may hold spaces and brackets
+    if fields[0] in (b"Z", b"X") and not zombies:
+        return None
+    return Process(pid, int(fields[19]), Path("/proc/sys/kernel/random/boot_id").read_text().strip())
+
+
+def marked(deployment: str) -> list[Process]:
+    """Every process on this host that descends from a service of the deployment, orphans included."""
+    mark = f"{MARK_VARIABLE}={deployment}".encode()
+    found = []
+    for entry in os.scandir("/proc"):
+        if not entry.name.isdigit() or int(entry.name) == os.getpid():
+            continue
+        with contextlib.suppress(OSError):  # it has ended meanwhile, or is another user's
+            process = identify(int(entry.name))
+            if process and mark in Path(entry.path, "environ").read_bytes().split(b"\0"):
+                found.append(process)
+    return found

@@ -1,0 +1,204 @@
+"""One service of a deployment: a folder that holds all it needs, and the process that runs from it."""
+
+import contextlib
+import fcntl
+import os
+import signal
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Literal, NoReturn
+
+import msgspec
+from msgspec import Struct
+
+from ebbtide.cluster.errors import ClusterError
+from ebbtide.cluster.processes import MARK_VARIABLE, Process, identify, marked
+
+Kind = Literal["etcd", "garage", "cloud", "cloud-host", "controller", "reaper"]
+
+SERVICES = "services"
+MANIFEST = "service.json"
+SETTINGS = "settings.json"
+STOP_S = 10.0
+KILL_S = 10.0
+
+_children: dict[int, subprocess.Popen[bytes]] = {}  # those that this process started, and must reap
+
+
+class Manifest(Struct, frozen=True):
+    name: str
+    kind: Kind
+    deployment: str
+    host: str | None  # None: on any number of hosts
+    module: str  # run as `python -m MODULE settings.json`
+    address: str | None = None  # where it answers
+    format: Literal[1] = 1
+
+
+class Service:
+    """The methods act on this host alone. Each is safe to repeat."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder.absolute()
+        self.log = self.folder / "log"
+        self._record = self.folder / "process.json"
+        try:
+            self.manifest = msgspec.json.decode((folder / MANIFEST).read_bytes(), type=Manifest)
+        except msgspec.DecodeError as error:
+            raise ClusterError(f"cannot read {folder / MANIFEST}: {error}") from None
+        self.name, self.kind, self.address = self.manifest.name, self.manifest.kind, self.manifest.address
+
+    def __repr__(self) -> str:
+        return f"Service({self.name!r})"
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Service) and other.folder == self.folder
+
+    def __hash__(self) -> int:
+        return hash(self.folder)
+
+    @property
+    def process(self) -> Process | None:
+        """None unless it is running."""
+        try:
+            process = msgspec.json.decode(self._record.read_bytes(), type=Process)
+        except (FileNotFoundError, msgspec.DecodeError):  # only a power loss tears it, and that ends the process too
+            return None
+        if process.alive:
+            return process
+        if (child := _children.get(process.pid)) and child.poll() is not None:
+            _children.pop(process.pid, None)
+        return None
+
+    @property
+    def running(self) -> bool:
+        return self.process is not None
+
+    @property
+    def pid(self) -> int | None:
+        process = self.process
+        return process.pid if process else None
+
+    def start(self) -> None:
+        """In the background, in a session of its own. It returns before the service is ready."""
+        with self._turn():
+            if self.running:
+                return
+            with self.log.open("ab") as log:
+                child = subprocess.Popen(
+                    self._command(),
+                    env=self._environment(),
+                    cwd=self.folder,
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    start_new_session=True,
+                )
+            _children[child.pid] = child
+            self._note(child.pid)
+
+    def become(self, *arguments: str) -> NoReturn:
+        """Turns this process into the service, so that a launcher's signals and exit codes pass straight through."""
+        with self._turn():
+            if process := self.process:
+                raise ClusterError(f"{self.name} is already running, as process {process.pid}")
+            self._note(os.getpid())
+        environment = self._environment()
+        os.chdir(self.folder)
+        os.execve(sys.executable, [*self._command(), *arguments], environment)
+
+    def stop(self, timeout_s: float = STOP_S) -> None:
+        """Asks it to end, and kills it if it does not."""
+        if process := self.process:
+            process.send(signal.SIGTERM)
+            self.resume()
+            process.wait(timeout_s)
+        self.kill()
+
+    def kill(self) -> None:
+        if process := self.process:
+            process.send(signal.SIGKILL)
+            if not process.wait(KILL_S) or self.running:
+                raise ClusterError(f"{self.name} outlived SIGKILL, as {process.describe()}")
+
+    def pause(self) -> None:
+        for process in self._family():
+            process.send(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        for process in self._family():
+            process.send(signal.SIGCONT)
+
+    def restart(self) -> None:
+        self.stop()
+        self.start()
+
+    def last_words(self) -> str:
+        with contextlib.suppress(FileNotFoundError), self.log.open("rb") as log:
+            log.seek(max(0, log.seek(0, os.SEEK_END) - 2000))
+            if lines := log.read().decode(errors="replace").strip().splitlines():
+                return f"{lines[-1].strip()} (see {self.log})"
+        return f"it said nothing in {self.log}"
+
+    def _family(self) -> list[Process]:
+        """Its process group: a store's launcher with its server, but the simulated cloud without its machines."""
+        leader = self.process
+        if leader is None:
+            return []
+        return [
+            leader,
+            *(each for each in marked(self.manifest.deployment) if each != leader and each.group == leader.pid),
+        ]
+
+    def _turn(self) -> contextlib.AbstractContextManager[None]:
+        lock = self.folder / "start.lock"  # not the folder itself, which a store's launcher holds while it runs
+        lock.touch(mode=0o600)
+        return locked(lock)
+
+    def _command(self) -> list[str]:
+        return [sys.executable, "-m", self.manifest.module, str(self.folder / SETTINGS)]
+
+    def _environment(self) -> dict[str, str]:
+        environment = {**os.environ, MARK_VARIABLE: self.manifest.deployment, "PYTHONUNBUFFERED": "1"}
+        if paths := environment.get("PYTHONPATH"):  # the service runs in another folder
+            environment["PYTHONPATH"] = os.pathsep.join(map(os.path.abspath, paths.split(os.pathsep)))
+        return environment
+
+    def _note(self, pid: int) -> None:
+        draft = self._record.with_suffix(".new")
+        draft.write_bytes(msgspec.json.encode(identify(pid, zombies=True)))
+        draft.replace(self._record)
+
+
+@contextlib.contextmanager
+def locked(path: Path) -> Iterator[None]:
+    """Makes commands that run at once take turns."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def list_services(directory: Path, kind: Kind | None = None) -> list[Service]:
+    services = [Service(path.parent) for path in sorted(directory.glob(f"{SERVICES}/*/{MANIFEST}"))]
+    return [service for service in services if kind in (None, service.kind)]
+
+
+def find_service(directory: Path, name: str) -> Service:
+    services = {service.name: service for service in list_services(directory)}
+    if name not in services:
+        known = f"it has {', '.join(services)}" if services else "write them with `ebbtide configure`"
+        raise ClusterError(f"{directory} has no service called {name!r}; {known}")
+    return services[name]
+
+
+def all_stopped(directory: Path, kind: Kind) -> bool:
+    """True only where that is certain: they all belong on loopback, and none of them runs."""
+    services = list_services(directory, kind)
+    return bool(services) and all(
+        service.address and service.address.startswith("http://") and not service.running for service in services
+    )

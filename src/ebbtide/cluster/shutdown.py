@@ -1,0 +1,118 @@
+"""Takes a deployment down, in an order that cannot leak a machine, whichever of its services are already dead."""
+
+import contextlib
+import signal
+import time
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+
+from ebbtide.client import ClientError
+from ebbtide.cluster import deployment
+from ebbtide.cluster.errors import ClusterError
+from ebbtide.cluster.processes import marked
+
+if TYPE_CHECKING:
+    from ebbtide.cluster.cluster import Cluster
+
+LEADER_S = 12.0  # a standby takes over within 10
+TEARDOWN_S = 30.0
+SWEEP_S = 90.0
+SILENT_CLOUD_S = 15.0
+LISTING_LAG_S = 6.0  # a machine that has just been launched may be missing from the cloud's list for this long
+STRAY_S = 10.0
+
+
+class Shutdown(Struct):
+    cancelled: list[str] = []  # jobs
+    terminated: list[str] = []  # machines that no controller was there to release
+
+
+def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) -> Shutdown:
+    outcome, left = Shutdown(), []
+    local = cluster.local_services()
+    elsewhere = [service for service in cluster.services() if service.manifest.host and service not in local]
+    for service in local:
+        service.resume()
+
+    settled = False
+    if any(service.running or service in elsewhere for service in cluster.services("controller")):
+        report("cancelling jobs and releasing machines")
+        with contextlib.suppress(ClientError), cluster.client(LEADER_S) as client:
+            client.pool()
+            teardown = client.teardown(TEARDOWN_S)
+            outcome.cancelled, settled = teardown.cancelled, not teardown.machines_left
+
+    # Controllers stop before the cloud is swept, or one would replace the machines as they went.
+    report("stopping the controllers")
+    for service in cluster.services("controller"):
+        service.stop()
+    # A simulated cloud on this host takes its machines with it when it ends. Any other has to be asked.
+    if not settled and not any(service.kind == "cloud" for service in local):
+        report("terminating machines")
+        left += _sweep(cluster, outcome)
+
+    report("stopping the other services")
+    services = cluster.services()
+    for service in services:
+        if process := service.process:
+            process.send(signal.SIGTERM)
+    for service in services:
+        with contextlib.suppress(ClusterError):  # the next step names it
+            service.stop()
+    left += _kill_strays(cluster.name)
+    if left:
+        raise ClusterError(f"still there: {'; '.join(left)}. Run `ebbtide down` again once that can be mended")
+    if answering := [service for service in elsewhere if service.kind == "controller" and cluster.health(service)]:
+        names = ", ".join(f"{service.name} on {service.manifest.host}" for service in elsewhere)
+        raise ClusterError(
+            f"no job or machine is left, but {answering[0].name} still runs. Stop these on their hosts: {names}"
+        )
+    if erase:
+        deployment.erase(cluster.directory)
+    return outcome
+
+
+def _sweep(cluster: "Cluster", outcome: Shutdown) -> list[str]:
+    import asyncio
+
+    from ebbtide.cloud.provider import CloudError
+    from ebbtide.cloud.spec import open_provider
+
+    async def sweep() -> list[str]:
+        provider = open_provider(cluster.provider, cluster.name)
+        began = empty_since = heard = time.monotonic()
+        try:
+            while True:
+                try:
+                    ids = [instance.id for instance in await provider.instances()]
+                    if ids:
+                        await provider.terminate(ids)
+                    heard = time.monotonic()
+                    outcome.terminated = sorted({*outcome.terminated, *ids})
+                    left = [f"machines {', '.join(ids)}"] if ids else []
+                except CloudError as error:
+                    left = [f"any machines tagged {cluster.name}, since the cloud cannot be asked ({error})"]
+                now = time.monotonic()
+                if left:
+                    empty_since = now
+                if now - empty_since > LISTING_LAG_S or now - began > SWEEP_S or now - heard > SILENT_CLOUD_S:
+                    return left
+                await asyncio.sleep(1.0)
+        finally:
+            await provider.close()
+
+    return asyncio.run(sweep())
+
+
+def _kill_strays(name: str) -> list[str]:
+    """Repeats, since a process may fork between being listed and being killed."""
+    deadline = time.monotonic() + STRAY_S
+    while (strays := marked(name)) and time.monotonic() < deadline:
+        for process in strays:
+            with contextlib.suppress(PermissionError):
+                process.send(signal.SIGKILL)
+        for process in strays:
+            process.wait(deadline - time.monotonic())
+    return [process.describe() for process in strays]

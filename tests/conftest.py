@@ -1,0 +1,77 @@
+"""Fixtures that start real clusters, with boots shortened to a fraction of a second."""
+
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, TypeVar
+
+import pytest
+
+if TYPE_CHECKING:
+    from ebbtide.client import Client
+    from ebbtide.cluster import Cluster
+
+T = TypeVar("T")
+
+# Where `scripts/install-servers` puts etcd and Garage.
+os.environ["PATH"] = f"{Path(__file__).parent.parent / '.tools' / 'bin'}{os.pathsep}{os.environ['PATH']}"
+# No test may reach a developer's own cluster.
+os.environ.pop("EBBTIDE_CLUSTER", None)
+
+
+def quick_cluster(folder: Path, **settings: Any) -> "Cluster":
+    """Starts a cluster under `folder`. `settings` are keys of a cluster file, as in `cloud={"quota": 2}`."""
+    from ebbtide.cluster import ClusterConfig, up
+    from ebbtide.cluster.tomlfile import from_table
+
+    cloud = {"slots_per_machine": 4, "boot_s": [0.1, 0.3], **settings.pop("cloud", {})}
+    table = {"directory": str(folder / "cluster"), "history": str(folder / "history"), "cloud": cloud, **settings}
+    return up(from_table(table, ClusterConfig))
+
+
+def eventually(look: Callable[[], T], timeout_s: float = 40.0) -> T:
+    """The first true value that `look` returns."""
+    deadline = time.monotonic() + timeout_s
+    while not (found := look()):
+        assert time.monotonic() < deadline, f"still {found!r} after {timeout_s:g} s"
+        time.sleep(0.05)
+    return found
+
+
+def run_command(*words: object, cwd: Path, status: int | None = 0) -> subprocess.CompletedProcess[str]:
+    """Runs `ebbtide WORDS` as a user would, and insists on its exit status."""
+    command = [sys.executable, "-m", "ebbtide", *map(str, words)]
+    done = subprocess.run(command, cwd=cwd, capture_output=True, text=True, stdin=subprocess.DEVNULL, timeout=280)
+    assert status in (None, done.returncode), f"exit {done.returncode}\n{done.stdout}\n{done.stderr}"
+    return done
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., "Cluster"]]:
+    """Starts clusters as `quick_cluster` does. After the test, each must go down leaving nothing."""
+    import contextlib
+
+    with contextlib.ExitStack() as clusters:
+        yield lambda **settings: clusters.enter_context(quick_cluster(tmp_path_factory.mktemp("cluster"), **settings))
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., "Cluster"]) -> "Cluster":
+    """One test's own cluster, which it may damage."""
+    return start_cluster()
+
+
+@pytest.fixture
+def client(cluster: "Cluster") -> Iterator["Client"]:
+    with cluster.client() as connected:
+        yield connected
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator["Cluster"]:
+    """One cluster for all the tests of a module, which leave its services alone."""
+    with quick_cluster(tmp_path_factory.mktemp("cluster")) as started:
+        yield started
