@@ -27,7 +27,7 @@ log = logging.getLogger(__name__)
 
 
 class Settings(Struct, frozen=True, forbid_unknown_fields=True):
-    """In real seconds. A machine that never comes up is ended at the age of `boot_s + lag_s`, or up to `every_s` later."""
+    """In real seconds. A machine that never comes up is ended by the age of `boot_s + lag_s + every_s`."""
 
     provider: ProviderSpec
     deployment: str

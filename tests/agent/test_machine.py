@@ -1,0 +1,184 @@
+"""The agent's decisions, with no processes and no clock."""
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from ebbtide.agent import machine as m
+from ebbtide.agent.logs import MACHINE_BYTES, Logs
+from ebbtide.agent.settings import Timeouts
+from ebbtide.net.identity import Identity
+from ebbtide.protocol.control import Orders, SeatOrder, Ticket
+from ebbtide.protocol.jobs import JobSpec, Limits
+from ebbtide.store.blobs import DirectorySpec
+
+TICKET = Ticket(JobSpec("j", "j.py:J", {}, 4, Limits(2, 1, 4), "fixed"), Identity(*"abcde"), DirectorySpec(""), "", "")
+COORDINATOR = 0
+
+
+class Driver:
+    """Bases and templates come up at once. Seats wait to be announced, and every process to be told that it is gone."""
+
+    def __init__(self, slots=2, age_s=0.0):
+        self.now, self.serial = 0.0, 0
+        self.machine = m.Machine("me", slots, Timeouts(), self.now, age_s)
+        self.actions, self.live = [], {}
+        self.do(self.machine.tick(self.now))
+
+    def do(self, actions):
+        for action in actions:
+            self.actions.append(action)
+            if isinstance(action, m.StartBase | m.StartTemplate | m.StartSeat):
+                self.live[action.process] = action
+                if not isinstance(action, m.StartSeat):
+                    self.announce(action.process)
+                    self.do(self.machine.reached(action.process, "ready", self.now))
+
+    def order(self, *seats, leader=1, serial=None, incarnation="me", tickets=True):
+        self.serial += 1
+        wanted = [SeatOrder("j", 1, seat, "coordinator" if seat == COORDINATOR else "worker") for seat in seats]
+        orders = Orders(leader, serial or self.serial, incarnation, wanted, {"j": TICKET} if tickets else {})
+        self.do(self.machine.obey(orders, self.now))
+
+    def announce(self, process):
+        self.do(self.machine.announced(process, 1000 + process, 2000 + process, self.now))
+
+    def end(self, process):
+        del self.live[process]
+        self.do(self.machine.gone(process, "killed by SIGKILL", self.now))
+
+    def wait(self, seconds, step=1):
+        for _ in range(seconds // step):
+            self.now += step
+            self.do(self.machine.tick(self.now))
+
+    def seats(self):
+        return {a.order.seat: process for process, a in self.live.items() if isinstance(a, m.StartSeat)}
+
+    def all(self, kind):
+        return [action for action in self.actions if isinstance(action, kind)]
+
+
+def test_row_13_an_older_controller_has_no_effect():
+    """A paused controller wakes after a takeover. Its orders start nothing, end nothing and keep nothing alive."""
+    driver = Driver()
+    driver.order(1, leader=2, serial=5)
+    for _ in range(10):
+        driver.order(2, leader=1, serial=99)
+        driver.order(2, leader=2, serial=4)
+        driver.order(2, leader=3, incarnation="an earlier run")
+        driver.wait(10)
+    assert list(driver.seats()) == [1]
+    assert not driver.all(m.Kill)
+    assert driver.all(m.PowerOff)
+
+
+def test_new_orders_are_answered_and_their_repeats_are_not():
+    driver = Driver()
+    for serial, answered in [(1, True), (1, False), (2, True)]:
+        driver.machine.changed = False
+        driver.order(serial=serial, tickets=False)
+        assert driver.machine.changed == answered
+
+
+def test_a_seat_waits_for_its_ticket_which_may_come_with_a_repeat():
+    driver = Driver()
+    driver.order(1, serial=1, tickets=False)
+    assert (driver.seats(), driver.machine.tickets()) == ({}, [])
+    driver.order(1, serial=1)
+    assert list(driver.seats()) == [1]
+
+
+def test_a_killed_worker_holds_its_slot_until_it_is_gone_and_a_coordinator_needs_none():
+    driver = Driver(slots=1)
+    driver.order(1)
+    driver.announce(driver.seats()[1])
+    driver.order(2, COORDINATOR)
+    assert set(driver.seats()) == {1, COORDINATOR}
+    assert [seat.seat for seat in driver.machine.seats()] == [1, 2, COORDINATOR]
+    driver.end(driver.seats()[1])
+    assert set(driver.seats()) == {2, COORDINATOR}
+    assert [seat.seat for seat in driver.machine.seats()] == [2, COORDINATOR]
+
+
+def test_a_seat_that_never_ran_is_tried_again_on_a_new_template_but_not_for_ever():
+    driver = Driver()
+    driver.order(1)
+    for _ in range(m.MAX_TRIES):
+        driver.end(driver.seats()[1])
+        driver.end(driver.all(m.Kill)[-1].process)
+    assert len({start.template for start in driver.all(m.StartSeat)}) == m.MAX_TRIES
+    assert "could not start" in driver.machine.seats()[0].ended
+
+
+@pytest.mark.parametrize(("boot_s", "off_by_s"), [(30, 100), (90, 105)])
+def test_a_machine_that_no_controller_claims_is_off_within_two_minutes_of_its_launch(boot_s, off_by_s):
+    driver = Driver(age_s=boot_s)
+    driver.wait(off_by_s - boot_s - 1)
+    assert not driver.all(m.PowerOff)
+    driver.wait(1)
+    assert driver.all(m.PowerOff)
+
+
+def test_a_claimed_machine_outlasts_a_restart_and_a_freeze_but_not_two_minutes_of_silence():
+    driver = Driver()
+    driver.order()
+    driver.wait(75)
+    driver.order()
+    driver.wait(300, step=300)
+    driver.wait(5)
+    driver.order()
+    assert not driver.all(m.PowerOff)
+    driver.wait(100)
+    assert driver.all(m.PowerOff)
+
+
+def test_time_for_which_the_agent_was_frozen_does_not_count_against_a_stopped_worker():
+    driver = Driver()
+    driver.order(1)
+    worker = driver.seats()[1]
+    driver.announce(worker)
+    driver.machine.stopped(worker, True, driver.now)
+    driver.wait(20, step=20)
+    driver.wait(3)
+    assert not driver.all(m.Kill)
+    driver.wait(1)
+    assert driver.all(m.Kill) == [m.Kill(worker)]
+
+
+@given(st.data())
+def test_whatever_happens_no_seat_runs_twice_and_workers_fit_the_slots(data):
+    driver, announced, runs = Driver(slots=2), set(), []
+    for _ in range(40):
+        match data.draw(st.sampled_from(["order", "announce", "announce", "end", "wait"])):
+            case "order":
+                driver.order(*data.draw(st.sets(st.integers(0, 5), max_size=4)))
+            case "announce" if waiting := sorted(set(driver.seats().values()) - announced):
+                process = data.draw(st.sampled_from(waiting))
+                announced.add(process)
+                runs.append(driver.live[process].order.seat)
+                driver.announce(process)
+            case "end":
+                driver.end(data.draw(st.sampled_from(sorted(driver.live))))
+            case "wait":
+                driver.wait(data.draw(st.integers(1, 12)))
+        seats = [start.order.seat for start in driver.live.values() if isinstance(start, m.StartSeat)]
+        assert len(runs) == len(set(runs))
+        assert sum(seat != COORDINATOR for seat in seats) <= 2
+        assert set(seats) <= {status.seat for status in driver.machine.seats()}
+
+
+def test_logs_keep_characters_whole_and_share_the_machines_rate():
+    logs = Logs()
+    logs.add("j", 1, "né".encode()[:-1])
+    assert logs.take(beat=False) == []
+    first = logs.take(beat=True)
+    logs.add("j", 1, "né".encode()[-1:])
+    logs.end("j", 1)
+    assert [chunk.text for chunk in first + logs.take(beat=False)] == ["n", "é"]
+
+    for seat in range(32):
+        logs.add("j", seat, b"x" * 100_000 + b"newest")
+    chunks = logs.take(beat=True)
+    assert [chunk.text.endswith("newest") for chunk in chunks] == [True] * 32
+    assert sum(len(chunk.text) for chunk in chunks) < 1.05 * MACHINE_BYTES

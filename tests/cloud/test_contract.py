@@ -1,0 +1,150 @@
+"""What every provider must do, asked of the simulated cloud and of EC2 (a local one) alike."""
+
+import contextlib
+import time
+
+import pytest
+
+from ebbtide.cloud import reaper
+from ebbtide.cloud.ec2.launch import ENLISTED_TAG
+from ebbtide.cloud.provider import CloudError, NoCapacityError, ThrottledError
+from ebbtide.cloud.simulated import messages
+from ebbtide.cloud.spec import open_provider
+from tests.cloud.local_ec2 import local_ec2
+from tests.cloud.test_simulated import Bench, until
+
+ROOM = 4
+
+
+class Simulated:
+    async def start(self, bench, stack):
+        self.bench = bench
+        self.cloud = await bench.start(speed=20, boot_s=(1e6, 1e6), capacity=[(0, ROOM)])
+        self.spec = bench.spec
+
+    async def lose_reply(self):
+        await self.cloud.strike(messages.LoseReply(count=1))
+
+    async def throttle(self):
+        await self.bench.start(speed=0.01, boot_s=(1e6, 1e6))  # so slow that its allowance of calls never refills
+        self.spec = self.bench.spec
+
+    async def launch_healthy(self, provider, token):
+        await self.cloud.set_terms(messages.Terms((0, 0), [(0, ROOM)], seed=0))
+        return await provider.launch(token, 1, self.bench.enlistment)
+
+
+class Ec2:
+    async def start(self, bench, stack):
+        self.bench, self.ec2 = bench, stack.enter_context(local_ec2())
+        self.ec2.room = ROOM
+        self.spec = self.ec2.spec()
+
+    async def lose_reply(self):
+        self.ec2.errors["RunInstances"].append("lost")
+
+    async def throttle(self):
+        self.ec2.errors["RunInstances"] += [None, "RequestLimitExceeded"]
+
+    async def launch_healthy(self, provider, token):
+        (instance,) = await provider.launch(token, 1, self.bench.enlistment)
+        self.ec2.client.create_tags(Resources=[instance.id], Tags=[{"Key": ENLISTED_TAG, "Value": "true"}])
+        return [instance]
+
+
+@pytest.fixture(params=[Simulated, Ec2])
+async def cloud(request, tmp_path):
+    async with contextlib.AsyncExitStack() as stack:
+        cloud = request.param()
+        await cloud.start(Bench(tmp_path, stack), stack)
+
+        def provider(deployment="ours"):
+            opened = open_provider(cloud.spec, deployment)
+            stack.push_async_callback(opened.close)
+            return opened
+
+        cloud.provider, cloud.enlistment = provider, cloud.bench.enlistment
+        yield cloud
+
+
+def ids(instances):
+    return sorted(instance.id for instance in instances)
+
+
+async def lists(provider, expected):
+    """Waits out the listing's lag."""
+
+    async def matches():
+        listing = await provider.instances()
+        return [listing] if ids(listing) == ids(expected) else None
+
+    return (await until(matches))[0]
+
+
+async def test_a_launch_is_listed_with_its_token_and_time_and_repeats_nothing(cloud):
+    provider = cloud.provider()
+    launched = await provider.launch("t-1", 2, cloud.enlistment)
+    assert len(launched) == 2
+    assert ids(await cloud.provider().launch("t-1", 2, cloud.enlistment)) == ids(launched)
+    for instance in [*launched, *await lists(provider, launched)]:
+        assert (instance.token, instance.enlisted) == ("t-1", False)
+        assert abs(instance.launched_at - time.time()) < 50
+
+
+async def test_a_launch_is_granted_in_part_and_then_refused(cloud):
+    provider = cloud.provider()
+    launched = await provider.launch("t-1", ROOM + 3, cloud.enlistment)
+    assert len(launched) == ROOM
+    with pytest.raises(NoCapacityError):
+        await provider.launch("t-2", 1, cloud.enlistment)
+    await lists(provider, launched)
+
+
+async def test_row_15_a_launch_whose_reply_was_lost_is_repeated_without_a_second_machine(cloud):
+    """The cloud carries out a launch but the caller never hears. Asking again with the token finds the one machine."""
+    provider = cloud.provider()
+    await cloud.lose_reply()
+    with pytest.raises(CloudError) as lost:
+        await provider.launch("t-1", 1, cloud.enlistment)
+    assert not isinstance(lost.value, ThrottledError | NoCapacityError)
+    launched = await provider.launch("t-1", 1, cloud.enlistment)
+    assert len(await lists(provider, launched)) == 1
+
+
+async def test_throttling_is_told_apart_from_other_errors(cloud):
+    await cloud.throttle()
+    provider = cloud.provider()
+    with pytest.raises(ThrottledError):
+        for number in range(10):
+            await provider.launch(f"t-{number}", 1, cloud.enlistment)
+
+
+async def test_row_18_only_the_named_machines_of_this_deployment_end(cloud):
+    """A release names its machines, some of them unknown or another deployment's, and is retried. No other one ends."""
+    ours, theirs = cloud.provider(), cloud.provider("ours-too")
+    first, *rest = await ours.launch("t-1", 3, cloud.enlistment)
+    (other,) = await theirs.launch("t-1", 1, cloud.enlistment)
+    await lists(ours, [first, *rest])
+    for _ in range(2):
+        await ours.terminate([first.id, other.id, "i-0123456789abcdef0", "nonsense", "*"])
+        await ours.terminate([])
+    await lists(ours, rest)
+    await lists(theirs, [other])
+
+
+async def test_the_reaper_ends_only_our_machine_that_never_came_up(cloud):
+    ours, theirs = cloud.provider(), cloud.provider("theirs")
+    failed = await ours.launch("t-1", 1, cloud.enlistment)
+    others = await theirs.launch("t-1", 1, cloud.enlistment)
+    healthy = await cloud.launch_healthy(ours, "t-2")
+
+    async def marked():
+        return [instance for instance in await ours.instances() if instance.enlisted]
+
+    assert ids(await until(marked)) == ids(healthy)
+    await lists(ours, failed + healthy)
+    settings = reaper.Settings(cloud.spec, "ours", boot_s=0.5, lag_s=1, every_s=0.2)
+    process = cloud.bench.spawn("ebbtide.cloud.reaper", "reaper", settings)
+    await lists(ours, healthy)
+    await lists(theirs, others)
+    assert process.poll() is None

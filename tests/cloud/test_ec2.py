@@ -1,0 +1,162 @@
+"""What is particular to EC2, against a local one. The metadata service is always a mock on loopback."""
+
+import asyncio
+import base64
+import contextlib
+import shutil
+import subprocess
+from datetime import UTC, datetime
+
+import msgspec
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer as LocalServer
+
+from ebbtide.cloud.ec2 import provider as ec2_provider
+from ebbtide.cloud.ec2.launch import GuestSettings, user_data
+from ebbtide.cloud.provider import CloudError, Enlistment, NoCapacityError
+from ebbtide.cloud.spec import Ec2Spec, open_provider
+from ebbtide.net import link, sockets
+from ebbtide.protocol.control import MachineReport
+from tests.cloud.local_ec2 import DUMMY, REGION, local_ec2
+from tests.cloud.test_simulated import AUTHORITY, Bench, until
+
+ENLISTMENT = Enlistment(["127.0.0.1:1"], AUTHORITY.issue("launch-t"))  # never dialled
+
+
+@pytest.fixture
+def ec2():
+    with local_ec2() as ec2:
+        yield ec2
+
+
+@contextlib.asynccontextmanager
+async def opened(spec, deployment="ours"):
+    provider = open_provider(spec, deployment)
+    try:
+        yield provider
+    finally:
+        await provider.close()
+
+
+async def test_one_call_tags_a_machine_and_makes_its_power_off_final(ec2):
+    async with opened(ec2.spec(spot=True, tags={"team": "cfd"})) as provider:
+        ec2.calls.clear()
+        await provider.launch("t", 2, ENLISTMENT)
+    (call,) = ec2.calls
+    assert call["InstanceInitiatedShutdownBehavior"] == "terminate"
+    assert call["InstanceMarketOptions.MarketType"] == "spot"
+    assert call["MetadataOptions.HttpTokens"] == "required"
+    script = base64.b64decode(call["UserData"])
+    assert len(script) < 16384
+    assert DUMMY.encode() not in script
+    for machine in ec2.client.describe_instances()["Reservations"][0]["Instances"]:
+        tags = {tag["Key"]: tag["Value"] for tag in machine["Tags"]}
+        assert tags == {"Name": "ebbtide-ours", "team": "cfd", "ebbtide:deployment": "ours", "ebbtide:token": "t"}
+
+
+async def test_a_token_repeated_under_changed_settings_finds_its_machines(ec2):
+    async with opened(ec2.spec()) as before, opened(ec2.spec(instance_type="c6i.8xlarge")) as after:
+        launched = await before.launch("t", 1, ENLISTMENT)
+        assert await after.launch("t", 1, ENLISTMENT) == launched
+
+
+@pytest.mark.parametrize(
+    ("code", "kind"), [("VcpuLimitExceeded", NoCapacityError), ("UnauthorizedOperation", CloudError)]
+)
+async def test_an_error_names_its_cause_and_is_not_retried_behind_the_callers_back(ec2, code, kind):
+    ec2.errors["RunInstances"].append(code)
+    async with opened(ec2.spec()) as provider:
+        with pytest.raises(CloudError, match=code) as raised:
+            await provider.launch("t", 1, ENLISTMENT)
+        assert type(raised.value) is kind
+        assert await provider.instances() == []
+
+
+async def test_listing_and_ending_go_by_pages_and_one_protected_machine_shields_no_other(ec2, monkeypatch):
+    monkeypatch.setattr(ec2_provider, "PAGE_SIZE", 5)
+    monkeypatch.setattr(ec2_provider, "IDS_A_CALL", 4)
+    async with opened(ec2.spec()) as provider, opened(ec2.spec(), "*") as wildcard:
+        ids = [(await provider.launch(f"t-{number}", 1, ENLISTMENT))[0].id for number in range(7)]
+        assert sorted(instance.id for instance in await provider.instances()) == sorted(ids)
+        assert await wildcard.instances() == []
+        ec2.client.modify_instance_attribute(InstanceId=ids[0], DisableApiTermination={"Value": True})
+        with pytest.raises(CloudError, match="OperationNotPermitted"):
+            await provider.terminate(ids)
+        assert [instance.id for instance in await provider.instances()] == ids[:1]
+
+
+@pytest.mark.parametrize("starts", [True, False])
+def test_user_data_starts_the_guest_or_else_powers_off(tmp_path, starts):
+    tools, home = tmp_path / "bin", tmp_path / "it's $HOME"
+    tools.mkdir()
+    (tools / "mkdir").symlink_to(shutil.which("mkdir"))
+    for name, status in [("systemd-run", int(not starts)), ("poweroff", 0)]:
+        (tools / name).write_text(f'#!/bin/sh\nprintf "%s\\n" {name} "$@"\nexit {status}\n')
+        (tools / name).chmod(0o755)
+    spec = Ec2Spec(
+        **dict.fromkeys(["region", "image", "instance_type", "subnet", "instance_profile"], "x"),
+        security_groups=["x"],
+        metadata_url="http://127.0.0.1:1",
+        directory=str(home),
+    )
+    # The script can find no program but those three.
+    run = subprocess.run(["/bin/sh", "-c", user_data(spec, ENLISTMENT)], env={"PATH": str(tools)}, capture_output=True)
+    words = run.stdout.decode().splitlines()
+    assert words[words.index("ebbtide.cloud.ec2.guest") + 1] == str(home / "guest.json")
+    assert ("poweroff" in words) != starts
+    assert (home / "guest.json").stat().st_mode & 0o077 == 0
+    assert msgspec.json.decode((home / "guest.json").read_bytes(), type=GuestSettings).enlistment == ENLISTMENT
+
+
+def mock_metadata(machine, notice):
+    async def token(request):
+        return web.Response(text="pass")
+
+    async def document(request):
+        assert request.headers["X-aws-ec2-metadata-token"] == "pass"
+        facts = {"instanceId": machine, "privateIp": "127.0.0.1", "region": REGION}
+        return web.json_response({**facts, "pendingTime": f"{datetime.now(UTC):%Y-%m-%dT%H:%M:%SZ}"})
+
+    async def action(request):
+        return web.json_response({"action": "terminate"}, status=200 if notice.is_set() else 404)
+
+    app = web.Application()
+    app.router.add_put("/latest/api/token", token)
+    app.router.add_get("/latest/dynamic/instance-identity/document", document)
+    app.router.add_get("/latest/meta-data/spot/instance-action", action)
+    return LocalServer(app, host="127.0.0.1")
+
+
+async def test_a_guest_marks_its_machine_before_it_takes_work_and_passes_on_a_spot_notice(ec2, tmp_path):
+    reports, notice = [], asyncio.Event()
+
+    def on_link(new):
+        new.on_frame = lambda frame: reports.append(msgspec.msgpack.decode(frame, type=MachineReport))
+
+    async with contextlib.AsyncExitStack() as stack:
+        listener = sockets.listen("127.0.0.1")
+        enlistment = Enlistment([sockets.address_of(listener)], ENLISTMENT.identity)
+        controller = AUTHORITY.issue("controller")
+        server = await link.serve(
+            listener, controller, target="controller", secret_for=AUTHORITY.secret_for, on_link=on_link
+        )
+        stack.callback(server.close)
+        provider = await stack.enter_async_context(opened(ec2.spec()))
+        (instance,) = await provider.launch("t", 1, enlistment)
+        metadata = await stack.enter_async_context(mock_metadata(instance.id, notice))
+        ec2.errors["CreateTags"] += ["InvalidInstanceID.NotFound", "RequestLimitExceeded"]
+        settings = GuestSettings(
+            enlistment=enlistment,
+            slots=3,
+            directory=str(tmp_path),
+            metadata_url=f"http://127.0.0.1:{metadata.port}",
+            endpoint=ec2.spec().endpoint,
+        )
+        Bench(tmp_path, stack).spawn("ebbtide.cloud.ec2.guest", "guest", settings)
+
+        await until(lambda: reports, timeout_s=45)
+        assert [listed.enlisted for listed in await provider.instances()] == [True]
+        assert (reports[-1].machine, reports[-1].slots, reports[-1].preempted) == (instance.id, 3, False)
+        notice.set()
+        await until(lambda: reports[-1].preempted)

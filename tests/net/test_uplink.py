@@ -1,0 +1,39 @@
+import asyncio
+
+from ebbtide.net import sockets, uplink
+from tests.net.ends import controller, on_uvloop, until
+
+
+async def lead(end, word):
+    while True:
+        if end.link:
+            end.link.send(word)
+        await asyncio.sleep(0.01)
+
+
+@on_uvloop
+async def test_it_finds_the_leader_and_follows_a_takeover_from_a_silent_or_a_dead_one(host, authority, monkeypatch):
+    monkeypatch.setattr(uplink, "TICK_S", 0.1)
+    leads = {"first"}
+    first = await controller(host, authority, admitting=lambda: "first" in leads)
+    second = await controller(host, authority, admitting=lambda: "second" in leads)
+    heard = []
+    with sockets.listen(host) as frozen:  # accepts, as the kernel does for a paused process, and never answers
+        addresses = [sockets.address_of(frozen), second.address, first.address]
+        up = uplink.Uplink(addresses, authority.issue("launch-1"), "m-1", heard.append, lambda: up.send(b"my view"))
+        up.send(b"dropped")
+        speaking = asyncio.create_task(lead(first, b"first"))
+        await until(lambda: heard and first.frames)
+        assert (up.heard, first.frames[0], first.link.label) == (True, b"my view", "m-1")
+
+        speaking.cancel()
+        leads = {"second"}
+        speaking = asyncio.create_task(lead(second, b"second"))
+        await until(lambda: heard[-1] == b"second" and first.closes)
+
+        leads = {"first"}
+        second.link.close()
+        speaking = asyncio.gather(speaking, lead(first, b"first"))
+        await until(lambda: heard[-1] == b"first")
+        up.close()
+        speaking.cancel()
