@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import resource
 import signal
 import sys
 from collections.abc import Callable, Coroutine
@@ -12,6 +11,8 @@ from typing import TypeVar
 
 import msgspec
 import uvloop
+
+from ebbtide.net.sockets import raise_file_limit
 
 S = TypeVar("S")
 
@@ -29,9 +30,7 @@ def run_service(kind: type[S], serve: Callable[[S], Coroutine[None, None, None]]
     except (OSError, msgspec.DecodeError) as error:
         sys.exit(f"{sys.argv[1]}: {error}")
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
-    # The usual soft limit of 1,024 files is too few for a link to each of 1,000 machines.
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    raise_file_limit()
 
     async def until_signalled() -> None:
         task = asyncio.create_task(serve(settings))

@@ -1,1 +1,1 @@
-"""Runs a workload on a live cluster."""
+"""Runs a workload on real processes, injects its faults, checks its answers and reports."""

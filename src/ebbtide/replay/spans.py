@@ -10,7 +10,7 @@ class Care:
     """Which machines a leading controller had in its care, from asking it again and again.
 
     A machine counts only between two answers that both list it and are close together. So a leak is overstated by up to
-    the time between two answers, and never understated.
+    the time between two answers.
     """
 
     def __init__(self, longest_silence_s: float) -> None:

@@ -1,0 +1,254 @@
+"""A replay from start to end: bring up a cluster, run the workload, let the machines go, judge, and tear down."""
+
+import asyncio
+import contextlib
+import signal
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+
+from ebbtide.cloud.provider import CloudError
+from ebbtide.cloud.simulated.client import SimulatedProvider
+from ebbtide.cloud.simulated.messages import Statement, Terms
+from ebbtide.cloud.spec import SimulatedSpec
+from ebbtide.cluster import CloudConfig, Cluster, ClusterConfig, up
+from ebbtide.history import History
+from ebbtide.policy.registry import make_policy
+from ebbtide.replay import findings
+from ebbtide.replay.answers import Answers
+from ebbtide.replay.collect import collect_history
+from ebbtide.replay.injector import Injector
+from ebbtide.replay.stage import Clock, ReplayError, Stage
+from ebbtide.replay.timeline import Timeline, read_timelines
+from ebbtide.replay.watch import Progress, Watch
+from ebbtide.workload.costs import Costs
+from ebbtide.workload.format import Job, Workload
+from ebbtide.workload.report import JobOutcome, Report
+
+MOST_SPEED = 1000.0
+SETTLE_S = 120.0  # after the last job, for the machines to go
+QUIET_S = 10.0  # with no machine held, which ends that wait early
+PROGRESS_S = 0.25  # real
+
+
+def replay(
+    workload: Workload,
+    policy: str,
+    *,
+    options: Mapping[str, float] | None = None,
+    speed: float = 1.0,
+    directory: Path | None = None,
+    replicated: bool = False,
+    cluster: Cluster | None = None,
+    checkers: int | None = None,
+    on_progress: Callable[[Progress], None] | None = None,
+) -> Report:
+    """Runs on a cluster of its own, which it always takes down, or on `cluster`, which it leaves up and idle.
+
+    A cluster of its own keeps history and logs in `directory`: by default, a new temporary one. One that is up has its
+    own speed, stores and history. `checkers` is the number of processes that work out the right answers.
+    """
+    options = dict(options or {})
+    try:
+        make_policy(policy, options)
+    except ValueError as error:
+        raise ReplayError(str(error)) from None
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(_interruptible())
+        if cluster is None:
+            cluster = up(_config(workload, speed, directory, replicated))
+            stack.callback(_take_down, cluster)
+        try:
+            return asyncio.run(_play(workload, cluster, policy, options, checkers, on_progress or (lambda _: None)))
+        except* (ReplayError, CloudError) as errors:
+            cause: BaseException = errors
+            while isinstance(cause, BaseExceptionGroup):
+                cause = cause.exceptions[0]
+            trouble = str(cause)
+        raise ReplayError(trouble)
+
+
+@contextlib.contextmanager
+def _interruptible() -> Iterator[None]:
+    """The cluster's services outlive their starter, so SIGTERM and a closed terminal must unwind as Ctrl-C does."""
+    with contextlib.ExitStack() as stack:
+        if threading.current_thread() is threading.main_thread():
+            for number in (signal.SIGTERM, signal.SIGHUP):
+                if signal.getsignal(number) is signal.SIG_DFL:
+                    stack.callback(signal.signal, number, signal.signal(number, signal.default_int_handler))
+        yield
+
+
+def _config(workload: Workload, speed: float, directory: Path | None, replicated: bool) -> ClusterConfig:
+    if not 0 < speed <= MOST_SPEED:
+        raise ReplayError(f"the speed must be above 0 and at most {MOST_SPEED:g}, not {speed:g}")
+    directory = (directory or Path(tempfile.mkdtemp(prefix="ebbtide-replay-"))).absolute()
+    if any((directory / name).exists() for name in ("cluster", "history", "logs")):
+        raise ReplayError(f"{directory} holds an earlier replay; name an empty directory")
+    cloud = workload.cloud
+    return ClusterConfig(
+        directory=str(directory / "cluster"),
+        history=str(directory / "history"),
+        replicated=replicated,
+        speed=speed,
+        cloud=CloudConfig(slots_per_machine=cloud.slots_per_machine, quota=cloud.quota, boot_s=cloud.boot_s),
+    )
+
+
+def _take_down(cluster: Cluster) -> None:
+    """Checkpoints may run to gigabytes, and go. The logs stay, beside the history."""
+    cluster.down()
+    logs = cluster.directory.with_name("logs")
+    logs.mkdir(exist_ok=True)
+    for service in cluster.services():
+        for path in service.folder.glob("data/logs/*.log"):
+            path.rename(logs / path.name)
+        if service.log.exists():
+            service.log.rename(logs / f"{service.name}.log")
+    cluster.down(erase=True)
+
+
+async def _play(
+    workload: Workload,
+    cluster: Cluster,
+    policy: str,
+    options: Mapping[str, float],
+    checkers: int | None,
+    on_progress: Callable[[Progress], None],
+) -> Report:
+    spec, config, terms = cluster.provider, cluster.config, workload.cloud
+    if not isinstance(spec, SimulatedSpec):
+        raise ReplayError("a replay needs the simulated cloud, whose books it reads and whose machines it faults")
+    if cluster.history is None:
+        raise ReplayError("a replay needs the cluster's history: set `history` in its file, and start it again")
+    for key, has, wants in (
+        ("slots_per_machine", config.cloud.slots_per_machine, terms.slots_per_machine),
+        ("quota", config.cloud.quota, terms.quota),
+    ):
+        if has != wants:
+            raise ReplayError(f"the cluster's `cloud.{key}` is {has}, but the workload's is {wants}")
+
+    async with contextlib.AsyncExitStack() as stack:
+        cloud = SimulatedProvider(spec, cluster.name)
+        stack.push_async_callback(cloud.close)
+        before = await cloud.statement()
+        status = await cloud.set_terms(Terms(terms.boot_s, terms.capacity, workload.seed))
+        clock = Clock(time.time(), status.speed)
+        who = {"workload": workload.name, "policy": policy, "speed": clock.speed, "origin": clock.origin}
+        with cluster.client(0.0) as client, contextlib.closing(History("injector", cluster.history, **who)) as history:
+            stage = Stage(workload, cluster, cloud, client, clock, history)
+            run = _Run(stage, Watch(stage, policy, options), Answers(workload, checkers), cluster.history)
+            await run.play(on_progress)
+            return run.report(policy, before, status.now_s)
+
+
+class _Run:
+    def __init__(self, stage: Stage, watch: Watch, answers: Answers, history: Path) -> None:
+        self._stage, self._watch, self._answers, self._history = stage, watch, answers, history
+        self._injector = Injector(stage)
+        self._phase = "running"
+
+    async def play(self, on_progress: Callable[[Progress], None]) -> None:
+        watch, injector = self._watch, self._injector
+
+        def show() -> None:
+            entries = len({blow.entry for blow in injector.blows})
+            on_progress(watch.progress(self._phase, entries, len(self._answers.found)))
+
+        async def keep_showing() -> None:
+            while True:
+                show()
+                await asyncio.sleep(PROGRESS_S)
+
+        async with asyncio.TaskGroup() as tasks:
+            checking = tasks.create_task(self._answers.find_all())
+            showing, watching = tasks.create_task(keep_showing()), tasks.create_task(watch.watch_machines())
+            acting = [tasks.create_task(watch.submit_all()), tasks.create_task(injector.run())]
+            try:
+                try:
+                    await watch.watch_jobs()
+                finally:
+                    for task in acting:
+                        task.cancel()
+                    await asyncio.to_thread(watch.cancel_unfinished)
+                self._phase = "settling"
+                self._statement = await self._settle()
+            finally:
+                injector.heal()
+            watching.cancel()
+            self._phase = "collecting"
+            self._unheard = await collect_history(self._stage.cloud, self._history)
+            self._phase = "checking"
+            await checking
+            showing.cancel()
+        show()
+
+    async def _settle(self) -> Statement:
+        clock = self._stage.clock
+        began_s = held_s = clock.now_s
+        while True:
+            statement = await self._stage.cloud.statement()
+            if any(machine.ended_s is None for machine in statement.machines):
+                held_s = clock.now_s
+            left_s = min(began_s + SETTLE_S, held_s + QUIET_S) - clock.now_s
+            if left_s <= 0:
+                return statement
+            await asyncio.sleep(min(self._stage.poll_s, left_s / clock.speed))
+
+    def report(self, policy: str, before: Statement, origin_s: float) -> Report:
+        """`origin_s` is the cloud's own second at which the workload began."""
+        stage, statement, blows = self._stage, self._statement, self._injector.blows
+        clock, faults = stage.clock, stage.workload.faults
+        timelines = read_timelines(self._history)
+        served = findings.service_by_machine(timelines)
+
+        def unix(cloud_s: float | None) -> float:
+            return clock.origin + max(0.0, (statement.now_s if cloud_s is None else cloud_s) - origin_s) / clock.speed
+
+        billed = {machine.id: (unix(machine.requested_s), unix(machine.ended_s)) for machine in statement.machines}
+        struck = []
+        for blow in blows:
+            inside = findings.inside_handoff(blow, timelines) if blow.handoff else None
+            facts = {"entry": blow.entry, "what": faults[blow.entry].what, "victim": blow.victim, "in_handoff": inside}
+            stage.history.note("judged", at=blow.at, **facts)
+            struck.append({"at_s": round(clock.seconds(blow.at), 3), **facts})
+        hits = findings.hits(faults, blows, served, clock.speed)
+        ids = {name: id for id, name in stage.names.items()}
+        return Report(
+            mode="replay",
+            policy=policy,
+            workload=stage.workload.name,
+            machine_minutes=findings.bill(statement) - findings.bill(before),
+            machines_left=sum(machine.ended_s is None for machine in statement.machines),
+            longest_leak_s=round(findings.longest_leak(billed, self._watch.care.spans, served) * clock.speed, 3),
+            faults_fired=len(findings.fired(faults, blows, timelines, statement)),
+            jobs=[
+                self._outcome(job, timelines[ids.get(job.name, "")], hits[ids.get(job.name, "")])
+                for job in stage.workload.jobs
+            ],
+            details={
+                "speed": clock.speed,
+                "history": str(self._history),
+                "hosts_without_history": self._unheard,
+                "faults": struck,
+                "machines": len(statement.machines) - len(before.machines),
+                "unbilled": [service.name for service in stage.cluster.services() if "cloud" not in service.kind],
+            },
+        )
+
+    def _outcome(self, job: Job, timeline: Timeline, faults_hit: int) -> JobOutcome:
+        clock, watch = self._stage.clock, self._watch
+        outcome = JobOutcome(job.name, round(watch.submitted_s.get(job.name, job.submit_s), 3), faults_hit=faults_hit)
+        if summary := watch.summaries.get(job.name):
+            outcome.rollbacks = summary.rollbacks
+            outcome.resizes = timeline.resizes(Costs(job, self._stage.workload.seed), clock.speed, clock.seconds)
+            outages = [round((until - since) * clock.speed, 3) for since, until in timeline.outages()]
+            outcome.details = {"id": summary.id, "state": summary.state, "reason": summary.reason, "outages_s": outages}
+            if summary.started_at is not None:
+                outcome.started_s = round(clock.seconds(summary.started_at), 3)
+            if summary.state == "completed" and summary.finished_at is not None:
+                outcome.finished_s = round(clock.seconds(summary.finished_at), 3)
+        outcome.answer_ok = watch.results.get(job.name) == self._answers.found[job.name]
+        return outcome
