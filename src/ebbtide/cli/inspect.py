@@ -86,7 +86,7 @@ def _print_status(job: api.JobStatus) -> None:
                 f"{size(job)} (fixed size {limits.workers}, limits {limits.min_workers}-{limits.max_workers}{pinned})",
             ),
             ("Machines", ", ".join(f"{machine} ({workers})" for machine, workers in job.machines.items())),
-            ("Request", request and f"{request.workers} workers, {request.state}: {request.reason}".rstrip(": ")),
+            ("Request", f"{request.workers} workers, {request.state}: {request.reason}" if request else None),
             ("Iterations", f"{job.iteration} done, {job.saved or 0} saved"),
             ("Saving", job.save_trouble and f"delayed: {job.save_trouble}"),
             ("Load", None if job.load is None else f"{job.load:.2f} ({thresholds})"),

@@ -89,7 +89,7 @@ def pool(client: Client, max_machines: int | None, spare_machines: int | None, a
     )
 
 
-class When(click.ParamType):
+class When(click.ParamType[float]):
     name = "time"
 
     def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> float:

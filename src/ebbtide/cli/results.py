@@ -80,6 +80,7 @@ def result(
         raise click.UsageError("give only one of --block, --outputs and --digest")
     if save and save.suffix not in (".npy", ".npz", ".json"):
         raise click.UsageError("--save takes a name that ends in .npy, .npz or .json")
+    value: Any
     if digest:
         value = client.answer(job).digest
     elif outputs:

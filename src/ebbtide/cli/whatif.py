@@ -15,7 +15,7 @@ from ebbtide.cli.cluster import replicated_option
 from ebbtide.cli.options import IN_FILE, Command, Number, OutFile, cluster_option, json_option, policy_options_option
 from ebbtide.client import Client
 from ebbtide.client.access import find_cluster
-from ebbtide.cluster.errors import ConfigError
+from ebbtide.cluster.errors import ClusterError, ConfigError
 from ebbtide.workload import format as workloads
 from ebbtide.workload import report as reports
 from ebbtide.workload.report import Report
@@ -159,8 +159,9 @@ def replay(
     import shutil
 
     from ebbtide.cluster.cluster import attach
-    from ebbtide.replay.run import Progress
     from ebbtide.replay.run import replay as run_replay
+    from ebbtide.replay.stage import ReplayError
+    from ebbtide.replay.watch import Progress
 
     cluster = attach(find_cluster(place)) if place else None
     if cluster and (replicated or speed not in (None, cluster.config.speed)):
@@ -171,9 +172,9 @@ def replay(
     def run(workload: workloads.Workload, policy: str, bar: "Bar") -> Report:
         def show(now: Progress) -> None:
             bar.show(
-                f"at {output.duration(now.now_s)}: {now.finished}/{now.jobs} jobs done, {now.workers} workers on "
-                f"{now.machines} machines, {now.machine_minutes:.0f} machine-minutes, {now.faults_fired} faults",
-                (now.finished + now.checked) / (2 * now.jobs),
+                f"{now.phase} at {output.duration(now.now_s)}: {now.finished}/{now.jobs} jobs done, {now.workers} workers on "
+                f"{now.machines} machines, {now.faults_fired} faults, {now.checked} answers known",
+                now.done,
             )
 
         folder = directory or Path(tempfile.mkdtemp(prefix="ebbtide-replay-"))
@@ -190,8 +191,10 @@ def replay(
                 on_progress=show,
             )
             clean = not any(_failures(report))
+        except ReplayError as error:
+            raise ClusterError(str(error)) from None
         finally:
-            if directory is None and clean:
+            if directory is None and (clean or not any(folder.iterdir())):
                 shutil.rmtree(folder)
             elif directory is None:
                 bar.say(f"Logs and history are in {folder}")

@@ -196,9 +196,9 @@ class Client:
     def fleet(self) -> api.Fleet:
         return self._get("/v1/fleet", api.Fleet)
 
-    def next_handoff(self, wait_s: float, *, resize_only: bool = True) -> api.Handoff | None:
+    def next_handoff(self, wait_s: float, *, resize_only: bool = True, phase: str | None = None) -> api.Handoff | None:
         """The next handoff to begin within `wait_s`, so that a fault can be aimed at it."""
-        reply = self._fetch("/v1/handoff", wait_s, resize=int(resize_only))
+        reply = self._fetch("/v1/handoff", wait_s, resize=int(resize_only), phase=phase)
         handoff: api.Handoff | None = msgspec.json.decode(reply, type=api.Handoff | None)
         return handoff
 
@@ -222,7 +222,7 @@ class Client:
         self.pool()
         return f"{self._transport.leader}/#token={self._transport.access.token}"
 
-    def _fetch(self, path: str, wait_s: float, **query: float | None) -> bytes:
+    def _fetch(self, path: str, wait_s: float, **query: float | str | None) -> bytes:
         given = {name: value for name, value in {**query, "wait": wait_s or None}.items() if value is not None}
         return self._transport.request("GET", f"{path}?{urlencode(given)}" if given else path, None, None, wait_s)
 

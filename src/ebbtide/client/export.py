@@ -1,5 +1,6 @@
 """Turns the measured load of finished jobs into a workload, so that one can ask "what if?" of them."""
 
+import statistics
 from collections import Counter
 from collections.abc import Sequence
 
@@ -11,7 +12,7 @@ from ebbtide.workload import format as workloads
 
 
 def export(client: Client, jobs: Sequence[str], cloud: workloads.Cloud, kind: workloads.Kind) -> workloads.Workload:
-    """The jobs are submitted as far apart as they really were. All measured work counts as parallel and even."""
+    """The jobs are submitted as far apart as they really were. Their parallel work counts as spread evenly."""
     found = list({status.id: status for status in map(client.job, jobs)}.values())
     names = Counter(status.name for status in found)
     first_at = min(status.submitted_at for status in found)
@@ -31,7 +32,7 @@ def export(client: Client, jobs: Sequence[str], cloud: workloads.Cloud, kind: wo
             blocks=status.spec.blocks,
             block_bytes=len(values.dumps(client.state(status.id, 0))),
             work_s=work_points(series),
-            serial_s=0.0,
+            serial_s=round(statistics.median([sample.serial_s or 0.0 for sample in series.samples] or [0.0]), 6),
         )
         if not job.work_s:
             raise ClientError(f"{status.id} ended before its load was measured")
@@ -45,6 +46,6 @@ def work_points(series: api.Series) -> list[tuple[float, float]]:
     done = 0
     for sample in series.samples:
         if sample.iteration > done and sample.work_s is not None:  # iterations redone after a rollback count once
-            points.append(((done + sample.iteration - 1) / 2, round(sample.work_s * series.speed, 6)))
+            points.append(((done + sample.iteration - 1) / 2, round(sample.work_s, 6)))
             done = sample.iteration
     return points

@@ -19,7 +19,8 @@ _PAGE = """<!doctype html>
 <head>
 <meta charset="utf-8">
 <meta name="viewport" content="width=device-width, initial-scale=1">
-<meta http-equiv="Content-Security-Policy" content="default-src 'none'; script-src '{code_hash}'; style-src '{style_hash}'">
+<meta http-equiv="Content-Security-Policy"
+  content="default-src 'none'; script-src '{code_hash}'; style-src '{style_hash}'">
 <title>Ebbtide</title>
 <style>{style}</style>
 </head>

@@ -1,0 +1,81 @@
+"""The demo command: real solvers on a real cluster, first under Ebbtide's control and then at fixed size."""
+
+import os
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from ebbtide.cli import output
+from ebbtide.cli.options import Number, json_option
+
+if TYPE_CHECKING:
+    from ebbtide.cli.demo_run import Findings
+
+
+@click.command()
+@click.option("--seconds", type=Number(min=2, max=3600), default=40, show_default=True, help="About how long each run is.")
+@click.option("--cores", type=click.IntRange(min=2), help="How many to use. [default: all but two, from 2 to 16]")
+@json_option
+def demo(seconds: float, cores: int | None, as_json: bool) -> None:
+    """Watch real solvers grow and shrink, in about two minutes, and see what it saves."""
+    from ebbtide.cli import demo_run
+    from ebbtide.cli.demo_view import View
+    from ebbtide.cluster.cluster import up
+
+    # The cluster's services outlive their starter, so every way of ending must unwind as Ctrl-C does.
+    for number in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, signal.default_int_handler)
+    began = time.monotonic()
+    plan = demo_run.make_plan(cores or max(2, min(len(os.sched_getaffinity(0)) - 2, 16)), seconds)
+    output.remark(plan.introduction())
+    with (
+        tempfile.TemporaryDirectory(prefix="ebbtide-demo-") as folder,
+        up(plan.cluster(Path(folder))) as cluster,
+        cluster.client() as client,
+    ):
+        output.remark(f"Live page: {client.dashboard_url()}\n")
+        runs = []
+        for policy, title in (("adaptive", "Run 1 of 2: Ebbtide sizes the jobs"), ("fixed", "Run 2 of 2: fixed size")):
+            with View(title, plan) as view:
+                runs.append(demo_run.run(cluster, client, plan, policy, view.show))
+    findings = demo_run.judge(*runs)
+    if as_json:
+        output.print_json(findings)
+    else:
+        _print(findings)
+        click.echo(
+            f"\nMeasured just now, in {output.duration(time.monotonic() - began)}; other work on this host shows in "
+            "these figures.\nNext: `ebbtide up`, then `ebbtide submit FILE.py:Class --wait`."
+        )
+    sys.exit(0 if all(job.same_bits and job.accurate for job in findings.jobs) else 1)
+
+
+def _print(findings: "Findings") -> None:
+    click.echo()
+    output.print_table(
+        ["JOB", "WORKERS", ">GREW", ">SHRANK", ">TIME", ">FIXED-SIZE", ">RATIO", "ANSWER"],
+        (
+            [
+                job.name,
+                f"{job.least_workers}-{job.most_workers} (fixed: {job.fixed_workers})",
+                job.grew,
+                job.shrank,
+                f"{job.time_s:.1f} s",
+                f"{job.fixed_time_s:.1f} s",
+                f"{job.time_s / job.fixed_time_s:.2f}",
+                ("same bits" if job.same_bits else "DIFFERENT BITS") + f"; {'' if job.accurate else 'WRONG: '}{job.check}",
+            ]
+            for job in findings.jobs
+        ),
+    )
+    saving = 1 - findings.machine_minutes / findings.fixed_machine_minutes
+    click.secho(
+        f"\nThe cloud billed {findings.machine_minutes} machine-minutes, against {findings.fixed_machine_minutes} at "
+        f"fixed size: {abs(saving):.0%} {'less' if saving >= 0 else 'more'}.",
+        bold=True,
+    )
