@@ -1,6 +1,7 @@
 """What the block engine itself costs, with no sockets and no computation: python benchmarks/engine.py
 
-One process plays 120 workers of 8 blocks in turn, and the CPU time is divided by 120. Best of five.
+"Warm" is one worker of 8 blocks on its own. "Cold" is one process that plays 120 such workers in turn, so that each
+finds the processor's caches full of the others' data; its CPU time is divided by 120. Best of five.
 """
 
 import time
@@ -21,20 +22,19 @@ from ebbtide.job.local import perform
 
 WORKERS, EACH = 120, 8
 BLOCKS = WORKERS * EACH
-GRID = Grid((30 * 64, 32 * 64), (30, 32))
+Calling = Callable[[Grid, Block, Any], object]
 
 
 class Calls(Job):
-    blocks = BLOCKS
-
-    def __init__(self, calls: Callable[[Block, Any], object]) -> None:
-        self.calls = calls
+    def __init__(self, calls: Calling, blocks: int) -> None:
+        self.calls, self.blocks = calls, blocks
+        self.grid = Grid((round(64 * blocks**0.5),) * 2, blocks, periodic=True)
 
     def setup(self, block: Block) -> Any:
-        return GRID.pad(block)
+        return self.grid.pad(block)
 
     def step(self, block: Block, state: Any) -> None:
-        self.calls(block, state)
+        self.calls(self.grid, block, state)
 
 
 def best_us(action: Callable[[], object], number: int) -> float:
@@ -45,12 +45,12 @@ def share(worker: int) -> range:
     return range(worker * EACH, (worker + 1) * EACH)
 
 
-def iteration_us(calls: Callable[[Block, Any], object]) -> float:
+def iteration_us(calls: Calling, workers: int) -> float:
     with ExitStack() as stack:
-        job, iterations = Calls(calls), count()
-        crew = {stack.enter_context(closing(Engine(job, time.perf_counter))): share(w) for w in range(WORKERS)}
+        job, iterations = Calls(calls, workers * EACH), count()
+        crew = {stack.enter_context(closing(Engine(job, time.perf_counter))): share(w) for w in range(workers)}
         perform(Stage.SETUP, -1, crew)
-        return best_us(lambda: perform(Stage.STEP, next(iterations), crew), 3) / WORKERS
+        return best_us(lambda: perform(Stage.STEP, next(iterations), crew), 240 // workers) / workers
 
 
 def collector_us(shares: list[range]) -> float:
@@ -62,14 +62,14 @@ def collector_us(shares: list[range]) -> float:
 def main() -> None:
     print(f"One worker's iteration, {EACH} blocks:")
     for name, calls in {
-        "no calls": lambda block, u: None,
-        "1 reduction": lambda block, u: block.allreduce(1.0),
-        "50 reductions of a float": lambda block, u: [block.allreduce(1.0) for _ in range(50)],
-        "50 reductions of a numpy.float64": lambda block, u: [block.allreduce(u[0, 0]) for _ in range(50)],
-        "10 reductions of 8 floats": lambda block, u: [block.allreduce(u[0, :8]) for _ in range(10)],
-        "ghost cells on 4 sides, 1 reduction": lambda block, u: (GRID.exchange(block, u), block.allreduce(1.0)),
+        "no calls": lambda grid, block, u: None,
+        "1 reduction": lambda grid, block, u: block.allreduce(1.0),
+        "50 reductions of a float": lambda grid, block, u: [block.allreduce(1.0) for _ in range(50)],
+        "50 reductions of a numpy.float64": lambda grid, block, u: [block.allreduce(u[0, 0]) for _ in range(50)],
+        "10 reductions of 8 floats": lambda grid, block, u: [block.allreduce(u[0, :8]) for _ in range(10)],
+        "ghost cells on 4 sides, 1 reduction": lambda grid, block, u: (grid.exchange(block, u), block.allreduce(1.0)),
     }.items():
-        print(f"  {name:40}{iteration_us(calls):8.1f} us")
+        print(f"  {name:40}{iteration_us(calls, 1):8.1f} us warm{iteration_us(calls, WORKERS):8.1f} us cold")
     print(f"The collector, decoding included, for one reduction over {WORKERS} workers:")
     for name, shares in {
         "runs of 8 blocks": [share(worker) for worker in range(WORKERS)],

@@ -135,7 +135,7 @@ class _Lockstep:
             self._states[index] = local.encode_state(moved.state, index, iteration)
             outputs = [values.dumps([values.loads(item.value) for item in run.outputs]) for run in (plain, moved)]
             plain.outputs.clear()
-            pairs = [("state", states[index], self._states[index]), ("output", *outputs)]
+            pairs: list[tuple[Any, ...]] = [("state", states[index], self._states[index]), ("output", *outputs)]
             if iteration < 0:
                 self._constants[index] = values.dumps(moved.constant)
                 pairs.insert(0, ("constant", values.dumps(plain.constant), self._constants[index]))

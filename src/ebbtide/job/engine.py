@@ -7,13 +7,14 @@ After a JobError the engine is good only for `close`.
 
 import sys
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum
 from heapq import heappop, heappush
 from typing import Any
 
 import numpy as np
-from greenlet import getcurrent
+from greenlet import GreenletExit, getcurrent
 from msgspec import Struct
 from numpy.typing import NDArray
 
@@ -125,7 +126,8 @@ class Engine:
                 if fiber.greenlet is running:
                     self._fail(fiber, event.exc_value)
             while True:
-                hub.switch()
+                with suppress(GreenletExit):
+                    self._board.hub.switch()
         self._outer_hook(event)
 
     def _fail(self, fiber: Fiber, error: BaseException) -> None:

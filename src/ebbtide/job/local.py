@@ -6,6 +6,8 @@ from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
+from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
+
 from ebbtide.job import collectives, values
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.engine import Emitted, Engine, Stage
@@ -75,7 +77,8 @@ def interruptible() -> Iterator[None]:
 
 def run(job: Job, max_iterations: int | None = None) -> Outcome:
     """Run the job to its end, or for `max_iterations` if that comes first."""
-    with interruptible(), closing(Engine(job, time.perf_counter)) as engine:
+    # Workers run BLAS on one thread, and a dot product that is split among several rounds differently.
+    with threadpool_limits(1), interruptible(), closing(Engine(job, time.perf_counter)) as engine:
         return _run(engine, max_iterations)
 
 

@@ -104,6 +104,7 @@ def is_generator(value: Any) -> bool:
     return (
         type(value) is getattr(sys.modules.get("numpy.random"), "Generator", None)
         and type(value.bit_generator).__name__ in BIT_GENERATORS
+        and type(value.bit_generator.seed_seq) is np.random.SeedSequence
     )
 
 

@@ -78,7 +78,8 @@ class _Writer:
             raise JobError(f"{self.where(self.path[:3])} contains itself, or is nested over {MAX_DEPTH} deep")
         nodes = []
         for key, item in items:
-            if type(item) not in _ATOMS:
+            kind = type(item)
+            if kind not in _ATOMS and not (kind is int and -_INT_LIMIT <= item < _INT_LIMIT):
                 self.path.append(key)
                 item = self.node(item)
                 self.path.pop()
@@ -176,10 +177,18 @@ class _StateWriter(_Writer):
                 f"{self.where(self.path)} is not contiguous and aligned. A move would make it so, "
                 "and that changes how NumPy rounds sums over it: store its .copy()"
             )
+        self.occupy(array)
+        return super().array(array)
+
+    def rare(self, value: Any) -> Any:
+        if isinstance(value, np.void):  # unlike other scalars, a record is a view of the array that it came from
+            self.occupy(np.asarray(value))
+        return super().rare(value)
+
+    def occupy(self, array: NDArray[Any]) -> None:
         if array.nbytes:
             start = array.ctypes.data
             self.spans.append((start, start + array.nbytes, tuple(self.path), array))
-        return super().array(array)
 
 
 def _advice(value: object) -> str:

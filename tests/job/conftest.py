@@ -1,0 +1,9 @@
+import sys
+
+import pytest
+
+
+@pytest.fixture(autouse=True)
+def own_import_path(monkeypatch):
+    """Loading a job puts its folder on the import path, which must not reach other tests."""
+    monkeypatch.setattr(sys, "path", sys.path[:])

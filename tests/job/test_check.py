@@ -1,0 +1,94 @@
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from ebbtide import JobError
+from ebbtide.job.check import check
+
+TEMPLATE = """
+import ctypes, pathlib, random
+import numpy as np
+import ebbtide
+seen = []
+class Solver(ebbtide.Job):
+    blocks = 12
+    def cache(self, block): return []
+    def setup(self, block): return {{"u": np.zeros((2, 3)), "chance": np.random.default_rng(block.index)}}
+    def step(self, block, state):
+        u, mine = state["u"], block.index == 5 and block.iteration >= 2
+        {step}
+        return block.iteration == 4
+    def result(self, block, state): return {result}
+"""
+
+
+@pytest.fixture
+def checked(tmp_path):
+    def run(step, result="None", **options):
+        (tmp_path / "check_tally.py").write_text("seen = []")
+        (tmp_path / "solver.py").write_text(TEMPLATE.format(step=step, result=result))
+        return check(f"{tmp_path}/solver.py:Solver", **options)
+
+    return run
+
+
+def test_a_sound_job_passes_and_leaves_no_trace(checked):
+    path, heard = sys.path[:], []
+    report = checked(
+        "import check_tally; u += block.allreduce(state['chance'].random()); block.emit(u)", progress=heard.append
+    )
+    assert (report.ok, report.iterations, report.ended, heard) == (True, 5, True, [1, 2, 3, 4, 5])
+    assert sys.path == path and "check_tally" not in sys.modules
+    assert "the first 2 iterations" in checked("pass", iterations=2).summary
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        "if mine: seen.append(1); u[1, 2] = len(seen)",
+        "if mine: self.n = u[1, 2] = getattr(self, 'n', 0) + 1",
+        "if mine: Solver.n = u[1, 2] = getattr(Solver, 'n', 0) + 1",
+        "if mine: block.cache.append(1); u[1, 2] = len(block.cache)",
+        "if mine: import check_tally as t; t.seen.append(1); u[1, 2] = len(t.seen)",
+    ],
+)
+def test_memory_outside_the_state_is_traced_to_the_block_iteration_and_cell(checked, step):
+    report = checked(step)
+    assert not report.ok and (report.difference.block, report.difference.iteration) == (5, 3)
+    assert "Block 5 differs in iteration 3: state['u'][1, 2] is 2.0 in the plain run, but 1.0" in report.summary
+
+
+@pytest.mark.parametrize(
+    ("step", "result", "block", "iteration", "detail"),
+    [
+        ("self.scratch = block.index; block.allreduce(0); u += self.scratch", "None", 0, 0, "state['u'][0, 0]"),
+        ("u += random.random()", "None", 0, 0, "state['u']"),
+        ("np.random.seed(1); block.allreduce(0); u += np.random.rand()", "None", 0, 0, "state['u']"),
+        ("seen.append(1); block.emit(len(seen) * mine)", "None", 5, 2, "output[0]"),
+        ("seen.append(1)", "len(seen)", 0, 5, "result is 60"),
+        ("self.x = self.x if mine else 1", "None", 5, 2, "AttributeError"),
+        ("seen.append(1)\n        if len(seen) > 12: return True", "None", None, 1, "only the plain run ends"),
+    ],
+)
+def test_other_ways_to_differ(checked, step, result, block, iteration, detail):
+    difference = checked(step, result).difference
+    assert (difference.block, difference.iteration) == (block, iteration) and detail in difference.detail
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="building the library needs a C compiler")
+def test_a_static_variable_in_a_shipped_library_is_caught(checked, tmp_path):
+    (tmp_path / "tally.c").write_text("int tally(void) { static int calls; return ++calls; }")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", "tally.so", "tally.c"], cwd=tmp_path, check=True)
+    step = "if mine: u += ctypes.CDLL(str(pathlib.Path(__file__).with_name('tally.so'))).tally()"
+    difference = checked(step, include=["tally.so"]).difference
+    assert (difference.block, difference.iteration) == (5, 3)
+
+
+def test_faults_of_the_plain_run_are_raised(checked, tmp_path):
+    with pytest.raises(JobError, match=r"block 5 cannot be moved or saved after iteration 2.*share memory"):
+        checked("state['row'] = u[0] if mine else None")
+    (tmp_path / "table.csv").write_text("1")
+    with pytest.raises(JobError, match=r"No such file.*table\.csv"):
+        checked("pathlib.Path(__file__).with_name('table.csv').read_text()")

@@ -1,0 +1,122 @@
+import math
+import random
+
+import msgspec
+import numpy as np
+import pytest
+
+from ebbtide import JobError
+from ebbtide.job.collectives import Collector, Contribution, Tree, Verdict, contribute, operand
+from ebbtide.job.values import dumps
+from tests.job.rig import assert_same_bits_anywhere, each_block, job_of
+
+
+def over_the_wire(message):
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(message), type=type(message))
+
+
+def pairwise_sum(items):
+    while len(items) > 1:
+        items = [items[i] + items[i + 1] if i + 1 < len(items) else items[i] for i in range(0, len(items), 2)]
+    return items[0]
+
+
+@pytest.mark.parametrize("blocks", [1, 2, 3, 5, 8, 13, 120, 129, 960])
+@pytest.mark.parametrize("shape", [None, (3,)])
+def test_a_sum_is_the_same_for_any_layout_and_order_of_arrival(blocks, shape):
+    numbers, chance = np.random.default_rng(blocks), random.Random(blocks)
+    items = [numbers.normal(size=shape) * 10.0 ** chance.randint(-8, 8) for _ in range(blocks)]
+    tree, collector = Tree(blocks), Collector(blocks)
+    for workers in (1, 2, 7, 120):
+        shares = {}
+        for block in chance.sample(range(blocks), blocks):
+            shares.setdefault(chance.randrange(workers), []).append(block)
+        *early, last = [
+            collector.add(over_the_wire(contribute(tree, "sum", 0, 0, own, [items[i] for i in own], False)))
+            for own in shares.values()
+        ]
+        assert not any(early)
+        assert dumps(over_the_wire(last).value_for(0)) == dumps(pairwise_sum(items))
+
+
+def test_a_worker_sends_one_number_for_a_whole_subtree():
+    contribution = contribute(Tree(960), "sum", 0, 0, range(16, 24), [1.0] * 8, False)
+    assert contribution.values == [8.0]
+
+
+@pytest.mark.parametrize(
+    ("op", "value", "expected"),
+    [
+        ("sum", lambda i: i, 10),
+        ("sum", lambda i: 2**70, 5 * 2**70),
+        ("sum", lambda i: 1j, 5j),
+        ("sum", lambda i: 0.5, 2.5),
+        ("sum", lambda i: np.float64(1) if i == 3 else 1.0, np.float64(5)),
+        ("sum", lambda i: np.float32(0.5), np.float32(2.5)),
+        ("sum", lambda i: np.array([True, i == 0]), np.array([5, 1])),
+        ("sum", lambda i: (1, {"a": [0.5]}), (5, {"a": [2.5]})),
+        ("prod", lambda i: i + 1, 120),
+        ("min", lambda i: np.array([i, -i], "i2"), np.array([0, -4], "i2")),
+        ("max", lambda i: float(i), 4.0),
+        ("max", lambda i: math.nan if i == 1 else 1.0, math.nan),
+        ("min", lambda i: math.nan if i == 2 else 1.0, math.nan),
+        ("all", lambda i: i < 4, False),
+        ("any", lambda i: i == 4, True),
+    ],
+)
+def test_reductions_give_the_expected_value_and_type(op, value, expected):
+    for got in each_block(5, lambda block: block.allreduce(value(block.index), op)):
+        assert dumps(got) == dumps(expected)
+
+
+def test_broadcast_gather_and_allgather():
+    def calls(block):
+        return block.broadcast((block.index,), root=2), block.gather([block.index], root=1), block.allgather(None)
+
+    everyone = [None] * 3
+    assert each_block(3, calls) == [((2,), None, everyone), ((2,), [[0], [1], [2]], everyone), ((2,), None, everyone)]
+
+
+def test_a_hollow_verdict_serves_every_block_but_the_root():
+    verdict = Collector(1).add(Contribution("gather", 0, 0, 0, 1, [0], [dumps(7)]))
+    assert (verdict.only_for, verdict.value_for(0)) == (0, [7])
+    assert over_the_wire(verdict.hollow()) == Verdict(None, only_for=0)
+
+
+def test_mixed_types_and_layouts_reduce_alike_anywhere():
+    def step(block, state):
+        mixed = [0.1, np.float32(0.1), np.float64(0.1), 3, np.int8(3), True][(block.index + block.iteration) % 6]
+        grid = np.arange(12.0).reshape(3, 4) / (1 + block.index)
+        for op in ("sum", "prod", "min", "max", "any"):
+            block.emit([block.allreduce(mixed, op), block.allreduce(grid.T if block.index else grid.T.copy(), op)])
+        return block.iteration == 6
+
+    assert_same_bits_anywhere(lambda: job_of(11, step), seeds=range(4), sizes=(1, 2, 5, 11))
+
+
+@pytest.mark.parametrize(
+    ("value", "message"),
+    [
+        (lambda i: np.zeros(1 + i), r"iteration 0: one block gave an array of shape \(1,\), and another .* \(2,\)"),
+        (lambda i: np.zeros(3) if i else 0.0, "a number, and another an array"),
+        (lambda i: (1,) * (i + 1), "a tuple of 1, and another a tuple of 2"),
+        (lambda i: {i: 1}, "a dict with keys"),
+        (lambda i: 10**400 if i else 1.0, "too large"),
+    ],
+)
+def test_operands_that_do_not_match_fail_with_the_cause(value, message):
+    with pytest.raises(JobError, match=message):
+        each_block(2, lambda block: block.allreduce(value(block.index)))
+
+
+def test_only_numbers_can_be_reduced():
+    for value in ("a", b"a", None, np.array(["a"])):
+        with pytest.raises(JobError, match="allreduce takes numbers"):
+            operand(value, "sum")
+
+
+def test_workers_in_different_calls_are_named():
+    collector = Collector(2)
+    collector.add(contribute(Tree(2), "sum", 0, 4, [0], [1.0], False))
+    with pytest.raises(JobError, match=r'iteration 4: block 0 called allreduce\("sum"\), but block 1 called gather'):
+        collector.add(contribute(Tree(2), "gather", 0, 4, [1], [dumps(1)], False))
