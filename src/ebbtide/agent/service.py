@@ -8,6 +8,7 @@ import secrets
 import shutil
 import time
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -64,6 +65,7 @@ class Agent:
     async def run(self) -> machine.PowerOff:
         shutil.rmtree(self._directory / "jobs", ignore_errors=True)  # an earlier incarnation's
         (self._directory / "jobs").mkdir(mode=0o700, parents=True)
+        self._loop.set_exception_handler(self._crash)
         try:
             while not self._off.done():
                 self._beat()
@@ -103,7 +105,19 @@ class Agent:
         self._act(self._machine.gone(number, why, time.monotonic()))
 
     def _on_frame(self, frame: bytes) -> None:
-        self._act(self._machine.obey(_orders_decoder.decode(frame), time.monotonic()))
+        try:
+            orders = _orders_decoder.decode(frame)
+        except msgspec.DecodeError as error:  # the seats run on, and another controller may yet be understood
+            log.error("cannot read the controller's orders: %s", error)
+        else:
+            self._act(self._machine.obey(orders, time.monotonic()))
+
+    def _crash(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        """With an action half done, reports could no longer be trusted. Losing a machine is always safe."""
+        loop.default_exception_handler(context)
+        self._act(
+            [machine.PowerOff(f"the agent failed: {context.get('exception') or context['message']}", failed=True)]
+        )
 
     def _beat(self) -> None:
         self._act(self._machine.tick(time.monotonic()))

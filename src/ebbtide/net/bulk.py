@@ -1,7 +1,8 @@
 """Large parcels on blocking sockets, in threads, so that they flow while user code computes.
 
 A thread that wants the GIL back from a busy solver waits a whole switch interval for it. So a plain parcel is one
-system call at each end, however large. Connections authenticate as links do, among the holders of one identity.
+system call at each end, however large. Under TLS, Python moves 16 KiB a call, so the interval is shortened while such a
+parcel moves. Connections authenticate as links do, among the holders of one identity.
 """
 
 import contextlib
@@ -11,8 +12,9 @@ import queue
 import socket
 import ssl
 import struct
+import sys
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
@@ -26,6 +28,7 @@ MAX_HEADER_BYTES = 1 << 26
 MAX_BODY_BYTES = 1 << 36
 MAX_HANDSHAKES = 256  # under way at one listener; beyond that the oldest is dropped
 ALIGNMENT = 64
+TLS_SWITCH_INTERVAL_S = 1e-5
 
 _SIZES = struct.Struct("<IQ")  # of a parcel's header and body
 _MAX_PARTS_A_CALL = os.sysconf("SC_IOV_MAX")
@@ -146,7 +149,8 @@ class BulkSender:
                 self._introduce(stream)
                 while (views := self._parcels.get()) is not None:
                     cable.wait(self._machine_local)
-                    stream.write(views)
+                    with stream.moving():
+                        stream.write(views)
                     del views
         except OSError as error:
             stalled = isinstance(error, BlockingIOError | TimeoutError)
@@ -165,9 +169,36 @@ class BulkSender:
         stream.greet(handshake.seal(stream.read_greeting()))
 
 
+class _Haste:
+    """Shortens the interpreter's switch interval while any thread is inside."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._threads = 0
+
+    @contextlib.contextmanager
+    def __call__(self) -> Iterator[None]:
+        with self._lock:
+            self._threads += 1
+            if self._threads == 1:
+                self._usual_s = sys.getswitchinterval()
+                sys.setswitchinterval(TLS_SWITCH_INTERVAL_S)
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._threads -= 1
+                if self._threads == 0:
+                    sys.setswitchinterval(self._usual_s)
+
+
+_haste = _Haste()
+
+
 class _Stream:
     def __init__(self, connection: socket.socket) -> None:
         self.socket = connection
+        self.moving: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext
 
     def limit_stalls(self, seconds: float | None) -> None:
         if isinstance(self.socket, ssl.SSLSocket):
@@ -186,6 +217,7 @@ class _Stream:
         self.socket = context.wrap_socket(
             self.socket, server_side=server_name is None, server_hostname=server_name, do_handshake_on_connect=False
         )
+        self.moving = _haste
         self.socket.do_handshake()
 
     def greet(self, frame: bytes) -> None:
@@ -217,7 +249,8 @@ class _Stream:
         space = np.empty(header_size + body_size + ALIGNMENT, np.uint8)
         start = -(space.__array_interface__["data"][0] + header_size) % ALIGNMENT
         parcel = space.data[start : start + header_size + body_size]
-        self._fill(parcel)
+        with self.moving():
+            self._fill(parcel)
         return bytes(parcel[:header_size]), parcel[header_size:]
 
     def interrupt(self) -> None:

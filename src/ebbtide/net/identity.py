@@ -34,8 +34,7 @@ def tls_name(name: str) -> str:
 @functools.lru_cache(maxsize=16)
 def server_context(identity: Identity) -> ssl.SSLContext:
     """Presents the identity's certificate. Shared between callers: do not change it."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context = _context(ssl.PROTOCOL_TLS_SERVER)
     context.num_tickets = 0  # nobody resumes a session
     _present(context, identity)
     return context
@@ -47,11 +46,18 @@ def client_context(ca_pem: str, identity: Identity | None = None) -> ssl.SSLCont
 
     Connect with `server_hostname=tls_name(name)`, or to one of the hosts that the certificate was issued for.
     """
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context = _context(ssl.PROTOCOL_TLS_CLIENT)
     context.load_verify_locations(cadata=ca_pem)
     if identity is not None:
         _present(context, identity)
+    return context
+
+
+def _context(side: int) -> ssl.SSLContext:
+    context = ssl.SSLContext(side)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # A new leader shakes hands with the whole fleet at once, and some OpenSSL builds take 7 times as long on X25519.
+    context.set_ecdh_curve("prime256v1")
     return context
 
 
