@@ -9,6 +9,7 @@ import gc
 import importlib
 import os
 import pkgutil
+import selectors
 import signal
 import socket
 import sys
@@ -44,6 +45,7 @@ from ebbtide.store.blobs import DirectorySpec
 OOM_SCORE = 500  # when memory runs out, the kernel should take a job's process before the agent
 
 Entry = Callable[[Seat], None]
+_Request = tuple[bytes, list[int]]  # an encoded Fork, and its files
 
 
 def run_base(channel: socket.socket) -> NoReturn:
@@ -138,18 +140,23 @@ def _fork_on_request(channel: socket.socket) -> tuple[Fork, socket.socket, list[
     _flush()
     tell(channel, Ready())
     while True:
-        message, files, _, _ = socket.recv_fds(channel, MAX_MESSAGE_BYTES, 3)
-        if not message:
-            _exit(0)
+        requests = _receive_requests(channel)
         if os.fork() == 0:
             break
-        for file in files:
-            os.close(file)
-    # Forking twice makes an orphan, which the agent adopts. It then hears of the process's end from the kernel itself.
+        _close_files(requests)
+    # This go-between forks the new processes and exits. The agent adopts the orphans, and so hears of their ends from
+    # the kernel itself.
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     channel.close()
-    if os.fork():
-        os._exit(0)
+    while True:
+        if not requests:
+            os._exit(0)
+        request = requests.pop(0)
+        if os.fork() == 0:
+            break
+        _close_files([request])
+    _close_files(requests)
+    message, files = request
     own_channel, output, *others = files
     os.set_inheritable(own_channel, False)
     os.dup2(output, 1)
@@ -158,6 +165,25 @@ def _fork_on_request(channel: socket.socket) -> tuple[Fork, socket.socket, list[
     # Line by line, so that what a killed process has printed is not lost in its buffers.
     sys.stdout, sys.stderr = (open(fd, "w", 1, "utf-8", "backslashreplace", closefd=False) for fd in (1, 2))  # noqa: SIM115
     return msgspec.msgpack.decode(message, type=Fork), socket.socket(fileno=own_channel), others
+
+
+def _receive_requests(channel: socket.socket) -> list[_Request]:
+    """Waits for one, and takes with it all that are queued: a go-between costs more than the process that it forks."""
+    requests: list[_Request] = []
+    with selectors.PollSelector() as selector:
+        selector.register(channel, selectors.EVENT_READ)
+        while not requests or selector.select(0):
+            message, files, _, _ = socket.recv_fds(channel, MAX_MESSAGE_BYTES, 3)
+            if not message:
+                _exit(0)
+            requests.append((message, files))
+    return requests
+
+
+def _close_files(requests: list[_Request]) -> None:
+    for _, files in requests:
+        for file in files:
+            os.close(file)
 
 
 @contextlib.contextmanager
