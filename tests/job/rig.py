@@ -1,6 +1,8 @@
 """Runs a job on several engines whose blocks move at every boundary, as workers would, but in one process."""
 
 import random
+import shutil
+import subprocess
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, closing
@@ -13,6 +15,15 @@ from ebbtide.job.engine import Engine, Stage
 from ebbtide.job.local import decode_outputs, perform
 
 EXAMPLES = Path(ebbtide.__file__).with_name("examples")
+
+
+def build_native(folder):
+    """Build the compiled example with the command that its docstring gives, and return its target."""
+    for name in ("native.py", "native.c"):
+        shutil.copy(EXAMPLES / name, folder)
+    (command,) = [line for line in (EXAMPLES / "native.py").read_text().splitlines() if line.startswith("    cc ")]
+    subprocess.run(command.split(), cwd=folder, check=True)
+    return f"{folder}/native.py:Poisson"
 
 
 def job_of(blocks, step, setup=lambda block: {}, **hooks):

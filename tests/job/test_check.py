@@ -86,9 +86,12 @@ def test_a_static_variable_in_a_shipped_library_is_caught(checked, tmp_path):
     assert (difference.block, difference.iteration) == (5, 3)
 
 
-def test_faults_of_the_plain_run_are_raised(checked, tmp_path):
+def test_faults_of_the_plain_run_are_raised(checked, tmp_path, monkeypatch):
     with pytest.raises(JobError, match=r"block 5 cannot be moved or saved after iteration 2.*share memory"):
         checked("state['row'] = u[0] if mine else None")
     (tmp_path / "table.csv").write_text("1")
+    monkeypatch.chdir(tmp_path)
+    reads = "pathlib.Path('table.csv').read_text()"
     with pytest.raises(JobError, match=r"No such file.*table\.csv"):
-        checked("pathlib.Path(__file__).with_name('table.csv').read_text()")
+        checked(reads)
+    assert checked(reads, include=["table.csv"]).ok

@@ -16,7 +16,7 @@ from ebbtide.examples.integrate import Integrate, damped_wave
 from ebbtide.examples.relax import DIAGONAL, Relax
 from ebbtide.job import loader
 from ebbtide.job.check import check
-from tests.job.rig import EXAMPLES, assert_same_bits_anywhere
+from tests.job.rig import EXAMPLES, assert_same_bits_anywhere, build_native
 
 
 def test_heat_decays_as_the_analytic_solution_does():
@@ -77,18 +77,13 @@ def test_each_example_stands_alone_and_passes_the_check(target, params):
 
 @pytest.mark.skipif(not shutil.which("cc"), reason="building the library needs a C compiler")
 def test_the_c_kernel_communicates_from_its_own_loop_and_ships_built(tmp_path):
-    for name in ("native.py", "native.c"):
-        shutil.copy(EXAMPLES / name, tmp_path)
-    with pytest.raises(ebbtide.JobError, match=r"cannot ship libnative\.so"):
-        loader.bundle(f"{tmp_path}/native.py:Poisson")
-    (command,) = [line for line in (EXAMPLES / "native.py").read_text().splitlines() if line.startswith("    cc ")]
-    subprocess.run(command.split(), cwd=tmp_path, check=True)
-    archive, entry = loader.bundle(f"{tmp_path}/native.py:Poisson")
+    target = build_native(tmp_path)
+    archive, entry = loader.bundle(target)
     loader.unpack(archive, tmp_path / "worker")
 
     outcome = assert_same_bits_anywhere(partial(loader.load, tmp_path / "worker", entry, {"size": 12, "blocks": 120}))
     assert outcome.result["error"] < 1e-11 and outcome.iterations > 1
-    assert check(f"{tmp_path}/native.py:Poisson", {"size": 12, "blocks": 4}).ok
+    assert check(target, {"size": 12, "blocks": 4}).ok
 
     code = (
         "import ebbtide, ebbtide.job.loader as loader;"

@@ -9,7 +9,7 @@ import tempfile
 import time
 import zipfile
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, chdir, closing, contextmanager
 from io import BytesIO
 from itertools import count
 from pathlib import Path
@@ -60,7 +60,8 @@ class _Worker(Engine):
         sys.modules.update(self._modules)
         before = len(sys.modules)
         try:
-            yield
+            with chdir(self._folder):  # as on a worker, so that a relative path finds only what was shipped
+                yield
         finally:
             if len(sys.modules) != before or not self._modules:
                 self._modules = {name: module for name, module in sys.modules.copy().items() if self._holds(module)}
