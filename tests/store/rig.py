@@ -34,7 +34,9 @@ class Rig:
         self.members = [member for member in self.stores.members if member.name.startswith(kind)]
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         for member in self.members:
-            member.settings.write_bytes(msgspec.json.encode(msgspec.json.decode(member.settings.read_bytes()) | settings))
+            member.settings.write_bytes(
+                msgspec.json.encode(msgspec.json.decode(member.settings.read_bytes()) | settings)
+            )
 
     def start(self, *numbers: int, flags: tuple[str, ...] = (), without: str = "") -> None:
         """`without` is Python that runs first, to take a safety rule out."""
@@ -66,7 +68,9 @@ class Rig:
                 self.signal(number, signal.SIGKILL)
         for number in numbers:
             self.processes.pop(number).wait()
-            subprocess.run(["flock", self.members[number].settings.parent, "true"], check=True)  # the server is gone too
+            subprocess.run(
+                ["flock", self.members[number].settings.parent, "true"], check=True
+            )  # the server is gone too
 
     def empty_disk(self, number: int) -> None:
         shutil.rmtree(self.members[number].data)

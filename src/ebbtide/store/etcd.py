@@ -23,7 +23,7 @@ import msgspec
 from msgspec import Struct
 
 from ebbtide.store import gateway
-from ebbtide.store.gateway import Pair, Transaction
+from ebbtide.store.gateway import Pair, TooLargeError, Transaction
 from ebbtide.store.records import DeposedError, EtcdSpec, Leadership, RecordsError
 from ebbtide.store.steps import prefix_end, split
 
@@ -77,7 +77,9 @@ class _Members:
         self._session: aiohttp.ClientSession | None = None
         self._complained = float("-inf")
 
-    async def transact(self, compare: list[Operation], success: list[Operation], failure: list[Operation]) -> Transaction:
+    async def transact(
+        self, compare: list[Operation], success: list[Operation], failure: list[Operation]
+    ) -> Transaction:
         """Retries until answered or cancelled, so the transaction must be safe to repeat."""
         self._session = session = self._session or gateway.open_session(self._context)
         request = {"compare": compare, "success": success, "failure": failure}
@@ -87,6 +89,8 @@ class _Members:
             seconds = min(ATTEMPT_S * (1 + attempt // count), LONGEST_ATTEMPT_S)
             try:
                 return await gateway.call(session, self._endpoints[member], "kv/txn", request, Transaction, seconds)
+            except TooLargeError:
+                raise
             except RecordsError as error:
                 if self._current == member:
                     self._current = (member + 1) % count
@@ -174,11 +178,16 @@ class _Spell:
 
     async def load(self, prefix: str) -> dict[str, bytes]:
         start = self._records + prefix.encode()
-        end, found = prefix_end(start), {}
+        end, limit = prefix_end(start), PAGE
+        found: dict[str, bytes] = {}
         async with self._turn:  # we are the only writer, so the pages agree with each other
             while True:
-                reply = await self._transact([], [_get(start, range_end=end, limit=PAGE)])
-                page = reply.ranges[0]
+                try:
+                    page = (await self._transact([], [_get(start, range_end=end, limit=limit)])).ranges[0]
+                except TooLargeError:
+                    limit = max(limit // 4, 1)
+                    continue
+                limit = min(2 * limit, PAGE)
                 found |= {pair.key.removeprefix(self._records).decode(): pair.value for pair in page.kvs}
                 if not page.more:
                     return found

@@ -13,6 +13,10 @@ from ebbtide.store.records import RecordsError
 T = TypeVar("T")
 
 
+class TooLargeError(RecordsError):
+    """The gateway carries no reply above 4 MiB."""
+
+
 class Header(Struct):
     member_id: int = 0
     raft_term: int = 0
@@ -61,14 +65,23 @@ def open_session(context: ssl.SSLContext) -> aiohttp.ClientSession:
 
 
 async def call(
-    session: aiohttp.ClientSession, endpoint: str, method: str, request: Mapping[str, Any], reply: type[T], seconds: float
+    session: aiohttp.ClientSession,
+    endpoint: str,
+    method: str,
+    request: Mapping[str, Any],
+    reply: type[T],
+    seconds: float,
 ) -> T:
     """One attempt on one member."""
     timeout = aiohttp.ClientTimeout(total=seconds, ceil_threshold=float("inf"))
     try:
-        async with session.post(f"{endpoint}/v3/{method}", data=msgspec.json.encode(request), timeout=timeout) as answer:
+        async with session.post(
+            f"{endpoint}/v3/{method}", data=msgspec.json.encode(request), timeout=timeout
+        ) as answer:
             body = await answer.read()
         if answer.status != 200:
+            if b"larger than max" in body:
+                raise TooLargeError(f"{endpoint}: the reply is too large")
             raise RecordsError(f"{endpoint} answered {answer.status}: {body[:200].decode(errors='replace')}")
         return msgspec.json.decode(body, type=reply, strict=False)  # 64-bit numbers come as strings
     except TimeoutError:

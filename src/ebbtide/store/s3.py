@@ -53,11 +53,11 @@ class S3Blobs:
     def get(self, key: str, offset: int = 0, length: int | None = None) -> Buffer:
         check_range(offset, length)
         check_key(key)
-        if not length:  # only the object's size can tell what to fetch, or whether an empty range exists
+        if not length or length > REQUEST_BYTES:  # otherwise the one request tells the size as well
             size = self._size(key)
-            if offset > size:
+            if offset + (length or 0) > size:
                 raise MissingBlobError(f"{key} has only {size} bytes")
-            length = size - offset if length is None else 0
+            length = size - offset if length is None else length
         body = np.empty(length, np.uint8)
         for start in range(0, length, REQUEST_BYTES):
             wanted = min(REQUEST_BYTES, length - start)
@@ -67,13 +67,14 @@ class S3Blobs:
     def keys(self, prefix: str) -> list[str]:
         folder = check_prefix(prefix)
         return self._anywhere(
-            f"list {prefix}", lambda store: sorted(entry["path"] for page in obstore.list(store, folder) for entry in page)
+            f"list {prefix}",
+            lambda store: sorted(entry["path"] for page in obstore.list(store, folder) for entry in page),
         )
 
     def delete(self, keys: Sequence[str]) -> None:
         checked = [check_key(key) for key in keys]
         if checked:
-            self._anywhere("delete", lambda store: obstore.delete(store, checked))
+            self._anywhere("delete", lambda store: _delete(store, checked))
 
     def _size(self, key: str) -> int:
         def head(store: S3Store) -> int:
@@ -136,6 +137,18 @@ class S3Blobs:
                 },
             )
         return self._stores[endpoint]
+
+
+def _delete(store: S3Store, keys: Sequence[str]) -> None:
+    """Unlike S3, Garage calls a missing key an error, and that one error hides how the rest of the batch fared."""
+    try:
+        obstore.delete(store, keys)
+    except BaseError as error:
+        if "NoSuchKey" not in str(error):
+            raise
+        if len(keys) > 1:
+            for key in keys:
+                _delete(store, [key])
 
 
 def _slices(views: Sequence[memoryview]) -> Iterator[bytes]:

@@ -42,7 +42,11 @@ class LaunchError(Exception):
 def write_certificates(folder: Path, identity: Identity) -> list[Path]:
     """Returns the files of the authority, the certificate and the key."""
     disk.make_folder(folder)
-    files = {folder / "ca.pem": identity.ca_pem, folder / "cert.pem": identity.cert_pem, folder / "key.pem": identity.key_pem}
+    files = {
+        folder / "ca.pem": identity.ca_pem,
+        folder / "cert.pem": identity.cert_pem,
+        folder / "key.pem": identity.key_pem,
+    }
     for path, text in files.items():
         if not path.exists() or path.read_text() != text:
             disk.replace(path, text.encode())
@@ -94,6 +98,19 @@ class Launcher(Generic[S]):
                 await asyncio.sleep(0.2 * 2**self.failed_starts)
         raise LaunchError(f"{self.program} failed {FAILED_STARTS} times in a row; its own messages are above")
 
+    @property
+    def disk_seems_unusable(self) -> bool:
+        """This is the third start in a row, and the server has not served yet."""
+        return self.failed_starts == 3
+
+    def set_aside(self, folder: Path) -> None:
+        """Only once the other two members are known to hold all that it did."""
+        if folder.exists():
+            discarded = folder.with_suffix(".discarded")
+            log.warning("%s cannot run on %s; moving it to %s, and starting afresh", self.program, folder, discarded)
+            shutil.rmtree(discarded, ignore_errors=True)
+            folder.rename(discarded)
+
     def tell(self, detail: str, *, ready: bool = False) -> None:
         if (now := Standing(ready, detail)) != self.standing:
             self.standing = now
@@ -103,7 +120,9 @@ class Launcher(Generic[S]):
         """None if that member's launcher does not answer."""
         try:
             timeout = aiohttp.ClientTimeout(total=seconds)
-            async with self.session.get(f"{peer.launcher_url}/{question}", timeout=timeout, raise_for_status=True) as got:
+            async with self.session.get(
+                f"{peer.launcher_url}/{question}", timeout=timeout, raise_for_status=True
+            ) as got:
                 return msgspec.json.decode(await got.read(), type=reply)
         except (aiohttp.ClientError, OSError):
             return None

@@ -84,7 +84,9 @@ def plan_stores(
         for peer in plan.etcd + plan.garage
         for folder in [directory / peer.name]
     ]
-    return Stores(EtcdSpec([peer.client_url for peer in plan.etcd], ca, certificate, key), plan.blobs, members, plan.identity)
+    return Stores(
+        EtcdSpec([peer.client_url for peer in plan.etcd], ca, certificate, key), plan.blobs, members, plan.identity
+    )
 
 
 def _write_members(directory: Path, hosts: Sequence[str], first_port: int, programs: Path | None) -> _Plan:

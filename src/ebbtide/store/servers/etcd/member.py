@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import shutil
 import sys
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Any, TypeVar
@@ -64,8 +63,8 @@ class EtcdMember(Launcher[EtcdSettings]):
                 self.tell(verdict.reason)
             elif await self._catch_up_others():
                 self.tell("starting: both other members hold every confirmed write")
-                if self.failed_starts == 3:
-                    self._set_disk_aside()
+                if self.disk_seems_unusable:
+                    self.set_aside(self.data / "member")
                 return True
             await asyncio.sleep(POLL_S)
 
@@ -81,19 +80,14 @@ class EtcdMember(Launcher[EtcdSettings]):
             before = await asyncio.gather(*map(self._status, others))
             for leader, status, follower in zip(others, before, reversed(before), strict=True):
                 if status.leads:
-                    await self._call(leader, "maintenance/transfer-leadership", {"targetID": str(follower.header.member_id)}, dict)
+                    await self._call(
+                        leader, "maintenance/transfer-leadership", {"targetID": str(follower.header.member_id)}, dict
+                    )
                     after = await asyncio.gather(*map(self._read, others))
                     return all(read.header.raft_term > status.raft_term for read in after)
         except RecordsError as error:
             log.debug("%s", error)
         return False
-
-    def _set_disk_aside(self) -> None:
-        """etcd has twice failed to run on it, and the other two hold all that it did."""
-        if (self.data / "member").exists():
-            log.warning("moving the unusable %s/member to member.discarded, and starting afresh", self.data)
-            shutil.rmtree(self.data / "member.discarded", ignore_errors=True)
-            (self.data / "member").rename(self.data / "member.discarded")
 
     async def _tend(self) -> None:
         while True:
@@ -113,12 +107,18 @@ class EtcdMember(Launcher[EtcdSettings]):
         """Compaction frees pages inside the file. Only defragmenting gives them back, and lifts a full store's alarm."""
         me = self.settings.me
         status = await self._status(me)
-        if status.db_size - status.db_size_in_use > max(self.settings.defragment_above_bytes, status.db_size // 2):
-            log.info("defragmenting: %d of %d bytes are in use", status.db_size_in_use, status.db_size)
+        full = any("NOSPACE" in error for error in status.errors)
+        # A full store takes no writes, and without them its count of free pages is stale.
+        if full or status.db_size - status.db_size_in_use > max(
+            self.settings.defragment_above_bytes, status.db_size // 2
+        ):
+            log.info("defragmenting a file of %d bytes%s", status.db_size, ", since etcd is full" if full else "")
             await gateway.call(self.session, me.client_url, "maintenance/defragment", {}, dict, 120)
-        elif status.errors and status.db_size < self.settings.quota_bytes // 2:
+        if full and (await self._status(me)).db_size < 0.75 * self.settings.quota_bytes:
             lift = {"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": str(status.header.member_id)}
             await self._call(me, "maintenance/alarm", lift, dict)
+        elif full:
+            await asyncio.sleep(self.settings.keep_history_s)  # until the next compaction
 
     async def _status(self, peer: Peer) -> Status:
         return await self._call(peer, "maintenance/status", {}, Status)

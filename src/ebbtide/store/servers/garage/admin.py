@@ -39,6 +39,15 @@ class Worker(Struct, rename="camel"):
     queue_length: int | None = None
 
 
+class Bucket(Struct, rename="camel"):
+    id: str
+    local_aliases: list[object]
+
+
+class _Key(Struct):
+    buckets: list[Bucket]
+
+
 class _ByNode(Struct):
     success: dict[str, msgspec.Raw]
     error: dict[str, str]
@@ -110,8 +119,13 @@ class Admin:
         errors = msgspec.json.decode(await self._here("ListBlockErrors", None))
         return sum(error["refcount"] > 0 for error in errors)
 
-    async def bucket_id(self, name: str) -> str:
-        return str(msgspec.json.decode(await self.call("GetBucketInfo", globalAlias=name))["id"])
+    async def named_buckets(self) -> list[Bucket]:
+        buckets = msgspec.json.decode(await self.call("ListBuckets"), type=list[Bucket])
+        return [bucket for bucket in buckets if bucket.local_aliases]
+
+    async def buckets(self, access_key: str) -> list[Bucket]:
+        """Those that the key may use. Raises `LookupError` if there is no such key."""
+        return msgspec.json.decode(await self.call("GetKeyInfo", id=access_key), type=_Key).buckets
 
     async def _here(self, name: str, body: object) -> msgspec.Raw:
         reply = msgspec.json.decode(await self.call(name, body, node="self"), type=_ByNode)

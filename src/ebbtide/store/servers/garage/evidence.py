@@ -12,7 +12,8 @@ from dataclasses import dataclass, field
 
 from msgspec import Struct
 
-TABLES = frozenset({"object", "version", "block_ref", "bucket_v2", "bucket_alias", "key"})
+# All that Garage syncs on request. Global bucket names are not among them, so our bucket is named by its key alone.
+TABLES = frozenset({"object", "version", "block_ref", "bucket_v2", "key"})
 
 _BEGUN = re.compile(r"(\w+): Adding full sync for")
 _FAILED = re.compile(r"\((\w+)\) Sync error with")
@@ -20,8 +21,9 @@ _COMPLETED = re.compile(r"(\w+): Completed full sync for")
 
 
 class Report(Struct, frozen=True):
-    life: str  # new each time that Garage starts; empty while it is not running
-    current: bool  # both other nodes have pushed their tables to it in this life
+    life: str = ""  # new each time that Garage starts; empty while it is not running
+    current: bool = False  # both other nodes have pushed their tables to it in this life
+    lacks_layout: bool = False  # it has looked, and has none
 
 
 @dataclass(frozen=True)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import os
 import secrets
@@ -10,6 +11,8 @@ import time
 from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
 from typing import Any
+
+import msgspec
 
 from ebbtide.net.identity import server_context
 from ebbtide.store import disk
@@ -40,7 +43,7 @@ class GarageNode(Launcher[GarageSettings]):
         self._admin = Admin(f"{sockets}/{admin.ADMIN_SOCKET}", self._token)
         self._front = Front(f"{sockets}/{admin.S3_SOCKET}", self)
         self._ids = dict(zip(settings.peers, settings.node_ids, strict=True))
-        self._report = Report("", False)
+        self._report = Report()
         self._asked_at: float | None = None  # when Garage was asked a question that it has yet to answer
         self._push = Push()
         self._pushing = asyncio.Lock()
@@ -60,6 +63,8 @@ class GarageNode(Launcher[GarageSettings]):
 
     async def live(self) -> None:
         settings, meta = self.settings, self.data / "meta"
+        if self.disk_seems_unusable and all(report and report.current for report in await self._reports()):
+            self.set_aside(meta)
         disk.make_folder(meta)
         disk.replace(meta / "node_key", bytes.fromhex(settings.node_seed + settings.node_ids[settings.index]))
         disk.replace(meta / "node_key.pub", bytes.fromhex(settings.node_ids[settings.index]))
@@ -69,7 +74,10 @@ class GarageNode(Launcher[GarageSettings]):
         try:
             await self.supervise(["-c", "garage.toml", "server"], environment, self._on_line, self._tend)
         finally:
-            self._report, self._push.failed = Report("", False), True
+            self._report, self._push.failed = Report(), True
+
+    async def _reports(self) -> list[Report | None]:
+        return await asyncio.gather(*(self.ask(peer, "report", Report, SILENT_S) for peer in self.settings.others))
 
     def _on_line(self, line: str) -> None:
         self._push.observe(line)
@@ -162,7 +170,7 @@ class GarageNode(Launcher[GarageSettings]):
             if not self.accept_loss:
                 for peer in self.settings.others:
                     await self._until(
-                        lambda peer=peer: self.ask(peer, "push", bool, PUSH_S),  # type: ignore[misc]
+                        functools.partial(self.ask, peer, "push", bool, PUSH_S),
                         f"waiting for {peer.name} to push its tables here, which needs all three nodes",
                     )
                 self._report = Report(self._report.life, True)
@@ -172,8 +180,9 @@ class GarageNode(Launcher[GarageSettings]):
             while True:
                 await asyncio.sleep(ABANDONED_UPLOAD_S / 6)
                 with contextlib.suppress(GarageError, LookupError):
-                    bucket = await self._admin.bucket_id(self.settings.bucket)
-                    await self._admin.call("CleanupIncompleteUploads", {"bucketId": bucket, "olderThanSecs": ABANDONED_UPLOAD_S})
+                    for bucket in await self._admin.buckets(self.settings.access_key):
+                        abandoned = {"bucketId": bucket.id, "olderThanSecs": ABANDONED_UPLOAD_S}
+                        await self._admin.call("CleanupIncompleteUploads", abandoned)
 
     async def _until(self, step: Callable[[], Awaitable[bool | None]], waiting: str) -> None:
         self.tell(waiting)
@@ -181,7 +190,7 @@ class GarageNode(Launcher[GarageSettings]):
             try:
                 if await step():
                     return
-            except (GarageError, LookupError) as error:
+            except (GarageError, LookupError, OSError) as error:
                 if attempt > 20:
                     self.tell(f"{waiting} ({error})")
             await asyncio.sleep(POLL_S if attempt < 100 else 1.0)
@@ -206,33 +215,38 @@ class GarageNode(Launcher[GarageSettings]):
                 await asyncio.sleep(1.0 if self.standing.ready else 2 * POLL_S)
 
     async def _lay_out(self) -> bool:
-        """The layout never varies, so making it again on an emptied disk gives the one that the others have."""
+        """Made only if no node has one: made twice, it comes out differently, and Garage cannot merge the two."""
         cluster = await self._admin.cluster()
-        if not cluster.layout_version:
+        self._report = msgspec.structs.replace(self._report, lacks_layout=not cluster.layout_version)
+        if cluster.layout_version:
+            for unsynced in ("meta/cluster_layout", "meta/data_layout", "meta", "blocks/garage-marker", "blocks", "."):
+                await asyncio.to_thread(disk.sync, self.data / unsynced)
+            return True
+        founder = self.settings.index == 0 and all(map(cluster.connected, self.settings.node_ids))
+        if founder and all(report and report.lacks_layout for report in await self._reports()):
             roles = [{"id": self._ids[p], "zone": p.name, "capacity": 1 << 40, "tags": []} for p in self.settings.peers]
-            if self.settings.index == 0 and all(map(cluster.connected, self.settings.node_ids)):
-                await self._admin.call("UpdateClusterLayout", {"roles": roles})
-                await self._admin.call("ApplyClusterLayout", {"version": 1})
-        return cluster.layout_version > 0
+            await self._admin.call("UpdateClusterLayout", {"roles": roles})
+            await self._admin.call("ApplyClusterLayout", {"version": 1})
+        return False
 
     async def _make_bucket(self) -> bool:
         """Only after the tables have come, or an emptied node would make a second bucket of the same name."""
-        settings = self.settings
-        if settings.index == 0:
-            try:
-                await self._admin.bucket_id(settings.bucket)
-            except LookupError:
-                await self._admin.call("CreateBucket", {"globalAlias": settings.bucket})
-            try:
-                await self._admin.call("GetKeyInfo", id=settings.access_key)
-            except LookupError:
-                await self._admin.call("ImportKey", {"accessKeyId": settings.access_key, "secretAccessKey": settings.secret_key})
-        bucket = await self._admin.bucket_id(settings.bucket)
-        if bucket.encode() in await self._admin.call("GetKeyInfo", id=settings.access_key):
+        settings, key = self.settings, {"accessKeyId": self.settings.access_key}
+        try:
+            buckets = await self._admin.buckets(settings.access_key)
+        except LookupError:
+            buckets = None
+        if buckets:
             return True
-        if settings.index == 0:
-            grant = {"bucketId": bucket, "accessKeyId": settings.access_key, "permissions": {"read": True, "write": True}}
-            await self._admin.call("AllowBucketKey", grant)
+        if settings.index != 0:
+            return False
+        if buckets is None:
+            await self._admin.call("ImportKey", key | {"secretAccessKey": settings.secret_key})
+        elif not (named := await self._admin.named_buckets()):
+            await self._admin.call("CreateBucket", {"localAlias": key | {"alias": settings.bucket}})
+        else:
+            rights = {"bucketId": named[0].id, "permissions": {"read": True, "write": True}}
+            await self._admin.call("AllowBucketKey", key | rights)
         return False
 
     async def _fetch_blocks(self) -> bool:

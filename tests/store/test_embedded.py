@@ -1,0 +1,111 @@
+"""What is peculiar to the directory and to SQLite."""
+
+import asyncio
+import contextlib
+import os
+import sqlite3
+import subprocess
+import sys
+import threading
+
+import pytest
+
+from ebbtide.store import sqlite
+from ebbtide.store.blobs import BlobsError, DirectorySpec, open_blobs
+from ebbtide.store.records import DeposedError, RecordsError, SqliteSpec, open_records
+
+
+def test_a_put_syncs_the_file_before_naming_it_and_then_every_folder(tmp_path, monkeypatch):
+    blobs, synced = open_blobs(DirectorySpec(str(tmp_path))), []
+    monkeypatch.setattr(os, "fsync", lambda fd: synced.append(os.readlink(f"/proc/self/fd/{fd}")))
+    blobs.put("a/b/c", [b"x"])
+    assert synced[0].startswith(f"{tmp_path}/.drafts/")
+    assert synced[1:] == [f"{tmp_path}/a/b", f"{tmp_path}/a", str(tmp_path)]
+
+
+def test_a_dead_writers_draft_and_empty_folders_are_collected(tmp_path):
+    blobs = open_blobs(DirectorySpec(str(tmp_path)))
+    blobs.put("a/b/c", [b"x"])
+    for name in ("dead", "live"):
+        (tmp_path / ".drafts" / name).write_bytes(b"half")
+    os.utime(tmp_path / ".drafts/dead", (0, 0))
+    blobs.delete(["a/b/c"])
+    assert sorted(str(path.relative_to(tmp_path)) for path in tmp_path.rglob("*")) == [".drafts", ".drafts/live"]
+
+
+def test_a_full_disk_is_an_error_that_leaves_nothing(tmp_path):
+    script = f"""
+import resource
+from ebbtide.store.blobs import *
+resource.setrlimit(resource.RLIMIT_FSIZE, (1000, 1000))
+try:
+    open_blobs(DirectorySpec({str(tmp_path)!r})).put("a/b", [bytes(100_000)])
+except BlobsError as error:
+    print(error)
+"""
+    assert "cannot write a/b" in subprocess.check_output([sys.executable, "-c", script], text=True)
+    assert [path for path in tmp_path.rglob("*") if path.is_file()] == []
+
+
+def test_a_folder_that_is_gone_is_unreachable_and_hides_nothing(tmp_path):
+    spec = DirectorySpec(str(tmp_path / "blobs"))
+    blobs = open_blobs(spec)
+    blobs.put("a/b", [b"x"])
+    (tmp_path / "blobs").rename(tmp_path / "away")
+    for call in (lambda: blobs.get("a/b"), lambda: blobs.keys("a/"), lambda: blobs.put("a/c", [])):
+        with pytest.raises(BlobsError):
+            call()
+    (tmp_path / "away").rename(tmp_path / "blobs")
+    assert bytes(blobs.get("a/b")) == b"x"
+
+
+async def test_a_leader_stuck_inside_a_transaction_is_succeeded(tmp_path, monkeypatch):
+    spec, stuck, released = SqliteSpec(str(tmp_path), lease_s=0.3), threading.Event(), threading.Event()
+    first, second = open_records(spec), open_records(spec)
+    old = await first.lead("old")
+    await old.commit({"key": b"confirmed"})
+
+    def stall_after_writing():
+        yield [("key", b"late")]
+        stuck.set()
+        released.wait()
+
+    monkeypatch.setattr(sqlite, "split", lambda _: stall_after_writing())
+    late = asyncio.create_task(old.commit({}))
+    await asyncio.to_thread(stuck.wait)
+    monkeypatch.undo()
+    old._heart.cancel()  # a paused process stops beating too
+    try:
+        new = await second.lead("new")
+        await new.commit({"other": b"new"})
+    finally:
+        released.set()
+    with pytest.raises(DeposedError):
+        await late
+    assert await new.load("") == {"key": b"confirmed", "other": b"new"}
+    await first.close()
+    await second.close()
+    assert sorted(os.listdir(tmp_path)) == ["2.claim", "2.sqlite"]
+
+
+async def test_a_lone_controller_does_not_wait_out_the_lease(tmp_path):
+    script = f"""
+import asyncio, os
+from ebbtide.store.records import *
+async def main():
+    await (await open_records(SqliteSpec({str(tmp_path)!r})).lead("first")).commit({{"key": b"kept"}})
+    os._exit(0)
+asyncio.run(main())
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)
+    records = open_records(SqliteSpec(str(tmp_path), lease_s=1e9))
+    assert await (await records.lead("second")).load("") == {"key": b"kept"}
+    await records.close()
+
+
+async def test_records_of_another_format_are_refused_and_kept(tmp_path):
+    with contextlib.closing(sqlite3.connect(tmp_path / "4.sqlite")) as database:
+        database.execute("PRAGMA user_version = 9")
+    with pytest.raises(RecordsError, match="format 9"):
+        await open_records(SqliteSpec(str(tmp_path))).lead("only")
+    assert (tmp_path / "4.sqlite").exists()

@@ -1,0 +1,243 @@
+"""Faults in real etcd members."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import ssl
+import subprocess
+from collections.abc import AsyncIterator
+from typing import Any
+
+import msgspec
+import pytest
+
+from ebbtide.net.authority import Authority
+from ebbtide.store import gateway
+from ebbtide.store.records import DeposedError, Leadership, RecordsError, open_records
+from ebbtide.store.servers.etcd import wal
+from ebbtide.store.servers.launcher import write_certificates
+from tests.store.rig import PATIENCE_S, Rig, eventually, running
+
+NO_ADMISSION = """
+from ebbtide.store.servers.etcd import admission
+admission.decide = lambda me, reports: admission.Start("plain etcd")
+"""
+
+
+@contextlib.asynccontextmanager
+async def leading(rig: Rig, **changes: Any) -> AsyncIterator[Leadership]:
+    records = open_records(msgspec.structs.replace(rig.stores.records, **changes))
+    try:
+        yield await asyncio.wait_for(records.lead("test"), PATIENCE_S)
+    finally:
+        await records.close()
+
+
+async def write(rig: Rig, key: str) -> None:
+    async with leading(rig) as spell:
+        await spell.commit({key: b"confirmed"})
+
+
+async def keys(rig: Rig) -> set[str]:
+    async with leading(rig) as spell:
+        return set(await spell.load(""))
+
+
+async def call(rig: Rig, number: int, method: str, request: dict, reply: type = dict, identity: Any = None) -> Any:
+    spec = rig.stores.records
+    context = ssl.create_default_context(cafile=spec.ca_file)
+    if identity != ():
+        context.load_cert_chain(*identity or (spec.cert_file, spec.key_file))
+    async with gateway.open_session(context) as session:
+        return await gateway.call(session, spec.endpoints[number], method, request, reply, 10)
+
+
+async def etcd_leader(rig: Rig) -> int:
+    statuses = [await call(rig, number, "maintenance/status", {}, gateway.Status) for number in range(3)]
+    return next(number for number, status in enumerate(statuses) if status.leads)
+
+
+async def forget_a_write(rig: Rig, how: str) -> None:
+    """Members 0 and 1 confirm a write that 2 misses. Then the power fails, and 1 loses its copy."""
+    await write(rig, "early")
+    await asyncio.sleep(0.3)  # for every member's log to have it
+    rig.copy_disk(1)
+    rig.kill(2)
+    await write(rig, "late")
+    rig.kill(0, 1)
+    rig.spoil_disk(1, how)
+
+
+@pytest.mark.parametrize("how", ["empty", "old"])
+async def test_without_the_rule_a_confirmed_write_is_lost(tmp_path, how):
+    with running(tmp_path, "etcd") as rig:
+        await forget_a_write(rig, how)
+        rig.start(1, 2, without=NO_ADMISSION)
+        rig.ready(1, 2)
+        assert await keys(rig) == {"early"}
+
+
+@pytest.mark.parametrize("how", ["empty", "old"])
+async def test_a_forgetful_member_waits_for_the_one_that_remembers(tmp_path, how):
+    with running(tmp_path, "etcd") as rig:
+        await forget_a_write(rig, how)
+        rig.start(1, 2)
+        rig.says(1, "waiting for etcd-0: without all three")
+        rig.says(2, "waiting for etcd-0: without all three")
+        rig.start(0)
+        rig.ready()
+        rig.kill(0)  # so only the two that lacked the write can answer
+        assert await keys(rig) == {"early", "late"}
+
+
+async def test_disks_are_lost_one_after_another_under_a_working_controller(tmp_path):
+    with running(tmp_path, "etcd") as rig:
+        async with leading(rig, lease_s=PATIENCE_S) as spell:
+            for number, how in enumerate(["old", "empty", "damaged"]):
+                rig.copy_disk(number)
+                await spell.commit({f"{how}/{i}": b"x" for i in range(500)})
+                rig.kill(number)
+                if how == "damaged":
+                    (rig.members[number].data / "member/snap/db").write_bytes(b"rubbish" * 9000)
+                else:
+                    rig.spoil_disk(number, how)
+                rig.start(number)
+                await asyncio.to_thread(rig.ready)
+            assert len(await spell.load("")) == 1500
+
+
+async def test_a_crash_at_each_step_of_returning_loses_nothing(tmp_path):
+    with running(tmp_path, "etcd") as rig:
+        await forget_a_write(rig, "empty")
+        for step in ["_admission", "_catch_up_others", "_read"]:
+            crash = f"""
+import os
+from ebbtide.store.servers.etcd.member import EtcdMember as Member
+step = Member.{step}
+async def crash(*arguments):
+    await step(*arguments)
+    os.killpg(0, 9)
+Member.{step} = crash
+"""
+            rig.start(0, 1, 2, without=crash)
+            eventually(lambda: any(process.poll() for process in rig.processes.values()), "a member crashes")
+            rig.kill(0, 1, 2)
+        rig.start(0, 1, 2)
+        rig.ready()
+        assert await keys(rig) == {"early", "late"}
+
+
+async def test_two_empty_disks_stop_the_cluster_until_the_loss_is_accepted(tmp_path):
+    with running(tmp_path, "etcd") as rig:
+        await write(rig, "kept")
+        await call(rig, 0, "kv/range", {"key": b"x"})  # member 0 has caught up
+        rig.kill(0, 1, 2)
+        rig.empty_disk(1)
+        rig.empty_disk(2)
+        rig.start(0, 1, 2)
+        for number in range(3):
+            rig.says(number, "the disks of etcd-1 and etcd-2 are empty")
+        rig.kill(0, 1)
+        rig.start(0, flags=("--accept-loss",))
+        rig.says(0, "running")
+        rig.start(1, flags=("--accept-loss",))
+        rig.ready()
+        assert await keys(rig) == {"kept"}
+
+
+@pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])
+async def test_the_controller_outlasts_etcds_own_leader(etcd, fault):
+    number = await etcd_leader(etcd)
+    endpoints = etcd.stores.records.endpoints
+    async with leading(etcd, endpoints=endpoints[number:] + endpoints[:number]) as spell:
+        standby = open_records(etcd.stores.records)
+        takeover = asyncio.create_task(standby.lead("standby"))
+        os.kill(etcd.server_pid(number), fault)
+        await spell.commit({"during": b"x"})
+        await asyncio.sleep(etcd.stores.records.lease_s + 1)
+        await spell.commit({"after": b"x"})
+        assert not takeover.done()
+        takeover.cancel()
+        await standby.close()
+    etcd.signal(number, signal.SIGCONT)
+    etcd.ready()
+
+
+async def test_a_controller_without_a_quorum_steps_down_and_leads_again_later(etcd):
+    records = open_records(msgspec.structs.replace(etcd.stores.records, prefix="outage/", lease_s=2.0))
+    spell = await records.lead("only")
+    for number in (0, 1):
+        etcd.signal(number, signal.SIGSTOP)
+    with pytest.raises(DeposedError):
+        await spell.commit({"key": b"unconfirmed"})
+    for number in (0, 1):
+        etcd.signal(number, signal.SIGCONT)
+    assert (await records.lead("only")).number > spell.number
+    await records.close()
+    etcd.ready()
+
+
+async def test_a_delayed_request_cannot_undo_a_later_commit(etcd, monkeypatch):
+    sent, send = [], gateway.call
+
+    async def remember(*arguments):
+        sent.append(arguments)
+        return await send(*arguments)
+
+    async with leading(etcd, prefix="delayed/") as spell:
+        monkeypatch.setattr(gateway, "call", remember)
+        await spell.commit({"key": b"first"})
+        monkeypatch.undo()
+        await spell.commit({"key": b"second"})
+        for arguments in sent:
+            await send(*arguments)
+        assert await spell.load("") == {"key": b"second"}
+
+
+async def test_only_the_stores_own_certificates_get_in(etcd, tmp_path):
+    _, *deployment = write_certificates(tmp_path, Authority.create().issue("controller"))
+    for identity in ((), deployment):
+        with pytest.raises(RecordsError):
+            await call(etcd, 0, "kv/range", {"key": b"x"}, identity=identity)
+    context = ssl.create_default_context(cafile=etcd.stores.records.ca_file)
+    async with gateway.open_session(context) as session:
+        with pytest.raises(gateway.aiohttp.ClientError):
+            await session.get(f"{etcd.members[0].launcher_url}/standing")
+    with pytest.raises(RecordsError, match="certificate"):
+        async with leading(etcd, ca_file=str(tmp_path / "ca.pem")):
+            pass
+
+
+async def test_the_log_is_read_as_etcd_reads_it(etcd, tmp_path):
+    await write(etcd, "key")
+    await call(etcd, 0, "kv/range", {"key": b"x"})
+    await asyncio.sleep(0.3)
+    status = await call(etcd, 0, "maintenance/status", {})
+    (segment,) = (etcd.members[0].data / "member/wal").glob("*.wal")
+    whole = wal.last_position(segment.parent)
+    assert whole == (int(status["raftTerm"]), int(status["raftIndex"]))
+    written = segment.read_bytes().rstrip(b"\0")
+    (tmp_path / segment.name).write_bytes(written[: written.rindex(b"ebbtide/leader")] + bytes(4096))
+    assert wal.last_position(tmp_path) == (whole.term, whole.entry - 1)
+
+
+async def test_history_is_compacted_and_a_full_store_recovers(tmp_path):
+    with running(tmp_path, "etcd", keep_history_s=3, defragment_above_bytes=1 << 20, quota_bytes=8 << 20) as rig:
+        async with leading(rig, lease_s=PATIENCE_S) as spell:
+            for turn in range(30):  # twice the quota
+                await spell.commit({"key": bytes([turn]) * 500_000})
+            files = [member.data / "member/snap/db" for member in rig.members]
+            await asyncio.to_thread(
+                eventually, lambda: all(f.stat().st_size < 3 << 20 for f in files), "the files shrink"
+            )
+            assert await spell.load("") == {"key": bytes([29]) * 500_000}
+
+
+def test_members_named_by_host_refuse_each_others_disks(tmp_path):
+    with running(tmp_path, "etcd", hosts=("localhost", "127.0.0.2", "127.0.0.3")) as rig:
+        rig.kill(0, 1)
+        rig.empty_disk(0)
+        rig.members[1].data.rename(rig.members[0].data)
+        refusal = subprocess.run(rig.members[0].command, capture_output=True, text=True, timeout=PATIENCE_S)
+        assert refusal.returncode == 1 and "another member's disk" in refusal.stderr

@@ -1,0 +1,137 @@
+"""Faults in real Garage nodes."""
+
+import os
+import signal
+import time
+
+import msgspec
+import pytest
+
+from ebbtide.net.authority import Authority
+from ebbtide.store.blobs import Blobs, BlobsError, MissingBlobError, S3Spec, open_blobs
+from tests.store.rig import Rig, eventually, running
+
+OBJECTS = {"job/inline": b"small", "job/blocks": os.urandom(9 << 20)}
+
+NO_DOUBT = """
+from ebbtide.store.servers.garage import evidence
+evidence.doubt = lambda before, after: None
+"""
+
+
+def through(rig: Rig, *numbers: int, **changes: object) -> Blobs:
+    spec = rig.stores.blobs
+    return open_blobs(msgspec.structs.replace(spec, endpoints=[spec.endpoints[n] for n in numbers], **changes))
+
+
+def forget_a_write(rig: Rig, how: str) -> None:
+    """Nodes 0 and 1 confirm objects that 2 misses. Then 0 goes down, and 1 returns without them."""
+    rig.copy_disk(1)
+    rig.kill(2)
+    for key, data in OBJECTS.items():
+        through(rig, 0).put(key, [data])
+    rig.kill(0, 1)
+    rig.spoil_disk(1, how)
+
+
+def answer(blobs: Blobs, key: str) -> str:
+    try:
+        blobs.get(key)
+    except MissingBlobError:
+        return "missing"
+    except BlobsError as error:
+        return str(error)
+    return "found"
+
+
+@pytest.mark.parametrize("how", ["empty", "old"])
+def test_without_the_rule_a_saved_object_looks_missing(tmp_path, how):
+    with running(tmp_path, "garage") as rig:
+        forget_a_write(rig, how)
+        rig.start(1, 2, without=NO_DOUBT)
+        blobs = through(rig, 2)
+        eventually(lambda: answer(blobs, "job/inline") == "missing", "the object looks missing")
+
+
+@pytest.mark.parametrize("how", ["empty", "old"])
+def test_a_forgetful_node_hides_nothing_and_is_repaired(tmp_path, how):
+    with running(tmp_path, "garage") as rig:
+        forget_a_write(rig, how)
+        rig.start(1, 2)
+        blobs = through(rig, 1, 2)
+        eventually(lambda: answer(blobs, "job/probe") != "missing" and writes(blobs), "the two nodes form a quorum")
+        for key in OBJECTS:
+            assert "503" in answer(blobs, key)
+        with pytest.raises(BlobsError, match="not been shown to be up to date"):
+            blobs.keys("job/")
+        rig.start(0)
+        rig.ready()
+        rig.kill(0)  # so only the two that lacked the objects can answer
+        assert {key: bytes(blobs.get(key)) for key in OBJECTS} == OBJECTS
+        eventually(lambda: answer(blobs, "job/never") == "missing", "Garage has noticed that node 0 is gone")
+        assert set(blobs.keys("job/")) == set(OBJECTS)
+
+
+def writes(blobs: Blobs) -> bool:
+    try:
+        blobs.put(f"other/{time.monotonic_ns()}", [b"x"])
+    except BlobsError:
+        return False
+    return True
+
+
+def test_every_disk_is_emptied_in_turn(tmp_path):
+    with running(tmp_path, "garage", hosts=("localhost", "127.0.0.2", "127.0.0.3")) as rig:
+        blobs = through(rig, 0, 1, 2)
+        for key, data in OBJECTS.items():
+            blobs.put(key, [data])
+        for number in range(3):
+            rig.kill(number)
+            rig.empty_disk(number)
+            rig.start(number)
+            rig.ready()
+        assert {key: bytes(blobs.get(key)) for key in blobs.keys("job/")} == OBJECTS
+
+
+def test_a_write_is_confirmed_only_once_the_metadata_is_synced(tmp_path):
+    noting = """
+from ebbtide.store import disk
+sync = disk.sync
+def noting(path):
+    sync(path)
+    if path.name.endswith("-wal"):
+        path.with_name("synced").write_bytes(path.read_bytes())
+disk.sync = noting
+"""
+    with running(tmp_path, "garage", without=noting) as rig:
+        for key, data in OBJECTS.items():
+            through(rig, 0).put(key, [data])
+            notes = [member.data / "meta/synced" for member in rig.members]
+            assert sum(note.exists() and key.encode() in note.read_bytes() for note in notes) >= 2
+
+
+@pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])
+def test_the_store_works_without_one_node(garage, fault):
+    blobs = through(garage, 0, 1, 2)
+    garage.signal(1, fault)
+    try:
+        for turn in range(3):
+            through(garage, 0, 1, 2).put(f"{fault.name}/{turn}", [OBJECTS["job/blocks"]])
+        eventually(lambda: answer(blobs, f"{fault.name}/0") == "found", "the object is read")
+        eventually(lambda: answer(blobs, f"{fault.name}/9") == "missing", "an absence is confirmed")
+        assert len(blobs.keys(f"{fault.name}/")) == 3
+    finally:
+        garage.kill(1)
+        garage.start(1)
+        garage.ready()
+
+
+def test_wrong_credentials_and_strange_servers_are_errors_not_absences(garage):
+    for changes in ({"secret_key": "0" * 64}, {"ca_pem": Authority.create().ca_pem}):
+        with pytest.raises(BlobsError):
+            through(garage, 0, **changes).get("job/any")
+
+
+def test_plain_http_may_not_leave_the_host():
+    with pytest.raises(ValueError, match="https://"):
+        open_blobs(S3Spec(["http://store.invalid:3900"], "bucket", "key", "secret"))
