@@ -73,7 +73,7 @@ def partition(weights: Floats, slowness: Floats, owners: Owners, neighbours: Nei
         best_time = _finish(weights, slowness, owners).max()
     for attempt in range(ROUNDS):
         loose = _shed(weights, classes, fair, owners, neighbours, lightest_first=attempt % 2 == 1)
-        dealt = _deal(weights, classes, slowness, owners, loose, neighbours)
+        dealt = _leave_none_empty(weights, _deal(weights, classes, slowness, owners, loose, neighbours), len(slowness))
         unchanged, owners = np.array_equal(dealt, owners), dealt
         time = _finish(weights, slowness, owners).max()
         if time < best_time * (1 - WORTH_A_ROUND):
@@ -81,6 +81,16 @@ def partition(weights: Floats, slowness: Floats, owners: Owners, neighbours: Nei
         if (unchanged and attempt) or best_time < fair[0] * slowness[0] + weights.min() * 0.999:
             break
     return best
+
+
+def _leave_none_empty(weights: Floats, owners: Owners, workers: int) -> Owners:
+    """One overweight block makes every fair load large, so too few may have come loose to go round."""
+    counts = np.bincount(owners, minlength=workers)
+    for worker in np.flatnonzero(counts == 0):
+        donor = np.where(counts > 1, np.bincount(owners, weights, workers), -1).argmax()
+        owners[np.flatnonzero(owners == donor)[-1]] = worker
+        counts[donor] -= 1
+    return owners
 
 
 def _finish(weights: Floats, slowness: Floats, owners: Owners) -> Floats:

@@ -420,7 +420,8 @@ class Coordinator:
             phase = "switching" if steering.handoff.step is Step.SWITCHING else "preparing"
         seen = max(steering.assignment.number if steering.assignment else 0, steering.settled)
         saving = self.saving
-        news = phase, seen, steering.settled, self._holding, saving.offer, saving.trouble, self.broken, self.failed
+        trouble = saving.trouble, self.broken, self.failed
+        news = phase, self._running_since, seen, steering.settled, self._holding, saving.offer, trouble
         if beat or news != self._reported:
             self._reported = news
             self._report(now, phase, seen)
