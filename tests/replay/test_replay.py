@@ -1,6 +1,7 @@
 """Whole replays, on real processes."""
 
 import json
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -72,7 +73,7 @@ def test_every_kind_of_fault_fires_and_the_answer_is_right(tmp_path):
         {"at_s": 80, "what": "isolate_machine", "for_s": 5},
         {"at_s": 90, "what": "pause_controller", "for_s": 5},
         {"at_s": 110, "what": "kill_machine"},
-        {"at_s": 0, "what": "kill_worker", "during": "handoff"},  # a fixed job has none, so it alone cannot fire
+        {"at_s": 9000, "what": "kill_worker"},  # after the job has ended, so it alone cannot fire
     ]
     report = replay(workload(job("long", iterations=110), faults=faults), "fixed", speed=SPEED, directory=tmp_path)
     (outcome,) = report.jobs
@@ -120,7 +121,7 @@ def test_a_cluster_that_is_up_stays_up_and_its_hosts_hand_over_their_history(tmp
 def test_an_interrupted_replay_leaves_no_process(tmp_path):
     def interrupt(progress):
         if progress.running:
-            raise KeyboardInterrupt
+            signal.raise_signal(signal.SIGTERM)
 
     with pytest.raises(KeyboardInterrupt):
         replay(workload(job("long", iterations=9000)), "fixed", speed=SPEED, directory=tmp_path, on_progress=interrupt)

@@ -4,7 +4,7 @@ import pytest
 
 import ebbtide
 from ebbtide.cloud.simulated import slowdown
-from ebbtide.job.engine import _Fiber
+from ebbtide.job.fiber import Fiber
 from ebbtide.workload import synthetic
 from ebbtide.workload.costs import Costs
 from ebbtide.workload.format import parse
@@ -62,7 +62,7 @@ def test_the_answer_depends_on_the_work_and_not_on_timing(kind, clock):
 
 @pytest.mark.parametrize(("kind", "exchanges"), [("stencil", 1), ("relaxation", 2), ("sweep", 0)])
 def test_one_wrong_bit_in_any_message_changes_the_answer(kind, exchanges, monkeypatch):
-    exchange, seen, victim = _Fiber.exchange, [], None
+    exchange, seen, victim = Fiber.exchange, [], None
 
     def faulty(block, outgoing):
         arrived = exchange(block, outgoing)
@@ -72,7 +72,7 @@ def test_one_wrong_bit_in_any_message_changes_the_answer(kind, exchanges, monkey
                 arrived[source] = message[:-1] + bytes([message[-1] ^ 1])
         return arrived
 
-    monkeypatch.setattr(_Fiber, "exchange", faulty)
+    monkeypatch.setattr(Fiber, "exchange", faulty)
     spec = job(kind, blocks=4, iterations=3)
     answers = {answer(spec)}
     count = len(seen)

@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
+from types import FrameType
 
 from ebbtide.cloud.provider import CloudError
 from ebbtide.cloud.simulated.client import SimulatedProvider
@@ -73,11 +74,16 @@ def replay(
 @contextlib.contextmanager
 def _interruptible() -> Iterator[None]:
     """The cluster's services outlive their starter, so SIGTERM and a closed terminal must unwind as Ctrl-C does."""
+
+    def interrupt(number: int, frame: FrameType | None) -> None:
+        handler = signal.getsignal(signal.SIGINT)  # while a loop runs, the one that cancels its tasks in good order
+        (handler if callable(handler) else signal.default_int_handler)(signal.SIGINT, frame)
+
     with contextlib.ExitStack() as stack:
         if threading.current_thread() is threading.main_thread():
             for number in (signal.SIGTERM, signal.SIGHUP):
                 if signal.getsignal(number) is signal.SIG_DFL:
-                    stack.callback(signal.signal, number, signal.signal(number, signal.default_int_handler))
+                    stack.callback(signal.signal, number, signal.signal(number, interrupt))
         yield
 
 

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from ebbtide.agent.__main__ import ENVIRONMENT
 from ebbtide.agent.settings import ENLISTED_FILE, PREEMPTED_FILE
 from ebbtide.agent.settings import Settings as AgentSettings
 from ebbtide.cloud.simulated import messages as m
@@ -87,6 +88,7 @@ class SimulatedMachine:
         slowdown.set_factor(home / "slowdown", 1.0)
         environment = {
             **os.environ,
+            **ENVIRONMENT,  # or the agent would start itself again to set it
             cable.FILE_VARIABLE: str(home / "cable"),
             slowdown.VARIABLE: str(home / "slowdown"),
         }

@@ -21,7 +21,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-from aiohttp import WSMsgType, web
+from aiohttp import WSCloseCode, WSMsgType, web
 from aiohttp.typedefs import Handler
 
 from ebbtide.cloud.provider import NoCapacityError, ThrottledError
@@ -96,6 +96,7 @@ class Routes:
     def __init__(self, cloud: Cloud) -> None:
         self._cloud = cloud
         self._links: dict[str, web.WebSocketResponse] = {}
+        self._incarnations: dict[str, str] = {}
         self._closing: set[asyncio.Task[bool]] = set()
 
     @web.middleware
@@ -170,10 +171,11 @@ class Routes:
     async def _serve_host(self, socket: web.WebSocketResponse, host: m.SignUp) -> None:
         async with Outbox(socket) as outbox:
             if older := self._links.get(host.name):
-                closing = asyncio.create_task(older.close(code=m.REPLACED))
+                same = self._incarnations[host.name] == host.incarnation
+                closing = asyncio.create_task(older.close(code=WSCloseCode.OK if same else m.REPLACED))
                 self._closing.add(closing)
                 closing.add_done_callback(self._closing.discard)
-            self._links[host.name] = socket
+            self._links[host.name], self._incarnations[host.name] = socket, host.incarnation
             try:
                 self._cloud.sign_up(host.name, host.incarnation, host.room, outbox.put)
                 async for frame in socket:
