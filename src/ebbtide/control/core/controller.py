@@ -13,7 +13,6 @@ So the state in memory runs ahead of the records, and nothing may leave except t
 state must wait for the next batch's commit before telling anyone.
 """
 
-from collections import defaultdict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
@@ -84,12 +83,13 @@ class Controller:
         self._tickets: dict[str, Ticket] = {}
         self._ticked_at = now
         self._planned_at = 0.0
-        self._ticked = self._stirred = self._urgent = True
+        self._ticked = self._stirred = self._owed = self._urgent = True
         self._take_over(now, loaded)
 
     @property
     def pending(self) -> bool:
-        return self._ticked or self._calls.pending or self.machines.stirred or self.outbox.pending
+        news = self._ticked or self._stirred or self._calls.pending or self.machines.stirred
+        return news or self.outbox.pending
 
     def machine_report(self, now: float, name: str, report: MachineReport) -> bool:
         """`name` is what the link proved. False if the sender is not this machine's present agent, in our service."""
@@ -199,14 +199,10 @@ class Controller:
         )
 
     def _take_over(self, now: float, loaded: stored.Loaded) -> None:
-        pages: dict[str, dict[int, stored.ResizesRecord]] = defaultdict(dict)
-        for name, page in loaded.folder("resizes", stored.ResizesRecord).items():
-            id, _, number = name.partition("/")
-            pages[id][int(number)] = page
         specs = loaded.folder("specs", stored.SpecRecord)
         for id, submitted in sorted(specs.items(), key=lambda item: item[1].submitted_at):
             record, seats = loaded.one(f"jobs/{id}", stored.JobRecord), loaded.one(f"seats/{id}", stored.SeatsRecord)
-            diary = Diary(id, self.outbox, loaded.one(f"series/{id}", stored.SeriesRecord), pages[id])
+            diary = Diary(id, self.outbox, loaded)
             self.jobs[id] = Job(id, submitted, record, seats, diary, self._around)
         for job in sorted((job for job in self.jobs.values() if job.ended), key=lambda job: job.record.ended_at or 0):
             self._retention.keep(job)
@@ -299,14 +295,15 @@ class Controller:
                 self._urgent = True
 
     def _plan_is_due(self, now: float) -> bool:
+        """A pass that has to wait is made at a later tick."""
+        self._owed, self._stirred = self._owed or self._stirred, False
         if self.hearing.settling(now):
             return False
-        idle_s = now - self._planned_at
-        every_s = self.tick_s / 2 if self._stirred else 1 / self.setup.speed - self.tick_s / 2
-        return self._urgent or idle_s >= max(every_s, self.pace_s)
+        every_s = 0.0 if self._owed else 1 / self.setup.speed - self.tick_s / 2
+        return self._urgent or now - self._planned_at >= max(every_s, self.pace_s)
 
     def _plan(self, now: float) -> None:
-        self._planned_at, self._stirred, self._urgent = now, False, False
+        self._planned_at, self._owed, self._urgent = now, False, False
         self.passes += 1
         demands: list[Demand] = []
         for job in self.active.values():

@@ -120,7 +120,7 @@ class Job:
         return demand
 
     def grant(self, now: float, grant: Grant) -> None:
-        founding, before = not self.seating.seats, self.size
+        founding = not self.seating.seats
         assignment = self.seating.assign(now, self.record.term, grant)
         self._hosts = list(dict.fromkeys([*self.seating.machines(), *self._hosts]))[: len(self.seating.seats) + _HOSTS]
         self._outbox.note(
@@ -135,7 +135,7 @@ class Job:
             reason=grant.reason,
         )
         if not founding:
-            self.diary.decide(now, "grant", f"{before} -> {grant.size} workers: {grant.reason}")
+            self.diary.decide(now, "grant", grant.reason)
             return
         self._around.hearing.expect_job(self.id, now + self._around.tuning.start_s)
         if self.record.state == "queued":
@@ -321,7 +321,8 @@ class Job:
             now, record.term, change.epoch, change.iteration, *sizes, change.moved_blocks, change.pause_s, reason
         )
         self.diary.resized(record.resizes, resize)
-        what = f"{sizes[0]} -> {sizes[1]} workers at iteration {change.iteration}, moving {change.moved_blocks} blocks"
+        blocks = "1 block" if change.moved_blocks == 1 else f"{change.moved_blocks} blocks"
+        what = f"{sizes[0]} -> {sizes[1]} workers at iteration {change.iteration}, moving {blocks}"
         self.diary.decide(now, "move" if sizes[0] == sizes[1] else "resize", f"{what} in {change.pause_s * 1e3:.0f} ms")
         record.resizes += 1
         record.last_change = (record.term, change.epoch)
@@ -351,7 +352,9 @@ class Job:
 
     def _weigh(self, now: float, report: JobReport) -> None:
         record, sizing, around = self.record, self.sizing, self._around
-        if (now - sizing.decided_at) * around.speed < DECIDE_EVERY_S:
+        idle_s = now - sizing.decided_at
+        # A report between beats repeats the last load. Set against a later clock, it would understate the slack.
+        if idle_s * around.speed < DECIDE_EVERY_S or (idle_s < 1.5 * BEAT_S and report.load == sizing.load):
             return
         assert report.load is not None and record.started_at is not None
         before = self.wanted

@@ -3,7 +3,8 @@
 specs/<job>           what was submitted; written once
 jobs/<job>            its state, term and checkpoints: one record, so that they advance together
 seats/<job>           its seats and assignment, and the slot time that they have used
-series/<job>          its thinned time series and recent decisions, until it is archived
+notes/<job>           its recent decisions and the end of its log, until it is archived
+series/<job>          its thinned time series, until it is archived
 resizes/<job>/<page>  its resizes, until it is archived
 agents/<machine>      the incarnation that may be given orders
 keys/<key>            an idempotency key, and what came of its request
@@ -20,11 +21,13 @@ import msgspec
 from msgspec import Struct
 
 from ebbtide.control.core.thinned import Thinned
-from ebbtide.protocol.api import Decision, JobState, Resize, Sample, ScaleStatus
+from ebbtide.protocol.api import Decision, JobState, LogLine, Resize, Sample, ScaleStatus
 from ebbtide.protocol.control import Assignment, Role
 from ebbtide.protocol.jobs import CheckpointRef, JobSpec, Limits
 
 FORMAT = 1
+
+NumberedLine = tuple[int, LogLine]
 
 
 class Record(Struct, kw_only=True):
@@ -86,7 +89,11 @@ class SeatsRecord(Record):
 
 class SeriesRecord(Record):
     series: Thinned[Sample] = msgspec.field(default_factory=Thinned)
+
+
+class NotesRecord(Record):
     decisions: list[Decision] = []
+    tail: list[NumberedLine] = []
 
 
 class ResizesRecord(Record):
@@ -137,11 +144,11 @@ class Loaded:
         self._records = records
         self._names: dict[str, list[str]] = defaultdict(list)
         for key in sorted(records):
-            folder, _, name = key.partition("/")
+            folder, _, name = key.rpartition("/")
             self._names[folder].append(name)
 
     def folder(self, folder: str, kind: type[R]) -> dict[str, R]:
-        return {name: self.one(f"{folder}/{name}", kind) for name in self._names[folder]}
+        return {name: self.one(f"{folder}/{name}", kind) for name in self._names.get(folder, ())}
 
     def one(self, key: str, kind: type[R]) -> R:
         """A missing record reads as its defaults."""

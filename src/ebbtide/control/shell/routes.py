@@ -8,7 +8,7 @@ from aiohttp import web
 
 from ebbtide.control.core import records, views
 from ebbtide.control.core.commands import Commands, ConflictError, InvalidError, UnknownError, job_id
-from ebbtide.control.core.diary import Archive
+from ebbtide.control.core.diary import Archive, lines_after
 from ebbtide.control.core.job import Job
 from ebbtide.control.shell.call import Call, TooLargeError
 from ebbtide.job import values
@@ -50,10 +50,10 @@ async def logs(call: Call) -> api.Logs:
     def ended() -> bool:
         return views.log_ended(call.core, call.now, job)
 
-    await call.spell.until(job.id, lambda: ended() or bool(job.diary.lines_after(after)), call.wait_s)
+    await call.spell.until(job.id, lambda: ended() or bool(lines_after(job.diary.lines, after)), call.wait_s)
     is_over = ended()
-    diary = job.diary if job.record.archive is None else await _archive(call, job)
-    return api.Logs(diary.lines_after(after), diary.next_line, is_over)
+    lines = lines_after(job.diary.lines if job.record.archive is None else (await _archive(call, job)).lines, after)
+    return api.Logs([line for _, line in lines], lines[-1][0] if lines else after, is_over)
 
 
 async def result(call: Call) -> api.Result:

@@ -6,10 +6,12 @@ import gc
 import ipaddress
 import logging
 import os
+from collections.abc import Callable
 
 from aiohttp import web
 
-from ebbtide.cloud.spec import open_provider
+from ebbtide.cloud.provider import Provider
+from ebbtide.cloud.spec import ProviderSpec, open_provider
 from ebbtide.control.settings import Settings
 from ebbtide.control.shell.errands import Outside
 from ebbtide.control.shell.http import Office, application
@@ -31,7 +33,7 @@ _AFTER_TROUBLE_S = 1.0
 log = logging.getLogger(__name__)
 
 
-async def serve(settings: Settings) -> None:
+async def serve(settings: Settings, open_cloud: Callable[[ProviderSpec, str], Provider] = open_provider) -> None:
     """Runs until cancelled, and then steps down, so that a standby need not wait for the lease to run out."""
     try:
         authority = Authority.load(settings.authority)
@@ -44,7 +46,7 @@ async def serve(settings: Settings) -> None:
     async with contextlib.AsyncExitStack() as stack:
         history = History("controller", settings.history, name=settings.name, pid=os.getpid())
         stack.callback(history.close)
-        provider = open_provider(settings.provider, settings.deployment)
+        provider = open_cloud(settings.provider, settings.deployment)
         stack.push_async_callback(provider.close)
         records = open_records(settings.records)
         stack.push_async_callback(records.close)

@@ -19,7 +19,8 @@ from ebbtide.protocol.api import Handoff
 from ebbtide.store.records import Leadership
 
 _COMMIT_PATIENCE_S = 10.0  # of a caller of the API, who then tries another controller
-_PLANNING_SHARE = 0.2  # of one core, at most, for passes that no recovery waits for
+_PLANNING_SHARE = 0.1  # of one core, for passes that no recovery waits for
+_STRAINED_SHARE = 0.25  # if passes would otherwise come less often than once a second
 _SWEEP_S = 10.0
 _LOGGED = frozenset({"term", "ended", "pool", "paused"})
 
@@ -142,7 +143,7 @@ class Spell:
         if self.core.passes != passes:
             took_s = time.thread_time() - began
             self._timings.plan.observe(took_s)
-            self.core.pace_s = took_s / _PLANNING_SHARE
+            self.core.pace_s = min(took_s / _PLANNING_SHARE, max(1.0, took_s / _STRAINED_SHARE))
         return batch
 
     def _describe(self, jobs: list[str]) -> list[Handoff]:

@@ -1,0 +1,180 @@
+"""The controller's load under a whole fleet: `python -m benchmarks.controller_scale [--times 10]`, from the checkout.
+
+One real controller process, on SQLite, serves stand-ins for agents and coordinators over real TLS sockets. 400 jobs
+start at 40 workers, all ask for 120 in the same moment, and then run on: 48,000 workers on 1,000 machines.
+"""
+
+import argparse
+import asyncio
+import json
+import multiprocessing
+import os
+import random
+import statistics
+import tempfile
+import threading
+import time
+import zlib
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+import msgspec
+import uvloop
+from prometheus_client.parser import text_string_to_metric_families
+
+from ebbtide.control.settings import PoolSettings, Settings
+from ebbtide.control.shell.server import serve
+from ebbtide.net.sockets import raise_file_limit
+from ebbtide.protocol import api
+from ebbtide.protocol.jobs import JobSpec, Limits
+from tests.control.crowd import TOKEN, Crowd, CrowdProvider, Post, settings_for
+
+JOBS, MACHINES, SLOTS, USUAL, MOST = 400, 1000, 48, 40, 120
+BOOT_S = (3.0, 9.0)  # a tenth of real boots, so machines arrive ten times as fast
+SAVE_EVERY = 15
+PATIENCE_S = 300.0
+
+
+def poster(queues: list[Any]) -> Post:
+    return lambda subject, *call: queues[zlib.crc32(subject.encode()) % len(queues)].put(call)
+
+
+def run_controller(settings: Settings, queues: list[Any]) -> None:
+    uvloop.run(serve(settings, lambda *_: CrowdProvider(poster(queues), BOOT_S)))
+
+
+def run_crowd(settings: Settings, queues: list[Any], index: int) -> None:
+    async def host() -> None:
+        crowd, loop = Crowd(settings.controllers, SLOTS, poster(queues), SAVE_EVERY), asyncio.get_running_loop()
+
+        def relay() -> None:
+            for method, *arguments in iter(queues[index].get, None):
+                loop.call_soon_threadsafe(getattr(crowd, method), *arguments)
+
+        threading.Thread(target=relay, daemon=True).start()
+        await asyncio.Future()
+
+    uvloop.run(host())
+
+
+class Driver:
+    def __init__(self, session: aiohttp.ClientSession, jobs: int) -> None:
+        self._session = session
+        self._names = [f"job-{n}" for n in range(jobs)]
+
+    async def ask(self, path: str, body: object = None, key: str = "") -> bytes:
+        method, data = ("GET", None) if body is None else ("POST", msgspec.json.encode(body))
+        async with self._session.request(method, path, data=data, headers={api.KEY_HEADER: key}) as reply:
+            reply.raise_for_status()
+            return await reply.read()
+
+    async def metrics(self) -> dict[str, float]:
+        families = text_string_to_metric_families((await self.ask("/metrics")).decode())
+        return {sample.name: sample.value for family in families for sample in family.samples}
+
+    async def start(self) -> list[str]:
+        async def submit(name: str) -> str:
+            spec = JobSpec(name, "job.py:Job", {}, 960, Limits(USUAL, USUAL, MOST), "adaptive")
+            job = json.loads(await self.ask("/v1/jobs", api.Submission(spec, b"zip"), name))["id"]
+            await self.ask(f"/v1/jobs/{job}/scale", api.Scale(USUAL), f"pin-{name}")
+            return str(job)
+
+        while not await self._leading():
+            await asyncio.sleep(0.1)
+        ids = await asyncio.gather(*map(submit, self._names))
+        await self.all_at(USUAL)
+        return ids
+
+    async def stampede(self, ids: list[str]) -> None:
+        await asyncio.gather(*(self.ask(f"/v1/jobs/{job}/scale", api.Scale(MOST), f"grow-{job}") for job in ids))
+        await self.all_at(MOST)
+
+    async def all_at(self, workers: int) -> None:
+        async with asyncio.timeout(PATIENCE_S):
+            while True:
+                jobs = msgspec.json.decode(await self.ask("/v1/jobs"), type=list[api.JobSummary])
+                if all(job.workers == workers for job in jobs):
+                    return
+                await asyncio.sleep(2)
+
+    async def _leading(self) -> bool:
+        try:
+            return bool(json.loads(await self.ask("/health"))["leading"])
+        except aiohttp.ClientError:
+            return False
+
+
+async def measure(name: str, driver: Driver, ids: list[str], phase: Callable[[], Awaitable[object]]) -> None:
+    """`status` is asked 20 times a second, on a timetable that does not wait for answers."""
+    latencies: list[float] = []
+
+    async def status() -> None:
+        began = time.perf_counter()
+        await driver.ask(f"/v1/jobs/{random.choice(ids)}")
+        latencies.append(time.perf_counter() - began)
+
+    before, began = await driver.metrics(), time.monotonic()
+    async with asyncio.TaskGroup() as group:
+        work = asyncio.ensure_future(phase())
+        while not work.done():
+            group.create_task(status())
+            await asyncio.sleep(0.05)
+        await work
+    after, took_s = await driver.metrics(), time.monotonic() - began
+    rise = {name: value - before[name] for name, value in after.items()}
+    figures = {
+        "phase": name,
+        "seconds": round(took_s, 1),
+        "workers": int(after["ebbtide_slots_used"]),
+        "machines": int(after["ebbtide_slots"]) // SLOTS,
+        "cores": round(rise["process_cpu_seconds_total"] / took_s, 3),
+        "memory_mib": round(after["process_resident_memory_bytes"] / 2**20),
+        "reports_per_s": round(rise["ebbtide_reports_total"] / took_s),
+        "status_ms_p50": round(statistics.median(latencies) * 1e3, 1),
+        "status_ms_p99": round(statistics.quantiles(latencies, n=100, method="inclusive")[98] * 1e3, 1),
+        "status_ms_max": round(max(latencies) * 1e3, 1),
+        "pass_ms_mean": round(rise["ebbtide_plan_seconds_sum"] / max(rise["ebbtide_plan_seconds_count"], 1) * 1e3, 1),
+        "rollbacks": int(after["ebbtide_rollbacks"]),
+        "errors": int(after["ebbtide_errors_total"]),
+    }
+    print(json.dumps(figures), flush=True)
+
+
+async def drive(settings: Settings, jobs: int, steady_s: float) -> None:
+    options: dict[str, Any] = {"base_url": f"http://{settings.api}", "headers": {"Authorization": f"Bearer {TOKEN}"}}
+    # The watcher has connections of its own, so that it never queues behind the stampede on the client's side.
+    async with aiohttp.ClientSession(**options) as busy, aiohttp.ClientSession(**options) as watching:
+        driver, watcher = Driver(busy, jobs), Driver(watching, jobs)
+        ids = await driver.start()
+        await measure("stampede", watcher, ids, lambda: driver.stampede(ids))
+        await measure("steady", watcher, ids, lambda: asyncio.sleep(steady_s))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--times", type=float, default=1.0, help="multiplies the jobs and the machines")
+    parser.add_argument("--steady", type=float, default=20.0, help="seconds")
+    arguments = parser.parse_args()
+    raise_file_limit()
+    context = multiprocessing.get_context("fork")
+    queues = [context.Queue() for _ in range(min(max(1, round(arguments.times / 2)), os.cpu_count() or 1))]
+    with tempfile.TemporaryDirectory() as folder:
+        pool = PoolSettings(SLOTS, round(MACHINES * arguments.times), boot_s=90.0)
+        # A second loopback address counts as another host, so the links use TLS.
+        (settings,) = settings_for(Path(folder), 1, pool, link_host="127.0.0.2")
+        processes = [context.Process(target=run_controller, args=(settings, queues))]
+        processes += [context.Process(target=run_crowd, args=(settings, queues, n)) for n in range(len(queues))]
+        for process in processes:
+            process.start()
+        try:
+            uvloop.run(drive(settings, round(JOBS * arguments.times), arguments.steady))
+        finally:
+            for process in processes:
+                process.kill()
+                process.join()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,164 @@
+"""The stand-ins on real sockets, for the shell's tests and the controller's benchmark."""
+
+import asyncio
+import random
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import msgspec
+
+from ebbtide.cloud.provider import Enlistment, Instance
+from ebbtide.cloud.spec import SimulatedSpec
+from ebbtide.control.settings import PoolSettings, Settings
+from ebbtide.net.authority import Authority
+from ebbtide.net.identity import Identity
+from ebbtide.net.sockets import address_of, listen
+from ebbtide.net.uplink import Uplink
+from ebbtide.protocol.control import BEAT_S, Directive, Orders, SeatOrder
+from ebbtide.store.blobs import DirectorySpec
+from ebbtide.store.records import SqliteSpec
+from tests.control.standins import StandInAgent, StandInCloud, StandInCoordinator
+
+TOKEN = "a-token"
+
+Post = Callable[..., None]  # (subject, method, *arguments): calls a method of the crowd that hosts the subject
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Orders | Directive).decode
+
+
+def settings_for(folder: Path, count: int, pool: PoolSettings, link_host: str = "127.0.0.1") -> list[Settings]:
+    """For `count` controllers on one SQLite store. The provider is a placeholder: pass `serve` a `CrowdProvider`."""
+    Authority.create().save(folder / "authority")
+    sockets = [listen(host) for _ in range(count) for host in ("127.0.0.1", link_host)]
+    addresses = [address_of(socket) for socket in sockets]
+    for socket in sockets:
+        socket.close()
+    return [
+        Settings(
+            name=f"controller-{n}",
+            deployment="test",
+            api=addresses[2 * n],
+            link=addresses[2 * n + 1],
+            controllers=addresses[1::2],
+            authority=str(folder / "authority"),
+            token=TOKEN,
+            records=SqliteSpec(str(folder / "records")),
+            blobs=DirectorySpec(str(folder / "blobs")),
+            provider=SimulatedSpec("", ""),
+            pool=pool,
+        )
+        for n in range(count)
+    ]
+
+
+class CrowdProvider:
+    def __init__(self, post: Post, boot_s: tuple[float, float]) -> None:
+        self.cloud = StandInCloud()
+        self.hangs = False
+        self._post, self._boot_s = post, boot_s
+
+    async def launch(self, token: str, count: int, enlistment: Enlistment) -> list[Instance]:
+        await self._answer()
+        repeated = token in self.cloud.by_token
+        instances = self.cloud.launch(time.time(), token, count)
+        for instance in [] if repeated else instances:
+            self._post(instance.id, "boot", instance, enlistment.identity, random.uniform(*self._boot_s))
+        return instances
+
+    async def instances(self) -> list[Instance]:
+        await self._answer()
+        return list(self.cloud.live.values())
+
+    async def terminate(self, ids: Sequence[str]) -> None:
+        await self._answer()
+        self.cloud.terminate(time.time(), ids)
+        for machine in ids:
+            self._post(machine, "stop", machine)
+
+    async def close(self) -> None:
+        pass
+
+    async def _answer(self) -> None:
+        while self.hangs:
+            await asyncio.sleep(0.05)
+
+
+class _Caller:
+    """Reports on every change and every beat."""
+
+    def __init__(
+        self, controllers: list[str], identity: Identity, hear: Callable[..., bool], report: Callable[[], object]
+    ) -> None:
+        self._hear, self._report = hear, report
+        self._uplink = Uplink(controllers, identity, "", self._receive, self.send)
+        self._timer = asyncio.get_running_loop().call_later(random.uniform(0, BEAT_S), self._beat)
+
+    def send(self) -> None:
+        self._uplink.send(_encode(self._report()))
+
+    def close(self) -> None:
+        self._timer.cancel()
+        self._uplink.close()
+
+    def _receive(self, frame: bytes) -> None:
+        if self._hear(_decode(frame)):
+            self.send()
+
+    def _beat(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(BEAT_S, self._beat)
+        self.send()
+
+
+class Crowd:
+    def __init__(self, controllers: list[str], slots: int, post: Post | None = None, save_every: int = 5) -> None:
+        self.post: Post = post or (lambda _, method, *arguments: getattr(self, method)(*arguments))
+        self.agents: dict[str, StandInAgent] = {}
+        self.coordinators: dict[tuple[str, int], StandInCoordinator] = {}
+        self._controllers, self._slots, self._save_every = controllers, slots, save_every
+        self._callers: dict[object, _Caller | asyncio.TimerHandle] = {}
+
+    def boot(self, instance: Instance, identity: Identity, boot_s: float) -> None:
+        self._callers[instance.id] = asyncio.get_running_loop().call_later(boot_s, self._enlist, instance, identity)
+
+    def coordinate(self, order: SeatOrder, identity: Identity) -> None:
+        key = order.job, order.seat
+        coordinator = self.coordinators[key] = StandInCoordinator(order, self.coordinators, self._save_every)
+
+        def hear(directive: Directive) -> bool:
+            coordinator.obey(time.time(), directive)
+            return coordinator.changed
+
+        def report() -> object:
+            coordinator.advance(time.time())
+            return coordinator.report(time.time())
+
+        self._callers[key] = _Caller(self._controllers, identity, hear, report)
+
+    def stop(self, key: str | tuple[str, int]) -> None:
+        (self.agents if isinstance(key, str) else self.coordinators).pop(key, None)
+        caller = self._callers.pop(key, None)
+        if caller is not None:
+            caller.close() if isinstance(caller, _Caller) else caller.cancel()
+
+    def close(self) -> None:
+        for key in list(self._callers):
+            self.stop(key)
+
+    def _enlist(self, instance: Instance, identity: Identity) -> None:
+        agent = self.agents[instance.id] = StandInAgent(instance.id, instance.token, self._slots)
+        identities: dict[str, Identity] = {}
+
+        def hear(orders: Orders) -> bool:
+            before = agent.seats
+            identities.update((job, ticket.identity) for job, ticket in orders.tickets.items())
+            for order in agent.obey(orders):
+                if order.role == "coordinator":
+                    self.post(order.job, "coordinate", order, identities[order.job])
+            for key in before.keys() - agent.seats.keys() if agent.changed else ():
+                if before[key].role == "coordinator":
+                    self.post(key[0], "stop", key)
+            return agent.changed
+
+        self._callers[instance.id] = _Caller(self._controllers, identity, hear, agent.report)

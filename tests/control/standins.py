@@ -1,0 +1,226 @@
+"""Light stand-ins for an agent, a coordinator and a cloud: they speak the protocol, and compute nothing."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from ebbtide.cloud.provider import Instance, NoCapacityError
+from ebbtide.policy.load import Curve, Load
+from ebbtide.protocol.control import (
+    Assignment,
+    Broken,
+    Change,
+    Directive,
+    JobReport,
+    MachineReport,
+    Orders,
+    Phase,
+    SeatOrder,
+    SeatStatus,
+)
+from ebbtide.protocol.jobs import CheckpointRef
+
+_SIZES = np.arange(1, 121, dtype="<u2")
+CURVE = Curve(_SIZES.tobytes(), (1 / _SIZES).astype("<f4").tobytes())
+
+
+class StandInAgent:
+    def __init__(self, machine: str, token: str, slots: int, incarnation: str = "first") -> None:
+        self.machine, self.name, self.slots, self.incarnation = machine, f"launch-{token}", slots, incarnation
+        self.seats: dict[tuple[str, int], SeatOrder] = {}
+        self.ended: dict[tuple[str, int], str] = {}
+        self.tickets: list[str] = []
+        self.preempted = False
+        self.changed = True
+        self._newest = (0, 0)
+        self._serial = 0
+
+    def obey(self, orders: Orders) -> list[SeatOrder]:
+        """Returns the seats that it starts."""
+        if orders.incarnation != self.incarnation or (orders.leader, orders.serial) <= self._newest:
+            return []
+        self._newest, self.changed = (orders.leader, orders.serial), True
+        before, self.seats = self.seats, {(order.job, order.seat): order for order in orders.seats}
+        jobs = {order.job for order in orders.seats}
+        self.tickets = sorted(jobs & {*self.tickets, *orders.tickets})
+        return [order for key, order in self.seats.items() if key not in before]
+
+    def report(self) -> MachineReport:
+        self._serial += 1
+        self.changed = False
+        seats = [SeatStatus(job, n, 20000 + n % 40000, 1000 + n, self.ended.get((job, n))) for job, n in self.seats]
+        return MachineReport(
+            self.machine,
+            self.incarnation,
+            self._serial,
+            "10.0.0.1",
+            self.slots,
+            1 << 36,
+            seats,
+            self.tickets,
+            self.preempted,
+        )
+
+
+class StandInCoordinator:
+    """Runs one iteration a second. `peers` is how it finds a successor."""
+
+    def __init__(
+        self, order: SeatOrder, peers: dict[tuple[str, int], "StandInCoordinator"], save_every: int = 5
+    ) -> None:
+        self.order, self.name = order, f"job-{order.job}"
+        self.directive: Directive | None = None
+        self.phase: Phase = "waiting"
+        self.members: list[int] = []
+        self.iteration = 0
+        self.seen = self.settled = 0
+        self.offer: CheckpointRef | None = None
+        self.broken: Broken | None = None
+        self.failed: str | None = None
+        self.declined: str | None = None
+        self.decline: str | None = None  # set to refuse every assignment
+        self.frozen = False  # set to stay in the midst of a handoff
+        self.saves = True
+        self.ends_at: int | None = None
+        self.busy = 0.6
+        self._peers, self._save_every = peers, save_every
+        self._changes: list[Change] = []
+        self._pending: Assignment | None = None
+        self._began = self._iterated_at = 0.0
+        self._load = Load()
+        self._serial = 0
+        self._told: tuple[object, ...] = ()
+
+    @property
+    def in_charge(self) -> bool:
+        return self.phase not in ("waiting", "succeeded")
+
+    @property
+    def changed(self) -> bool:
+        return self._told != self._news()
+
+    def obey(self, now: float, directive: Directive) -> None:
+        if self.directive is None or (directive.leader, directive.serial) > (
+            self.directive.leader,
+            self.directive.serial,
+        ):
+            self.directive = directive
+            self.advance(now)
+
+    def advance(self, now: float) -> None:
+        directive = self.directive
+        if directive is None or self.broken:
+            return
+        if self.phase == "waiting" and directive.founder == self.order.seat:
+            self.phase, self.iteration = "starting", directive.restore.iteration if directive.restore else 0
+        if self.phase == "succeeded" and directive.assignment.coordinator in directive.lost:
+            self.broken = Broken("its successor was lost")
+        if not self.in_charge:
+            return
+        if set(directive.lost) & set(self.members or directive.assignment.workers):
+            self.broken = Broken("a member was lost")
+            return
+        if directive.assignment.number > self.seen:
+            self.seen, self._pending = directive.assignment.number, directive.assignment
+            self.phase = "preparing" if self.members else "starting"
+        elif self._pending and not self.frozen:
+            self._settle(now, directive, self._pending)
+        if self.members and self.in_charge and now - self._iterated_at >= 0.99:
+            self._iterate(now, directive)
+
+    def report(self, now: float) -> JobReport:
+        self._serial += 1
+        self._told = self._news()
+        pending = [*self._pending.workers, self._pending.coordinator] if self._pending else []
+        return JobReport(
+            job=self.order.job,
+            term=self.order.term,
+            seat=self.order.seat,
+            serial=self._serial,
+            phase=self.phase,
+            seen=self.seen,
+            settled=self.settled,
+            declined=self.declined,
+            members=self.members,
+            holding=sorted({*self.members, *pending, self.order.seat}),
+            iteration=self.iteration,
+            running_s=now - self._began if self.members else None,
+            load=self._load if self._load.iterations else None,
+            changes=self._changes[-4:],
+            offer=self.offer,
+            broken=self.broken,
+            failed=self.failed,
+        )
+
+    def _news(self) -> tuple[object, ...]:
+        return self.phase, self.seen, self.settled, self.offer, self.broken, self.failed
+
+    def _settle(self, now: float, directive: Directive, assignment: Assignment) -> None:
+        named = {*assignment.workers, assignment.coordinator}
+        declined = "a newcomer was lost" if named & set(directive.lost) else self.decline if self.members else None
+        successor = self._peers.get((self.order.job, assignment.coordinator), self)
+        ready = named <= directive.addresses.keys() and successor.order.seat == assignment.coordinator
+        if declined is None and not (ready and successor.directive):
+            return
+        self.phase, self.settled, self.declined, self._pending = "running", assignment.number, declined, None
+        if declined is not None:
+            return
+        if self.members:
+            sizes = len(self.members), len(assignment.workers)
+            self._changes.append(Change(assignment.number, assignment.number, self.iteration, *sizes, 1, 0.002))
+        else:
+            self._began = self._iterated_at = now
+        self.members = list(assignment.workers)
+        if successor is not self:
+            for name in ("phase", "members", "iteration", "seen", "settled", "ends_at", "_changes", "_began", "_load"):
+                setattr(successor, name, getattr(self, name))
+            self.phase = "succeeded"
+
+    def _iterate(self, now: float, directive: Directive) -> None:
+        self._iterated_at = now
+        if self.offer and self.offer.final:
+            return
+        self.iteration += 1
+        count, size = self._load.iterations + 1, len(self.members)
+        self._load = Load(
+            iterations=count,
+            size=size,
+            settled=count,
+            shadow_s=self.iteration,
+            wall_s=count,
+            busy_s=self._load.busy_s + self.busy,
+            iteration_s=1.0,
+            work_s=size * self.busy,
+            share=1 / size,
+            fixed_share=1 / directive.limits.workers,
+            curve=CURVE,
+        )
+        final = self.iteration == self.ends_at
+        if final or (self.saves and (directive.save_now or self.iteration % self._save_every == 0)):
+            self.offer = CheckpointRef(self.iteration, self.order.term, f"state/{self.iteration}", "sum", final)
+
+
+class StandInCloud:
+    def __init__(self, capacity: int = 1 << 30) -> None:
+        self.capacity = capacity
+        self.live: dict[str, Instance] = {}
+        self.by_token: dict[str, list[Instance]] = {}
+        self.ended_at: dict[str, float] = {}
+
+    @property
+    def ever(self) -> list[Instance]:
+        return [instance for instances in self.by_token.values() for instance in instances]
+
+    def launch(self, now: float, token: str, count: int) -> list[Instance]:
+        if token not in self.by_token:
+            count, made = min(count, self.capacity - len(self.live)), len(self.live) + len(self.ended_at)
+            if count <= 0:
+                raise NoCapacityError("none left")
+            self.by_token[token] = [Instance(f"m{made + n}", token, now) for n in range(count)]
+            self.live.update((instance.id, instance) for instance in self.by_token[token])
+        return self.by_token[token]
+
+    def terminate(self, now: float, ids: Sequence[str]) -> None:
+        for machine in ids:
+            if self.live.pop(machine, None):
+                self.ended_at[machine] = now

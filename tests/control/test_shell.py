@@ -1,0 +1,226 @@
+"""The controller's process: real HTTP, links and stores, with stand-ins for the machines."""
+
+import asyncio
+import base64
+import contextlib
+import secrets
+from collections.abc import AsyncIterator, Callable
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+import msgspec
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from ebbtide.control.settings import PoolSettings, Settings
+from ebbtide.control.shell.server import serve
+from ebbtide.net.sockets import split_address
+from ebbtide.protocol import api
+from ebbtide.protocol.jobs import JobSpec, Limits
+from ebbtide.store import sqlite
+from tests.control.crowd import TOKEN, Crowd, CrowdProvider, settings_for
+
+SPEC = JobSpec("plume", "job.py:Job", {}, 64, Limits(4, 1, 16), "fixed")
+SUBMISSION = {"spec": msgspec.to_builtins(SPEC), "code": base64.b64encode(b"zip").decode()}
+
+
+class Rig:
+    def __init__(self, folder: Path, session: aiohttp.ClientSession) -> None:
+        self.settings = settings_for(folder, 2, PoolSettings(4, 8))
+        self.crowd = Crowd(self.settings[0].controllers, 4, save_every=2)
+        self.provider = CrowdProvider(self.crowd.post, (0.0, 0.1))
+        self.session = session
+        self.tasks: dict[str, asyncio.Task[None]] = {}
+        self.leader = self.settings[0]
+
+    async def start(self, settings: Settings, leading: bool) -> None:
+        self.tasks[settings.name] = asyncio.create_task(serve(settings, lambda *_: self.provider))
+        await self.await_health(settings, leading)
+
+    async def stop(self, name: str) -> None:
+        task = self.tasks.pop(name)
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    async def await_health(self, settings: Settings, leading: bool) -> None:
+        async with asyncio.timeout(30):
+            while True:
+                with contextlib.suppress(aiohttp.ClientError):
+                    if (await self.ask("GET", "/health", at=settings, token=None))[1]["leading"] == leading:
+                        return
+                await asyncio.sleep(0.02)
+
+    async def ask(
+        self,
+        method: str,
+        path: str,
+        body: object = None,
+        *,
+        key: str | None = None,
+        token: str | None = TOKEN,
+        at: Settings | None = None,
+    ) -> tuple[int, Any]:
+        headers = {api.KEY_HEADER: secrets.token_hex(8) if key is None else key}
+        if token is not None:
+            headers["Authorization"] = f"Bearer {token}"
+        data = body if isinstance(body, bytes) or body is None else msgspec.json.encode(body)
+        async with self.session.request(
+            method, f"http://{(at or self.leader).api}{path}", data=data, headers=headers
+        ) as reply:
+            return reply.status, await (reply.json() if reply.content_type == "application/json" else reply.text())
+
+    async def ok(self, method: str, path: str, body: object = None, **options: Any) -> Any:
+        status, answer = await self.ask(method, path, body, **options)
+        assert status == 200, answer
+        return answer
+
+    async def job(self, done: Callable[[Any], bool]) -> Any:
+        async with asyncio.timeout(30):
+            while not done(status := await self.ok("GET", "/v1/jobs/plume")):
+                await asyncio.sleep(0.02)
+        return status
+
+    async def running(self) -> Any:
+        await self.ok("POST", "/v1/jobs", SUBMISSION, key="first")
+        return await self.job(lambda status: status["state"] == "running")
+
+
+@pytest.fixture
+async def rig(tmp_path: Path) -> AsyncIterator[Rig]:
+    async with aiohttp.ClientSession() as session:
+        rig = Rig(tmp_path, session)
+        await rig.start(rig.leader, leading=True)
+        yield rig
+        rig.crowd.close()
+        for name in list(rig.tasks):
+            await rig.stop(name)
+
+
+async def test_only_health_and_the_page_answer_without_the_token(rig: Rig) -> None:
+    for token in (None, "wrong"):
+        for path in ("/v1/jobs", "/metrics", "/v1/unknown"):
+            assert (await rig.ask("GET", path, token=token))[0] == 401
+    assert "<html" in await rig.ok("GET", "/", token=None)
+    assert (await rig.ask("GET", "/v1/unknown"))[0] == 404
+
+
+@pytest.mark.parametrize(("token", "status"), [("wrong", b"401"), (TOKEN, b"413")])
+async def test_a_huge_body_is_refused_before_it_is_sent(rig: Rig, token: str, status: bytes) -> None:
+    reader, writer = await asyncio.open_connection(*split_address(rig.leader.api))
+    head = f"Host: x\r\nAuthorization: Bearer {token}\r\n{api.KEY_HEADER}: k\r\nContent-Length: {1 << 30}"
+    writer.write(f"POST /v1/jobs HTTP/1.1\r\n{head}\r\n\r\n".encode())
+    assert status in await asyncio.wait_for(reader.readline(), 10)
+    writer.close()
+
+
+async def test_bad_requests_name_their_cause(rig: Rig) -> None:
+    await rig.ok("POST", "/v1/jobs", SUBMISSION, key="first")
+    for method, path, body, key, status, cause in [
+        ("POST", "/v1/jobs", b"{", None, 400, "not a valid Submission"),
+        ("POST", "/v1/jobs", SUBMISSION, "", 400, api.KEY_HEADER),
+        ("POST", "/v1/jobs", {**SUBMISSION, "code": ""}, "first", 409, "different job"),
+        ("POST", "/v1/jobs/plume/scale", {"workers": "many"}, None, 400, "$.workers"),
+        ("POST", "/v1/jobs/plume/limits", {"workers": 3}, None, 400, "unknown field"),
+        ("POST", "/v1/machines/m99/drain", None, None, 404, "no machine"),
+        ("GET", "/v1/jobs/nobody", None, None, 404, "no job"),
+        ("GET", "/v1/jobs/plume/result", None, None, 409, "has no result"),
+        ("GET", "/v1/jobs/plume/scale/lost", None, None, 404, "no scaling request"),
+        ("GET", "/v1/jobs/plume?wait=nan", None, None, 400, "wait must be"),
+        ("GET", "/v1/cost?period=7", None, None, 400, "multiple of 3600"),
+    ]:
+        found, problem = await rig.ask(method, path, body, key=key)
+        assert (found, cause in problem["error"]) == (status, True), (path, problem)
+
+
+async def test_a_job_is_steered_and_every_view_matches_its_type(rig: Rig) -> None:
+    job = (await rig.running())["id"]
+    (coordinator,) = rig.crowd.coordinators.values()
+    coordinator.frozen = True
+    watching = asyncio.create_task(rig.ok("GET", "/v1/handoff?wait=30&resize=1"))
+    await rig.job(lambda status: status["saved"])
+    await rig.ok("POST", "/v1/jobs/plume/scale", {"workers": 6}, key="grow")
+    handoff = msgspec.convert(await watching, api.Handoff)
+    assert (handoff.job, handoff.to_workers, [seat.state for seat in handoff.parties[:2]]) == (job, 6, ["joining"] * 2)
+    coordinator.frozen = False
+    assert (await rig.ok("GET", "/v1/jobs/plume/scale/grow?wait=30"))["state"] == "granted"
+    for path, kind in {
+        "jobs": list[api.JobSummary],
+        "jobs/plume/explain": api.Explanation,
+        "jobs/plume/series": api.Series,
+        "jobs/plume/resizes": list[api.Resize],
+        "jobs/plume/seats": list[api.SeatView],
+        "machines": list[api.MachineView],
+        "pool": api.PoolLimits,
+        "cost?period=3600": api.Cost,
+        "fleet": api.Fleet,
+        "fleet/series": list[api.FleetSample],
+    }.items():
+        assert msgspec.convert(await rig.ok("GET", f"/v1/{path}"), kind), path
+    samples = {
+        s.name: s.value for f in text_string_to_metric_families(await rig.ok("GET", "/metrics")) for s in f.samples
+    }
+    assert (samples["ebbtide_slots_used"], samples["ebbtide_errors_total"], samples["ebbtide_leading"]) == (6, 0, 1)
+    assert await rig.ok("POST", "/v1/teardown?wait=40") == {"cancelled": [job], "machines_left": []}
+    assert not rig.provider.cloud.live
+
+
+async def test_a_log_is_followed_to_its_end_and_read_again_from_the_archive(rig: Rig, tmp_path: Path) -> None:
+    await rig.running()
+    begun = await rig.ok("GET", "/v1/jobs/plume/logs")
+    following = asyncio.create_task(rig.ok("GET", f"/v1/jobs/plume/logs?after={begun['next']}&wait=30"))
+    await rig.ok("POST", "/v1/jobs/plume/cancel")
+    (line,) = (await following)["lines"]
+    assert line["text"].startswith("cancelled")
+    async with asyncio.timeout(30):
+        while not list(tmp_path.rglob("diary-*")):
+            await asyncio.sleep(0.1)
+    await asyncio.sleep(0.5)
+    whole = await rig.ok("GET", "/v1/jobs/plume/logs?wait=30")
+    assert (whole["lines"], whole["ended"]) == ([*begun["lines"], line], True)
+
+
+async def test_row_13_a_second_controller_stands_by_until_the_first_steps_down(rig: Rig) -> None:
+    """Two controllers run at once. The second refuses all work, and then takes over with no effect on the job."""
+    first, second = rig.settings
+    await rig.start(second, leading=False)
+    before = await rig.running()
+    assert (await rig.ask("POST", "/v1/jobs/plume/scale", {"workers": 12}, at=second))[0] == 503
+    waiting = asyncio.create_task(rig.ask("GET", "/v1/jobs/plume?wait=30"))
+    await rig.job(lambda status: status["saved"])
+    await rig.stop(first.name)
+    assert (await waiting)[0] == 503
+    await rig.await_health(second, leading=True)
+    rig.leader = second
+    assert (await rig.ok("POST", "/v1/jobs", SUBMISSION, key="first"))["id"] == before["id"]
+    after = await rig.job(lambda status: status["saved"] >= 4)
+    assert (after["term"], after["workers"], len(rig.provider.cloud.ever)) == (1, 4, 1)
+
+
+async def test_row_11_a_hung_cloud_holds_up_no_resize(rig: Rig) -> None:
+    """Every call to the cloud hangs. Requests are still answered, and a shrink still happens."""
+    await rig.running()
+    rig.provider.hangs = True
+    await rig.ok("POST", "/v1/jobs/plume/scale", {"workers": 12})
+    await rig.job(lambda status: status["saved"])
+    await rig.ok("POST", "/v1/jobs/plume/scale", {"workers": 2})
+    assert (await rig.job(lambda status: status["workers"] == 2))["term"] == 1
+
+
+async def test_no_answer_leaves_before_its_commit(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
+    await rig.running()
+    disk_works, commit = asyncio.Event(), sqlite._Spell.commit
+
+    async def slow_commit(self: sqlite._Spell, writes: dict[str, bytes | None]) -> None:
+        await disk_works.wait()
+        await commit(self, writes)
+
+    monkeypatch.setattr(sqlite._Spell, "commit", slow_commit)
+    write = asyncio.create_task(rig.ok("POST", "/v1/jobs/plume/cancel"))
+    await asyncio.sleep(0.5)
+    read = asyncio.create_task(rig.ok("GET", "/v1/jobs/plume"))
+    done, _ = await asyncio.wait([write, read], timeout=1.5)
+    assert not done and rig.crowd.coordinators
+    disk_works.set()
+    assert [answer["state"] for answer in await asyncio.gather(write, read)] == ["cancelled"] * 2

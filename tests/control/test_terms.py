@@ -1,0 +1,225 @@
+"""Terms, checkpoints and the freeing of seats."""
+
+import pytest
+from msgspec import structs
+
+from ebbtide.control.core import views
+from ebbtide.protocol.control import Broken
+from ebbtide.protocol.jobs import CheckpointRef
+from tests.control.world import World
+
+
+def recovered(world: World, job: str, term: int = 2) -> bool:
+    status = world.status(job)
+    return (status.term, status.state) == (term, "running")
+
+
+def test_a_job_runs_to_its_end_and_its_machines_go(world: World) -> None:
+    job = world.start(6)
+    world.coordinator(job).ends_at = 12
+    world.until(lambda: world.status(job).state == "completed")
+    status = world.status(job)
+    assert (status.iteration, status.saved, status.rollbacks, status.workers) == (12, 12, 0, 0)
+    assert status.finished_at - status.started_at == pytest.approx(12, abs=0.7)
+    assert len(world.cloud.ever) == 2
+    world.until(lambda: not world.cloud.live, within_s=60)
+
+
+@pytest.mark.parametrize("role", ["worker", "coordinator"])
+def test_a_death_starts_a_new_term_at_once_from_the_last_save(world: World, role: str) -> None:
+    job = world.start(6)
+    world.until(lambda: world.status(job).iteration == 7)
+    old = {seat.seat for seat in world.seats(job)}
+    world.kill_seat(job, world.seats(job, role)[0])
+    assert world.until(lambda: recovered(world, job)) < 0.5
+    assert world.coordinator(job).directive.restore.iteration == 5
+    assert (world.status(job).rollbacks, world.status(job).workers, len(world.cloud.ever)) == (1, 6, 2)
+    assert old.isdisjoint(seat.seat for seat in world.seats(job))
+    assert "killed by signal 9" in world.noted("term")[0]["cause"]
+
+
+def test_recovery_waits_for_a_boot_only_below_the_minimum(world: World) -> None:
+    modest, needy = world.start(8, least=4), world.start(8, least=8)
+    for job in (modest, needy):
+        world.kill_machine(world.seats(job)[-1].machine)
+    world.until(lambda: recovered(world, modest) and world.status(needy).state == "recovering")
+    assert world.seats(needy) == []
+    assert "8" in world.status(needy).reason
+    world.until(lambda: recovered(world, needy) and world.status(modest).workers == 8)
+    assert [world.status(job).rollbacks for job in (modest, needy)] == [1, 1]
+
+
+def test_one_fault_that_takes_two_machines_costs_one_term(world: World) -> None:
+    job = world.start(12)
+    home = world.seats(job, "coordinator")[0].machine
+    loud, quiet = [machine for machine in world.status(job).machines if machine != home]
+    world.kill_machine(loud)
+    world.kill_machine(quiet, closing=False, listed=True)
+    world.coordinator(job).broken = Broken("a link was reset")
+    assert world.until(lambda: recovered(world, job)) < 1.5
+    assert list(world.status(job).machines) == [home]
+    world.run(30)
+    assert (world.status(job).term, world.status(job).workers) == (2, 12)
+    assert quiet not in world.cloud.live
+
+
+def test_a_broken_job_keeps_its_slots_from_a_job_that_waits() -> None:
+    world = World(max_machines=2)
+    first, second = world.start(4), world.start(4)
+    world.scale(second, 8)
+    world.run(2)
+    world.kill_seat(first, world.seats(first)[0])
+    assert world.until(lambda: recovered(world, first)) < 0.5
+    assert world.status(first).workers == 4
+
+
+def test_a_restarted_agent_has_lost_its_seats_and_its_old_reports_count_for_nothing(world: World) -> None:
+    job = world.start(8)
+    machine = world.seats(job)[-1].machine
+    old = world.agents[machine]
+    world.restart_agent(machine)
+    world.until(lambda: recovered(world, job))
+    assert not world.core.machine_report(world.now, old.name, old.report())
+    world.run(10)
+    assert (world.status(job).term, world.status(job).workers) == (2, 8)
+
+
+def test_offers_that_are_late_or_of_an_older_term_are_refused(world: World) -> None:
+    job = world.start()
+    world.until(lambda: world.status(job).saved == 10)
+    old = world.coordinator(job)
+    late = structs.replace(old.report(world.now), offer=CheckpointRef(5, 1, "state/5", "sum"))
+    world.core.job_report(world.now, old.name, late)
+    world.kill_seat(job, world.seats(job)[0])
+    world.until(lambda: recovered(world, job))
+    old.offer, old.broken = CheckpointRef(110, 1, "state/110", "sum", final=True), None
+    assert not world.core.job_report(world.now, old.name, old.report(world.now))
+    world.coordinator(job).offer = old.offer
+    world.run(1)
+    directive = world.coordinator(job).directive
+    assert (world.status(job).state, directive.saved.iteration, directive.keep_from) == ("running", 10, 5)
+
+
+def test_a_report_counts_only_for_the_name_that_its_link_proved(world: World) -> None:
+    mine, theirs = world.start(), world.start()
+    failure = structs.replace(world.coordinator(theirs).report(world.now), failed="not so")
+    assert not world.core.job_report(world.now, f"job-{mine}", failure)
+    first, second = world.agents.values()
+    assert not world.core.machine_report(world.now, first.name, second.report())
+    assert not world.core.machine_report(world.now, second.name.removeprefix("launch-"), second.report())
+    assert world.status(theirs).state == "running"
+
+
+def test_a_damaged_checkpoint_gives_way_to_the_older_and_then_to_setup(world: World) -> None:
+    job = world.start()
+    world.until(lambda: world.status(job).saved == 15)
+    restores = []
+    for term, damaged in enumerate([False, True, True], start=2):
+        world.coordinator(job).broken = Broken("it broke", damaged)
+        world.until(lambda term=term: recovered(world, job, term))
+        restore = world.coordinator(job).directive.restore
+        restores.append(restore and restore.iteration)
+    assert restores == [15, 10, None]
+    world.until(lambda: world.coordinator(job).directive.saved)
+    assert (world.coordinator(job).directive.saved.iteration, world.status(job).saved) == (5, 15)
+    world.until(lambda: world.status(job).saved == 20)
+
+
+def test_rollbacks_without_progress_are_counted_across_leaders_and_end_the_job() -> None:
+    world = World(max_rollbacks=4)
+    job = world.start()
+    for term in (2, 3, 4):
+        world.coordinator(job).broken = Broken("a segmentation fault")
+        world.until(lambda term=term: recovered(world, job, term))
+        world.take_over()
+    world.coordinator(job).broken = Broken("a segmentation fault")
+    world.until(lambda: world.status(job).state == "failed")
+    assert "4 rollbacks without progress; the last: a segmentation fault" in world.status(job).error
+
+
+def test_progress_forgives_rollbacks() -> None:
+    world = World(max_rollbacks=2)
+    job = world.start()
+    for term in range(2, 7):
+        world.until(lambda term=term: world.status(job).saved == 5 * (term - 1))
+        world.coordinator(job).broken = Broken("bad luck")
+        world.until(lambda term=term: recovered(world, job, term))
+
+
+def test_a_failed_job_frees_its_seats_and_harms_no_other(world: World) -> None:
+    bad, good = world.start(2), world.start(2)
+    world.coordinator(bad).failed = "block 3 raised\nZeroDivisionError"
+    world.until(lambda: world.status(bad).state == "failed")
+    world.run(1)
+    assert world.status(bad).error.endswith("ZeroDivisionError")
+    assert {job for agent in world.agents.values() for job, _ in agent.seats} == {good}
+    assert (world.status(good).state, world.status(good).term) == ("running", 1)
+
+
+def test_no_timeout_frees_a_slot_while_the_coordinator_holds_it(world: World) -> None:
+    job = world.start(8)
+    world.coordinator(job).frozen = True
+    world.scale(job, 2)
+    world.run(400)
+    assert sorted(seat.state for seat in world.seats(job)) == ["leaving"] * 6 + ["member"] * 2
+    assert len(world.cloud.live) == 2
+    world.coordinator(job).frozen = False
+    world.until(lambda: len(world.seats(job)) == 2)
+
+
+def test_a_late_report_frees_no_seat_that_a_newer_assignment_names(world: World) -> None:
+    job = world.start(2)
+    coordinator = world.coordinator(job)
+    late = coordinator.report(world.now)
+    coordinator.frozen = True
+    world.scale(job, 4)
+    world.until(lambda: len(world.seats(job)) == 4)
+    world.take_over()
+    assert world.core.job_report(world.now, coordinator.name, late)
+    assert len(world.seats(job)) == 4
+
+
+def test_a_dead_newcomer_costs_no_rollback_and_the_growth_is_asked_again(world: World) -> None:
+    job = world.start(2)
+    world.coordinator(job).frozen = True
+    request = world.scale(job, 4)
+    world.until(lambda: world.status(job).phase == "preparing")
+    handoff = views.handoff(world.core, world.core.jobs[job])
+    assert (handoff.from_workers, handoff.to_workers, handoff.parties[0].state) == (2, 4, "joining")
+    world.kill_seat(job, handoff.parties[0])
+    world.run(0.5)
+    world.coordinator(job).frozen = False
+    world.until(lambda: world.status(job).request.state == "granted")
+    assert (world.status(job).term, world.status(job).request.key) == (1, request.key)
+    assert [facts["declined"] for facts in world.noted("settled")] == [None, "a newcomer was lost", None]
+
+
+def test_declined_assignments_back_off_and_say_why(world: World) -> None:
+    job = world.start(2)
+    world.coordinator(job).decline = "a newcomer stalled"
+    world.scale(job, 4)
+    world.run(60)
+    assert 4 <= len(world.noted("assignment")) <= 9
+    assert "a newcomer stalled" in world.status(job).request.reason
+    world.coordinator(job).decline = None
+    world.until(lambda: world.status(job).workers == 4, within_s=70)
+
+
+@pytest.mark.parametrize("notice", [False, True])
+def test_draining_moves_workers_and_coordinator_with_no_rollback(world: World, notice: bool) -> None:
+    job = world.start(4)
+    machine = world.seats(job, "coordinator")[0].machine
+    if notice:
+        world.agents[machine].preempted = True
+    else:
+        world.commands.drain(world.now, world.key(), machine)
+    world.until(lambda: machine not in world.cloud.live)
+    world.run(20)
+    status = world.status(job)
+    assert (status.term, status.workers, status.state, status.resizes) == (1, 4, "running", 1)
+
+
+def test_a_silent_coordinator_on_a_healthy_machine_is_replaced(world: World) -> None:
+    job = world.start()
+    world.coordinators.clear()
+    assert 13 < world.until(lambda: recovered(world, job)) < 17
