@@ -9,7 +9,7 @@ import bisect
 import math
 from collections.abc import Sequence
 
-from ebbtide.pool.fleet import Departures, SlowMachines, spare_slots
+from ebbtide.pool.fleet import Departures, Handoffs, SlowMachines, spare_slots
 from ebbtide.pool.ledger import Ledger
 from ebbtide.pool.machines import State
 from ebbtide.pool.placement import FreeSlots, give_up
@@ -20,6 +20,11 @@ START_LEAD_S = 8.0  # a new job counts on machines launched up to this long afte
 STUCK_S = 30.0  # slots that a handoff has not freed in this long are no longer counted on
 LEAST_STEP = 0.15  # part of a growth is worth a move of its own if it adds this much to the job's size
 LAST_CALL_S = 30.0  # before a preemption, workers that have nowhere to go are given up
+LAZY_SHRINK = False
+CANCEL_ALWAYS = False
+PATIENT_PART = 0.0
+PATIENT_SLACK_S = 10.0
+LAUNCH_DELAY_S = 0.0
 SOON_PART = 0.15  # of the machines old enough to be up, about this part comes within a few seconds
 
 
@@ -29,7 +34,7 @@ class Allocator:
     def __init__(self) -> None:
         self.slow = SlowMachines()
         self.departures = Departures()
-        self.freeing_since: dict[str, float] = {}
+        self.handoffs = Handoffs()
         self.planned_at = math.inf
 
     def plan(self, now: float, ledger: Ledger, demands: Sequence[Demand]) -> Plan:
@@ -48,7 +53,7 @@ class _Pass:
 
         self.used: dict[str, int] = {}  # a machine with only a coordinator is here too, with 0
         self.size: dict[str, int] = {}
-        self.freeing = 0
+        self.freeing = self.stuck = 0  # slots held beyond what their jobs want
         self._count_seats(demands)
         sizes = [self.size[d.job] for d in self.jobs]
         allowed = within_quota(self.jobs, sizes, self.settings.quota, self.slots)
@@ -63,9 +68,9 @@ class _Pass:
         self.supply = sum(m.slots for m in self.up.values())
         for machine, replace in self.slow.items():
             self.supply -= self.up[machine].slots - (0 if replace else self.used.get(machine, 0))
-        self.wanted = sum(allowed) + self._stuck_slots()
+        self.wanted = sum(allowed) + self.stuck
         surplus = self.supply - self.wanted - self.plan.spare_slots
-        memory.departures.update(now, ledger, surplus // self.slots, self.used, self.jobs)
+        memory.departures.update(now, ledger, surplus // self.slots, self.used, self.jobs, memory.handoffs)
         self.closed = {*self.draining, *self.slow, *memory.departures.chosen}
 
         self.short = self.obstacle is not None and self.wanted > self.supply + self.coming
@@ -79,7 +84,8 @@ class _Pass:
         self.granted: set[str] = set()
 
     def _count_seats(self, demands: Sequence[Demand]) -> None:
-        used, since, freeing_since = self.used, self.memory.freeing_since, {}
+        used, handoffs = self.used, self.memory.handoffs
+        handoffs.update(self.now, demands)
         for demand in demands:
             held = 0
             for machine, count in demand.held.items():
@@ -93,18 +99,12 @@ class _Pass:
             # While a growth is in flight, its newcomers are as good as members.
             members = sum(demand.members.values()) if running else 0
             self.size[demand.job] = max(members, min(held, demand.size)) if demand.busy else members
-            if held > demand.size:
+            if held <= demand.size:
+                continue
+            if self.now - handoffs.busy_since.get(demand.job, self.now) <= STUCK_S:
                 self.freeing += held - demand.size
-                freeing_since[demand.job] = since.get(demand.job, self.now)
-        self.memory.freeing_since = freeing_since
-
-    def _stuck_slots(self) -> int:
-        stuck = {job for job, since in self.memory.freeing_since.items() if self.now - since > STUCK_S}
-        return sum(
-            max(0, sum(count for machine, count in d.held.items() if machine in self.up) - d.size)
-            for d in (self.jobs if stuck else ())
-            if d.job in stuck
-        )
+            else:
+                self.stuck += max(0, sum(count for m, count in demand.held.items() if m in self.up) - demand.size)
 
     def run(self) -> Plan:
         ready = [d for d in self.jobs if not d.busy and d.size]
@@ -170,8 +170,10 @@ class _Pass:
             self._grant(demand, workers[demand.job], f"recovers on {size} of the {demand.size} workers that it wants")
 
     def _serve(self, new: list[Demand], running: list[Demand]) -> None:
+        needs = sum(d.size for d in new) + sum(max(0, d.size - self.size[d.job]) for d in running)
+        lazy = LAZY_SHRINK and not self.closed and needs <= self.free.total
         for demand in running:
-            if self.allowed[demand.job] < self.size[demand.job] or self._stranded(demand):
+            if (self.allowed[demand.job] < self.size[demand.job] and not lazy) or self._stranded(demand):
                 self._reshape(demand, min(self.allowed[demand.job], self.size[demand.job]))
 
         promised = sum(d.limits.workers for d in self.jobs if d.size)
@@ -271,7 +273,8 @@ class _Pass:
             elif machine in self.draining:
                 self._wait(demand, size, count, gather=count, what=f"to leave {machine}")
         coordinator = self._coordinator(demand, workers)
-        if not reasons and coordinator != demand.coordinator and demand.coordinator is not None:
+        # Alone, it moves only from where no worker must still follow: the job would be busy when their slots come.
+        if not reasons and demand.coordinator not in (coordinator, *workers) and demand.coordinator is not None:
             reasons.append(f"its coordinator leaves {demand.coordinator}: {self._why_closed(demand.coordinator)}")
         if reasons:
             self._grant(demand, workers, "; ".join(reasons))
@@ -346,7 +349,7 @@ class _Pass:
         leaving = sum(self.up[m].slots for m in self.memory.departures.chosen)
         surplus = self.supply - leaving + self.coming - self.wanted - self.plan.spare_slots
         # While a job waits, any of the machines on their way may be the first to come.
-        for booting in self.booting if not self.queued else ():
+        for booting in self.booting if CANCEL_ALWAYS or not self.queued else ():
             if surplus >= self.slots and ledger.paid_s(self.now, booting) <= margin_s:
                 release[booting.id] = f"still booting, and no longer needed: {surplus} slots would be idle"
                 surplus -= self.slots
@@ -356,6 +359,16 @@ class _Pass:
         # Half a machine is bought for nobody's sake but the operator's floor.
         spare = max(self.settings.min_spare_slots, spare - self.slots // 2)
         missing = self.wanted + spare - self.supply - self.coming
+        if missing > 0:
+            missing -= sum(
+                d.size for d in self.jobs if d.stage is Stage.NEW and self.now - d.submitted_at < LAUNCH_DELAY_S
+            )
+            patient = sum(
+                min(int(d.size * PATIENT_PART), max(0, d.size - self.size[d.job]))
+                for d in self.jobs
+                if d.stage is Stage.RUNNING and not d.exact and d.slack_s > PATIENT_SLACK_S
+            )
+            missing -= min(patient, self.slots - 1)
         if missing > 0:
             self.plan.launch = min(math.ceil(missing / self.slots), self.ledger.room(self.now))
             self.plan.launch_reason = (

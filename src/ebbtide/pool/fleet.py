@@ -15,6 +15,7 @@ from ebbtide.pool.settings import PoolSettings
 EMPTYING_S = 20.0  # a machine is chosen at most this long before its release: workers leave only at boundaries
 QUICKEST_EMPTYING_S = 4.0
 WORKER_MOVE_SLOT_S = 8.0  # what moving one worker is taken to cost, in slot-seconds, beside its job's pause
+TENANT_S = 0.0
 SLOW_MEMORY_S = 120.0  # a machine is shunned for this long after the last complaint
 SLOW_PATIENCE_S = 30.0  # and replaced once complaints have lasted this long
 MOST_SHUNNED_PART = 0.1  # when more machines than this look slow, the fault is not theirs
@@ -43,6 +44,21 @@ class SlowMachines:
         return {machine: last - first >= SLOW_PATIENCE_S for machine, (first, last) in self._complaints.items()}
 
 
+class Handoffs:
+    """How long each job takes over a grant, and since when it has been busy."""
+
+    def __init__(self) -> None:
+        self.busy_since: dict[str, float] = {}
+        self.took_s: dict[str, float] = {}
+
+    def update(self, now: float, demands: Sequence[Demand]) -> None:
+        before, self.busy_since = self.busy_since, {d.job: self.busy_since.get(d.job, now) for d in demands if d.busy}
+        for job in before.keys() - self.busy_since.keys():
+            self.took_s[job] = now - before[job]
+        if len(self.took_s) > 2 * len(demands):
+            self.took_s = {d.job: self.took_s[d.job] for d in demands if d.job in self.took_s}
+
+
 class Departures:
     """Chooses the machines that a surplus lets go, as each nears the end of what it has paid for."""
 
@@ -50,25 +66,35 @@ class Departures:
         self.chosen: dict[str, None] = {}
 
     def update(
-        self, now: float, ledger: Ledger, count: int, used: Mapping[str, int], demands: Sequence[Demand]
+        self,
+        now: float,
+        ledger: Ledger,
+        count: int,
+        used: Mapping[str, int],
+        demands: Sequence[Demand],
+        handoffs: Handoffs,
     ) -> None:
         if count <= 0:
             self.chosen = {}
             return
         settings = ledger.settings
-        pauses: dict[str, float] = {}
+        left_s = {
+            machine.id: left
+            for machine in ledger.by_state[State.UP].values()
+            if (left := ledger.paid_s(now, machine) - settings.release_margin_s) <= EMPTYING_S
+            and machine.id in ledger.reachable
+        }
+        costs = {machine: used.get(machine, 0) * WORKER_MOVE_SLOT_S for machine in left_s}
+        takes_s: dict[str, float] = {}
         for demand in demands:
-            if demand.move_s:
-                for name in demand.members:
-                    pauses[name] = pauses.get(name, 0.0) + demand.move_s * demand.size
-        costs = []
-        for machine in ledger.by_state[State.UP].values():
-            left_s = ledger.paid_s(now, machine) - settings.release_margin_s
-            if left_s > EMPTYING_S or machine.id not in ledger.reachable:
-                continue
-            workers, begun = used.get(machine.id, 0), machine.id in self.chosen
-            moves = workers * WORKER_MOVE_SLOT_S + pauses.get(machine.id, 0.0)
-            in_time = begun or not workers or left_s >= QUICKEST_EMPTYING_S
-            if in_time and moves < machine.slots * settings.billing_s:
-                costs.append((not begun, moves + left_s * machine.slots, machine.id))
-        self.chosen = {machine: None for _, _, machine in sorted(costs)[:count]}
+            for machine in left_s.keys() & demand.members.keys():
+                handoff_s = handoffs.took_s.get(demand.job, 0.0) + 1
+                # A job with slow handoffs is asked as early as any is, though it may not be in time.
+                takes_s[machine] = max(takes_s.get(machine, QUICKEST_EMPTYING_S), min(handoff_s, 0.75 * EMPTYING_S))
+                costs[machine] += demand.size * TENANT_S
+        ranked = []
+        for machine, left in left_s.items():
+            slots, begun = ledger.machines[machine].slots, machine in self.chosen
+            if begun or left >= takes_s.get(machine, -math.inf):
+                ranked.append((not begun, costs[machine] + left * slots, machine))
+        self.chosen = {machine: None for _, _, machine in sorted(ranked)[:count]}

@@ -22,7 +22,7 @@ class FreeSlots:
         """Take as many of these very slots as are free."""
         got = {}
         for machine, count in wanted.items():
-            if count := min(count, self.free.get(machine, 0), most):
+            if (count := min(count, self.free.get(machine, 0), most)) > 0:
                 self._set(machine, self.free[machine] - count)
                 got[machine] = count
                 most -= count

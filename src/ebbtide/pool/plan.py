@@ -40,7 +40,6 @@ class Demand(Struct):
     avoid: Sequence[str] = ()  # machines that it has found slow
     sizes: Sequence[int] = ()  # smaller sizes worth growing to if `size` cannot be had yet; empty means any
     standby: int = 0  # further workers that it could need sooner than a machine boots
-    move_s: float = 0.0  # what one change of members costs it
 
 
 class Grant(Struct, frozen=True):

@@ -7,14 +7,14 @@ from ebbtide.cloud.provider import CloudError
 from ebbtide.cloud.simulated.books import Books, Machine
 from ebbtide.pool.ledger import Ledger
 from ebbtide.pool.machines import Actions, Sighting
-from ebbtide.workload.format import Workload
+from ebbtide.workload.format import Cloud
 
 DEPLOYMENT = "simulated"
 
 
 class VirtualCloud:
-    def __init__(self, workload: Workload) -> None:
-        self.books = Books(workload.cloud.boot_s, workload.cloud.capacity, workload.seed)
+    def __init__(self, cloud: Cloud, seed: int) -> None:
+        self.books = Books(cloud.boot_s, cloud.capacity, seed)
         self.account = self.books.accounts[DEPLOYMENT]
         self.running: dict[str, Machine] = {}
         self.longest_leak_s = 0.0

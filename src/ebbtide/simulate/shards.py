@@ -76,6 +76,7 @@ class Shard:
     def __init__(self, workload: Workload, policy: str, options: Mapping[str, float], charges: Charges) -> None:
         self._workload, self._policy, self._options, self._charges = workload, policy, options, charges
         self._jobs: dict[int, _Tracked] = {}
+        self._ended: set[int] = set()
         self._slow: dict[str, float] = {}
 
     def tick(self, tick: Tick) -> list[News]:
@@ -89,6 +90,7 @@ class Shard:
                 resizes = msgspec.convert(job.resizes, list[Resize], from_attributes=True)
                 news.append(News(index, False, ending=Ending(job.started_s, job.finished_s, job.rollbacks, resizes)))
                 del self._jobs[index]
+                self._ended.add(index)
                 continue
             wish, told = None, (job.changing, *tracked.told[1:])
             if tick.boot_s is not None and job.iteration != tracked.decided_iteration:
@@ -103,6 +105,8 @@ class Shard:
 
     def _obey(self, now: float, order: Order) -> None:
         match order:
+            case Assign(index) | Crash(index) | Stall(index) if index in self._ended:
+                pass  # the order crossed the news of its end
             case Assign(index, workers):
                 if index not in self._jobs:
                     spec, policy = self._workload.jobs[index], make_policy(self._policy, self._options)
@@ -147,6 +151,8 @@ class Shards:
 
     def __init__(self, shard: Shard, count: int) -> None:
         self._local = shard
+        self._local_news: list[News] = []
+        self._awake: list[int] = []
         self._pipes: list[Connection] = []
         self._processes = []
         self._home: dict[int, int] = {}
@@ -160,11 +166,16 @@ class Shards:
             self._processes[-1].start()
             theirs.close()
 
-    def tick(self, tick: Tick) -> list[News]:
-        news = self._spread(tick) if self._pipes else self._local.tick(tick)
+    def exchange(self, tick: Tick) -> list[News]:
+        """Sets this tick going, and returns the news of the one before: the caller works while the shards do."""
+        if self._pipes:
+            news = self._gather()
+            self._scatter(tick)
+        else:
+            news, self._local_news = self._local_news, self._local.tick(tick)
         return sorted(news, key=lambda item: item.job)
 
-    def _spread(self, tick: Tick) -> list[News]:
+    def _scatter(self, tick: Tick) -> None:
         orders: list[list[Order]] = [[] for _ in self._pipes]
         for order in tick.orders:
             if isinstance(order, Slow | Forget):
@@ -175,11 +186,13 @@ class Shards:
                 self._home[order.job] = self._jobs_in.index(min(self._jobs_in))
                 self._jobs_in[self._home[order.job]] += 1
             orders[self._home[order.job]].append(order)
-        awake = [shard for shard, theirs in enumerate(orders) if theirs or self._jobs_in[shard]]
-        for shard in awake:
+        self._awake = [shard for shard, theirs in enumerate(orders) if theirs or self._jobs_in[shard]]
+        for shard in self._awake:
             self._pipes[shard].send_bytes(msgspec.msgpack.encode(msgspec.structs.replace(tick, orders=orders[shard])))
+
+    def _gather(self) -> list[News]:
         news: list[News] = []
-        for shard in awake:
+        for shard in self._awake:
             answer = self._decode(self._pipes[shard].recv_bytes())
             if isinstance(answer, str):
                 raise RuntimeError(f"a simulated job failed:\n{answer}")

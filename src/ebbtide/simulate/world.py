@@ -35,6 +35,7 @@ class Run(Struct):
     target: dict[int, str] | None = None  # an assignment in flight
     coordinator: str | None = None
     old_coordinator: str | None = None
+    granted_at: float = 0.0
     next_seat: int = 0
     changing: bool = False
     wish: Wish | None = None
@@ -55,7 +56,7 @@ class Run(Struct):
 class World:
     def __init__(self, workload: Workload, settings: PoolSettings, shards: Shards, trace: Trace | None) -> None:
         self.now = 0.0
-        self.cloud = VirtualCloud(workload)
+        self.cloud = VirtualCloud(workload.cloud, workload.seed)
         self.outcomes = [JobOutcome(job.name, job.submit_s) for job in workload.jobs]
         self.runs: dict[str, Run] = {}
         self.orders: list[Order] = []
@@ -85,11 +86,11 @@ class World:
         self._unheard.update((machine.id, now) for machine in self.cloud.boot(now))
         ledger = self._control() if now >= self.down_until else None
         self._account(ledger)
-        news = self._shards.tick(Tick(now, now + TICK_S, ledger.boot_s if ledger else None, self.orders))
+        # The news is a second old by the next pass, about as a heartbeat's is.
+        for news in self._shards.exchange(Tick(now, now + TICK_S, ledger.boot_s if ledger else None, self.orders)):
+            self._hear(news)
         self.orders = []
         self.now += TICK_S
-        for item in news:
-            self._hear(item)
 
     def skip_idle_time(self, until: float) -> None:
         """With no job and no machine, nothing happens before the next submission."""
@@ -181,6 +182,7 @@ class World:
         if not running:
             run.members = seats
         run.stage, run.target, run.coordinator, run.demand = Stage.RUNNING, seats, grant.coordinator, None
+        run.granted_at = self.now
         self.orders.append(Assign(run.index, seats))
         self._say(grant.job, grant.reason)
 
@@ -194,7 +196,7 @@ class World:
             self._say(outcome.name, "finished")
             return
         run.wish, run.changing, run.demand = news.wish or run.wish, news.changing, None
-        if run.target is not None and not news.changing and run.broken_until is None:
+        if run.target is not None and not news.changing and run.broken_until is None and run.granted_at < self.now:
             run.members, run.target, run.old_coordinator = run.target, None, None
 
     def _account(self, ledger: Ledger | None) -> None:

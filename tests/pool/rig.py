@@ -1,0 +1,172 @@
+"""The real ledger and allocator against the simulated cloud's books, with jobs that only hold slots.
+
+Every second it checks what must always hold, so each test proves those too.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+
+from ebbtide.pool.allocator import Allocator
+from ebbtide.pool.ledger import Ledger
+from ebbtide.pool.machines import LAUNCHES, MACHINES, Actions, Machine, State
+from ebbtide.pool.plan import Demand, Grant, Plan, Stage, Wait
+from ebbtide.pool.settings import PoolSettings
+from ebbtide.protocol.jobs import Limits
+from ebbtide.simulate.cloud import VirtualCloud
+from ebbtide.workload.format import Cloud
+
+SLOTS = 8
+
+
+@dataclass
+class Job:
+    name: str
+    limits: Limits
+    submitted_at: float
+    wants: int
+    extra: dict[str, Any]
+    stage: Stage = Stage.NEW
+    members: dict[str, int] = field(default_factory=dict)
+    coordinator: str | None = None
+    pending: Grant | None = None
+    settles_at: float = 0.0
+    handoff_s: float = 2.0
+    started_at: float | None = None
+    grants: list[Grant] = field(default_factory=list)
+
+    @property
+    def size(self) -> int:
+        return sum(self.members.values()) if self.stage is Stage.RUNNING else 0
+
+    @property
+    def held(self) -> dict[str, int]:
+        if self.stage is not Stage.RUNNING:
+            return {}
+        return dict(Counter(self.members) | Counter(self.pending.workers if self.pending else {}))
+
+    @property
+    def machines(self) -> set[str | None]:
+        return {*self.held, self.coordinator} if self.stage is Stage.RUNNING else set()
+
+    def demand(self) -> Demand:
+        pinned = [self.pending.coordinator] if self.pending else []
+        facts = (self.wants, self.members, self.held, self.coordinator, pinned, self.pending is not None)
+        return Demand(self.name, self.limits, self.stage, self.submitted_at, *facts, **self.extra)
+
+
+class Pool:
+    def __init__(
+        self,
+        quota: int = 100,
+        capacity: list[tuple[float, int]] | None = None,
+        boot_s: tuple[float, float] = (30, 90),
+        seed: int = 1,
+        **settings: Any,
+    ) -> None:
+        self.now = 0.0
+        self.settings = PoolSettings(SLOTS, quota, boot_s[1], **settings)
+        self.cloud = VirtualCloud(Cloud(SLOTS, boot_s, capacity or [(0, quota)]), seed)
+        self.books = self.cloud.books
+        self.records: dict[str, bytes] = {}
+        self.jobs: dict[str, Job] = {}
+        self.plan = Plan()
+        self.dead: set[str] = set()
+        self.answer: Callable[[float, Ledger, Actions], None] = self.cloud.answer
+        self.spells = 0
+        self.restart()
+
+    def restart(self) -> None:
+        """A successor that knows only what was committed."""
+        self.spells += 1
+        self.ledger, self.allocator = Ledger(self.settings, self.now, f"s{self.spells}", self.records), Allocator()
+
+    def submit(self, name: str, workers: int, least: int = 1, most: int = 1000, **extra: Any) -> Job:
+        self.jobs[name] = Job(name, Limits(workers, least, most), self.now, workers, extra)
+        return self.jobs[name]
+
+    def start(self, name: str, workers: int, least: int = 1, most: int = 1000, **extra: Any) -> Job:
+        job = self.submit(name, workers, least, most, **extra)
+        self.until(lambda: job.size == workers and not job.pending)
+        return job
+
+    def kill(self, machine: str, noticed: bool = True) -> None:
+        self.dead.add(machine)
+        self.cloud.end(self.now, machine, "killed")
+        self.ledger.quiet(machine)
+        if noticed:
+            self.ledger.lost(self.now, machine, "silent")
+        for job in self.jobs.values():
+            if machine in job.machines or (job.pending and job.pending.coordinator == machine):
+                job.stage, job.pending = Stage.RECOVERING, None
+
+    def wait_of(self, job: Job) -> Wait | None:
+        return next((wait for wait in self.plan.waits if wait.job == job.name), None)
+
+    @property
+    def minutes(self) -> int:
+        return sum(machine.minutes(self.now) for machine in self.books.machines.values())
+
+    def until(self, done: Callable[[], bool], within_s: float = 300) -> float:
+        began = self.now
+        while not done():
+            assert self.now - began < within_s, f"still waiting after {within_s} s: {self.plan.waits}"
+            self.tick()
+        return self.now - began
+
+    def run(self, seconds: float) -> None:
+        for _ in range(round(seconds)):
+            self.tick()
+
+    def tick(self) -> None:
+        now = self.now
+        self.cloud.boot(now)
+        for machine in self.cloud.running.values():
+            if machine.up_s is not None:
+                self.ledger.heard(now, machine.id, machine.token, SLOTS)
+        for job in self.jobs.values():
+            if job.pending and now >= job.settles_at:
+                job.members, job.coordinator, job.pending = job.pending.workers, job.pending.coordinator, None
+        self.plan = self.allocator.plan(now, self.ledger, [job.demand() for job in self.jobs.values()])
+        for grant in self.plan.grants:
+            self._apply(grant)
+        self.ledger.carry_out(now, self.plan)
+        actions = self.ledger.step(now)
+        for key, value in actions.writes.items():
+            self.records.pop(key, None) if value is None else self.records.update({key: value})
+        self._check(actions)
+        self.answer(now, self.ledger, actions)
+        self.now += 1
+
+    def _apply(self, grant: Grant) -> None:
+        job = self.jobs[grant.job]
+        assert job.pending is None, "a busy job was given a grant"
+        assert grant.reason
+        assert all(count > 0 for count in grant.workers.values())
+        assert grant.size >= min(job.limits.min_workers, job.wants)
+        assert grant.size <= max(job.wants, job.size)
+        kept = job.held
+        gains = [machine for machine, count in grant.workers.items() if count > kept.get(machine, 0)]
+        for machine in gains + [grant.coordinator] * (grant.coordinator != job.coordinator):
+            assert machine in self.ledger.reachable
+            assert self.ledger.machines[machine].state is State.UP
+        if job.stage is not Stage.RUNNING:
+            job.stage, job.members, job.coordinator = Stage.RUNNING, grant.workers, grant.coordinator
+            job.started_at = self.now if job.started_at is None else job.started_at
+        job.pending, job.settles_at = grant, self.now + job.handoff_s
+        job.grants.append(grant)
+
+    def _check(self, actions: Actions) -> None:
+        used = sum((Counter(job.held) for job in self.jobs.values()), Counter())
+        assert max(used.values(), default=0) <= SLOTS, "a machine is overbooked"
+        assert all(wait.reason for wait in self.plan.waits)
+        seated = set(used).union(*(job.machines for job in self.jobs.values()))
+        seated.update(job.pending.coordinator for job in self.jobs.values() if job.pending)
+        assert not seated.intersection(self.plan.release), "a machine was released from under a job"
+        for launch in actions.launch:
+            assert LAUNCHES + launch.token in self.records, "a launch was made before it was recorded"
+        for machine in actions.terminate:
+            assert msgspec.json.decode(self.records[MACHINES + machine], type=Machine).state is State.RELEASING
