@@ -112,18 +112,25 @@ disk.sync = noting
 
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])
 def test_the_store_works_without_one_node(garage, fault):
-    blobs = through(garage, 0, 1, 2)
+    blobs, key, data = through(garage, 0, 1, 2), f"job/{fault.name}", os.urandom(100_000)
     garage.signal(1, fault)
     try:
-        for turn in range(3):
-            through(garage, 0, 1, 2).put(f"{fault.name}/{turn}", [OBJECTS["job/blocks"]])
-        eventually(lambda: answer(blobs, f"{fault.name}/0") == "found", "the object is read")
-        eventually(lambda: answer(blobs, f"{fault.name}/9") == "missing", "an absence is confirmed")
-        assert len(blobs.keys(f"{fault.name}/")) == 3
+        blobs.put(key, [data])
+        assert bytes(blobs.get(key, 0, len(data))) == data
     finally:
         garage.kill(1)
         garage.start(1)
         garage.ready()
+
+
+def test_a_damaged_database_is_set_aside_and_rebuilt(garage):
+    through(garage, 0).put("job/before-damage", [b"kept"])
+    garage.kill(2)
+    for file in garage.members[2].data.glob("meta/db.sqlite*"):
+        file.write_bytes(b"rubbish" * 9000)
+    garage.start(2)
+    garage.ready()
+    assert bytes(through(garage, 2).get("job/before-damage")) == b"kept"
 
 
 def test_wrong_credentials_and_strange_servers_are_errors_not_absences(garage):

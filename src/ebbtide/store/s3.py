@@ -4,6 +4,7 @@ import ipaddress
 import random
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from typing import TYPE_CHECKING, TypeVar
 from urllib.parse import urlsplit
@@ -22,6 +23,7 @@ if TYPE_CHECKING:
 # Objects move in requests of this size, so that one timeout suits every object and little memory is in flight.
 REQUEST_BYTES = 8 << 20
 UPLOADS_AT_ONCE = 2
+DOWNLOADS_AT_ONCE = 4
 CONNECT_S = 3.0
 
 T = TypeVar("T")
@@ -59,9 +61,13 @@ class S3Blobs:
                 raise MissingBlobError(f"{key} has only {size} bytes")
             length = size - offset if length is None else length
         body = np.empty(length, np.uint8)
-        for start in range(0, length, REQUEST_BYTES):
-            wanted = min(REQUEST_BYTES, length - start)
-            body[start : start + wanted] = np.frombuffer(self._range(key, offset + start, wanted), np.uint8)
+
+        def fill(start: int) -> None:
+            part = body[start : start + REQUEST_BYTES]
+            part[:] = np.frombuffer(self._range(key, offset + start, len(part)), np.uint8)
+
+        with ThreadPoolExecutor(DOWNLOADS_AT_ONCE) as threads:
+            list(threads.map(fill, range(0, length, REQUEST_BYTES)))
         return body.data
 
     def keys(self, prefix: str) -> list[str]:
@@ -129,7 +135,7 @@ class S3Blobs:
                 access_key_id=spec.access_key,
                 secret_access_key=spec.secret_key,
                 client_options=options,
-                # One quick retry covers a connection that had gone stale. Beyond that, another endpoint is the better bet.
+                # One quick retry covers a connection that had gone stale. After that, try another endpoint.
                 retry_config={
                     "max_retries": 1,
                     "retry_timeout": timedelta(seconds=1),

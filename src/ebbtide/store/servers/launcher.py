@@ -1,4 +1,4 @@
-"""What the etcd and Garage launchers share: the command line, the member's folder, the server's process and their link."""
+"""What the etcd and Garage launchers share: command line, folder, the server's process and their link."""
 
 import argparse
 import asyncio

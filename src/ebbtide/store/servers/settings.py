@@ -61,6 +61,8 @@ class GarageSettings(MemberSettings, frozen=True, kw_only=True):
     bucket: str
     access_key: str
     secret_key: str
+    # A request that picks a silent node waits this long before it tries the other. Raise it on a slow network.
+    rpc_timeout_s: float = 5.0
 
 
 class Standing(Struct, frozen=True):

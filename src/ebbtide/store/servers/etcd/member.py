@@ -69,7 +69,7 @@ class EtcdMember(Launcher[EtcdSettings]):
             await asyncio.sleep(POLL_S)
 
     async def _catch_up_others(self) -> bool:
-        """Have the other two hand the lead from one to the other, and each serve a linearizable read in the new term.
+        """Have one of the other two hand the lead to the other, and both serve a linearizable read in the new term.
 
         With us away, the new term's first entry can commit only on both of them, and it follows everything that we ever
         acknowledged. A new leader also expects nothing of us, where the old one would trust our earlier word.
@@ -104,7 +104,7 @@ class EtcdMember(Launcher[EtcdSettings]):
                 await asyncio.sleep(POLL_S)
 
     async def _reclaim_space(self) -> None:
-        """Compaction frees pages inside the file. Only defragmenting gives them back, and lifts a full store's alarm."""
+        """Compaction frees pages inside the file. Only defragmenting gives them back."""
         me = self.settings.me
         status = await self._status(me)
         full = any("NOSPACE" in error for error in status.errors)

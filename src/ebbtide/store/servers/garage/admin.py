@@ -70,7 +70,7 @@ def configuration(settings: GarageSettings, data: str, token: str) -> str:
         "rpc_bind_addr": address(settings.listen, me.peer_port),
         "rpc_public_addr": me.address(me.peer_port),
         "rpc_ping_timeout_msec": 2000,
-        "rpc_timeout_msec": 10_000,
+        "rpc_timeout_msec": round(settings.rpc_timeout_s * 1000),
         "s3_api.api_bind_addr": f"/proc/self/cwd/{S3_SOCKET}",
         "s3_api.s3_region": "garage",
         "admin.api_bind_addr": f"/proc/self/cwd/{ADMIN_SOCKET}",
