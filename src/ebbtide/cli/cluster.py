@@ -95,10 +95,13 @@ def down(erase: bool, place: Path | None) -> None:
     from ebbtide.cli.progress import Bar
 
     cluster = _attach(place)
+    was_up = any(service.running for service in cluster.services())
     with Bar("Stopping") as bar:
         outcome = cluster.down(erase=erase, report=bar.show)
     if outcome.cancelled:
         click.echo(f"Cancelled {', '.join(outcome.cancelled)}.")
+    if was_up and not outcome.heard and not erase:
+        click.echo("No controller answered, so no job was cancelled. Unfinished ones resume at the next `ebbtide up`.")
     if outcome.terminated:
         click.echo(f"Terminated {output.count(len(outcome.terminated), 'machine')} that no controller had released.")
     kept = "Its directory is erased." if erase else f"Its results stay in {cluster.directory}."

@@ -91,7 +91,7 @@ def _print_status(job: api.JobStatus) -> None:
             ("Saving", job.save_trouble and f"delayed: {job.save_trouble}"),
             ("Load", None if job.load is None else f"{job.load:.2f} ({thresholds})"),
             ("Slack", None if job.slack_s is None else output.duration(job.slack_s)),
-            ("Changes", f"{output.count(job.resizes, 'resize')}, {output.count(job.rollbacks, 'rollback')}"),
+            ("Changes", f"{job.resizes} (resizes and moves), {output.count(job.rollbacks, 'rollback')}"),
             ("Submitted", output.moment(job.submitted_at)),
             ("Started", output.moment(job.started_at)),
             ("Ended", output.moment(job.finished_at)),

@@ -157,7 +157,7 @@ def _finish(client: Client, job: api.JobStatus, *, as_json: bool, show_result: b
         sys.exit(1)
     output.remark(
         f"{job.id} completed {output.count(job.iteration, 'iteration')} in {output.duration(elapsed_s(job))}, with "
-        f"{output.count(job.resizes, 'resize')} and {output.count(job.rollbacks, 'rollback')}."
+        f"{output.count(job.resizes, 'change')} of workers or blocks and {output.count(job.rollbacks, 'rollback')}."
     )
     if show_result and not as_json and (value := client.result(job.id)) is not None:
         print_value(value)

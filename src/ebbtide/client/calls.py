@@ -91,10 +91,10 @@ class Client:
 
     def job(self, job: str, wait_s: float = 0.0) -> api.JobStatus:
         """Its status; sooner than `wait_s` only if it has ended."""
+        asked = time.time()
         status = self._get(_job(job), api.JobStatus, wait=wait_s)
-        self._history.note(
-            "status", job=status.id, state=status.state, term=status.term, saved=status.saved, workers=status.workers
-        )
+        facts = {name: getattr(status, name) for name in ("state", "term", "saved", "workers")}
+        self._history.note("status", job=status.id, asked=asked, **facts)
         return status
 
     def wait(self, job: str, timeout_s: float = float("inf")) -> api.JobStatus:

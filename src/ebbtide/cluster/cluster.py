@@ -24,6 +24,7 @@ from ebbtide.store import disk
 
 READY_S = 90.0
 POLL_S = 0.05
+PORT_TRIES = 3
 
 Report = Callable[[str], None]
 
@@ -191,7 +192,21 @@ def configure(config: ClusterConfig) -> Cluster:
 
 def up(config: ClusterConfig, report: Report = _quiet) -> Cluster:
     """Starts a deployment on this host, or whichever of its services have stopped."""
-    cluster = configure(config)
+    ports_are_ours = config.first_port is None and read_deployment(Path(config.directory).expanduser()) is None
+    tries_left = PORT_TRIES if ports_are_ours else 1
+    while True:
+        cluster = configure(config)
+        try:
+            return _start(cluster, report)
+        except ClusterError as error:
+            # A port that was free when chosen may be taken before its service binds it. Nothing is stored yet.
+            tries_left -= 1
+            if not tries_left or "address already in use" not in str(error).lower():
+                raise
+            cluster.down(erase=True)
+
+
+def _start(cluster: Cluster, report: Report) -> Cluster:
     with locked(cluster.directory):
         stopped = [service for service in cluster.services() if not service.running]
         try:

@@ -140,9 +140,6 @@ def check(config: ClusterConfig) -> None:
         raise ConfigError("`controllers.count` is below the number of `controllers.hosts`; remove it")
     if len(set(config.controller_hosts)) > 1 and not config.replicated:
         raise ConfigError("controllers on several hosts cannot share SQLite; set `replicated = true`")
-    for key in Tuning.__struct_fields__:
-        if getattr(config.tuning, key) <= 0:
-            raise ConfigError(f"`tuning.{key}` must be above 0")
     _check_hosts(config)
     _check_ec2(config)
 

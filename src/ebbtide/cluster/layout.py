@@ -110,6 +110,11 @@ class Layout:
                 machines=cloud.machines_per_host,
             )
             self._service("cloud-host", "cloud-host", None, "ebbtide.cloud.simulated.host", host)
+            if config.spread and config.history:
+                # Beside a controller it runs no machine, and only lets a replay fetch that host's history.
+                folder = str(self._folder("history-host") / "data")
+                courier = structs.replace(host, directory=folder, machines=0, history=config.history)
+                self._service("history-host", "cloud-host", None, "ebbtide.cloud.simulated.host", courier)
         return spec
 
     def _controllers(self, authority: Authority, provider: ProviderSpec) -> list[str]:

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
-from ebbtide.client import ClientError
+from ebbtide.client import Client, ClientError
 from ebbtide.cluster import deployment
 from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.processes import marked
@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 
 LEADER_S = 12.0  # a standby takes over within 10
 TEARDOWN_S = 30.0
+TERMINATE_S = 5.0
 SWEEP_S = 90.0
 SILENT_CLOUD_S = 15.0
 LISTING_LAG_S = 6.0  # a machine that has just been launched may be missing from the cloud's list for this long
@@ -27,6 +28,7 @@ STRAY_S = 10.0
 class Shutdown(Struct):
     cancelled: list[str] = []  # jobs
     terminated: list[str] = []  # machines that no controller was there to release
+    heard: bool = False  # a controller took part; if none did, unfinished jobs resume at the next `up`
 
 
 def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) -> Shutdown:
@@ -36,20 +38,24 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
     for service in local:
         service.resume()
 
-    settled = False
+    # A simulated cloud on this host takes its machines with it when it ends. Any other has to be asked.
+    own_cloud = any(service.kind == "cloud" for service in local)
+    confirmed = False
     if any(service.running or service in elsewhere for service in cluster.services("controller")):
         report("cancelling jobs and releasing machines")
         with contextlib.suppress(ClientError), cluster.client(LEADER_S) as client:
-            client.pool()
-            teardown = client.teardown(TEARDOWN_S)
-            outcome.cancelled, settled = teardown.cancelled, not teardown.machines_left
+            outcome.cancelled = client.teardown(0).cancelled
+            outcome.heard = True
+            if own_cloud:
+                _await_terminations(client)
+            else:
+                confirmed = not client.teardown(TEARDOWN_S).machines_left
 
     # Controllers stop before the cloud is swept, or one would replace the machines as they went.
     report("stopping the controllers")
     for service in cluster.services("controller"):
         service.stop()
-    # A simulated cloud on this host takes its machines with it when it ends. Any other has to be asked.
-    if not settled and not any(service.kind == "cloud" for service in local):
+    if not confirmed and not own_cloud:
         report("terminating machines")
         left += _sweep(cluster, outcome)
 
@@ -72,6 +78,13 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
     if erase:
         deployment.erase(cluster.directory)
     return outcome
+
+
+def _await_terminations(client: Client) -> None:
+    """So that the controller's bill ends where the cloud's does. The cloud's lagging list need not catch up."""
+    deadline = time.monotonic() + TERMINATE_S
+    while client.fleet().machines and time.monotonic() < deadline:
+        time.sleep(0.05)
 
 
 def _sweep(cluster: "Cluster", outcome: Shutdown) -> list[str]:

@@ -72,6 +72,9 @@ def _check_keys(table: dict[str, Any], shape: inspect.StructType, prefix: str, e
     for key, value in table.items():
         if key not in fields:
             raise ConfigError(f"unknown key `{prefix}{key}`; {_suggest(key, list(fields), everywhere)}")
+        if isinstance(choice := fields[key].type, inspect.LiteralType) and value not in choice.values:
+            choices = ", ".join(f'"{option}"' for option in choice.values)
+            raise ConfigError(f"`{prefix}{key}` must be one of {choices}, not {value!r}")
         if (inner := _table_of(fields[key].type)) and isinstance(value, dict):
             _check_keys(value, inner, f"{prefix}{key}.", everywhere)
 

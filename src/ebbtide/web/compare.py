@@ -76,7 +76,7 @@ def compare(workload: Workload, reports: Sequence[Report]) -> Comparison:
         run = Run(
             label=label,
             mode=report.mode,
-            machine_minutes=report.machine_minutes,
+            machine_minutes=float(report.machine_minutes),
             bill_ratio=report.machine_minutes / base_bill if base_bill else None,
             finished=len(times),
             time_ratios=sorted(time / base_times[name] for name, time in times.items() if base_times.get(name)),
@@ -125,7 +125,7 @@ def _sizes(job: JobOutcome, fixed_size: int) -> Points:
     steps += [(resize.at_s, resize.to_workers) for resize in job.resizes if resize.from_workers != resize.to_workers]
     if job.finished_s is not None:
         steps.append((job.finished_s, 0))
-    return [(round(at_s, 1), size) for at_s, size in steps]
+    return [(round(float(at_s), 1), size) for at_s, size in steps]
 
 
 def _total(sizes: Sequence[Points], end_s: float) -> Points:

@@ -72,7 +72,7 @@ class FleetView {
       [
         "Against fixed size",
         saving === null ? NONE : `${number(Math.abs(100 * saving))}% ${saving < 0 ? "more" : "less"}`,
-        `than about ${number(fleet.fixed_machine_minutes)} on dedicated machines`,
+        `than about ${number(fleet.fixed_machine_minutes)}, unshared`,
         saving > 0 ? "good" : "",
       ],
     ];

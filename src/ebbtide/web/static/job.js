@@ -69,7 +69,7 @@ class JobView {
       ["Workers", sizeText(job), `fixed size ${limits.workers}, limits ${limits.min_workers}–${limits.max_workers}${pinned}`],
       ["Iteration", number(job.iteration), `${number(job.saved ?? 0)} saved, after ${duration(elapsed(job, now))}`],
       ["Slack", duration(job.slack_s), `may take ${number(limits.stretch, 2)}× its fixed-size time`, job.slack_s < 0 ? "bad" : ""],
-      ["Resizes", number(job.resizes), count(job.rollbacks, "rollback")],
+      ["Resizes and moves", number(job.resizes), count(job.rollbacks, "rollback")],
       ["Cost", number(job.machine_minutes, 1), "machine-minutes"],
     ];
     redraw(this.tiles, tiles, () => tiles.map((parts) => tile(...parts)));

@@ -33,7 +33,7 @@ const JOB_COLUMNS = {
   load: ["Load", "load", loadGauge],
   slack: ["Slack", "number", (job) => h("span", { class: job.slack_s < 0 ? "bad" : null }, duration(job.slack_s))],
   time: ["Time", "number", (job) => duration(elapsed(job, job.finished_at))],
-  resizes: ["Resizes", "number", (job) => number(job.resizes)],
+  resizes: ["Changes", "number", (job) => number(job.resizes)],
   cost: ["Machine-min", "number", (job) => number(job.machine_minutes, 1)],
   reason: ["Reason", "reason", (job) => clipped(job.reason)],
 };

@@ -1,0 +1,47 @@
+"""A small job for the tests of the commands. It runs until `iterations` are done, or until the file `until` exists."""
+
+import os
+import time
+
+import numpy as np
+
+import ebbtide
+
+print("tally is being imported")
+
+
+class Tally(ebbtide.Job):
+    blocks = 6
+
+    def __init__(self, iterations=3, until=None, fail=False, say="hello"):
+        self.iterations, self.until, self.fail, self.say = iterations, until, fail, say
+
+    def setup(self, block):
+        if block.index == 0:
+            print(self.say)
+        return {"sum": np.zeros(2)}
+
+    def step(self, block, state):
+        if self.fail:
+            raise ArithmeticError("the matrix is singular")
+        state["sum"] += block.allreduce(block.index)
+        if self.until:
+            time.sleep(0.02)
+            return os.path.exists(self.until)
+        if block.index == 1:
+            block.emit(block.iteration)
+        return block.iteration + 1 >= self.iterations
+
+    def result(self, block, state):
+        return {"sum": state["sum"], "iterations": block.iteration}
+
+
+class Forgetful(Tally):
+    """Keeps a count outside its blocks' state."""
+
+    calls = 0
+
+    def step(self, block, state):
+        self.calls += 1
+        state["sum"] += self.calls
+        return False
