@@ -9,6 +9,7 @@ import statistics
 import threading
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 import numpy as np
 import uvloop
@@ -19,6 +20,7 @@ from ebbtide.net.authority import Authority
 IDENTITY = Authority.create().issue("job-1")
 HOSTS = {"plain": "127.0.0.1", "TLS": "127.0.0.2"}
 PARCEL_MIB = 64
+FLEET = 1400  # machines and coordinators
 FORK = multiprocessing.get_context("fork")
 
 
@@ -66,6 +68,21 @@ def measure_link(name: str, host: str) -> None:
     server.kill()
 
 
+def measure_takeover(name: str, host: str) -> None:
+    """The listener's CPU time when a whole fleet dials it at once."""
+    with sockets.listen(host) as listener:
+        server, address = FORK.Process(target=echo, args=(listener,)), sockets.address_of(listener)
+        server.start()
+
+    async def dial_all():
+        await asyncio.gather(*(round_trips(address, 1) for _ in range(FLEET)))
+
+    uvloop.run(dial_all())
+    cpu_s = int(Path(f"/proc/{server.pid}/schedstat").read_text().split()[0]) / 1e9
+    print(f"{name}: {FLEET} dials at once cost the listener {cpu_s:.2f} s of CPU")
+    server.kill()
+
+
 GRID = np.ones(20_000)
 WORK: dict[str, Callable[[], object]] = {
     "idle": lambda: time.sleep(0.001),
@@ -102,8 +119,10 @@ def measure_bulk(host: str, work: Callable[[], object]) -> float:
 
 
 if __name__ == "__main__":
+    sockets.raise_file_limit()
     for name, host in HOSTS.items():
         measure_link(name, host)
+        measure_takeover(name, host)
         for doing, work in WORK.items():
             rate = statistics.median(measure_bulk(host, work) for _ in range(3))
             print(f"{name}: {PARCEL_MIB} MiB parcel, both main threads {doing}: {rate:.0f} MiB/s", flush=True)

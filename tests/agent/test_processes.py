@@ -1,7 +1,9 @@
 """The agent as a real process, with real templates and seats."""
 
 import asyncio
+import contextlib
 import os
+import random
 import re
 import signal
 import socket
@@ -200,3 +202,27 @@ async def test_a_machine_whose_runtime_is_broken_never_enlists(rig, capfd):
     assert "the runtime does not start" in capfd.readouterr().err
     assert rig.report is None
     assert not (rig.folder / "machine" / ENLISTED_FILE).exists()
+
+
+async def test_reports_stay_true_while_orders_change_and_processes_are_killed_at_random(rig):
+    chance = random.Random(1)
+    rig.add_job()
+    await rig.start(slots=4)
+    await rig.until(lambda: rig.report)
+    seats = [0, 1, 2, 3]
+    for seat in range(4, 60):
+        seats[chance.randrange(4)] = seat
+        rig.order(*seats)
+        await asyncio.sleep(chance.choice([0, 0.002, 0.01, 0.05]))
+        for pid in rig.family("ebb-template") + rig.family("ebb-worker"):
+            if chance.random() < 0.1:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+    rig.tickets["fresh"] = rig.tickets["j"]  # "j" may by now count as a job that dies while loading
+    last = [("fresh", seat) for seat in range(200, 204)]
+    rig.order(*last)
+    pids = [(await rig.running(seat)).pid for _, seat in last]
+    assert sorted(rig.family("ebb-worker")) == sorted(pids)
+    assert len(rig.report.seats) == 4
+    started = [entry["seat"] for entry in rig.history("seat_started")]
+    assert len(started) == len(set(started)) == len(rig.history("seat_ended")) + 4
