@@ -1,6 +1,7 @@
 """A real agent, and just enough of a controller to give it orders."""
 
 import asyncio
+import contextlib
 import os
 import signal
 import subprocess
@@ -121,14 +122,12 @@ class Rig:
     def family(self, name: str = "") -> list[int]:
         """The live processes of the agent's group whose names begin with `name`."""
         found = []
-        for path in Path("/proc").glob("[0-9]*/stat"):
-            try:
-                head, _, tail = path.read_text().rpartition(") ")
-            except OSError:
-                continue
-            state, _, group = tail.split()[:3]
-            if int(group) == self.agent.pid and state != "Z" and head.partition("(")[2].startswith(name):
-                found.append(int(path.parent.name))
+        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+            with contextlib.suppress(OSError):
+                if os.getpgid(pid) == self.agent.pid:
+                    head, _, tail = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")
+                    if not tail.startswith("Z") and head.partition("(")[2].startswith(name):
+                        found.append(pid)
         return found
 
     def history(self, event: str) -> list[dict[str, Any]]:

@@ -160,7 +160,7 @@ async def test_a_worker_inherits_no_credentials_but_its_jobs_and_no_other_socket
     files = [os.readlink(path) for path in Path(f"/proc/{pid}/fd").iterdir()]
     assert sum(name.startswith("socket:") for name in files) == 2, files  # its listener and its channel
     assert len(os.listdir(f"/proc/{rig.family('ebb-template')[0]}/task")) == 1
-    memory = b""
+    memory = bytearray()
     with open(f"/proc/{pid}/mem", "rb") as file:
         for start, end in re.findall(r"(\w+)-(\w+) rw-p", Path(f"/proc/{pid}/maps").read_text()):
             file.seek(int(start, 16))
