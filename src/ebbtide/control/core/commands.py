@@ -197,6 +197,8 @@ class Commands:
         record = self._core.keys.known.get(key)
         if record and record.action != action:
             raise ConflictError(f"the key {key!r} was used for a different request: {record.action}")
+        if record:
+            self._core.outbox.note("repeat", key=key)
         return record is not None
 
     def _repeated(self, key: str, action: str) -> Job | None:

@@ -30,6 +30,7 @@ from ebbtide.control.core.rollcall import RollCalls
 from ebbtide.control.core.thinned import Thinned
 from ebbtide.control.settings import PoolSettings, Tuning
 from ebbtide.net.identity import Identity
+from ebbtide.net.sockets import join_address
 from ebbtide.pool.allocator import Allocator
 from ebbtide.pool.machines import Actions, State
 from ebbtide.pool.plan import Demand, Wait
@@ -210,8 +211,9 @@ class Controller:
 
         by_state = self.ledger.by_state
         cared_for = [machine for machine in self.ledger.machines if machine not in by_state[State.GONE]]
-        self.outbox.note("leading", leader=self.outbox.leader, machines=cared_for)
-        for job in self.active.values():
+        states = {id: machine.state for id, machine in self.ledger.machines.items()}
+        self.outbox.note("leading", leader=self.outbox.leader, machines=cared_for, states=states, jobs=list(self.jobs))
+        for job in self.jobs.values():
             record, tuning = job.record, self.setup.tuning
             assignment = job.seating.record.assignment
             self.outbox.note(
@@ -221,7 +223,9 @@ class Controller:
                 term=record.term,
                 saved=record.saved,
                 checkpoints=list(record.checkpoints),
+                restore=record.restore,
                 assignment=assignment and assignment.number,
+                seats={number: seat.machine for number, seat in job.seating.seats.items()},
             )
             if job.seating.seats:
                 self.outbox.stale_jobs[job.id] = None
@@ -256,6 +260,8 @@ class Controller:
             seat = job.seating.seats.get(status.seat) if job else None
             if job and seat and seat.machine == machine:
                 self.outbox.stale_jobs[job.id] = None
+                if status.port:
+                    job.seating.addresses[status.seat] = join_address(report.host, status.port)
                 if status.ended is not None:
                     job.lose_seat(now, status.seat, status.ended)
                     self.review(now, job)

@@ -120,7 +120,7 @@ class Job:
         return demand
 
     def grant(self, now: float, grant: Grant) -> None:
-        founding = not self.seating.seats
+        founding, before = not self.seating.seats, self.size
         assignment = self.seating.assign(now, self.record.term, grant)
         self._hosts = list(dict.fromkeys([*self.seating.machines(), *self._hosts]))[: len(self.seating.seats) + _HOSTS]
         self._outbox.note(
@@ -133,6 +133,8 @@ class Job:
             coordinator_machine=grant.coordinator,
             request=self.record.request if self.record.pinned else None,
             reason=grant.reason,
+            before=before,
+            wanted=self.wanted,
         )
         if not founding:
             self.diary.decide(now, "grant", grant.reason)
@@ -154,7 +156,7 @@ class Job:
             founder=seats.founder,
             restore=record.restore,
             assignment=seats.assignment,
-            addresses=self.seating.addresses(),
+            addresses=dict(self.seating.addresses),
             lost=[number for number, seat in seats.seats.items() if seat.lost is not None],
             saved=record.checkpoints[-1] if record.checkpoints else None,
             keep_from=record.checkpoints[0].iteration if record.checkpoints else 0,

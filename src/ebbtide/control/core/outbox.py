@@ -1,8 +1,7 @@
 """What the core has decided and not yet handed to its driver."""
 
 import traceback
-from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Iterable, Mapping
 
 from msgspec import Struct
 
@@ -89,13 +88,9 @@ class Outbox:
     def note(self, event: str, /, **facts: object) -> None:
         self.batch.notes.append((event, facts))
 
-    @contextmanager
-    def containing(self, subject: str) -> Iterator[None]:
+    def containing(self, subject: str) -> "_Containment":
         """An error over one job or machine must not stop the others."""
-        try:
-            yield
-        except Exception:
-            self.batch.errors.append(f"{subject}: {traceback.format_exc()}")
+        return _Containment(self, subject)
 
     def take(self, ledger_writes: Mapping[str, bytes | None]) -> Batch:
         """Jobs go first: a crash part way must not leave a live seat on a released machine or a new incarnation."""
@@ -107,6 +102,22 @@ class Outbox:
         batch.changed = list(self.changed)
         self._groups, self._last, self.changed = {}, {}, {}
         return batch
+
+
+class _Containment(Struct):
+    """Entered for every report, so it is a class: `contextmanager` took about as long as the work that it guarded."""
+
+    outbox: Outbox
+    subject: str
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, kind: object, error: BaseException | None, trace: object) -> bool:
+        if not isinstance(error, Exception):
+            return False
+        self.outbox.batch.errors.append(f"{self.subject}: {''.join(traceback.format_exception(error))}")
+        return True
 
 
 def _encoded(records: Mapping[str, Record | None]) -> Writes:

@@ -22,6 +22,7 @@ class Seating:
         self._period_s = period_s
         self.members: list[int] = []  # as the coordinator in charge last said
         self.settled = 0
+        self.addresses: dict[int, str] = {}  # of the seats that listen
         self._word: tuple[int, int, list[int]] = (0, 0, [])
         for number, seat in self.seats.items():
             if seat.lost is None:
@@ -97,14 +98,6 @@ class Seating:
         self._save()
         return True
 
-    def addresses(self) -> dict[int, str]:
-        found = {}
-        for number, seat in self.seats.items():
-            status = self._agents.status(seat.machine, self._job, number)
-            if status and status.port:
-                found[number] = f"{self._agents.host(seat.machine)}:{status.port}"
-        return found
-
     def slot_seconds(self, now: float) -> dict[int, float]:
         """By period, up to now."""
         used, at = dict(self.record.slot_s), self.record.metered_at
@@ -128,6 +121,7 @@ class Seating:
         self._meter(now)
         for number in numbers:
             self._withdraw(number, self.seats.pop(number))
+            self.addresses.pop(number, None)
         self._changed()
 
     def _withdraw(self, number: int, seat: SeatRecord) -> None:

@@ -22,6 +22,7 @@ _COMMIT_PATIENCE_S = 10.0  # of a caller of the API, who then tries another cont
 _PLANNING_SHARE = 0.1  # of one core, for passes that no recovery waits for
 _STRAINED_SHARE = 0.25  # if passes would otherwise come less often than once a second
 _SWEEP_S = 10.0
+_ALIVE_S = 1.0  # between the history's signs of life, from which an audit tells when machines were in nobody's care
 _LOGGED = frozenset({"term", "ended", "pool", "paused"})
 
 log = logging.getLogger(__name__)
@@ -113,11 +114,14 @@ class Spell:
             raise BusyError("this controller no longer leads")
 
     async def _tick(self) -> None:
-        swept_at = self.now()
+        swept_at = noted_at = self.now()
         while True:
             self._woken.set()
             await asyncio.sleep(self.core.tick_s)
             self.core.tick(now := self.now())
+            if now - noted_at >= _ALIVE_S:
+                noted_at = now
+                self.outside.history.note("alive", leader=self._leadership.number)
             if now - swept_at > _SWEEP_S:
                 swept_at = now
                 self.switchboard.drop_idle()
