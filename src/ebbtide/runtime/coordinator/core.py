@@ -95,8 +95,10 @@ class Coordinator:
                 self.steering.ready(sender, message.plan)
                 return
             case peer.Cleared():
+                self._out.append(Note("cleared", {"iteration": message.iteration, "seat": sender}))
                 self.steering.cleared(sender, message)
             case peer.Part():
+                self._out.append(Note("part", {"iteration": message.iteration, "seat": sender}))
                 if draft := self.saving.add(sender, message):
                     self._out.append(Commit(draft))
             case peer.SaveDelayed():
@@ -139,7 +141,8 @@ class Coordinator:
 
     def on_committed(self, now: float, ref: CheckpointRef, manifest: Manifest) -> None:
         self.saving.committed(now, ref, manifest)
-        self._out.append(Note("offer", {"iteration": ref.iteration, "key": ref.key, "final": ref.final}))
+        facts = {"iteration": ref.iteration, "key": ref.key, "final": ref.final, "digest": manifest.digest}
+        self._out.append(Note("offer", facts))
         self._review(now)
 
     def on_store_delayed(self, now: float, cause: str) -> None:
@@ -422,6 +425,8 @@ class Coordinator:
         saving = self.saving
         trouble = saving.trouble, self.broken, self.failed
         news = phase, self._running_since, seen, steering.settled, self._holding, saving.offer, trouble
+        if self.broken and news != self._reported:
+            self._out.append(Note("broken", {"cause": self.broken.cause}))
         if beat or news != self._reported:
             self._reported = news
             self._report(now, phase, seen)
