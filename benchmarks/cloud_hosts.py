@@ -1,6 +1,6 @@
 """How the simulated cloud bears many hosts: `python benchmarks/cloud_hosts.py [HOSTS]`.
 
-The cloud is the real process, over TLS. The hosts are stand-ins on real sockets, which say at once that a machine is up.
+The cloud is the real process, over TLS. The hosts are stand-ins on real sockets, whose machines come up at once.
 """
 
 import asyncio

@@ -5,6 +5,7 @@
 All three run at once on one cluster, at fixed size and real speed. Compute is sleep.
 """
 
+import os
 import tempfile
 import time
 from pathlib import Path
@@ -18,14 +19,17 @@ from ebbtide.workload.costs import Costs
 from ebbtide.workload.format import Job, Noise
 from ebbtide.workload.synthetic import Pacer, Synthetic
 
-WORKERS, BLOCKS, ITERATIONS = 8, 160, 60
+WORKERS, BLOCKS, ITERATIONS = 16, 320, 60
 
 
 class SleepsFirst(Synthetic):
-    """The replayed job as it is."""
+    """The replayed job as it is, but for a result that is its workers' CPU time."""
+
+    def result(self, block: ebbtide.Block, state: dict[str, Any]) -> Any:
+        return sum(dict(block.allgather((os.getpid(), time.process_time()))).values())
 
 
-class NoCarry(Synthetic):
+class NoCarry(SleepsFirst):
     def __init__(self, job: dict[str, Any], seed: int) -> None:
         super().__init__(job, seed)
 
@@ -34,7 +38,7 @@ class NoCarry(Synthetic):
         return super().step(block, state)
 
 
-class SleepsLast(Synthetic):
+class SleepsLast(SleepsFirst):
     """After its exchanges, as a solver that first fetches its ghost cells would."""
 
     def __init__(self, job: dict[str, Any], seed: int) -> None:
@@ -72,7 +76,9 @@ def main() -> None:
             for name in variants:
                 status = client.wait(name)
                 assert status.state == "completed" and status.started_at and status.finished_at, status.error
-                print(f"{name:12} {(status.finished_at - status.started_at) / stated_s:.4f} of its stated time")
+                stretch = (status.finished_at - status.started_at) / stated_s
+                cpu_us = client.result(name) / BLOCKS / ITERATIONS * 1e6
+                print(f"{name:12} {stretch:.4f} of its stated time, {cpu_us:.0f} us of CPU a block and iteration")
 
 
 if __name__ == "__main__":

@@ -57,6 +57,14 @@ def test_a_set_capacity_holds_until_the_next_step():
     assert [cloud.capacity(now) for now in (50, 99, 100)] == [0, 0, 7]
 
 
+def test_new_terms_count_from_now_and_drop_unspent_faults():
+    cloud = books([(0, 5)])
+    cloud.accounts["a"].replies_to_lose = 1
+    cloud.set_terms(500, (1, 1), [(0, 3), (100, 9)], seed=2)
+    assert [cloud.capacity(now) for now in (599, 600)] == [3, 9]
+    assert cloud.launch(500, "a", "t", 1)[0][0].boots_s == 501 and not cloud.loses_reply("a")
+
+
 def test_the_listing_lags_both_ways_by_at_most_five_seconds():
     cloud = books()
     (machine,), _ = cloud.launch(0, "a", "t", 1)

@@ -57,7 +57,9 @@ class Books:
     def set_terms(
         self, now: float, boot_s: tuple[float, float], capacity: Sequence[tuple[float, int]], seed: int
     ) -> None:
-        """The steps of `capacity` count from `now`."""
+        """The steps of `capacity` count from `now`. Faults that an earlier workload left unspent are dropped."""
+        for account in self.accounts.values():
+            account.boots_to_fail = account.replies_to_lose = 0
         self._boot_s = boot_s
         self._steps = sorted((now + since_s, machines) for since_s, machines in capacity)
         # Two streams, so that the boot times do not depend on how often anyone asks for a listing.
