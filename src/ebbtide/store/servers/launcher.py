@@ -142,9 +142,9 @@ class Launcher(Generic[S]):
         arguments: Sequence[str],
         environment: Mapping[str, str],
         on_line: Callable[[str], None],
-        tend: Callable[[], Awaitable[None]],
+        *beside: Callable[[], Awaitable[object]],
     ) -> None:
-        """Run the server until it exits, and `tend` beside it. It never outlives this process."""
+        """Run the server until it exits, or anything run beside it returns. It never outlives this process."""
         prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
 
         def die_with_parent() -> None:
@@ -169,14 +169,15 @@ class Launcher(Generic[S]):
             async for line in server.stderr:
                 on_line(line.decode(errors="replace").rstrip())
 
-        tasks = [asyncio.ensure_future(tend()), asyncio.create_task(read_log())]
+        tasks = [asyncio.ensure_future(work()) for work in (read_log, *beside)]
         try:
             for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
                 task.result()
         finally:
-            tasks[0].cancel()
+            for task in tasks[1:]:
+                task.cancel()
             await _stop(server)
-            tasks[1].cancel()
+            tasks[0].cancel()
 
     def _find_binary(self) -> str:
         folder = self.settings.programs or os.environ.get("EBBTIDE_SERVERS")

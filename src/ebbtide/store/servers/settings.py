@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from ebbtide.net.identity import Identity
+from ebbtide.net.sockets import join_address
 
 MEMBERS = 3
 
@@ -17,7 +18,7 @@ class Peer(Struct, frozen=True):
     launcher_port: int  # between their launchers
 
     def address(self, port: int) -> str:
-        return address(self.host, port)
+        return join_address(self.host, port)
 
     @property
     def client_url(self) -> str:
@@ -70,7 +71,3 @@ class Standing(Struct, frozen=True):
 
     ready: bool
     detail: str
-
-
-def address(host: str, port: int) -> str:
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"

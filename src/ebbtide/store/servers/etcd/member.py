@@ -7,13 +7,14 @@ import sys
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Any, TypeVar
 
+from ebbtide.net.sockets import join_address
 from ebbtide.store import disk, gateway
 from ebbtide.store.gateway import Range, Status
 from ebbtide.store.records import RecordsError
 from ebbtide.store.servers.etcd import admission, wal
 from ebbtide.store.servers.etcd.admission import Report, Start, Wait
 from ebbtide.store.servers.launcher import Launcher
-from ebbtide.store.servers.settings import EtcdSettings, Peer, address
+from ebbtide.store.servers.settings import EtcdSettings, Peer
 
 POLL_S = 0.1
 CALL_S = 3.0
@@ -136,8 +137,8 @@ class EtcdMember(Launcher[EtcdSettings]):
         flags: dict[str, object] = {
             "name": me.name,
             "data-dir": self.data,
-            "listen-client-urls": f"https://{address(settings.listen, me.client_port)}",
-            "listen-peer-urls": f"https://{address(settings.listen, me.peer_port)}",
+            "listen-client-urls": f"https://{join_address(settings.listen, me.client_port)}",
+            "listen-peer-urls": f"https://{join_address(settings.listen, me.peer_port)}",
             "advertise-client-urls": me.client_url,
             "initial-advertise-peer-urls": f"https://{me.address(me.peer_port)}",
             "initial-cluster": ",".join(f"{p.name}=https://{p.address(p.peer_port)}" for p in settings.peers),
@@ -150,7 +151,7 @@ class EtcdMember(Launcher[EtcdSettings]):
             "auto-compaction-retention": f"{settings.keep_history_s}s",
             "snapshot-count": 10_000,  # entries kept in memory
             "quota-backend-bytes": settings.quota_bytes,
-            # Only members hold this authority's certificates, and the address they dial from need not be the one in them.
+            # The certificate proves a member; the address that it dials from need not be the one named there.
             "experimental-peer-skip-client-san-verification": "true",
             "logger": "zap",
             "log-level": "error",

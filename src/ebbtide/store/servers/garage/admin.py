@@ -7,9 +7,11 @@ import aiohttp
 import msgspec
 from msgspec import Struct
 
-from ebbtide.store.servers.settings import GarageSettings, address
+from ebbtide.net.sockets import join_address
+from ebbtide.store.servers.settings import GarageSettings
 
 ADMIN_SOCKET, S3_SOCKET = "admin.sock", "s3.sock"
+LAYOUT = "meta/cluster_layout"
 JOURNAL = "meta/db.sqlite-wal"
 CALL_S = 10.0
 
@@ -67,7 +69,7 @@ def configuration(settings: GarageSettings, data: str, token: str) -> str:
         "block_size": "4M",
         "compression_level": "none",  # checkpoints are mostly floats
         "rpc_secret": settings.rpc_secret,
-        "rpc_bind_addr": address(settings.listen, me.peer_port),
+        "rpc_bind_addr": join_address(settings.listen, me.peer_port),
         "rpc_public_addr": me.address(me.peer_port),
         "rpc_ping_timeout_msec": 2000,
         "rpc_timeout_msec": round(settings.rpc_timeout_s * 1000),

@@ -46,6 +46,7 @@ class GarageNode(Launcher[GarageSettings]):
         self._report = Report()
         self._asked_at: float | None = None  # when Garage was asked a question that it has yet to answer
         self._push = Push()
+        self._unreadable = asyncio.Event()
         self._pushing = asyncio.Lock()
         self._lagging: set[Peer] = set()
         self._flushes: set[asyncio.Task[bool]] = set()
@@ -54,7 +55,7 @@ class GarageNode(Launcher[GarageSettings]):
         async def report() -> Report:
             return self._report
 
-        return {"report": report, "push": self._push_tables, "flush": self._flush}
+        return {"report": report, "push": self._push_tables, "flush": self._flush, "layout": self._layout}
 
     async def run(self) -> None:
         front = self.serving(self._front.app, self.settings.me.client_port, server_context(self.settings.identity))
@@ -66,13 +67,19 @@ class GarageNode(Launcher[GarageSettings]):
         if self.disk_seems_unusable and all(report and report.current for report in await self._reports()):
             self.set_aside(meta)
         disk.make_folder(meta)
+        for peer in settings.others:  # gossip would bring it too, but up to 10 s later
+            if not await self._layout() and (layout := await self.ask(peer, "layout", bytes, SILENT_S)):
+                disk.replace(self.data / admin.LAYOUT, layout)
         disk.replace(meta / "node_key", bytes.fromhex(settings.node_seed + settings.node_ids[settings.index]))
         disk.replace(meta / "node_key.pub", bytes.fromhex(settings.node_ids[settings.index]))
         disk.replace(self.folder / "garage.toml", admin.configuration(settings, str(self.data), self._token).encode())
         self._report = Report(secrets.token_hex(8), self.accept_loss)
+        self._unreadable.clear()
         environment = {"RUST_LOG": "warn,garage_table::sync=debug", "NO_COLOR": "1"}
         try:
-            await self.supervise(["-c", "garage.toml", "server"], environment, self._on_line, self._tend)
+            await self.supervise(
+                ["-c", "garage.toml", "server"], environment, self._on_line, self._tend, self._unreadable.wait
+            )
         finally:
             self._report, self._push.failed = Report(), True
 
@@ -81,6 +88,8 @@ class GarageNode(Launcher[GarageSettings]):
 
     def _on_line(self, line: str) -> None:
         self._push.observe(line)
+        if "ERROR r2d2: file is not a database" in line:  # Garage would go on trying it for half a minute
+            self._unreadable.set()
         if "garage_table::sync" not in line:  # hundreds of lines for each sync
             print(line, file=sys.stderr)
 
@@ -130,6 +139,10 @@ class GarageNode(Launcher[GarageSettings]):
                 self._lagging.add(tasks[task])
 
     # What the other launchers ask for.
+
+    async def _layout(self) -> bytes:
+        path = self.data / admin.LAYOUT
+        return path.read_bytes() if path.exists() else b""
 
     async def _flush(self) -> bool:
         try:
@@ -219,7 +232,7 @@ class GarageNode(Launcher[GarageSettings]):
         cluster = await self._admin.cluster()
         self._report = msgspec.structs.replace(self._report, lacks_layout=not cluster.layout_version)
         if cluster.layout_version:
-            for unsynced in ("meta/cluster_layout", "meta/data_layout", "meta", "blocks/garage-marker", "blocks", "."):
+            for unsynced in (admin.LAYOUT, "meta/data_layout", "meta", "blocks/garage-marker", "blocks", "."):
                 await asyncio.to_thread(disk.sync, self.data / unsynced)
             return True
         founder = self.settings.index == 0 and all(map(cluster.connected, self.settings.node_ids))
