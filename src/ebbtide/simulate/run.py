@@ -13,7 +13,7 @@ from ebbtide.workload.format import Workload
 from ebbtide.workload.report import Report
 
 AFTERMATH_S = 120.0  # what still runs this long after the last job is reported as left
-GIVE_UP_S = 6 * 3600.0  # with no job running for this long, and no change to come, the rest are reported unfinished
+GIVE_UP_S = 2 * 3600.0  # with no job running for this long, and no change to come, the rest are reported unfinished
 JOBS_PER_PROCESS = 12
 MOST_PROCESSES = 16
 

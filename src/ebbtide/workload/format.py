@@ -127,6 +127,7 @@ class Workload(_Strict, frozen=True):
     cloud: Cloud
     jobs: Annotated[list[Job], Meta(min_length=1)]
     faults: list[Fault] = []
+    description: str = ""
     version: Literal[1] = 1
 
     def __post_init__(self) -> None:
