@@ -78,7 +78,7 @@ def test_the_page_of_plots_stands_alone(page, tmp_path):
     (tmp_path / "page.html").write_text(compare.page(comparison), "utf-8")
     page.goto((tmp_path / "page.html").as_uri())
     expect(page.locator("h1")).to_have_text(CLOSING)
-    expect(page.locator("tbody tr").last).to_contain_text(f"{reports[1].machine_minutes:.0f}1.000×")
+    expect(page.locator("tbody tr").last).to_contain_text(f"{reports[1].machine_minutes:.0f}1.000")
     page.get_by_label("Job", exact=True).select_option(index=1)
     expect(page.locator("path.line")).to_have_count(6)
     assert page.locator("img").count() == 0

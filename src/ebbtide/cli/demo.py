@@ -36,6 +36,8 @@ def demo(seconds: float, cores: int | None, as_json: bool) -> None:
     began = time.monotonic()
     plan = demo_run.make_plan(cores or max(2, min(len(os.sched_getaffinity(0)) * 3 // 4, 24)), seconds)
     output.remark(plan.introduction())
+    if (load := os.getloadavg()[0]) > (os.cpu_count() or 1) / 2:
+        output.remark(f"This host is busy (load average {load:.0f}), which will blur the times and the bills.")
     rounds = [["adaptive", "fixed"]] if plan.together else [["adaptive"], ["fixed"]]
     findings = demo_run.judge(*(run for policies in rounds for run in _run(plan, policies)))
     if as_json:

@@ -24,6 +24,8 @@ BLOCKS_PER_WORKER = 8
 BLOCK_SIDE = 192  # cells: enough that arithmetic, not messages, takes most of an iteration
 SWEEPS = 16
 WAVES = 2
+BUSY_SHARE = 0.85  # roughly, the busiest worker's mean iteration over that of one whose blocks are all active
+CALIBRATE_S = 0.5
 TOLERANCE = 1e-4
 SIDE_BY_SIDE_CORES = 10
 
@@ -109,23 +111,23 @@ def make_plan(cores: int, seconds: float) -> Plan:
 
 
 def _iteration_s(job: ebbtide.Job, iterations: int) -> float:
-    """The quickest of a few tries, since the first also warms the caches."""
-    tries = []
-    for _ in range(3):
-        began = time.perf_counter()
-        done = ebbtide.run(job, iterations).iterations
-        tries.append((time.perf_counter() - began) / done)
-    return min(tries)
+    """On the wall clock, and for long enough to include whatever share of it other processes take."""
+    began, done = time.perf_counter(), 0
+    while (taken_s := time.perf_counter() - began) < CALIBRATE_S:
+        done += ebbtide.run(job, iterations).iterations
+    return taken_s / done
 
 
 def _relaxation(workers: int, seconds: float) -> Solver:
     block_s = _iteration_s(Relax(BLOCK_SIDE, blocks=1, sweeps=SWEEPS), 5)
     blocks = workers * BLOCKS_PER_WORKER
-    moves = max(10, round(seconds / (block_s * BLOCKS_PER_WORKER * 1.3)))  # exchanges add about a third
+    moves = max(10, round(seconds / (block_s * BLOCKS_PER_WORKER * BUSY_SHARE)))
     size = round(BLOCK_SIDE * math.sqrt(blocks))
-    params = {"size": size, "blocks": blocks, "moves": moves, "waves": WAVES, "sweeps": SWEEPS, "tolerance": TOLERANCE}
+    waves = WAVES if workers >= 4 else 1  # with few workers, a swell has to last for a change of size to repay it
+    params = {"size": size, "blocks": blocks, "moves": moves, "waves": waves, "sharpness": 6, "sweeps": SWEEPS}
     about = f"red-black relaxation on {size} x {size} cells; its active region moves, swells and shrinks"
-    return Solver("relax", about, "ebbtide.examples.relax:Relax", params, workers, workers, moves, "residual")
+    target = "ebbtide.examples.relax:Relax"
+    return Solver("relax", about, target, {**params, "tolerance": TOLERANCE}, workers, workers, moves, "residual")
 
 
 def _sweep(workers: int, seconds: float) -> Solver:

@@ -45,6 +45,7 @@ COMMANDS = {
         "replay": "whatif:replay",
         "compare": "whatif:compare",
         "export": "whatif:export",
+        "audit": "audit:audit",
     },
 }
 _PLACES = {name: place for section in COMMANDS.values() for name, place in section.items()}

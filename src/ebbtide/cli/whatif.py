@@ -172,8 +172,9 @@ def replay(
     def run(workload: workloads.Workload, policy: str, bar: "Bar") -> Report:
         def show(now: Progress) -> None:
             bar.show(
-                f"{now.phase} at {output.duration(now.now_s)}: {now.finished}/{now.jobs} jobs done, {now.workers} workers on "
-                f"{now.machines} machines, {now.faults_fired} faults, {now.checked} answers known",
+                f"{now.phase} at {output.duration(now.now_s)}: {now.finished}/{now.jobs} jobs done, "
+                f"{now.checked} answers known, {now.workers} workers on "
+                f"{now.machines} machines, {now.faults_fired} faults",
                 now.done,
             )
 

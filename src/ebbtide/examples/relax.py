@@ -1,7 +1,8 @@
 """Red-black relaxation of a screened Poisson equation, whose source crosses the grid, swelling and shrinking.
 
 A block whose cells already satisfy the equation rests, so the work is uneven, moves about, and swings widely.
-The source moves for `moves` iterations, in which it swells `waves` times. The job then runs on until it converges.
+The source moves for `moves` iterations, in which it swells `waves` times; a higher `sharpness` makes each swell
+briefer. The job then runs on until it converges.
 """
 
 from typing import Any
@@ -22,17 +23,18 @@ class Relax(Job):
         waves: int = 1,
         sweeps: int = 8,
         tolerance: float = 1e-6,
+        sharpness: int = 1,
     ) -> None:
-        if min(moves, sweeps) < 1 or tolerance < 1e-13:
-            raise ValueError("moves and sweeps must be at least 1, and tolerance at least 1e-13")
+        if min(moves, sweeps, sharpness) < 1 or tolerance < 1e-13:
+            raise ValueError("moves, sweeps and sharpness must be at least 1, and tolerance at least 1e-13")
         self.grid = Grid((size, size), blocks)
         self.size, self.blocks, self.moves, self.waves = size, blocks, moves, waves
-        self.sweeps, self.tolerance = sweeps, tolerance
+        self.sweeps, self.tolerance, self.sharpness = sweeps, tolerance, sharpness
 
     def source(self, rows: Any, columns: Any, iteration: int) -> Any:
         progress = min(iteration / self.moves, 1.0)
         centre = 0.25 + 0.5 * progress
-        radius = 0.08 + 0.6 * np.sin(np.pi * self.waves * progress) ** 2
+        radius = 0.08 + 0.6 * np.sin(np.pi * self.waves * progress) ** (2 * self.sharpness)
         distance2 = ((rows + 0.5) / self.size - centre) ** 2 + ((columns + 0.5) / self.size - centre) ** 2
         return np.maximum(1 - distance2 / radius**2, 0) ** 2
 
