@@ -197,7 +197,9 @@ class StandInCoordinator:
         )
         final = self.iteration == self.ends_at
         if final or (self.saves and (directive.save_now or self.iteration % self._save_every == 0)):
-            self.offer = CheckpointRef(self.iteration, self.order.term, f"state/{self.iteration}", "sum", final)
+            self.offer = CheckpointRef(
+                self.iteration, self.order.term, f"jobs/{self.order.job}/{self.iteration}", "sum", final
+            )
 
 
 class StandInCloud:

@@ -44,7 +44,8 @@ def test_a_new_leader_picks_up_a_job_in_mid_handoff(world: World) -> None:
 
 def test_a_silent_machine_is_replaced_within_eight_seconds_and_released(world: World) -> None:
     job = world.start(12)
-    world.run(20)
+    world.take_over()
+    world.run(2)
     machine = world.seats(job)[-1].machine
     world.silent.add(machine)
     assert 4 <= world.until(lambda: (world.status(job).term, world.status(job).state) == (2, "running")) < 6.5
@@ -58,6 +59,20 @@ def test_a_short_silence_costs_nothing(world: World) -> None:
     world.run(3.5)
     world.silent.clear()
     world.run(10)
+    assert undisturbed(world, job)
+
+
+def test_a_controller_that_wakes_to_some_reports_does_not_blame_the_rest(world: World) -> None:
+    job = world.start(12)
+    world.run(20)
+    world.paused = True
+    world.run(30)
+    early, *late = world.agents.values()
+    world.core.machine_report(world.now, early.name, early.report())
+    world.paused, world.silent = False, {agent.machine for agent in late}
+    world.run(4)
+    world.silent = set()
+    world.run(20)
     assert undisturbed(world, job)
 
 

@@ -15,6 +15,8 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from ebbtide.control.settings import PoolSettings, Settings
 from ebbtide.control.shell.server import serve
+from ebbtide.net.authority import Authority
+from ebbtide.net.identity import client_context
 from ebbtide.net.sockets import split_address
 from ebbtide.protocol import api
 from ebbtide.protocol.jobs import JobSpec, Limits
@@ -224,3 +226,19 @@ async def test_no_answer_leaves_before_its_commit(rig: Rig, monkeypatch: pytest.
     assert not done and rig.crowd.coordinators
     disk_works.set()
     assert [answer["state"] for answer in await asyncio.gather(write, read)] == ["cancelled"] * 2
+
+
+async def test_the_api_uses_tls_unless_it_listens_on_loopback_alone(rig: Rig) -> None:
+    _, port = split_address(rig.settings[1].api)
+    exposed = msgspec.structs.replace(rig.settings[1], api=f"0.0.0.0:{port}", hosts=["127.0.0.1"])
+    rig.tasks[exposed.name] = asyncio.create_task(serve(exposed, lambda *_: rig.provider))
+    trust = client_context(Authority.load(exposed.authority).ca_pem)
+    async with asyncio.timeout(30):
+        while True:
+            with contextlib.suppress(aiohttp.ClientConnectorError):
+                async with rig.session.get(f"https://127.0.0.1:{port}/health", ssl=trust) as reply:
+                    assert (await reply.json())["name"] == exposed.name
+                    break
+            await asyncio.sleep(0.02)
+    with pytest.raises(aiohttp.ClientError):
+        await rig.ask("GET", "/health", at=rig.settings[1])

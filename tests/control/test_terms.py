@@ -88,16 +88,38 @@ def test_offers_that_are_late_or_of_an_older_term_are_refused(world: World) -> N
     job = world.start()
     world.until(lambda: world.status(job).saved == 10)
     old = world.coordinator(job)
-    late = structs.replace(old.report(world.now), offer=CheckpointRef(5, 1, "state/5", "sum"))
+    late = structs.replace(old.report(world.now), offer=CheckpointRef(5, 1, f"jobs/{job}/5", "sum"))
     world.core.job_report(world.now, old.name, late)
+    assert [ref.iteration for ref in world.core.jobs[job].record.checkpoints] == [5, 10]
     world.kill_seat(job, world.seats(job)[0])
     world.until(lambda: recovered(world, job))
-    old.offer, old.broken = CheckpointRef(110, 1, "state/110", "sum", final=True), None
+    old.offer, old.broken = CheckpointRef(110, 1, f"jobs/{job}/110", "sum", final=True), None
     assert not world.core.job_report(world.now, old.name, old.report(world.now))
     world.coordinator(job).offer = old.offer
     world.run(1)
     directive = world.coordinator(job).directive
     assert (world.status(job).state, directive.saved.iteration, directive.keep_from) == ("running", 10, 5)
+
+
+@pytest.mark.parametrize("key", ["jobs/another/5", "jobs/{job}/" + "x" * (2 << 20)], ids=["foreign", "huge"])
+def test_an_offer_of_a_foreign_or_huge_key_is_refused(world: World, key: str) -> None:
+    job = world.start()
+    world.coordinator(job).offer = CheckpointRef(1, 1, key.format(job=job), "sum", final=True)
+    world.run(2)
+    assert (world.status(job).state, world.status(job).saved) == ("running", None)
+
+
+def test_a_slow_commit_does_not_use_up_the_roll_call(world: World) -> None:
+    job = world.start(8)
+    world.run(0.3)
+    world.silent, world.store_down = {world.seats(job)[-1].machine}, True
+    world.kill_seat(job, world.seats(job, "coordinator")[0])
+    world.run(0.7)
+    world.store_down = False
+    world.run(0.2)
+    world.silent = set()
+    world.until(lambda: recovered(world, job))
+    assert [len(facts["workers"]) for facts in world.noted("assignment")] == [8, 8]
 
 
 def test_a_report_counts_only_for_the_name_that_its_link_proved(world: World) -> None:

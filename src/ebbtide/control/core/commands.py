@@ -15,7 +15,7 @@ from ebbtide.policy.registry import make_policy
 from ebbtide.protocol.api import MAX_SPEC_BYTES, LimitsChange, PoolChange, ScaleStatus
 from ebbtide.protocol.jobs import JobSpec, Limits
 
-MAX_WORKERS = 4096
+MAX_WORKERS = 2048
 MAX_BLOCKS = 1 << 20
 MAX_MACHINES = 1_000_000
 MAX_NAME_CHARS = 100

@@ -133,7 +133,7 @@ class Controller:
         job.stirred = False
         self.keys.review(now, job)
         if job.broken is not None:
-            self._calls.open(now, job.id, job.seating.machines())
+            self._calls.open(job.id, job.seating.machines())
         elif not job.seating.seats:
             self._calls.cancel(job.id)
         if job.ended and job.id in self.active:
@@ -226,6 +226,7 @@ class Controller:
                 restore=record.restore,
                 assignment=assignment and assignment.number,
                 seats={number: seat.machine for number, seat in job.seating.seats.items()},
+                lost=[number for number, seat in job.seating.seats.items() if seat.lost is not None],
             )
             if job.seating.seats:
                 self.outbox.stale_jobs[job.id] = None

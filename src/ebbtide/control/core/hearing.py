@@ -30,6 +30,7 @@ class Hearing:
         self._checked_at = now
         self._cloud_at = -math.inf
         self._unlisted: list[str] = []
+        self._deaf_at = now  # when this controller was last unable to hear
         self._excused_until = now + tuning.redial_s
         self._settled_at = now + _SETTLE_S
 
@@ -84,16 +85,19 @@ class Hearing:
             self._excuse(now, deaf_s)
         silence = Silence(quiet, paused=gap_s > _LINKS_LAST_S)
         excused = now < self._excused_until
-        # Silence that the cloud's listing bears out needs no excuse to end, so a power loss is not waited out.
-        suspects = [m for m in self._unlisted if m in silent and now >= self._settled_at] if excused else silent
-        silence.machines = [machine for machine in suspects if now - silent[machine] >= self._tuning.silence_s]
+        overdue = [machine for machine, at in silent.items() if now - at >= self._tuning.silence_s]
+        if excused and overdue:
+            # The excuse covers neither a machine that has been heard since, nor one that the cloud says is gone.
+            gone = set(self._unlisted if now >= self._settled_at else ())
+            overdue = [machine for machine in overdue if silent[machine] > self._deaf_at or machine in gone]
+        silence.machines = overdue
         if not excused:
             silence.jobs = [job for job, due in self._job_due.items() if now >= due]
         return silence
 
     def _excuse(self, now: float, deaf_s: float) -> None:
         grace_s = self._tuning.redial_s if deaf_s > _LINKS_LAST_S else self._tuning.quiet_s
-        self._excused_until = max(self._excused_until, now + grace_s)
+        self._deaf_at, self._excused_until = now, max(self._excused_until, now + grace_s)
 
     def _deaf_s(self, now: float, silent: dict[str, float]) -> float:
         """For how long the silence has been more likely ours than theirs; 0 if it is not."""

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from msgspec import structs
 
 from ebbtide.control.core.agents import Agents
-from ebbtide.control.core.diary import Diary
+from ebbtide.control.core.diary import RESIZES_A_PAGE, Diary
 from ebbtide.control.core.hearing import Hearing
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import JobRecord, SeatsRecord, SpecRecord
@@ -29,6 +29,7 @@ from ebbtide.protocol.control import BEAT_S, Broken, Change, Directive, JobRepor
 from ebbtide.protocol.jobs import CheckpointRef
 
 _ERROR_CHARS = 16_000
+_REF_CHARS = 1000
 _HOSTS = 256  # former machines whose log lines are still taken
 _HANDOVER_S = 2 * BEAT_S  # how long a successor has to say that it is in charge, once its predecessor is gone
 
@@ -283,7 +284,7 @@ class Job:
         record.iteration = max(record.iteration, report.iteration)
         if report.running_s is not None and record.term_began_at is None:
             self._begin(now - report.running_s)
-        for change in report.changes:
+        for change in report.changes[-RESIZES_A_PAGE:]:
             if (report.term, change.epoch) > record.last_change:
                 self._resized(now, change)
         if report.load is not None:
@@ -333,7 +334,9 @@ class Job:
     def _consider(self, now: float, offer: CheckpointRef, running_s: float | None) -> None:
         record = self.record
         newest = record.checkpoints[-1] if record.checkpoints else None
-        if offer.term != record.term:
+        # A job runs its user's code, so it may neither point at another's data nor swell its record.
+        own = offer.key.startswith(f"jobs/{self.id}/") and len(offer.key + offer.checksum) <= _REF_CHARS
+        if offer.term != record.term or not own:
             return
         if newest and (offer.iteration, offer.term, offer.final) <= (newest.iteration, newest.term, newest.final):
             return

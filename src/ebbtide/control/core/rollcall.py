@@ -5,8 +5,18 @@ orders, which an agent answers at once, and any that does not answer gets no sea
 keeps its slots, so that no other job takes them.
 """
 
+import math
+from dataclasses import dataclass
+
 from ebbtide.control.core.hearing import Hearing
 from ebbtide.control.core.outbox import Outbox
+
+
+@dataclass
+class _Call:
+    called: list[str]
+    batched: bool = False
+    deadline: float = math.inf
 
 
 class RollCalls:
@@ -14,15 +24,15 @@ class RollCalls:
         self._outbox = outbox
         self._hearing = hearing
         self._patience_s = patience_s
-        self._calls: dict[str, tuple[float, list[str]]] = {}
+        self._calls: dict[str, _Call] = {}
         self._awaited: set[str] = set()
         self.pending = False  # a call may be ready to close
 
-    def open(self, now: float, job: str, machines: list[str]) -> None:
+    def open(self, job: str, machines: list[str]) -> None:
         if job in self._calls:
             return
         called = [machine for machine in machines if self._hearing.trusts(machine)]
-        self._calls[job] = (now + self._patience_s, called)
+        self._calls[job] = _Call(called)
         self._awaited.update(called)
         self._outbox.stale_machines.update(dict.fromkeys(called))
         self.pending = True
@@ -37,13 +47,18 @@ class RollCalls:
             self.pending = True
 
     def close(self, now: float) -> tuple[list[str], list[str]]:
-        """The jobs whose calls are over, and the machines that did not answer them."""
+        """Call it before each batch. Returns the jobs whose calls are over, and the machines that did not answer."""
         self.pending = False
         jobs, absent = [], []
-        for job, (deadline, called) in list(self._calls.items()):
-            missing = [machine for machine in called if machine in self._awaited]
-            if not missing or now >= deadline:
+        for job, call in list(self._calls.items()):
+            missing = [machine for machine in call.called if machine in self._awaited]
+            if not missing or now >= call.deadline:
                 del self._calls[job]
                 jobs.append(job)
                 absent += missing
+            elif call.batched:
+                # Only now have the orders surely left: a slow commit must not use up the time to answer.
+                call.deadline = min(call.deadline, now + self._patience_s)
+            else:
+                call.batched = self.pending = True
         return jobs, absent

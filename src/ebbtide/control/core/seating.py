@@ -11,6 +11,8 @@ from ebbtide.pool.glue import reseat
 from ebbtide.pool.plan import Grant
 from ebbtide.protocol.control import Assignment, JobReport, Role, SeatOrder
 
+_WHY_CHARS = 160  # so that the record of the largest job fits one write, though it lose every seat
+
 
 class Seating:
     def __init__(self, job: str, term: int, record: SeatsRecord, outbox: Outbox, agents: Agents, period_s: int) -> None:
@@ -93,7 +95,7 @@ class Seating:
         seat = self.seats.get(number)
         if seat is None or seat.lost is not None:
             return False
-        seat.lost = why
+        seat.lost = why[:_WHY_CHARS]
         self._withdraw(number, seat)
         self._save()
         return True
