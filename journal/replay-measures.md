@@ -20,6 +20,10 @@ definition leaves open whether an iteration that was quicker than usual offsets 
 adds to a pause and never hides one. On an overloaded host that bias is large: `desk` at speed 10, with a load average of
 110 on 32 cores, gave a p99 of 2.6 s. Pauses mean something only at speed 1 with cores to spare.
 
+The first version took any 20 earlier iterations as usual. In `desk-faults` a growth from 8 to 20 workers after a
+rollback then cost exactly 0 s. A term's first iteration includes its restore and can lift the mean above any pause,
+so it is now left out of the mean. The same history then gives 0.34 s.
+
 **Faults in a handoff.** Polling for a job's phase would miss most handoffs, so the injector holds a long poll that
 returns when a resize names its epoch. It aims at that step rather than at preparation because nothing can be undone
 from there. An epoch is named one iteration ahead, so the window is about two iterations wide. The leader is looked up

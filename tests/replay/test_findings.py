@@ -59,6 +59,15 @@ def test_a_pause_is_the_extra_overhead_from_the_first_work_to_the_last_boundary(
     assert resize.pause_s == pytest.approx(0.6)
 
 
+def test_a_slow_restore_does_not_hide_the_pause_that_follows_it(tmp_path):
+    job = Coordinator(tmp_path)
+    job.epoch(0, [0, 0, 1, 1])
+    job.iterate(10, 2.6, 2.9)
+    job.note("change", began=2, iteration=2, last=2, from_workers=2, to_workers=2)
+    (resize,) = read_timelines(tmp_path)["1"].resizes(Costs(JOB, 0), 1, lambda at: at)
+    assert resize.pause_s == pytest.approx(0.3)
+
+
 def test_a_fault_that_missed_its_handoff_has_not_fired(tmp_path):
     first = grown(tmp_path)
     first.note("prepare")  # at 79.9 s, and the term breaks before it ends

@@ -65,7 +65,9 @@ class Term:
                     yield seen["wall_s"] * speed - costs.job.serial_s - busiest_s
 
         began = change["began"]
-        usual_s = statistics.fmean(list(overheads(began - USUAL_ITERATIONS, began)) or [0.0])
+        # A term's first iteration includes its restore, which would pass for usual and hide the pause.
+        since = max(began - USUAL_ITERATIONS, min(self.iterations, default=0) + 1)
+        usual_s = statistics.fmean(list(overheads(since, began)) or [0.0])
         return sum(max(0.0, overhead_s - usual_s) for overhead_s in overheads(began, change["last"] + 1))
 
     def service(self) -> Iterator[tuple[str, Span]]:
