@@ -21,6 +21,7 @@ STUCK_S = 30.0  # slots that a handoff has not freed in this long are no longer 
 LEAST_STEP = 0.15  # part of a growth is worth a move of its own if it adds this much to the job's size
 LAST_CALL_S = 30.0  # before a preemption, workers that have nowhere to go are given up
 LAZY_SHRINK = False
+TIDY = 0
 CANCEL_ALWAYS = False
 PATIENT_PART = 0.0
 PATIENT_SLACK_S = 10.0
@@ -272,6 +273,8 @@ class _Pass:
                 reasons.append(f"{count - moved} workers are given up: {machine} is preempted, and no slot is free")
             elif machine in self.draining:
                 self._wait(demand, size, count, gather=count, what=f"to leave {machine}")
+        if reasons and TIDY and not self.gathered:
+            self.free.tidy(workers, TIDY)
         coordinator = self._coordinator(demand, workers)
         # Alone, it moves only from where no worker must still follow: the job would be busy when their slots come.
         if not reasons and demand.coordinator not in (coordinator, *workers) and demand.coordinator is not None:

@@ -16,6 +16,8 @@ EMPTYING_S = 20.0  # a machine is chosen at most this long before its release: w
 QUICKEST_EMPTYING_S = 4.0
 WORKER_MOVE_SLOT_S = 8.0  # what moving one worker is taken to cost, in slot-seconds, beside its job's pause
 TENANT_S = 0.0
+STEADY_S = 0.0
+KEEP_PART = 0.0
 SLOW_MEMORY_S = 120.0  # a machine is shunned for this long after the last complaint
 SLOW_PATIENCE_S = 30.0  # and replaced once complaints have lasted this long
 MOST_SHUNNED_PART = 0.1  # when more machines than this look slow, the fault is not theirs
@@ -64,6 +66,7 @@ class Departures:
 
     def __init__(self) -> None:
         self.chosen: dict[str, None] = {}
+        self.counts: list[tuple[float, int]] = []
 
     def update(
         self,
@@ -74,6 +77,9 @@ class Departures:
         demands: Sequence[Demand],
         handoffs: Handoffs,
     ) -> None:
+        up = len(ledger.by_state[State.UP])
+        self.counts = [(at, need) for at, need in self.counts if now - at < STEADY_S] + [(now, up - count)]
+        count = up - max(need for _, need in self.counts) - int(KEEP_PART * up)
         if count <= 0:
             self.chosen = {}
             return
@@ -91,7 +97,7 @@ class Departures:
                 handoff_s = handoffs.took_s.get(demand.job, 0.0) + 1
                 # A job with slow handoffs is asked as early as any is, though it may not be in time.
                 takes_s[machine] = max(takes_s.get(machine, QUICKEST_EMPTYING_S), min(handoff_s, 0.75 * EMPTYING_S))
-                costs[machine] += demand.size * TENANT_S
+                costs[machine] += TENANT_S
         ranked = []
         for machine, left in left_s.items():
             slots, begun = ledger.machines[machine].slots, machine in self.chosen
