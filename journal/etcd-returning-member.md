@@ -51,5 +51,9 @@ could leave its log position with its peers, and two members could vote a long-d
 lengths. It finds no loss and no deadlock, and finds a loss under each of four weakened rules. The model takes the three
 reports at one instant and has no terms; the real servers' tests and `benchmarks/store_soak.py` cover those.
 
+Two soaks of 200 s, with the machine's load average up to 200, spoilt 51 disks and crashed returning members 46 times;
+all 10,095 confirmed writes were there. Separately, the log reader agreed with etcd's own term and index on all three
+members after 22,400 entries, a second segment and a snapshot from the leader, taking 0.2 s.
+
 Wrong guess: that the most advanced member must be the *first* to start. The model found no loss when anybody may start
 first, provided that the second is then the most advanced. What matters is the pair.

@@ -6,7 +6,7 @@ must change nothing. Figures are from `benchmarks/stores.py` on 32 shared cores 
 ## SQLite: a database for each spell
 
 The obvious design is a leader row, checked in each transaction. It cannot work for a leader paused *inside* a
-transaction: it holds SQLite's write lock until it wakes, and a busy controller spends much of its time there. Options,
+transaction: it holds SQLite's write lock until it wakes. Options,
 of which only the last was built:
 
 - Kill the lock's holder. That turns a pause into a crash, and needs the right to signal it.

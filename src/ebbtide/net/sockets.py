@@ -1,5 +1,6 @@
 """Addresses and listening sockets."""
 
+import ipaddress
 import resource
 import socket
 from typing import Any
@@ -40,3 +41,10 @@ def raise_file_limit() -> None:
     """The usual soft limit of 1,024 descriptors is too few for a process that talks to a whole fleet."""
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

@@ -1,6 +1,5 @@
 """The replicated checkpoint store: any S3 service, through obstore."""
 
-import ipaddress
 import random
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -14,6 +13,7 @@ import obstore
 from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
+from ebbtide.net.sockets import is_loopback
 from ebbtide.store.blobs import BlobsError, Buffer, MissingBlobError, S3Spec
 from ebbtide.store.keys import check_key, check_prefix, check_range
 
@@ -166,12 +166,5 @@ def _slices(views: Sequence[memoryview]) -> Iterator[bytes]:
 
 def _check_endpoint(endpoint: str) -> None:
     url = urlsplit(endpoint)
-    if not url.hostname or not (url.scheme == "https" or (url.scheme == "http" and _is_loopback(url.hostname))):
+    if not url.hostname or not (url.scheme == "https" or (url.scheme == "http" and is_loopback(url.hostname))):
         raise ValueError(f"bad S3 endpoint {endpoint!r}: expected https://HOST:PORT (http:// only on this host)")
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
