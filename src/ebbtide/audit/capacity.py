@@ -1,0 +1,58 @@
+"""Promise 5: when capacity runs out, a job keeps running at its current size."""
+
+from bisect import bisect_left, bisect_right
+from statistics import median
+
+from .reading import Event
+from .records import JobRecord
+from .terms import Term
+from .verdict import Checks
+
+STALL_S = 30.0  # the shortest boot: a job that waited for a machine would stand still for longer
+STALL_ITERATIONS = 20
+
+
+def judge_sizes(checks: Checks, records: list[Event]) -> None:
+    draining: set[str] = set()
+    homes: dict[str, set[str]] = {}
+    for event in records:
+        kind = event["e"]
+        if kind == "leading":
+            draining |= {machine for machine, state in event["states"].items() if state == "draining"}
+        elif kind == "pool" and event["kind"] == "draining":
+            draining.add(event["machine"])
+        elif kind == "inherited":
+            homes[event["job"]] = set(event["seats"].values())
+        elif kind == "assignment":
+            job, before, size = event["job"], event["before"], len(event["workers"])
+            if 0 < before <= event["wanted"] and draining.isdisjoint(homes.get(job, ())):
+                checks["keeps-size"].expect(
+                    size >= before,
+                    "job %s wanted %d workers, and was cut from %d to %d",
+                    *(job, event["wanted"], before, size),
+                )
+            homes.setdefault(job, set()).update(event["workers"].values())
+
+
+def refusals(clouds: list[Event]) -> list[float]:
+    return sorted(event["t"] for event in clouds if event["e"] == "launch" and len(event["machines"]) < event["count"])
+
+
+def judge_term(
+    checks: Checks, term: Term, record: JobRecord, refused: list[float], blows: list[Event], end: float
+) -> None:
+    iterations = term.said["iteration"]
+    if not iterations or not refused:
+        return
+    ends = [event["t"] for event in iterations]
+    final = any(event["final"] for event in term.said["offer"])
+    ends.append(ends[-1] if final else max(ends[-1], record.closed.get(term.number, end)))
+    allowed_s = max(STALL_S, STALL_ITERATIONS * median(event["wall_s"] for event in iterations))
+    for at in refused[bisect_right(refused, ends[0]) : bisect_left(refused, ends[-1])]:
+        place = bisect_left(ends, at)
+        since, until = ends[place - 1], ends[place]
+        stalled = until - since > allowed_s
+        if not (stalled and any(since - allowed_s <= blow["at"] <= until for blow in blows)):
+            checks["keeps-running"].expect(
+                not stalled, "%s stood still for %.0f s while the cloud had no machines", term, until - since
+            )

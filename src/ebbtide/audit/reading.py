@@ -1,0 +1,103 @@
+"""Finds a history's files and reads them, plain or compressed."""
+
+import bz2
+import gzip
+import lzma
+import os
+import time
+import zlib
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from .verdict import Check
+
+FORMAT = 1
+SKEW_S = 0.25  # the most by which two hosts' clocks are taken to differ
+
+Event = dict[str, Any]
+
+_OPENERS: dict[str, Callable[[Path, str], Any]] = {"": open, ".gz": gzip.open, ".bz2": bz2.open, ".xz": lzma.open}
+_decoder = msgspec.json.Decoder(Event)
+
+
+class HistoryError(Exception):
+    """There is nothing to audit. The message is fit to show to a user."""
+
+
+@dataclass(frozen=True)
+class File:
+    path: Path
+    opener: Callable[[Path, str], Any]
+    head: Event  # its first line, which says who wrote it
+
+
+class Archive:
+    """The files under a directory. Those still being written are read as they stood when it was opened."""
+
+    def __init__(self, directory: Path, readable: Check) -> None:
+        self.by_role: defaultdict[str, list[File]] = defaultdict(list)
+        self.files = self.lines = 0
+        self.last_t = 0.0
+        self._readable = readable
+        self._opened_at = time.time()
+        if not directory.is_dir():
+            raise HistoryError(f"{directory} is not a directory")
+        copies = defaultdict(list)
+        for folder, _, names in os.walk(directory):
+            for name in names:
+                stem, dot, suffix = name.rpartition(".jsonl")
+                if dot and suffix in _OPENERS:
+                    copies[stem].append((Path(folder, name), _OPENERS[suffix]))
+        if not copies:
+            raise HistoryError(f"{directory} holds no history; set `history` in the cluster's file to record one")
+        for _, found in sorted(copies.items()):
+            # A file may have been fetched more than once, and only grows.
+            self._enrol(*(found[0] if len(found) == 1 else max(found, key=lambda copy: len(self._content(*copy)))))
+
+    def read(self, file: File) -> list[Event]:
+        """All but its first line."""
+        content = self._content(file.path, file.opener)
+        whole = content[: content.rfind(b"\n") + 1]
+        try:
+            events = _decoder.decode_lines(whole)
+        except msgspec.DecodeError:
+            events = self._salvage(file.path, whole)
+        else:
+            self._readable.facts += 1
+        if file.path.stat().st_mtime >= self._opened_at - SKEW_S:
+            events = [event for event in events if event.get("t", 0) < self._opened_at]
+        self.lines += len(events)
+        self.last_t = max(self.last_t, events[-1].get("t", 0) if events else 0)
+        return events[1:]
+
+    def _enrol(self, path: Path, opener: Callable[[Path, str], Any]) -> None:
+        line = self._content(path, opener, first_line=True)
+        if not line.endswith(b"\n"):
+            return  # killed before it said or did anything
+        head = next(iter(self._salvage(path, line)), {})
+        known = head.get("e") == "open" and head.get("format") == FORMAT and isinstance(head.get("role"), str)
+        if self._readable.expect(known, "%s does not begin as a history of format %d", path, FORMAT):
+            self.files += 1
+            self.by_role[head["role"]].append(File(path, opener, head))
+
+    def _content(self, path: Path, opener: Callable[[Path, str], Any], first_line: bool = False) -> bytes:
+        try:
+            with opener(path, "rb") as source:
+                return bytes(source.readline() if first_line else source.read())
+        except (OSError, EOFError, zlib.error, lzma.LZMAError) as error:
+            self._readable.expect(False, "%s cannot be read: %s", path, error)
+            return b""
+
+    def _salvage(self, path: Path, content: bytes) -> list[Event]:
+        events = []
+        for number, line in enumerate(content.splitlines(), 1):
+            try:
+                events.append(_decoder.decode(line))
+            except msgspec.DecodeError:
+                self._readable.expect(False, "line %d of %s is damaged", number, path)
+        return events
