@@ -18,14 +18,14 @@ class Adaptive:
 
     pace_s: float = 600.0
     h0: float = 600.0
-    h1: float = 0.5
-    prior_s: float = 600.0
+    h1: float = 0.1
+    prior_s: float = 0.0
     down: float = 4.0
     up: float = 0.0
     move_s: float = 4.0
     least: float = 0.003
     churn: float = 0.03
-    keep: float = 0.0
+    keep: float = 1.0
     hotsafe: float = 1.0
     lead: float = 4.0
     even: float = 0.0
