@@ -1,100 +1,185 @@
-"""The default policy."""
+"""The default policy: the cheapest size that keeps the job's promise, whenever the job may end.
+
+Load is the time that an iteration takes over the time that it may take, from a moving average of the work. It is held
+between two thresholds, which follow from the slack, the boot time, the price on time and the cost of a move:
+
+- Above the upper one, a turn for the worse would use up the slack before more workers could come, or a larger size
+  would buy time for less than it is worth.
+- Below the lower one, a smaller size would keep pace, keep its own reserve of slack, and repay the move.
+
+On a crossing it jumps to the best size. A size on its way counts as taken.
+"""
 
 import math
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
+import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from ebbtide.policy.base import Situation, Wish
 from ebbtide.policy.load import Load
 from ebbtide.policy.outlook import Outlook
+from ebbtide.policy.price import price_for
+from ebbtide.policy.sizes import Floats, Sizes, smallest_size
+from ebbtide.policy.trial import Trial
 
-PRICES = np.geomspace(1e-3, 30, 36)
+FIRST_SAMPLES = 8  # at fixed size, before anything is decided
+SPEND_S = 600.0  # spare slack is spent over this long
+SPEND_AGE = 0.1  # and the price aims to spend it over that plus this part of the job's age
+CATCH_UP_S = 300.0
+MARGIN_S = 3.0  # of slack, between what a new size must have and what would drive the job from it
+LEAST_GAIN = (
+    0.003  # of the bill: a resize must gain this, and more the sooner it follows the last, and the larger it is
+)
+MOVE_S = 4.0
+CHURN = 0.03
+YOUTH_S = 60.0  # a new policy counts as having resized this long ago
+CLIFF = 1.3  # work this far from its average is not waited out
+QUICK_S, CALM_S, PRICE_S = 3.0, 12.0, 45.0  # how often to think: near the reserve, far from it, and about the price
+EFFICIENT = 1.04  # a size is worth a move on the way up if it wastes this little beside the best of them
+HIGHEST_SHOWN = 2.0
+
+
+class _Thresholds(NamedTuple):
+    """Loads at the present size, at which each other size would be worth a move."""
+
+    danger: float  # the job must grow
+    grow: Floats
+    shrink: Floats
+    gains: Floats  # what each size would gain, net of the move; minus infinity where it may not be taken
 
 
 @dataclass
 class Adaptive:
     rebalances = True
 
-    pace_s: float = 600.0
-    h0: float = 600.0
-    h1: float = 0.1
-    prior_s: float = 0.0
-    down: float = 4.0
-    up: float = 0.0
-    move_s: float = 4.0
-    least: float = 0.003
-    churn: float = 0.03
-    keep: float = 1.0
-    hotsafe: float = 1.0
-    lead: float = 4.0
-    even: float = 0.0
-    margin: float = 3.0
-    now_s: float = 0.0
-    hmax: float = 1e9
+    even_pace: bool = False  # put no price on time: never go faster than the promise needs
 
     _outlook: Outlook = field(default_factory=Outlook, init=False)
+    _trial: Trial = field(default_factory=Trial, init=False)
+    _wish: Wish | None = field(default=None, init=False)
+    _basis: tuple[object, ...] = field(default=(), init=False)  # what `_wish` took for granted
+    _until: float = field(default=0.0, init=False)
+    _reserve_s: float = field(default=0.0, init=False)
     _price: float = field(default=0.0, init=False)
-    _priced: tuple[float, float] = field(default=(-1e9, 0.0), init=False)
-    _moved: float = field(default=-300.0, init=False)
+    _priced: tuple[float, float] = field(default=(-math.inf, 1.0), init=False)  # when, and for what work
+    _moved_s: float | None = field(default=None, init=False)
 
     def decide(self, load: Load, situation: Situation) -> Wish:
-        limits, slack_s = situation.limits, situation.slack_s(load)
-        if not load.curve.sizes or load.samples < 8:
+        slack_s, limits = situation.slack_s(load), situation.limits
+        if not load.curve.sizes or not load.size or load.samples < FIRST_SAMPLES:
+            if load.samples >= FIRST_SAMPLES:
+                return Wish(situation.clamp(situation.asked), "measuring again after a restart", slack_s=slack_s)
             return Wish(situation.clamp(limits.workers), "measuring at fixed size", slack_s=slack_s)
-        self._outlook.update(load, max(situation.boot_s, 30))
-        work_s = self._outlook.work_s
-        sizes = np.frombuffer(load.curve.sizes, "<u2").astype(float)
-        shares = np.frombuffer(load.curve.shares, "<f4").astype(float) * load.miss
-        here = min(int(np.searchsorted(sizes, situation.asked)), len(sizes) - 1)
-        fixed = min(int(np.searchsorted(sizes, limits.workers)), len(sizes) - 1)
-        rest_s = load.serial_s + load.overhead_s * np.sqrt(np.maximum(sizes / load.size, 1))
+        basis = (load.size, limits, load.slow_machines)
+        if (
+            self._wish is not None
+            and situation.now < self._until
+            and (basis, self._wish.size) == (self._basis, situation.asked)
+            and (self._reserve_s == 0 or (slack_s > self._reserve_s and load.work_s < CLIFF**2 * self._outlook.work_s))
+        ):
+            return msgspec.structs.replace(self._wish, slack_s=slack_s)
 
-        fs = min(load.fixed_share, shares[fixed]) if self.hotsafe else load.fixed_share
-        worst = shares / (limits.stretch * fs)
-        wait_s = situation.boot_s + 5 + self.lead * max(load.longest_s, 5) * shares / load.fixed_share
-        reserves = wait_s * np.maximum(1 - 1 / worst, 0)
-        def model(w):
-            allowed = limits.stretch * (load.serial_s + load.credit_s + w * load.fixed_share)
-            return rest_s + w * shares, allowed
-        times, allowed = model(work_s)
-        drain = np.maximum(1 - allowed / times, 0)
-        spare = slack_s - reserves - drain * situation.boot_s / 2
-        unsafe = spare[here] < 0 and (worst[here] > 1 or times[here] > allowed * max(1 + slack_s / 200, 1 / limits.stretch + 0.02))
-        if unsafe and load.work_s > 1.5 * work_s:
-            work_s = load.work_s
-            times, allowed = model(work_s)
+        sizes = Sizes(load, situation)
+        self._outlook.update(load, situation.boot_s)
+        self._trial.update(load, sizes, self._outlook.work_s, situation.elapsed_s, limits.workers)
+        if self._moved_s is None:
+            self._moved_s = situation.elapsed_s - YOUTH_S
+        self._wish = wish = self._think(load, situation, sizes, slack_s, situation.elapsed_s - self._moved_s)
+        if wish.size != situation.asked:
+            self._moved_s = situation.elapsed_s
+        self._basis, self._reserve_s = basis, float(sizes.reserves_s[sizes.index(wish.size)])
+        calm = not self._reserve_s or slack_s - self._reserve_s > CALM_S
+        self._until = situation.now + (CALM_S if calm else QUICK_S)
+        return wish
 
-        if situation.now - self._priced[0] > 30 or abs(math.log(work_s / self._priced[1])) > 0.2:
-            self._priced = (situation.now, work_s)
-            works, counts = self._outlook.levels()
-            extra = [(work_s, self.now_s + 30), (work_s / self.down, self.prior_s), (work_s * 4, self.up)]
-            works = np.append(works, [w for w, _ in extra])
-            ts, al = model(works[:, None])
-            al = al[:, 0]
-            counts = np.append(counts, np.array([s for _, s in extra]) / al[-3:])
-            best = ((sizes + PRICES[:, None, None] * limits.workers) * ts).argmin(axis=2)
-            paces = ts[np.arange(len(works)), best] @ counts / (al @ counts)
-            horizon = min(self.h0 + self.h1 * situation.elapsed_s, self.hmax) if slack_s > 0 else 300
-            target = 1 + (slack_s - self.keep * reserves[here]) / horizon
-            self._price = limits.workers * math.exp(np.interp(-target, -paces + 1e-9 * np.arange(len(paces)), np.log(PRICES)))
-        price = 0 if self.even else self._price
-        costs = (sizes + price) * times
-        fits = (times / allowed <= 1 + (slack_s - reserves - self.margin) / self.pace_s) & (slack_s > reserves + self.margin)
-        fits |= (sizes >= limits.workers) & (times <= times[fixed])
-        gains = (costs[here] - costs) / (sizes[here] * times[here])
-        need = self.least + self.move_s / (situation.elapsed_s - self._moved + 1) + self.churn * np.abs(sizes - sizes[here]) / np.maximum(sizes, sizes[here])
-        if unsafe:
-            fits[:here] = False
-        else:
-            fits[here] = True
-            fits[here:] |= times[here:] < times[here]
-            if slack_s < 0:
-                fits[:here] = False
-        need[here] = 0
-        size = situation.asked
-        if fits.any():
-            size = int(sizes[np.where(fits, gains - need, -np.inf).argmax()])
-        if size != situation.asked:
-            self._moved = situation.elapsed_s
-        return Wish(size, f"w {work_s:.1f} p {price:.2f} res {reserves[here]:.0f} {unsafe} b{self._outlook._best}", float(times[here] / allowed), 1.0, 0.0, slack_s, load.slow_machines)
+    def _think(self, load: Load, situation: Situation, sizes: Sizes, slack_s: float, still_s: float) -> Wish:
+        here, work_s = sizes.index(situation.asked), self._outlook.work_s
+        if slack_s < sizes.reserves_s[here] + MARGIN_S and load.work_s > CLIFF * work_s:
+            work_s = load.work_s  # there is no time to let the average catch up
+        self._reprice(situation, sizes, work_s, slack_s - float(sizes.reserves_s[here]))
+        loads = sizes.loads(work_s)
+        now = float(loads[here])
+        danger, grow, shrink, gains = self._thresholds(load, situation, sizes, loads, slack_s, still_s)
+        upper, lower = min(danger, float(grow.min())), float(shrink.max())
+
+        size, verdict = situation.asked, "between the thresholds"
+        if self._trial.holds(situation.elapsed_s):
+            size, verdict = self._trial.size, self._trial.reason
+        elif now > upper or now < lower or not sizes.allowed[here]:
+            if gains.max() > -np.inf:
+                size = int(sizes.workers[gains.argmax()])
+            if not sizes.allowed[here]:
+                verdict = f"{situation.asked} workers are outside its limits or its memory"
+            elif size == situation.asked:
+                verdict = "no other size would do better"
+            elif now > danger:
+                verdict = f"a boot could take more slack than it has (it needs {sizes.reserves_s[here]:.0f} s)"
+            elif size > situation.asked:
+                verdict = f"{size} workers buy time for less than its price of {self._price:.3g} worker-s a second"
+            else:
+                verdict = f"{size} workers keep pace, at load {loads[sizes.index(size)]:.2f}, and cost less"
+        size = max(situation.clamp(size), smallest_size(load, situation))
+        upper, lower = (min(max(threshold, 0.0), HIGHEST_SHOWN) for threshold in (upper, lower))
+        reason = f"load {now:.2f}, thresholds {lower:.2f} and {upper:.2f}, slack {slack_s:.0f} s: {verdict}"
+        return Wish(size, reason, now, upper, lower, slack_s, load.slow_machines, _steps(sizes, situation.size, size))
+
+    def _reprice(self, situation: Situation, sizes: Sizes, work_s: float, spare_s: float) -> None:
+        at, for_work_s = self._priced
+        if self.even_pace or (situation.now - at < PRICE_S and 1 / CLIFF < work_s / for_work_s < CLIFF):
+            return
+        self._priced = (situation.now, work_s)
+        works_s, counts = self._outlook.levels()
+        horizon_s = SPEND_S + SPEND_AGE * situation.elapsed_s if spare_s > 0 else CATCH_UP_S
+        self._price = price_for(situation.limits.stretch * (1 + spare_s / horizon_s), sizes, works_s, counts)
+
+    def _thresholds(
+        self, load: Load, situation: Situation, sizes: Sizes, loads: Floats, slack_s: float, still_s: float
+    ) -> _Thresholds:
+        here, workers = sizes.index(situation.asked), sizes.workers
+        now, size = float(loads[here]), float(workers[here])
+        danger = _bearable(situation, slack_s, now, float(sizes.waits_s[here])) * min(now / sizes.worst_loads[here], 1)
+
+        # The highest load that each size may have: it keeps its reserve, and takes a good while to spend the rest.
+        spare_s = slack_s - MARGIN_S - sizes.reserves_s
+        paces = np.where(spare_s > 0, 1 + spare_s / SPEND_S, 0.0)
+        paces[sizes.fixed :] = np.maximum(paces[sizes.fixed :], loads[sizes.fixed] * (1 + 1e-9))  # always a way home
+        if slack_s < 0:  # a job that is behind is not slowed further
+            np.minimum(paces, loads[sizes.index(situation.size)] * 1.005, out=paces)
+        if now <= danger:
+            paces[here:] = np.maximum(paces[here:], now)
+        paces *= sizes.allowed
+
+        # Costs are in parts of the present bill. A move is worth making if `savings` exceed `worth` * `slower` * load.
+        slower = loads / now - 1
+        move_s = MOVE_S + 2 * load.pause_s
+        hurdles = LEAST_GAIN + move_s / max(still_s, 1) + CHURN * np.abs(workers - size) / np.maximum(workers, size)
+        hurdles[here] = 0
+        savings = 1 - workers / size * (1 + slower) - hurdles
+        worth = max(self._price, 1e-9) / (size * now)
+        slower[:here] = np.maximum(slower[:here], 1e-9)
+        slower[here:] = np.minimum(slower[here:], -1e-9)
+        even = savings / (worth * slower)
+        fits = loads <= paces
+        grow = np.where(fits & (workers > size), even, np.inf)
+        shrink = np.where(workers < size, np.minimum(even, paces / (1 + slower)), 0.0)
+        return _Thresholds(float(danger), grow, shrink, np.where(fits, savings - worth * slower * now, -np.inf))
+
+
+def _bearable(situation: Situation, slack_s: float, load: float, wait_s: float) -> float:
+    """The load that could last for `wait_s` without using up the slack."""
+    slack_s -= max(1 - 1 / load, 0) * situation.boot_s / 2  # the load may turn while growth is already under way
+    if slack_s < 0:
+        return max(1 + slack_s / CATCH_UP_S, 1 / situation.limits.stretch + 0.02)
+    return 1 / (1 - slack_s / wait_s) if slack_s < wait_s else math.inf
+
+
+def _steps(sizes: Sizes, size: int, wanted: int) -> list[int]:
+    if wanted <= size + 1:
+        return []
+    between: NDArray[np.bool_] = (sizes.workers > size) & (sizes.workers < wanted)
+    workers, waste = sizes.workers[between], (sizes.workers * sizes.shares)[between]
+    best_from_here = np.minimum.accumulate(waste[::-1])[::-1]
+    return [int(step) for step in workers[waste <= EFFICIENT * best_from_here][::-1]]

@@ -7,96 +7,31 @@ The dearer work, such as learning the blocks' weights, is done once every few it
 import math
 import statistics
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
-from typing import Any
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from ebbtide.policy.balance import Balancer, Pauses
-from ebbtide.policy.crowding import Crowding
+from ebbtide.policy.balance import Balancer
+from ebbtide.policy.books import Average, Books
 from ebbtide.policy.layout import Layout
 from ebbtide.policy.load import Load
-from ebbtide.policy.machines import Machines
 from ebbtide.policy.partition import first_blocks
-from ebbtide.policy.phases import Phases
+from ebbtide.policy.phases import Phases, Sample
 from ebbtide.policy.scaling import Forecast
-from ebbtide.policy.shadow import Shadow
-from ebbtide.policy.weights import Weights
 from ebbtide.protocol.jobs import Limits
 
-VERSION = 1
-WINDOW = 8  # iterations between two lessons, unless something happens
+SAMPLE_S = 0.25  # shorter iterations are learned from in batches: the scheduler's whims outlast each one
+WINDOW = 8  # samples between two lessons, unless something happens
 FIRST_WINDOW = 3
-MOST_DISTURBED = 3  # in a row; after that, disturbed is how this job runs
-SURPRISE_SIGMAS = 3.0
+MOST_DISTURBED = 3  # samples in a row; after that, disturbed is how this job runs
 STALL = 3.0  # times the usual share of the slowest fixed-size worker
+STEADY = 0.1  # serial time that varies less than this can vouch for a machine
 TINY_S = 1e-9
-
-
-@dataclass
-class Average:
-    """A moving average that starts as a plain mean, with the mean distance of the samples from it."""
-
-    memory: int
-    mean: float = 0.0
-    spread: float = 0.0
-    count: int = 0
-
-    def add(self, sample: float) -> None:
-        self.count += 1
-        gain = 1 / (self.count if self.count < self.memory else self.memory)
-        if self.count > 1:
-            self.spread += (abs(sample - self.mean) - self.spread) * gain
-        self.mean += (sample - self.mean) * gain
-
-    @property
-    def error(self) -> float:
-        """The standard error of the mean."""
-        return 1.25 * self.spread / math.sqrt(min(self.count, 2 * self.memory) or 1)
-
-    def surprised_by(self, sample: float) -> bool:
-        return self.count > 1 and abs(sample - self.mean) > SURPRISE_SIGMAS * 1.25 * self.spread + 0.02 * self.mean
-
-
-@dataclass
-class Books:
-    """All that outlives a coordinator."""
-
-    weights: Weights
-    shadow: Shadow = field(default_factory=Shadow)
-    crowding: Crowding = field(default_factory=Crowding)
-    machines: Machines = field(default_factory=Machines)
-    pauses: Pauses = field(default_factory=Pauses)
-    wall_s: float = 0.0
-    busy_s: float = 0.0
-    samples: int = 0
-    worked_s: float = 0.0
-    longest_s: float = 0.0
-    recent: list[tuple[float, float]] = field(default_factory=list)  # the last few iterations' work and serial time
-    iteration_s: Average = field(default_factory=lambda: Average(4))
-    serial_s: Average = field(default_factory=lambda: Average(24))
-    overhead_s: Average = field(default_factory=lambda: Average(16))
-    fixed_share: Average = field(default_factory=lambda: Average(32))
-    fixed_jitter: Average = field(default_factory=lambda: Average(200))
-    miss: Average = field(default_factory=lambda: Average(96))
-    stalled: set[int] = field(default_factory=set)  # blocks that have once taken far too long
-    version: int = VERSION
-
-
-def _decode_array(kind: type, raw: Any) -> NDArray[np.float64]:
-    return np.frombuffer(raw, dtype="<f8").copy()
 
 
 class Gauge:
     def __init__(self, blocks: int, limits: Limits, saved: bytes | None = None) -> None:
-        if saved is None:
-            self._books = Books(Weights(np.ones(blocks), np.zeros(blocks)))
-        else:
-            self._books = msgspec.msgpack.decode(saved, type=Books, dec_hook=_decode_array)
-            if self._books.version != VERSION or len(self._books.weights.mean) != blocks:
-                raise ValueError(f"the saved gauge is not of version {VERSION} with {blocks} blocks")
+        self._books = Books.new(blocks) if saved is None else Books.decode(saved, blocks)
         self.even = False  # set when the policy never rebalances
         self._blocks = blocks
         self._balancer = Balancer(self._books.weights, self._books.machines)
@@ -111,7 +46,8 @@ class Gauge:
         self._share = Average(24)
         self._last_fixed_share = self._credit_s = self._best_share = 0.0
         self._crowded, self._crowding_error = 1.0, 0.0
-        self._disturbed = self._settled = 0
+        self._disturbed, self._settled = 0.0, 0
+        self._part: Sample | None = None  # short iterations, until they make a sample
         self._alert = self._look = False
         self.limits = limits
 
@@ -134,7 +70,7 @@ class Gauge:
         if before is None or before.size != self._layout.size:
             self._settled, self._share = 0, Average(24)
         self._books.machines.keep([*self._layout.names, *(self._before.names if self._before else ())])
-        self._look = False
+        self._look, self._part = False, None
         self._recalibrate()
 
     def describe(self, partners: Mapping[int, Sequence[int]], block_bytes: Mapping[int, int]) -> None:
@@ -174,37 +110,32 @@ class Gauge:
         books, layout, phases, wall_s = self._books, self._layout, self._phases, float(wall_s)
         if layout is None:
             raise RuntimeError("the gauge must be told the partition map before the first iteration")
-        self._disturbed = self._disturbed + 1 if disturbed else 0
-        usable = not 0 < self._disturbed <= MOST_DISTURBED
-        if len(timings) != phases.count or not self._window:
+        self._disturbed = self._disturbed + min(wall_s / SAMPLE_S, 1.0) if disturbed else 0.0
+        usable = not disturbed or self._disturbed > MOST_DISTURBED
+        if len(timings) != phases.count or not (self._window or self._part):
             phases.sort_out(timings, self._fixed)
-        busiest_s, alone_s = (phases.split @ layout.busiest(timings)).tolist()
-        times, work_s, fixed_s, serial_s = self._at_fixed_size(timings)
+        seen = self._measure(layout, wall_s, timings)
         books.wall_s += wall_s
-        books.busy_s += ((work_s if self._speeds is None else float((phases.parallel @ timings).sum())) + alone_s) / (
-            layout.size
-        )
+        raw_work_s = seen.work_s if self._speeds is None else float((phases.parallel @ timings).sum())
+        books.busy_s += (raw_work_s + seen.alone_s) / layout.size
 
-        surprised = self._share.surprised_by(busiest_s / work_s)
-        if books.weights.seen and self._check_machines(layout, times, work_s, serial_s, surprised, usable):
-            self._recalibrate()
-            self._alert = True
-            times, work_s, fixed_s, serial_s = self._at_fixed_size(timings)
-        if books.samples and fixed_s > STALL * books.fixed_share.mean * work_s and self._first_stall(times):
+        # A long iteration is looked into before the shadow clock takes it. Short ones wait until they make a sample.
+        if wall_s >= SAMPLE_S and self._check_machines(layout, seen, usable):
+            seen = self._measure(layout, wall_s, timings)
+        fixed_s = seen.fixed_s
+        if books.samples and fixed_s > STALL * books.fixed_share.mean * seen.work_s and self._first_stall(seen.times):
             fixed_s, usable = books.fixed_share.mean * self._work_s() * self._crowded, False
-
         if usable:
-            overhead_s = max(wall_s - busiest_s - alone_s, 0.0)
-            self._sample(layout.size, wall_s, overhead_s, work_s, busiest_s, fixed_s, serial_s)
-            self._window.append(times)
-            # After a surprise, one more iteration tells a change from a hiccup.
-            if len(self._window) >= (2 if self._alert else WINDOW if books.weights.seen else FIRST_WINDOW):
-                self._learn(layout)
-            self._alert |= surprised
+            self._part = self._part.joined(seen) if self._part and wall_s < SAMPLE_S else seen
+            if self._part.wall_s >= SAMPLE_S:
+                sample, self._part = self._part.mean(), None
+                if wall_s >= SAMPLE_S or not self._check_machines(layout, sample, True):
+                    self._sample(layout, sample)
+
         # Communication grows with size, so what it costs now bounds what it could cost at fixed size.
         at_most_s = books.overhead_s.mean * max(self._fixed / layout.size, 1.0)
-        self._credit_s = books.shadow.credit_s(fixed_s + serial_s, at_most_s, self._limits.stretch)
-        books.shadow.add(layout.size, fixed_s, serial_s + self._credit_s, self._crowded, self._crowding_error)
+        self._credit_s = books.shadow.credit_s(fixed_s + seen.serial_s, at_most_s, self._limits.stretch)
+        books.shadow.add(layout.size, fixed_s, seen.serial_s + self._credit_s, self._crowded, self._crowding_error)
 
     def load(self) -> Load:
         books, layout = self._books, self._layout
@@ -237,34 +168,42 @@ class Gauge:
 
     def snapshot(self) -> bytes:
         """To be saved with each checkpoint, or a rollback would count work twice."""
-        return msgspec.msgpack.encode(self._books, enc_hook=lambda array: array.astype("<f8").tobytes())
+        return self._books.encode()
 
-    def _at_fixed_size(self, timings: NDArray[np.float32]) -> tuple[NDArray[np.float32], float, float, float]:
-        """On sound machines: each block's parallel time, their sum, and the fixed-size parallel and serial times."""
+    def _measure(self, layout: Layout, wall_s: float, timings: NDArray[np.float32]) -> Sample:
+        split = self._phases.split
+        busiest_s, alone_s = split.dot(layout.busiest(timings)).tolist()
         if self._speeds is not None:
             timings = timings * self._speeds
         slowest = np.maximum.reduce(np.add.reduceat(timings, self._first_blocks, axis=1), axis=1)
-        fixed_s, serial_s = (self._phases.split @ slowest).tolist()
-        times = self._phases.parallel @ timings + TINY_S
-        return times, float(np.add.reduce(times)), fixed_s, serial_s
+        fixed_s, serial_s = split.dot(slowest).tolist()
+        times = self._phases.parallel.dot(timings)
+        return Sample(times, wall_s, busiest_s, alone_s, float(np.add.reduce(times)) + TINY_S, fixed_s, serial_s)
 
-    def _check_machines(
-        self, layout: Layout, times: NDArray[np.float32], work_s: float, serial_s: float, surprised: bool, usable: bool
-    ) -> bool:
-        books, weights = self._books, self._books.weights
-        if self._before is not None and usable:
-            before, self._before, surprised = self._before, None, True
-            left = layout.changed_machine(before)
-            if books.machines.compare_leavers(times, weights.mean, weights.noise, left, before.hosts, before.names):
-                self._window.clear()
-                return True
-        if len(layout.names) > 1:
-            return surprised and books.machines.compare(times, weights.mean, weights.noise, layout.hosts, layout.names)
-        if not books.serial_s.surprised_by(serial_s) or min(serial_s, books.serial_s.mean) < TINY_S:
+    def _check_machines(self, layout: Layout, seen: Sample, usable: bool) -> bool:
+        """True if some machine's speed is now judged otherwise."""
+        books, weights, changed = self._books, self._books.weights, False
+        if not weights.seen:
             return False
-        usual_work_s, usual_serial_s = map(statistics.median, zip(*books.recent, strict=True))
-        ratios = serial_s / (usual_serial_s + TINY_S), work_s / self._crowded / usual_work_s
-        return books.machines.compare_serial(layout.names[0], *ratios)
+        before, self._before = (self._before, None) if usable else (None, self._before)
+        if before is not None:
+            left = layout.changed_machine(before)
+            changed = books.machines.compare_leavers(
+                seen.times, weights.mean, weights.noise, left, before.hosts, before.names
+            )
+        if changed:
+            self._window.clear()
+        elif len(layout.names) > 1:
+            if before is not None or self._share.surprised_by(seen.busiest_s / seen.work_s):
+                changed = books.machines.compare(seen.times, weights.mean, weights.noise, layout.hosts, layout.names)
+        elif books.serial_s.surprised_by(seen.serial_s) and books.serial_s.spread < STEADY * books.serial_s.mean:
+            usual_work_s, usual_serial_s = map(statistics.median, zip(*books.recent, strict=True))
+            ratios = (seen.serial_s + TINY_S) / (usual_serial_s + TINY_S), seen.work_s / self._crowded / usual_work_s
+            changed = books.machines.compare_serial(layout.names[0], *ratios)
+        if changed:
+            self._recalibrate()
+            self._alert = True
+        return changed
 
     def _first_stall(self, times: NDArray[np.float32]) -> bool:
         """A frozen process charges its lost time to whichever block it was in. Real work comes back to its block."""
@@ -273,18 +212,10 @@ class Gauge:
         self._books.stalled.add(block)
         return first
 
-    def _sample(
-        self,
-        size: int,
-        wall_s: float,
-        overhead_s: float,
-        work_s: float,
-        busiest_s: float,
-        fixed_s: float,
-        serial_s: float,
-    ) -> None:
+    def _sample(self, layout: Layout, seen: Sample) -> None:
         books = self._books
-        share, fixed_share = busiest_s / work_s, fixed_s / work_s
+        share, fixed_share = (seen.busiest_s + TINY_S) / seen.work_s, (seen.fixed_s + TINY_S) / seen.work_s
+        surprised = self._share.surprised_by(share)
         self._share.add(share)
         books.fixed_share.add(fixed_share)
         if self._last_fixed_share:
@@ -293,24 +224,32 @@ class Gauge:
         self._last_fixed_share = fixed_share
         if self._best_share and books.weights.seen > WINDOW:
             books.miss.add(share / self._best_share)
+        overhead_s = max(seen.wall_s - seen.busiest_s - seen.alone_s, 0.0)
         if books.overhead_s.count > 2:  # one long wait is a fault, and the slack pays for it
-            overhead_s = min(overhead_s, 3 * books.overhead_s.mean + 0.02 * busiest_s)
+            overhead_s = min(overhead_s, 3 * books.overhead_s.mean + 0.02 * seen.busiest_s)
         books.overhead_s.add(overhead_s)
-        if size == self._fixed:
+        if layout.size == self._fixed:
             books.shadow.measure_overhead(overhead_s)
-        if books.crowding.learn(size, self._fixed, work_s):
+        if books.crowding.learn(layout.size, self._fixed, seen.work_s):
             self._recalibrate()
-        books.iteration_s.add(wall_s)
-        books.serial_s.add(serial_s)
-        books.longest_s = max(books.longest_s, fixed_s + serial_s)
-        books.recent = [*books.recent[-4:], (work_s / self._crowded, serial_s)]
-        books.worked_s += work_s / self._crowded
+        books.iteration_s.add(seen.wall_s)
+        books.serial_s.add(seen.serial_s)
+        books.longest_s = max(books.longest_s, seen.fixed_s + seen.serial_s)
+        books.recent = [*books.recent[-4:], (seen.work_s / self._crowded, seen.serial_s)]
+        books.worked_s += seen.work_s / self._crowded
         books.samples += 1
         self._settled += 1
 
+        self._window.append(seen.times)
+        # After a surprise, one more sample tells a change from a hiccup.
+        if len(self._window) >= (2 if self._alert else WINDOW if books.weights.seen else FIRST_WINDOW):
+            self._learn(layout)
+        else:
+            self._alert |= surprised
+
     def _learn(self, layout: Layout) -> None:
         books, weights = self._books, self._books.weights
-        window = np.array(self._window, dtype=np.float64)
+        window = np.array(self._window, dtype=np.float64) + TINY_S / self._blocks
         self._window.clear()
         self._alert = False
         if weights.seen and len(layout.names) > 1:

@@ -23,8 +23,9 @@ class Load(Struct, frozen=True):
     doubt_s: float = 0.0  # how much of `shadow_s` may be error
     wall_s: float = 0.0  # total: what they did take
     busy_s: float = 0.0  # total: the mean worker's time in user code, so busy_s / wall_s is the classic load
-    samples: int = 0  # total: the iterations that no handoff, checkpoint or stall disturbed; all below rests on these
-    worked_s: float = 0.0  # total: their parallel work, in worker-seconds
+    # All below rests on samples: iterations that no handoff, checkpoint or stall disturbed, short ones in batches.
+    samples: int = 0  # total
+    worked_s: float = 0.0  # total: of the parallel work in one iteration of each, in worker-seconds
     settled: int = 0  # how many of them ran at this size, since it was taken
     iteration_s: float = 0.0  # an iteration's wall time lately
     longest_s: float = 0.0  # the longest that one would have taken at fixed size

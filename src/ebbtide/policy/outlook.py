@@ -7,10 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.policy.load import Load
-import os
-K = lambda n, d: float(os.environ.get(n, d))
 
 MEMORIES = (0.2, 0.7, 3.0, 12.0)  # of the moving averages, in boots
+SHORTEST_BOOT_S = 30.0  # where machines come at once, load must still be averaged over something
 MARKS = 4  # in a boot
 JUDGED_OVER = 30.0  # boots
 LEVEL_STEP = 0.3  # levels of work are told apart in steps of this logarithm
@@ -18,9 +17,9 @@ HISTORY_S = 4 * 3600.0
 
 
 class Outlook:
-    """Several moving averages of the work. The one in use is the one that has best foretold the boot after next.
+    """Several moving averages of the work. The one in use is the one that has best foretold the next two boots.
 
-    That is when a size chosen now would be earning its keep. Under slow swings and steps a short memory wins. Under
+    That is when a size chosen now must earn its keep. Under slow swings and steps a short memory wins. Under
     noise, or waves no longer than a boot, a long one wins, and the job sits still.
     """
 
@@ -38,23 +37,21 @@ class Outlook:
         return self._averages[self._best]
 
     def update(self, load: Load, boot_s: float) -> None:
-        last = self._last
-        if last is None or load.samples < last.samples:  # new, or rolled back
+        last, boot_s = self._last, max(boot_s, SHORTEST_BOOT_S)
+        if last is None or load.samples < last.samples or load.worked_s < last.worked_s:  # new, or rolled back
             self._last = load
             self._marks.clear()
             if last is None:
                 self._averages = [load.work_s] * len(MEMORIES)
             return
         fresh, span_s = load.samples - last.samples, load.wall_s - last.wall_s
-        if not fresh or span_s <= 0:
+        if not fresh or span_s <= 0 or load.worked_s == last.worked_s:
             return
         self._last = load
         self._age_s += span_s
         work_s = (load.worked_s - last.worked_s) / fresh
         for at, memory in enumerate(MEMORIES):
-            # By iterations, not by time, or the long ones would count twice.
-            gain = fresh * load.iteration_s / (memory * boot_s)
-            gain = max(-math.expm1(-gain), span_s / (self._age_s + 1e-9) if self._age_s < memory * boot_s else 0)
+            gain = max(-math.expm1(-span_s / (memory * boot_s)), span_s / self._age_s)  # a plain mean at first
             self._averages[at] += (work_s - self._averages[at]) * gain
         if not self._marks or load.wall_s - self._marks[-1][0].wall_s >= boot_s / MARKS:
             self._mark(load)

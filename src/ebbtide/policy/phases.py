@@ -1,5 +1,7 @@
 """Sorts an iteration's phases into those that more workers shorten and those that they do not."""
 
+from typing import NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -25,3 +27,24 @@ class Phases:
         self.count = len(serial)
         self.split = np.array([[not alone for alone in serial], serial], dtype=np.float32)
         self.parallel = self.split[0]
+
+
+class Sample(NamedTuple):
+    """One iteration, or several short ones, with its phases added up by kind."""
+
+    times: NDArray[np.float32]  # each block's parallel time, as on a sound machine
+    wall_s: float
+    busiest_s: float  # the slowest workers of the parallel phases, as they really ran
+    alone_s: float  # the same of the serial phases
+    work_s: float  # the sum of `times`
+    fixed_s: float  # the slowest workers of the parallel phases, at fixed size on sound machines
+    serial_s: float  # the same of the serial phases
+    iterations: int = 1
+
+    def joined(self, other: "Sample") -> "Sample":
+        return Sample._make(ours + theirs for ours, theirs in zip(self, other, strict=True))  # type: ignore[operator]
+
+    def mean(self) -> "Sample":
+        if self.iterations == 1:
+            return self
+        return Sample._make([*(total / self.iterations for total in self[:-1]), 1])

@@ -1,0 +1,81 @@
+"""What a gauge has learned. It is saved with each checkpoint, and handed to a coordinator's successor."""
+
+import math
+from dataclasses import dataclass, field
+from typing import Self
+
+import msgspec
+import numpy as np
+
+from ebbtide.policy.balance import Pauses
+from ebbtide.policy.crowding import Crowding
+from ebbtide.policy.machines import Machines
+from ebbtide.policy.shadow import Shadow
+from ebbtide.policy.weights import Weights
+
+VERSION = 1
+SURPRISE_SIGMAS = 3.0
+
+
+@dataclass
+class Average:
+    """A moving average that starts as a plain mean, with the mean distance of the samples from it."""
+
+    memory: int
+    mean: float = 0.0
+    spread: float = 0.0
+    count: int = 0
+
+    def add(self, sample: float) -> None:
+        self.count += 1
+        gain = 1 / (self.count if self.count < self.memory else self.memory)
+        if self.count > 1:
+            self.spread += (abs(sample - self.mean) - self.spread) * gain
+        self.mean += (sample - self.mean) * gain
+
+    @property
+    def error(self) -> float:
+        """The standard error of the mean."""
+        return 1.25 * self.spread / math.sqrt(min(self.count, 2 * self.memory) or 1)
+
+    def surprised_by(self, sample: float) -> bool:
+        return self.count > 1 and abs(sample - self.mean) > SURPRISE_SIGMAS * 1.25 * self.spread + 0.02 * self.mean
+
+
+@dataclass
+class Books:
+    """All that outlives a coordinator."""
+
+    weights: Weights
+    shadow: Shadow = field(default_factory=Shadow)
+    crowding: Crowding = field(default_factory=Crowding)
+    machines: Machines = field(default_factory=Machines)
+    pauses: Pauses = field(default_factory=Pauses)
+    wall_s: float = 0.0
+    busy_s: float = 0.0
+    samples: int = 0
+    worked_s: float = 0.0
+    longest_s: float = 0.0
+    recent: list[tuple[float, float]] = field(default_factory=list)  # the last few iterations' work and serial time
+    iteration_s: Average = field(default_factory=lambda: Average(4))
+    serial_s: Average = field(default_factory=lambda: Average(24))
+    overhead_s: Average = field(default_factory=lambda: Average(16))
+    fixed_share: Average = field(default_factory=lambda: Average(32))
+    fixed_jitter: Average = field(default_factory=lambda: Average(200))
+    miss: Average = field(default_factory=lambda: Average(96))
+    stalled: set[int] = field(default_factory=set)  # blocks that have once taken far too long
+    version: int = VERSION
+
+    @classmethod
+    def new(cls, blocks: int) -> Self:
+        return cls(Weights(np.ones(blocks), np.zeros(blocks)))
+
+    @classmethod
+    def decode(cls, saved: bytes, blocks: int) -> Self:
+        books = msgspec.msgpack.decode(saved, type=cls, dec_hook=lambda _, raw: np.frombuffer(raw, "<f8").copy())
+        if books.version != VERSION or len(books.weights.mean) != blocks:
+            raise ValueError(f"the saved gauge is not of version {VERSION} with {blocks} blocks")
+        return books
+
+    def encode(self) -> bytes:
+        return msgspec.msgpack.encode(self, enc_hook=lambda array: array.astype("<f8").tobytes())

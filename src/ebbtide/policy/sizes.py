@@ -1,0 +1,54 @@
+"""What each allowed size would mean for a job: its pace, and the slack that it must keep in hand."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ebbtide.policy.base import Situation
+from ebbtide.policy.load import Load
+
+Floats = NDArray[np.float64]
+
+NOTICE_S = 5.0  # for a report to reach the policy, and its wish the cloud
+LEAD_ITERATIONS = 4  # one to see a cliff, and three from a grant to the first iteration under it
+LONG_ITERATION_S = 5.0  # a cliff is taken to make a fixed-size iteration this long, if none has been longer
+PEAK_MEMORY = 2.2  # times the state, while it is copied for a checkpoint
+
+
+class Sizes:
+    """Arrays with one entry for each size on the job's curve."""
+
+    def __init__(self, load: Load, situation: Situation) -> None:
+        self._load, self._stretch = load, situation.limits.stretch
+        self.workers: Floats = np.frombuffer(load.curve.sizes, "<u2").astype(np.float64)
+        self.shares: Floats = np.frombuffer(load.curve.shares, "<f4").astype(np.float64) * load.miss
+        # More workers are assumed to communicate more, but fewer are not trusted to communicate less.
+        self.overheads_s: Floats = load.overhead_s * np.sqrt(np.maximum(self.workers / load.size, 1))
+        self.fixed = self.index(situation.limits.workers)
+        self.allowed = (self.workers >= smallest_size(load, situation)) & (self.workers <= situation.limits.max_workers)
+
+        # At worst, parallel work dwarfs all else, and the imbalance that slows the fixed-size run ends.
+        self.worst_loads: Floats = self.shares / (self._stretch * min(load.fixed_share, self.shares[self.fixed]))
+        lead_s = LEAD_ITERATIONS * max(load.longest_s, LONG_ITERATION_S) / load.fixed_share * self.shares
+        self.waits_s: Floats = lead_s + (situation.boot_s + NOTICE_S)
+        self.reserves_s: Floats = self.waits_s * np.maximum(1 - 1 / self.worst_loads, 0)
+
+    def index(self, size: int) -> int:
+        return min(int(self.workers.searchsorted(size)), len(self.workers) - 1)
+
+    def times_s(self, work_s: float | Floats) -> Floats:
+        """An iteration's predicted time."""
+        return self.overheads_s + self._load.serial_s + work_s * self.shares
+
+    def shadow_s(self, work_s: Floats) -> Floats:
+        return self._load.serial_s + self._load.credit_s + work_s * self._load.fixed_share
+
+    def loads(self, work_s: float) -> Floats:
+        """The time that an iteration would take, over the time that it may take."""
+        load = self._load
+        return self.times_s(work_s) / (self._stretch * (load.serial_s + load.credit_s + work_s * load.fixed_share))
+
+
+def smallest_size(load: Load, situation: Situation) -> int:
+    """The fewest workers whose memory holds the state. The owner vouches for the fixed size, if it fits at all."""
+    slots = load.state_bytes / situation.slot_memory_bytes if situation.slot_memory_bytes else 0.0
+    return situation.clamp(int(np.ceil(max(slots, min(PEAK_MEMORY * slots, situation.limits.workers)))))
