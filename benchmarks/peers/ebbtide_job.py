@@ -1,0 +1,83 @@
+"""The peers' stencil as an Ebbtide job, and the replayed job, each saying where its blocks ran and when."""
+
+import os
+import re
+import secrets
+import time
+from pathlib import Path
+
+import numpy as np
+from stencil import SHAPES, Pacer, digest, initial, now, row_hashes, span, sweep
+
+import ebbtide
+from ebbtide.workload.synthetic import Synthetic
+
+WITNESSES = 8  # blocks that note when each iteration ends
+
+
+class Watched(ebbtide.Job):
+    """Emits a block's worker whenever that changes, and a few workers' own clocks at the end of every iteration."""
+
+    worker = None
+
+    def cache(self, block):
+        self.worker = self.worker or secrets.token_hex(6)
+        return {"new": True}
+
+    def step(self, block, state):
+        stop = self.advance(block, state)
+        if block.cache.pop("new", False):
+            block.emit(self.worker)
+        if block.index % max(1, self.blocks // WITNESSES) == 0:
+            block.emit((self.worker, now(), time.time(), time.process_time()))
+        return stop
+
+
+class Stencil(Watched):
+    """Each block sleeps out what its sweeps leave of `cost_s`. With no cost, it only computes."""
+
+    def __init__(self, size, blocks, iterations, cost_s, sweeps=1, reductions=1):
+        self.rows, self.cols = SHAPES[size]
+        self.blocks, self.iterations, self.cost_s = blocks, iterations, cost_s
+        self.sweeps, self.reductions = sweeps, reductions
+        self.pacer, self.spare = Pacer(), {}
+
+    def setup(self, block):
+        return {"strip": initial(*span(self.rows, self.blocks, block.index), self.cols)}
+
+    def advance(self, block, state):
+        for phase in range(self.reductions):
+            sweeping = phase % (self.reductions // self.sweeps) == 0
+            if sweeping:
+                self.exchange(block, state["strip"])
+            since = now()
+            if sweeping:
+                old = state["strip"]
+                new = self.spare.pop(old.shape) if old.shape in self.spare else np.zeros(old.shape)
+                change = float(sweep(old, new))
+                state["strip"], self.spare[old.shape] = new, old
+            self.pacer.fill(block.iteration, self.cost_s / self.reductions, since)
+            block.allreduce(change, "max")
+        return block.iteration + 1 == self.iterations
+
+    def exchange(self, block, strip):
+        up, down = block.index - 1, block.index + 1
+        edges = block.exchange({side: strip[row] for side, row in ((up, 1), (down, -2)) if 0 <= side < self.blocks})
+        strip[0], strip[-1] = edges.get(up, 0.0), edges.get(down, 0.0)
+
+    def result(self, block, state):
+        peak_kib = int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{os.getpid()}/status").read_text())[1])
+        parts = block.gather((row_hashes(state["strip"][1:-1]), peak_kib << 10))
+        return parts and {"answer": digest(part for part, _ in parts), "peak_bytes": max(peak for _, peak in parts)}
+
+
+class Replayed(Watched):
+    def __init__(self, job, seed):
+        self.inner = Synthetic(job, seed, 1.0)
+        self.blocks, self.advance = self.inner.blocks, self.inner.step
+
+    def setup(self, block):
+        return self.inner.setup(block)
+
+    def result(self, block, state):
+        return {"answer": self.inner.result(block, state)}

@@ -1,0 +1,1 @@
+"""What resizes, iterations, reductions and checkpoints cost, beside MPI. See docs/performance.md."""
