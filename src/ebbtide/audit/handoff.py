@@ -66,10 +66,8 @@ def _releases(checks: Checks, term: Term, record: JobRecord) -> None:
             heard[event["seat"]].add((kind, event["iteration"]))
         elif kind == "iteration":
             done = event["iteration"]
-        elif kind in ("released", "succeeded"):
-            # A coordinator that hands over leaves the successor no seat to look after but the members.
-            gone = [seat for seat, at in leaves.items() if at is not None and at <= done] if kind == "succeeded" else []
-            for seat in sorted((leaves.keys() & event.get("seats", gone)) - let_go):
+        elif kind == "released":
+            for seat in sorted(leaves.keys() & event["seats"]):
                 let_go.add(seat)
                 owed = _owed(term.workers.get(seat), leaves[seat], done, heard[seat])
                 expect(not owed, "%s: seat %d was let go before %s", term, seat, owed)

@@ -1,0 +1,157 @@
+"""A live fault campaign: real jobs under load, faults of every kind, then every answer checked and the audit.
+
+    python -m benchmarks.faults DIR                           on a replicated cluster of its own, kept in DIR
+    python -m benchmarks.faults DIR -C CLUSTER --seconds 600  load and checks alone, on a cluster that is up
+
+With -C, the faults are somebody else's to deal and to heal in time, though `--faults` adds those that the simulated
+cloud can deal. Copy every host's history into DIR/history afterwards, and run `ebbtide audit` on it.
+
+The seed fixes the jobs and each lane's draws. Timing is real, so two runs of one seed still differ.
+"""
+
+import argparse
+import contextlib
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.faults_blows import Injector, Storm
+from benchmarks.faults_load import Load
+from ebbtide.audit import Verdict, audit
+from ebbtide.client import Client
+from ebbtide.client.access import read_access
+from ebbtide.cluster import CloudConfig, Cluster, ClusterConfig, attach, up
+from ebbtide.control.settings import Tuning
+from ebbtide.history import History
+
+QUIET_S = 240.0  # with no fault landing for this long, the cluster has stopped giving anything to aim at
+
+
+def start(directory: Path, seed: int, replicated: bool = True) -> Cluster:
+    """At five times real speed a checkpoint is taken every 2 s. Failures are detected in real time all the same."""
+    config = ClusterConfig(
+        directory=str(directory / "cluster"),
+        history=str(directory / "history"),
+        replicated=replicated,
+        speed=5.0,
+        cloud=CloudConfig(slots_per_machine=4, quota=32, boot_s=(1.0, 10.0), seed=seed),
+        tuning=Tuning(max_rollbacks=50),  # by chance alone, this many faults would strike some job ten times in a row
+    )
+    return up(config)
+
+
+def campaign(
+    cluster: Cluster,
+    seed: int,
+    faults: int,
+    *,
+    jobs: int,
+    iterations: int = 200,
+    blackout_every: int = 250,
+    say: Callable[[str], None] = print,
+) -> list[str]:
+    """Returns whatever the clients found wrong."""
+    with contextlib.closing(History("injector", cluster.history, seed=seed)) as history, cluster.client() as client:
+        injector, load = Injector(cluster, history), Load(client, history, seed, jobs, iterations)
+        storm = Storm(injector, seed, faults, local=True, blackout_every=blackout_every)
+        return _weather(load, storm, injector, float("inf"), say)
+
+
+def load_alone(place: Path, history_in: Path, seed: int, faults: int, jobs: int, seconds: float) -> list[str]:
+    history = History("injector", history_in, seed=seed)
+    load = Load(Client(read_access(place), history=history_in), history, seed, jobs)
+    injector = Injector(attach(place), history) if faults else None
+    storm = injector and Storm(injector, seed, faults, local=False, blackout_every=0)
+    return _weather(load, storm, injector, seconds, print)
+
+
+def _weather(
+    load: Load, storm: Storm | None, injector: Injector | None, seconds: float, say: Callable[[str], None]
+) -> list[str]:
+    began = landed_at = time.monotonic()
+    landed = 0
+    with contextlib.closing(load):
+        try:
+            while (left_s := began + seconds - time.monotonic()) > 0:
+                if storm and seconds == float("inf"):
+                    if storm.wait(10.0):
+                        break
+                else:
+                    time.sleep(min(10.0, left_s))
+                now = time.monotonic()
+                if injector and injector.dealt.total() > landed:
+                    landed, landed_at = injector.dealt.total(), now
+                say(f"{now - began:.0f} s: {landed} faults, {len(load.completed)} done, {len(load.troubles)} wrong")
+                if seconds == float("inf") and now - landed_at > QUIET_S:
+                    load.troubles.append(f"no fault found a victim for {QUIET_S:g} s")
+                    break
+        finally:
+            if storm:
+                storm.heal()
+        say("no more faults; the jobs must now end, and the machines go")
+        load.finish()
+    say(f"{len(load.completed)} jobs checked against one process in {time.monotonic() - began:.0f} s")
+    return load.troubles
+
+
+def crashes(cluster: Cluster) -> list[str]:
+    """A process of ours that dies of its own error is healed like any other, so only its log tells."""
+    logs = [service.log for service in cluster.services() if service.kind not in ("etcd", "garage")]
+    found = [path for path in logs if path.exists() and b"Traceback" in path.read_bytes()]
+    troubles = [f"{path} holds a traceback" for path in found]
+    for path in cluster.history.glob("agent-*.jsonl"):
+        for event in msgspec.json.Decoder().decode_lines(path.read_bytes()):
+            if event["e"] == "seat_ended" and not event["why"].startswith(("dismissed", "killed by SIG", "it stayed")):
+                troubles.append(f"seat {event['seat']} of job {event['job']} ended: {event['why']}")
+    return troubles
+
+
+def shortfalls(verdict: Verdict) -> list[str]:
+    """A campaign that did not try the system proves nothing."""
+    untried = [f"the check {check.name} found nothing to examine" for check in verdict.checks if not check.facts]
+    faults = verdict.faults
+    return untried + [f"only {faults.in_handoff} faults struck in mid-handoff"] * (
+        2 * faults.in_handoff < faults.struck
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("directory", type=Path, help="for the history, the logs and the verdict")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--faults", type=int, help="how many to deal [1000; with -C, 0]")
+    parser.add_argument("--jobs", type=int, default=10, help="at a time, of 2 to 8 workers each [10]")
+    parser.add_argument("-C", "--cluster", type=Path, help="its directory; without --faults, its client.json will do")
+    parser.add_argument("--seconds", type=float, default=300.0, help="with -C, for how long to submit and scale [300]")
+    given = parser.parse_args()
+    sys.stdout.reconfigure(line_buffering=True)
+    directory = given.directory.absolute()
+    if given.cluster:
+        faults = given.faults or 0
+        troubles = load_alone(given.cluster, directory / "history", given.seed, faults, given.jobs, given.seconds)
+    elif directory.exists() and any(directory.iterdir()):
+        parser.error(f"{directory} is not empty")
+    else:
+        with start(directory, given.seed) as cluster:
+            troubles = campaign(cluster, given.seed, given.faults or 1000, jobs=given.jobs)
+        verdict = audit(cluster.history)
+        (directory / "verdict.json").write_bytes(msgspec.json.encode(verdict))
+        for what, (struck, inside) in sorted(verdict.faults.by_kind.items()):
+            print(f"{what:18} {struck:5} struck, {inside:5} in mid-handoff")
+        faults = verdict.faults
+        print(
+            f"{faults.struck} faults, {faults.in_handoff} in mid-handoff, {faults.in_switch} of those after the naming"
+        )
+        print(
+            f"{sum(check.facts for check in verdict.checks):,} facts; the longest leak was {verdict.longest_leak_s} s"
+        )
+        troubles += verdict.complaints + crashes(cluster) + shortfalls(verdict)
+    print("\n".join(troubles) or "Nothing was wrong.")
+    sys.exit(bool(troubles))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,261 @@
+"""Deals faults to a cluster, and records each one that landed."""
+
+import asyncio
+import contextlib
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from ebbtide.client import ClientError
+from ebbtide.cloud.provider import CloudError
+from ebbtide.cloud.simulated import messages as m
+from ebbtide.cloud.simulated.client import SimulatedProvider
+from ebbtide.cluster import Cluster, ClusterError, Service
+from ebbtide.cluster.layout import plan_store_members
+from ebbtide.cluster.processes import Process, identify, marked
+from ebbtide.cluster.services import locked
+from ebbtide.history import History
+from ebbtide.protocol.api import Handoff, SeatView
+from ebbtide.store.servers.ready import wait_until_ready
+
+STORES_READY_S = 180.0
+ON_SEATS = {
+    "kill_worker": 30,
+    "kill_coordinator": 14,
+    "pause_worker": 12,
+    "pause_coordinator": 8,
+    "kill_machine": 6,
+    "pause_machine": 6,
+    "isolate_machine": 8,
+    "preempt": 3,
+}
+ON_CONTROLLERS = ("kill_controller", "pause_controller")
+ON_STORES = ("kill", "pause", "empty", "old")
+
+
+class Injector:
+    """One method a kind of fault. Those on services return once they are healed. Durations are real seconds."""
+
+    def __init__(self, cluster: Cluster, history: History) -> None:
+        self.dealt: Counter[str] = Counter()
+        self.cluster, self.history = cluster, history
+        self._speed = cluster.config.speed
+
+    def cloud(self, call: Callable):
+        async def ask():
+            provider = SimulatedProvider(self.cluster.provider, self.cluster.name)
+            try:
+                return await call(provider)
+            finally:
+                await provider.close()
+
+        return asyncio.run(ask())
+
+    def strike(self, fault: m.Fault) -> bool:
+        return self.cloud(lambda provider: provider.strike(fault))
+
+    def seat(self, what: str, job: str, seat: SeatView, for_s: float = 0.0, aimed: bool = False) -> bool:
+        """Strikes a seat's process, or its machine. A pause of one process needs it to be on this host."""
+        at, lasting_s = time.time(), for_s * self._speed
+        if what in ("pause_worker", "pause_coordinator"):
+            process = identify(seat.pid)
+            if landed := process is not None and self._owns(process):
+                process.send(signal.SIGSTOP)
+                threading.Timer(for_s, process.send, [signal.SIGCONT]).start()
+        else:
+            faults = {
+                "kill_machine": m.KillMachine(seat.machine),
+                "pause_machine": m.PauseMachine(seat.machine, lasting_s),
+                "isolate_machine": m.IsolateMachine(seat.machine, lasting_s),
+                "preempt": m.Preempt(seat.machine, lasting_s),
+            }
+            landed = self.strike(faults.get(what) or m.KillWorker(seat.machine, seat.pid))
+        if landed:
+            self.record(what, at, seat.machine, job if aimed else None, jobs=[job], for_s=for_s, seat=seat.seat)
+        return landed
+
+    def service(self, what: str, service: Service, for_s: float, aim: str | None = None) -> None:
+        """`what` begins with kill or pause; or, for a store member, empty or old, which is the disk it returns with."""
+        how, disk, at = what.partition("_")[0], service.folder / "data", time.time()
+        if how == "pause":
+            service.pause()
+        else:
+            self._kill([process for process in marked(self.cluster.name) if process.group == service.pid])
+        self.record(what, at, service.name, aim, for_s=for_s)
+        time.sleep(for_s)
+        if how in ("empty", "old"):
+            with locked(service.folder):  # which its server holds until it is quite gone
+                shutil.rmtree(disk)
+                if how == "old":
+                    disk.with_name("old").rename(disk)
+        service.resume()
+        service.start()
+        self.history.note("healed", victim=service.name)
+
+    def copy_disk(self, member: Service) -> None:
+        """As a crash at this moment would leave it, for an `old` fault later on."""
+        disk = member.folder / "data"
+        shutil.rmtree(disk.with_name("old"), ignore_errors=True)
+        member.pause()
+        try:
+            time.sleep(0.2)  # a thread stops only on leaving the kernel
+            subprocess.run(["cp", "-a", "--sparse=always", disk, disk.with_name("old")], check=True)
+        finally:
+            member.resume()
+
+    def blackout(self, aim: str | None = None) -> None:
+        """Kills every process of the deployment, and starts its services again."""
+        at = time.time()
+        self._kill(marked(self.cluster.name))
+        self.record("kill_cluster", at, None, aim)
+        while strays := marked(self.cluster.name):  # forked meanwhile
+            self._kill(strays)
+        self.cluster.start()
+        self.history.note("healed", victim=None)
+
+    def await_stores(self) -> None:
+        wait_until_ready(plan_store_members(self.cluster.config), STORES_READY_S)
+
+    def record(self, what: str, at: float, victim: str | None, aim: str | None = None, **facts: object) -> None:
+        self.dealt[what] += 1
+        self.history.note("fault", what=what, at=at, by=time.time(), victim=victim, handoff=aim, **facts)
+
+    def _kill(self, processes: list[Process]) -> None:
+        for process in processes:
+            process.send(signal.SIGKILL)
+        for process in processes:
+            process.wait(10.0)
+
+    def _owns(self, process: Process) -> bool:
+        with contextlib.suppress(OSError), open(f"/proc/{process.pid}/environ", "rb") as environment:
+            return f"={self.cluster.name}\0".encode() in environment.read()
+        return False
+
+
+class Storm:
+    """Strikes in several lanes at once, each with its own seeded draws, until `enough` faults have landed."""
+
+    def __init__(self, injector: Injector, seed: int, enough: int, *, local: bool, blackout_every: int) -> None:
+        self._injector, self._cluster = injector, injector.cluster
+        self._client = self._cluster.client(0.0)
+        self._enough, self._local, self._blackout_every = enough, local, blackout_every
+        self._over = threading.Event()
+        self._controllers, self._stores = threading.Lock(), threading.Lock()  # each is held while one is harmed
+        lanes = [self._on_seats, self._on_seats, self._on_cloud]
+        if local:
+            lanes += [self._on_controllers, self._on_everything] + [self._on_stores] * self._cluster.config.replicated
+        self._threads = ThreadPoolExecutor(len(lanes))
+        self._lanes = [
+            self._threads.submit(self._repeat, lane, random.Random(f"{seed}/faults/{number}"))
+            for number, lane in enumerate(lanes)
+        ]
+
+    def wait(self, timeout_s: float) -> bool:
+        return self._over.wait(timeout_s)
+
+    def heal(self) -> None:
+        self._over.set()
+        self._threads.shutdown()
+        for lane in self._lanes:
+            lane.result()
+
+    def _repeat(self, lane: Callable[[random.Random], None], draw: random.Random) -> None:
+        try:
+            while not self._over.is_set() and self._injector.dealt.total() < self._enough:
+                lane(draw)
+        finally:
+            self._over.set()
+
+    @contextlib.contextmanager
+    def _aiming(self) -> Iterator[None]:
+        try:
+            yield
+        except (ClientError, CloudError, ClusterError):  # another lane has the controller or the cloud down
+            self._over.wait(0.2)
+
+    def _handoff(self, draw: random.Random, wait_s: float) -> Handoff | None:
+        """Returns at some moment of the next handoff."""
+        with self._aiming():
+            phase = draw.choice(["preparing", "switching", "switching"])
+            if handoff := self._client.next_handoff(wait_s, resize_only=False, phase=phase):
+                time.sleep(draw.choice([0.0, draw.uniform(0.0, 0.15)]))
+            return handoff
+        return None
+
+    def _on_seats(self, draw: random.Random) -> None:
+        (what,) = draw.choices(list(ON_SEATS), list(ON_SEATS.values()))
+        if what in ("pause_worker", "pause_coordinator") and not self._local:
+            return
+        # Short spells end before anyone notices, and long ones after the victim has been given up.
+        for_s = draw.choice([draw.uniform(0.1, 2.0), draw.uniform(0.1, 2.0), draw.uniform(3.5, 8.0)])
+        role = "coordinator" if what.endswith("coordinator") else "worker"
+        with self._aiming():
+            if aimed := draw.random() < 0.85:
+                if (handoff := self._handoff(draw, 2.0)) is None:
+                    return
+                job, seats = handoff.job, handoff.parties
+            elif jobs := [job.id for job in self._client.jobs() if job.state in ("running", "recovering")]:
+                job = draw.choice(jobs)
+                seats = self._client.seats(job)
+            else:
+                self._over.wait(0.2)
+                return
+            seats = [seat for seat in seats if seat.role == role and seat.pid and seat.state != "lost"]
+            movers = [seat for seat in seats if seat.state != "member"]
+            if seats and self._injector.seat(
+                what, job, draw.choice(draw.choice([movers or seats, seats])), for_s, aimed
+            ):
+                self._over.wait(draw.uniform(0.0, 0.4))
+
+    def _on_controllers(self, draw: random.Random) -> None:
+        if self._over.wait(draw.uniform(8.0, 25.0)):
+            return
+        what, for_s = draw.choice(ON_CONTROLLERS), draw.choice([0.5, 3.0, 9.0])
+        with self._controllers, self._aiming():
+            leader = self._cluster.leader(0.0)
+            handoff = self._handoff(draw, 3.0)
+            self._injector.service(what, leader, for_s, handoff and handoff.job)
+
+    def _on_stores(self, draw: random.Random) -> None:
+        """One member at a time, since the stores promise no more."""
+        member = self._cluster.service(f"{draw.choice(['etcd', 'garage'])}-{draw.randrange(3)}")
+        how, for_s = draw.choice(ON_STORES), draw.uniform(0.2, 6.0)
+        if self._over.wait(draw.uniform(0.5, 3.0)):
+            return
+        with self._stores:
+            if how == "old":
+                self._injector.copy_disk(member)
+                self._over.wait(4.0)
+            handoff = self._handoff(draw, 3.0)
+            self._injector.service(f"{how}_{member.kind}", member, for_s, handoff and handoff.job)
+            self._injector.await_stores()
+
+    def _on_cloud(self, draw: random.Random) -> None:
+        if self._over.wait(draw.uniform(10.0, 30.0)):
+            return
+        injector, what = self._injector, draw.choice(["fail_boot", "lose_reply", "drought"])
+        with self._aiming():
+            at = time.time()
+            if what == "drought":
+                injector.strike(m.SetCapacity(max(2, injector.cloud(SimulatedProvider.status).held - 2)))
+            else:
+                injector.strike(m.FailBoot() if what == "fail_boot" else m.LoseReply())
+            injector.record(what, at, None)
+        if what == "drought":
+            self._over.wait(8.0)
+            with self._aiming():
+                injector.strike(m.SetCapacity(self._cluster.config.cloud.quota))
+
+    def _on_everything(self, draw: random.Random) -> None:
+        dealt = self._injector.dealt
+        if self._over.wait(0.5) or dealt.total() < (dealt["kill_cluster"] + 0.6) * self._blackout_every:
+            return
+        with self._stores, self._controllers:
+            handoff = self._handoff(draw, 5.0)
+            self._injector.blackout(handoff and handoff.job)

@@ -1,0 +1,195 @@
+"""Clients that keep a cluster busy with jobs and handoffs, repeat their keys, and check all that they get back."""
+
+import contextlib
+import random
+import secrets
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from threading import Event
+
+import ebbtide
+from benchmarks import faults_jobs
+from ebbtide.client import Client, ClientError, RefusedError
+from ebbtide.history import History
+from ebbtide.protocol.api import ENDED
+
+JOBS = Path(faults_jobs.__file__)
+BLOCKS = 24
+BLOCK_S = 0.02  # so an iteration takes 0.06 to 0.24 s
+SIZES = range(2, 9)
+HEAL_S = 240.0  # for the jobs to end, once no more are submitted
+EMPTY_S = 130.0  # and then for the machines to go
+
+
+@dataclass(frozen=True)
+class Order:
+    kind: type[ebbtide.Job]
+    params: dict[str, object]
+    workers: int
+    policy: str
+    key: str
+
+    def submit(self, client: Client, block_s: float = BLOCK_S) -> str:
+        target, params = f"{JOBS}:{self.kind.__name__}", {**self.params, "block_s": block_s}
+        sizes = {"workers": self.workers, "min_workers": 1, "max_workers": 12}
+        return client.submit(target, params, policy=self.policy, submission_id=self.key, **sizes).id
+
+    def reference(self):
+        return ebbtide.run(self.kind(**self.params, block_s=0))
+
+
+def churn(iterations: int, workers: int = 4, words: int = 64, seed: int = 0, policy: str = "fixed") -> Order:
+    params = {"blocks": BLOCKS, "iterations": iterations, "words": words, "seed": seed}
+    return Order(faults_jobs.Churn, params, workers, policy, secrets.token_hex(8))
+
+
+def draw_order(draw: random.Random, iterations: int) -> Order:
+    workers, policy = draw.choice(SIZES), draw.choice(["adaptive", "balanced", "fixed"])
+    iterations = draw.randint(iterations // 2, iterations)
+    if draw.random() < 0.6:
+        # The larger sizes take the bulk road in a handoff, and the largest is stored by the workers themselves.
+        words = draw.choices([64, 16_000, 100_000], [6, 3, 1])[0]
+        return churn(iterations, workers, words, draw.getrandbits(32), policy)
+    example, params = draw.choice(
+        [
+            ("heat:Heat", {"size": 48, "iterations": iterations}),
+            ("cg:ConjugateGradients", {"size": 48, "inner": 1, "iterations": iterations}),
+            ("relax:Relax", {"size": 48, "moves": iterations // 2, "sweeps": 1}),
+            ("integrate:Integrate", {"cases": 48, "iterations": iterations, "frequency": 2.0, "swing": 4.0}),
+        ]
+    )
+    params = {"example": example, "params": {**params, "blocks": BLOCKS}}
+    return Order(faults_jobs.Paced, params, workers, policy, secrets.token_hex(8))
+
+
+def differences(client: Client, job: str, expected) -> list[str]:
+    """Between all that a completed job has published and a run in one process."""
+    answer = client.answer(job)
+    pairs = {
+        "digest": (answer.digest, expected.digest),
+        "iterations": (answer.iterations, expected.iterations),
+        "result": (client.result(job), expected.result),
+        "output": (client.outputs(job), [(one.iteration, one.block, one.value) for one in expected.outputs]),
+    }
+    return [name for name, (given, right) in pairs.items() if repr(given) != repr(right)]
+
+
+class Load:
+    """`lanes` jobs at a time, from entering to `finish`. Whatever was wrong is then in `troubles`."""
+
+    def __init__(self, client: Client, history: History, seed: int, lanes: int, iterations: int = 200) -> None:
+        self.troubles: list[str] = []
+        self.completed: dict[str, tuple[Order, object]] = {}
+        self._client, self._history, self._seed, self._iterations = client, history, seed, iterations
+        self._closing = Event()
+        self._deadline = float("inf")
+        self._threads = ThreadPoolExecutor(2 * lanes)
+        self._lanes = [self._threads.submit(self._lane, number) for number in range(lanes)]
+
+    def close(self) -> None:
+        self._deadline = 0.0
+        self._closing.set()
+        self._threads.shutdown()
+
+    def finish(self) -> None:
+        """Call it once every fault is healed. It demands progress, and that nothing confirmed has been lost since."""
+        self._deadline = time.monotonic() + HEAL_S
+        self._closing.set()
+        for lane in self._lanes:
+            lane.result()
+        self._deadline = time.monotonic() + EMPTY_S
+        with self._reporting("the last look"):
+            for job, (order, expected) in self.completed.items():
+                self._verify(job, order, expected)
+            spare = self._insist(self._client.pool).spare_machines
+            while len(machines := self._insist(self._client.machines)) > spare and time.monotonic() < self._deadline:
+                time.sleep(0.5)
+            if len(machines) > spare:
+                self.troubles.append(f"machines are still held: {[(one.id, one.state) for one in machines]}")
+
+    def _lane(self, number: int) -> None:
+        count = 0
+        while not self._closing.is_set():
+            draw = random.Random(f"{self._seed}/job/{number}/{(count := count + 1)}")
+            order = draw_order(draw, self._iterations)
+            with self._reporting(f"the job with the key {order.key}"):
+                self._run(order, draw)
+
+    def _run(self, order: Order, draw: random.Random) -> None:
+        client = self._client
+        job, again = self._twice(lambda: order.submit(client))
+        if job != again:
+            self.troubles.append(f"one key made the jobs {job} and {again}")
+        expected = order.reference()
+        self._history.note("expected", job=job, digest=expected.digest)
+        asked: dict[str, int] = {}
+        while (status := self._insist(client.job, job, draw.uniform(0.1, 0.8))).state not in ENDED:
+            if time.monotonic() > self._deadline:
+                self.troubles.append(f"job {job} is stuck: {status.state} at {status.iteration}: {status.reason}")
+                return
+            if asked and status.pinned not in (None, asked[next(reversed(asked))]):
+                self.troubles.append(f"job {job} is pinned at {status.pinned}, which is not the last size asked for")
+            if status.state == "suspended":
+                self._unless_ended(client.resume, job)
+            elif status.state == "running" and not self._closing.is_set():
+                self._steer(job, status.workers, asked, draw)
+        if status.state != "completed":
+            self.troubles.append(f"job {job} {status.state}: {status.error}")
+            return
+        self._verify(job, order, expected)
+        self.completed[job] = order, expected
+
+    def _steer(self, job: str, size: int, asked: dict[str, int], draw: random.Random) -> None:
+        client, chance = self._client, draw.random()
+        if chance < 0.01:
+            self._unless_ended(client.suspend, job)
+        elif chance < 0.06:
+            self._unless_ended(client.unpin, job)
+        elif chance < 0.2 and asked:
+            key = draw.choice(list(asked))  # long overtaken, and it must stay so
+            self._insist(lambda: client.scale(job, asked[key], key=key))
+        else:
+            key = secrets.token_hex(8)
+            asked[key] = draw.choice([other for other in SIZES if other != size])
+            if self._twice(lambda: client.scale(job, asked[key], key=key))[0].state == "refused":
+                del asked[key]
+            else:
+                self._insist(client.wait_scaled, job, key, draw.choice([0.0, 1.0, 3.0]))
+
+    def _verify(self, job: str, order: Order, expected) -> None:
+        if wrong := self._insist(differences, self._client, job, expected):
+            self.troubles.append(f"job {job} differs from one process in its {', '.join(wrong)}")
+        if self._insist(order.submit, self._client) != job or self._insist(self._client.job, job).state != "completed":
+            self.troubles.append(f"repeating the submission of job {job} made a new one")
+
+    def _twice(self, call: Callable):
+        """Both at once, as when a caller retries what is still under way."""
+        other = self._threads.submit(self._insist, call)
+        return self._insist(call), other.result()
+
+    def _unless_ended(self, call: Callable, job: str) -> None:
+        try:
+            self._insist(call, job)
+        except RefusedError as error:
+            if "has ended" not in str(error):
+                raise
+
+    def _insist(self, call: Callable, *arguments: object):
+        while True:
+            try:
+                return call(*arguments)
+            except ClientError as error:
+                if isinstance(error, RefusedError) or time.monotonic() > self._deadline:
+                    raise
+                self._history.note("retry", cause=str(error))
+                time.sleep(0.2)
+
+    @contextlib.contextmanager
+    def _reporting(self, subject: str):
+        try:
+            yield
+        except ClientError as error:
+            self.troubles.append(f"{subject}: {error}")

@@ -1,0 +1,85 @@
+"""What the audit puts up with, and how the command reports."""
+
+import ast
+import gzip
+import json
+import lzma
+import random
+import shutil
+from pathlib import Path
+
+import ebbtide.audit
+from ebbtide.audit import audit
+from tests.conftest import run_command
+
+
+def test_it_imports_nothing_from_what_it_judges():
+    for path in Path(ebbtide.audit.__file__).parent.glob("*.py"):
+        for node in ast.walk(ast.parse(path.read_text())):
+            if isinstance(node, ast.ImportFrom):
+                assert node.level == 1 or (node.level == 0 and not node.module.startswith("ebbtide")), path
+            elif isinstance(node, ast.Import):
+                assert not any(alias.name.startswith("ebbtide") for alias in node.names), path
+
+
+def test_files_may_be_compressed_scattered_torn_empty_and_fetched_twice(recorded, tmp_path):
+    for number, path in enumerate(sorted(recorded.iterdir())):
+        host, content = tmp_path / f"host{number % 3}", path.read_bytes()
+        host.mkdir(exist_ok=True)
+        suffix, pack = [("", bytes), (".gz", gzip.compress), (".xz", lzma.compress)][number % 3]
+        (host / f"{path.name}{suffix}").write_bytes(pack(content + b'{"e":"computed","t":17\0\0\0'))
+        (tmp_path / path.name).write_bytes(content[: len(content) // 2])
+    (tmp_path / "worker-killed-at-once.jsonl").touch()
+    assert audit(tmp_path) == audit(recorded)
+
+
+def test_damage_before_the_last_line_fails_the_audit(recorded, tmp_path):
+    shutil.copytree(recorded, tmp_path, dirs_exist_ok=True)
+    path = next(tmp_path.glob("cloud-*"))
+    path.write_bytes(path.read_bytes().replace(b'"e":"up"', b"\0\0\0", 1))
+    assert [complaint for complaint in audit(tmp_path).complaints if "is damaged" in complaint]
+
+
+def test_clocks_may_differ(forgery):
+    draw = random.Random(1)
+    for events in forgery.files.values():
+        behind_s = draw.uniform(0, 0.2)
+        for event in events:
+            event.update({name: event[name] - behind_s for name in ("t", "asked") if name in event})
+    assert audit(forgery.write()).complaints == []
+
+
+def test_a_leader_may_die_between_a_commit_and_its_note(forgery):
+    inherited = forgery.first("controller", "inherited")
+    for saved in forgery.all("controller", "saved", key=inherited["checkpoints"][-1]["key"]):
+        forgery.drop(saved)
+    assert audit(forgery.write()).complaints == []
+
+
+def test_a_fault_counts_as_in_mid_handoff_only_if_the_coordinator_says_so(forgery):
+    blow, job = forgery.first("injector", "fault"), forgery.first("coordinator", "open")["job"]
+    began, named, ended = (
+        forgery.first("coordinator", "prepare")["t"],
+        forgery.first("coordinator", "epoch", number=1)["t"],
+        forgery.first("coordinator", "change")["t"],
+    )
+    for at, by, counts in [
+        (began, named, (1, 0)),
+        (named, ended, (1, 1)),
+        (began - 0.001, named, (0, 0)),
+        (named, ended + 0.001, (0, 0)),
+    ]:
+        blow.update(at=at, by=by, handoff=job)
+        faults = audit(forgery.write()).faults
+        assert (faults.in_handoff, faults.in_switch) == counts
+
+
+def test_the_command_exits_with_1_on_a_broken_promise_and_2_with_no_history(forgery, tmp_path):
+    assert "holds no history" in run_command("audit", tmp_path, cwd=tmp_path, status=2).stderr
+    assert "No promise was broken" in run_command("audit", forgery.write(), cwd=tmp_path).stdout
+
+    forgery.first("injector", "expected")["digest"] = "wrong"
+    assert "right-answer: job" in run_command("audit", forgery.write(), cwd=tmp_path, status=1).stdout
+    verdict = json.loads(run_command("audit", tmp_path, "--json", cwd=tmp_path, status=1).stdout)
+    assert [check["promise"] for check in verdict["checks"] if check["broken"]] == [6]
+    assert "skipped" in run_command("audit", tmp_path, "--skip", "right-answer", cwd=tmp_path).stdout

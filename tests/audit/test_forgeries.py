@@ -1,0 +1,332 @@
+"""Each way of breaking a promise is forged into a real history, and the check that it concerns must catch it."""
+
+import pytest
+
+from ebbtide.audit import CHECKS, audit
+
+FORGERIES = {}
+
+
+def caught_by(check):
+    def register(forge):
+        FORGERIES[forge.__name__] = check, forge
+
+    return register
+
+
+def leaver(h):
+    """The first line of a worker that gave all of its blocks away."""
+    return h.file_of(h.first("worker", "enter", blocks=[]))[0]
+
+
+def release_of(h, seat):
+    return next(event for event in h.all("coordinator", "released") if seat in event["seats"])
+
+
+def delay(h, since, seconds):
+    """Everything from `since` on happens this much later, and it all ends as long ago as it did."""
+    for events in h.files.values():
+        for event in events:
+            for name in {"t", "asked", "at", "by"} & event.keys():
+                if isinstance(event[name], float) and event[name] < since:
+                    event[name] -= seconds
+
+
+@caught_by("readable")
+def a_line_lacks_a_fact(h):
+    del h.first("coordinator", "epoch")["owners"]
+
+
+@caught_by("readable")
+def a_file_has_an_unknown_format(h):
+    h.first("reaper", "open")["format"] = 2
+
+
+@caught_by("complete")
+def a_members_file_is_missing(h):
+    h.drop_file(h.first("worker", "computed"))
+
+
+@caught_by("complete")
+def an_agents_file_is_missing(h):
+    h.drop_file(h.first("agent", "seat_started"))
+
+
+@caught_by("complete")
+def every_seats_file_is_missing(h):
+    for head in h.all("worker", "open") + h.all("coordinator", "open"):
+        h.drop_file(head)
+
+
+@caught_by("complete")
+def the_controllers_files_are_missing(h):
+    for head in h.all("controller", "open"):
+        h.drop_file(head)
+
+
+@caught_by("one-map")
+def a_worker_sees_another_map(h):
+    h.first("worker", "enter", epoch=1)["map"] = "0" * 32
+
+
+@caught_by("one-map")
+def a_worker_keeps_a_block_that_is_anothers(h):
+    h.first("worker", "enter", blocks=[])["blocks"] = [0]
+
+
+@caught_by("one-map")
+def an_epoch_is_named_twice(h):
+    epoch = h.first("coordinator", "epoch", number=1)
+    h.put_after(epoch, epoch | {"owners": epoch["owners"][::-1]})
+
+
+@caught_by("one-epoch")
+def a_worker_switches_an_iteration_late(h):
+    h.first("worker", "computed", epoch=1, seat=h.first("worker", "open")["seat"])["epoch"] = 0
+
+
+@caught_by("one-epoch")
+def a_leaver_computes_on(h):
+    last = h.all("worker", "computed", seat=leaver(h)["seat"])[-1]
+    h.put_after(last, last | {"iteration": last["iteration"] + 1})
+
+
+@caught_by("once-each")
+def an_iteration_is_computed_twice(h):
+    computed = h.first("worker", "computed", iteration=1)
+    h.put_after(computed, dict(computed))
+
+
+@caught_by("once-each")
+def an_iteration_is_skipped(h):
+    h.drop(h.first("worker", "computed", iteration=1))
+
+
+@caught_by("once-each")
+def an_iteration_ends_without_a_leaver(h):
+    h.drop(h.all("worker", "computed", seat=leaver(h)["seat"])[-1])
+
+
+@caught_by("one-leader")
+def two_controllers_share_a_spell(h):
+    h.all("controller", "leading")[1]["leader"] = h.first("controller", "leading")["leader"]
+
+
+@caught_by("saved-whole")
+def a_checkpoint_lacks_a_block(h):
+    h.first("worker", "copied")["blocks"].pop()
+
+
+@caught_by("saved-whole")
+def a_block_is_copied_an_iteration_late(h):
+    copied = h.first("worker", "copied")
+    computed = h.first("worker", "computed", iteration=copied["iteration"], seat=h.file_of(copied)[0]["seat"])
+    h.drop(copied)
+    h.put_after(computed, copied)
+
+
+@caught_by("saved-whole")
+def a_checkpoint_is_recorded_and_was_never_stored(h):
+    h.drop(h.first("coordinator", "offer"))
+
+
+@caught_by("saved-forward")
+def an_old_term_saves(h):
+    term = h.first("controller", "term")
+    h.put_after(term, h.first("controller", "saved") | {"iteration": 10_000, "leader": term["leader"]})
+
+
+@caught_by("saved-forward")
+def a_late_manifest_winds_the_job_back(h):
+    first, second = h.all("controller", "saved")[:2]
+    h.put_after(second, dict(first))
+
+
+@caught_by("rollback")
+def a_term_goes_back_past_the_last_checkpoint(h):
+    h.first("controller", "term")["restore"] = h.first("controller", "saved")
+
+
+@caught_by("rollback")
+def one_worker_restores_another_checkpoint(h):
+    h.first("worker", "restoring")["keys"] = [h.first("controller", "saved")["key"]]
+
+
+@caught_by("kept")
+def an_old_term_deletes_what_the_next_restores(h):
+    h.first("coordinator", "sweep")["keep_from"] = h.first("controller", "term")["restore"]["iteration"] + 1
+
+
+@caught_by("inherited")
+def the_record_store_loses_a_checkpoint(h):
+    h.first("controller", "inherited")["checkpoints"].pop()
+
+
+@caught_by("inherited")
+def the_record_store_loses_a_job(h):
+    h.all("controller", "leading")[1]["jobs"] = []
+
+
+@caught_by("told")
+def a_client_is_told_of_a_save_that_never_was(h):
+    h.all("client", "status")[-1]["saved"] = 10_000
+
+
+@caught_by("told")
+def a_client_gets_a_stale_answer(h):
+    h.all("client", "status")[-1]["term"] = 1
+
+
+@caught_by("handed-over")
+def a_block_is_acknowledged_and_never_arrived(h):
+    h.drop(h.first("worker", "took"))
+
+
+@caught_by("released-after")
+def a_leaver_goes_unacknowledged(h):
+    h.drop(h.all("worker", "acknowledged", seat=leaver(h)["seat"])[-1])
+
+
+@caught_by("released-after")
+def a_leaver_is_let_go_before_the_word_comes(h):
+    seat = leaver(h)["seat"]
+    cleared, released = h.all("coordinator", "cleared", seat=seat)[-1], release_of(h, seat)
+    h.drop(cleared)
+    h.put_after(released, cleared)
+
+
+@caught_by("released-after")
+def a_leaver_goes_with_its_part_unstored(h):
+    seat = leaver(h)["seat"]
+    last = h.all("worker", "computed", seat=seat)[-1]
+    h.put_after(last, {"e": "copied", "t": last["t"], "iteration": 10_000, "blocks": [0]})
+
+
+@caught_by("released-after")
+def the_controller_frees_a_member_on_its_own(h):
+    seat = leaver(h)["seat"]
+    release_of(h, seat)["seats"].remove(seat)
+
+
+@caught_by("dismissed-after")
+def an_agent_ends_a_member_early(h):
+    h.first("agent", "seat_ended", why="dismissed by the controller")["t"] -= 1.0
+
+
+@caught_by("machine-empty")
+def a_busy_machine_is_released(h):
+    assignment = h.first("controller", "assignment")
+    idle = {"machine": assignment["coordinator_machine"], "text": "empty, with 3 s paid for"}
+    h.put_after(assignment, h.first("controller", "pool", kind="releasing") | idle | {"leader": assignment["leader"]})
+
+
+@caught_by("machine-empty")
+def a_machine_is_terminated_before_the_record_says_so(h):
+    h.drop(h.first("controller", "pool", kind="releasing"))
+
+
+@caught_by("request-once")
+def a_repeated_key_takes_effect_again(h):
+    h.put_after(h.first("controller", "repeat"), h.first("controller", "request", key="grow").copy())
+
+
+@caught_by("request-once")
+def an_overtaken_request_comes_back(h):
+    h.all("controller", "assignment")[-1]["request"] = "grow"
+
+
+@caught_by("request-once")
+def a_granted_request_is_later_refused(h):
+    h.all("client", "reply", key="grow")[-1]["body"]["state"] = "refused"
+
+
+@caught_by("request-once")
+def a_confirmed_request_is_on_no_record(h):
+    h.drop(h.first("controller", "request", key="shrink"))
+
+
+@caught_by("granted-true")
+def a_size_is_granted_and_never_had(h):
+    h.first("client", "scaled", key="grow")["workers"] = 11
+
+
+@caught_by("assignment-once")
+def an_assignment_is_applied_twice(h):
+    change = h.first("coordinator", "change")
+    h.put_after(change, dict(change))
+
+
+@caught_by("seat-once")
+def a_seat_is_started_twice(h):
+    started = h.first("agent", "seat_started")
+    h.put_after(started, dict(started))
+
+
+@caught_by("launch-once")
+def one_token_buys_twice(h):
+    requested = h.first("cloud", "requested")
+    h.put_after(requested, requested | {"machine": "another"})
+
+
+@caught_by("no-leak")
+def a_machine_that_no_ledger_knows_runs_on(h):
+    requested = h.first("cloud", "requested")
+    h.put_after(requested, requested | {"machine": "orphan", "t": requested["t"] - 121})
+
+
+@caught_by("no-leak")
+def a_released_machine_runs_on(h):
+    delay(h, h.all("cloud", "ended")[-1]["t"], 121.0)
+
+
+@caught_by("no-leak")
+def the_clouds_books_are_missing(h):
+    h.drop_file(h.first("cloud", "open"))
+
+
+@caught_by("keeps-size")
+def a_shortage_shrinks_a_job(h):
+    assignment = h.first("controller", "assignment", request="grow")
+    assignment["workers"] = dict(list(assignment["workers"].items())[:2])
+
+
+@caught_by("keeps-running")
+def a_job_waits_for_a_machine(h):
+    refused = next(event for event in h.all("cloud", "launch") if not event["machines"])
+    h.drop_file(h.first("injector", "open"))  # with no fault to excuse it
+    delay(h, refused["t"], 60.0)
+
+
+@caught_by("same-bits")
+def a_rollback_recomputes_other_bits(h):
+    again = h.first("coordinator", "offer", term=2)
+    h.put_after(h.all("coordinator", "offer", term=1)[-1], again | {"digest": "0" * 32, "key": "unrecorded"})
+
+
+@caught_by("same-bits")
+def a_client_is_given_another_answer(h):
+    h.first("client", "result")["digest"] = "0" * 32
+
+
+@caught_by("right-answer")
+def one_process_finds_another_answer(h):
+    h.first("injector", "expected")["digest"] = "0" * 32
+
+
+def test_the_real_history_is_clean_and_tries_every_check(forgery):
+    verdict = audit(forgery.write())
+    assert verdict.ok, verdict.complaints
+    assert [check.name for check in verdict.checks if not check.facts] == []
+
+
+def test_every_check_has_a_forgery():
+    assert {check for check, _ in FORGERIES.values()} == set(CHECKS)
+
+
+@pytest.mark.parametrize("name", FORGERIES)
+def test_a_forgery_is_caught(name, forgery):
+    check, forge = FORGERIES[name]
+    forge(forgery)
+    verdict = audit(forgery.write())
+    assert not verdict.ok
+    assert check in [each.name for each in verdict.checks if each.broken], verdict.complaints
