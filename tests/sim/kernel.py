@@ -59,6 +59,10 @@ class Process:
         self.alive = True
         self._backlog = None
 
+    @property
+    def running(self):
+        return self.alive and self._backlog is None
+
     def after(self, delay_s, call, *args):
         self.kernel.after(delay_s, self.handle, call, *args)
 
@@ -73,7 +77,7 @@ class Process:
         """Carries out what the state machine has asked for."""
 
     def pause(self):
-        if self._backlog is None:
+        if self.running:
             self._backlog = []
 
     def resume(self):

@@ -18,6 +18,7 @@ class MemoryBlobs:
     def __init__(self):
         self.objects = {}
         self.down = False
+        self.on_delete = lambda keys: None
 
     def _reach(self):
         if self.down:
@@ -40,6 +41,7 @@ class MemoryBlobs:
 
     def delete(self, keys):
         self._reach()
+        self.on_delete(keys)
         for key in keys:
             self.objects.pop(key, None)
 

@@ -1,0 +1,55 @@
+"""`python -m tests.sim FIRST [--count N]`: runs seeds of the whole-system simulation."""
+
+import argparse
+import multiprocessing
+import sys
+import time
+from collections import Counter
+
+from tests.sim.aims import AIMS, mark
+from tests.sim.faults import KINDS
+from tests.sim.storm import play
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m tests.sim", description=__doc__)
+    parser.add_argument("first", type=int, help="the first seed")
+    parser.add_argument("--count", type=int, default=1, help="how many seeds")
+    parser.add_argument("--jobs", type=int, default=1, help="how many processes")
+    parser.add_argument("--story", action="store_true", help="print all that happens under the first seed")
+    parser.add_argument("--marks", action="store_true", help="print how often each fault struck")
+    options = parser.parse_args()
+    if options.story:
+        outcome = play(options.first, story=True)
+        print(*outcome.story, outcome if outcome.failure else f"passed; fingerprint {outcome.fingerprint}", sep="\n")
+        return bool(outcome.failure)
+
+    began, marks, failed, virtual_s, cpu_s = time.monotonic(), Counter(), 0, 0.0, 0.0
+    # A killed worker's greenlets are never collected, so processes are replaced now and then.
+    with multiprocessing.Pool(options.jobs, maxtasksperchild=100) as pool:
+        seeds = range(options.first, options.first + options.count)
+        for done, (outcome, took_s) in enumerate(pool.imap_unordered(_timed, seeds, chunksize=10), 1):
+            marks.update(outcome.marks)
+            virtual_s, cpu_s = virtual_s + outcome.seconds, cpu_s + took_s
+            if outcome.failure:
+                failed += 1
+                print(outcome, end="\n\n", flush=True)
+            if done % 5000 == 0:
+                print(f"{done} seeds, {failed} failed", file=sys.stderr)
+    hits = [marks[mark(*aim)] for aim in AIMS]
+    if options.marks:
+        for name in sorted({*marks, *KINDS, *(mark(*aim) for aim in AIMS)}):
+            print(f"{marks[name]:8} {name}")
+    print(f"{options.count} seeds, {failed} failed; {sum(marks[kind] for kind in KINDS)} faults")
+    print(f"{sum(map(bool, hits))} of {len(AIMS)} aims hit, the rarest {min(hits)} times")
+    print(f"{virtual_s / 3600:.1f} virtual hours in {time.monotonic() - began:.0f} s ({cpu_s:.0f} CPU-seconds)")
+    return bool(failed)
+
+
+def _timed(seed):
+    began = time.process_time()
+    return play(seed), time.process_time() - began
+
+
+if __name__ == "__main__":
+    sys.exit(main())

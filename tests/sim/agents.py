@@ -1,0 +1,157 @@
+"""One machine's agent: the real `Machine`, with seats of `seats.py` for its processes."""
+
+from ebbtide.agent import machine
+from ebbtide.agent.settings import Timeouts
+from ebbtide.protocol import peer
+from ebbtide.protocol.control import BEAT_S, Directive, MachineReport, Orders
+from tests.sim.kernel import Process
+from tests.sim.seats import CoordinatorShell, WorkerShell
+from tests.sim.tangle import Tangle
+from tests.sim.uplinks import Uplink
+
+MEMORY_BYTES = 16 << 30
+
+
+class Worker(WorkerShell):
+    def __init__(self, agent, order, ticket):
+        super().__init__(agent.world.ground, agent.host, order, Tangle(**ticket.spec.params))
+        self.agent, self.speed = agent, agent.speed
+        self._deliver, self.on_message = self.on_message, self._on_message
+
+    def _on_message(self, sender, message):
+        if type(message) in (peer.Go, peer.Probe):
+            self.agent.core.serving(self.kernel.now)
+        self._deliver(sender, message)
+
+
+class Coordinator(CoordinatorShell):
+    def __init__(self, agent, order, ticket):
+        self.agent = agent
+        self.uplink = Uplink(agent.world, self, ticket.identity.name, Directive, self.on_directive, self._on_uplink)
+        super().__init__(agent.world.ground, agent.host, order, ticket.spec, self.uplink.send, ticket.speed)
+        self.after(self.kernel.latency(), self._on_uplink)
+
+    def _on_uplink(self):
+        self.core.on_uplink(self.kernel.now)
+
+    def _tick(self):
+        super()._tick()
+        if self.core.live:
+            self.agent.core.serving(self.kernel.now)
+
+    def kill(self, silently=False):
+        if self.alive and not silently:
+            self.uplink.close()
+        super().kill(silently)
+
+
+class Agent(Process):
+    def __init__(self, world, id, token, age_s):
+        super().__init__(world.kernel, id)
+        self.world, self.token = world, token
+        self.incarnation = f"run-{next(world.numbers)}"
+        self.core = machine.Machine(self.incarnation, world.slots, Timeouts(), self.kernel.now, age_s)
+        self.speed = self.kernel.random.choice((0.3, 0.5, 0.5, 0.5))
+        self.preempted = False
+        self.uplink = None
+        self.children = {}  # by the core's numbers; None for a base or a template
+        self._tickets = {}
+        self._serial = 0
+        self.after(0, self._beat)
+
+    @property
+    def seats(self):
+        return [child for child in self.children.values() if child and child.alive]
+
+    def act(self):
+        if self.core.changed:
+            self._report()
+
+    def pause(self):
+        super().pause()
+        for seat in self.seats:
+            seat.pause()
+
+    def resume(self):
+        for process in self.kernel.random.sample([*self.seats, super()], len(self.seats) + 1):
+            process.resume()
+
+    def kill(self, silently=False):
+        """Its processes go with it."""
+        if self.alive:
+            super().kill()
+            for seat in self.seats:
+                seat.kill(silently)
+            if self.uplink and not silently:
+                self.uplink.close()
+
+    def kill_child(self, number):
+        if child := self.children[number]:
+            child.kill()
+        self.after(self.kernel.latency(), self._gone, number)
+
+    def stop_child(self, number, stopped):
+        if child := self.children.get(number):
+            child.pause() if stopped else child.resume()
+            self.handle(lambda: number in self.children and self.core.stopped(number, stopped, self.kernel.now))
+
+    def _gone(self, number):
+        if number in self.children:
+            del self.children[number]
+            self._carry_out(self.core.gone(number, "killed by signal 9", self.kernel.now))
+
+    def _beat(self):
+        self.after(BEAT_S, self._beat)
+        self._carry_out(self.core.tick(self.kernel.now))
+        self._report()
+
+    def _report(self):
+        core, core.changed = self.core, False
+        if self.uplink and self.alive:
+            self._serial += 1
+            who = self.host, self.incarnation, self._serial, self.host, self.world.slots, MEMORY_BYTES
+            self.uplink.send(MachineReport(*who, core.seats(), core.tickets(), self.preempted))
+
+    def _obey(self, orders):
+        self._carry_out(self.core.obey(orders, self.kernel.now))
+
+    def _carry_out(self, actions):
+        for action in actions:
+            if not self.alive:
+                return
+            match action:
+                case machine.StartBase(number):
+                    self._fork(number, None)
+                case machine.StartTemplate(number, _, job, ticket):
+                    self._tickets[job] = ticket
+                    self._fork(number, None)
+                case machine.StartSeat(number, _, order):
+                    kind = Worker if order.role == "worker" else Coordinator
+                    seat = kind(self, order, self._tickets[order.job])
+                    seat.number = number
+                    self._fork(number, seat)
+                case machine.Kill(number):
+                    if (seat := self.children[number]) and seat.running:
+                        self.world.tell(seat, "dismissed", {})
+                    self.kill_child(number)
+                case machine.Enlist():
+                    self.uplink = Uplink(self.world, self, f"launch-{self.token}", Orders, self._obey, self._report)
+                    self.world.cloud.enlisted(self.host)
+                    self._report()
+                case machine.PowerOff(why):
+                    self.world.tell(self, "powering off", {"why": why})
+                    self.world.cloud.end(self.host, "powered off")
+
+    def _fork(self, number, seat):
+        self.children[number] = seat
+        self.after(self.kernel.latency(), self._announce, number)
+
+    def _announce(self, number):
+        if number not in self.children:
+            return
+        seat = self.children[number]
+        self._carry_out(self.core.announced(number, number, seat.port if seat else 0, self.kernel.now))
+        if seat:
+            self.world.tell(seat, "started", {})
+        else:
+            self._carry_out(self.core.reached(number, "ready", self.kernel.now))

@@ -1,0 +1,185 @@
+"""Crashes one party at one step of a handoff, a checkpoint, a launch or a release. Each hit leaves a mark."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from ebbtide.protocol import peer
+from ebbtide.runtime import actions
+
+_ANY = ("controller", "coordinator", "worker", "agent", "machine")
+_MOVE = ("controller", "coordinator", "giver", "taker", "agent", "machine")
+_POOL = ("controller", "records", "cloud")
+
+# A step is the moment before its action is carried out. "deciding" is before a commit, and "recorded" just after.
+STEPS = {
+    "handoff: deciding an assignment": _ANY,
+    "handoff: assignment recorded": _ANY,
+    "handoff: newcomer started": (*_ANY, "newcomer"),
+    "handoff: ordering to prepare": _ANY,
+    "handoff: sending constants": _MOVE,
+    "handoff: saying ready": _MOVE,
+    "handoff: naming the epoch": _MOVE,
+    "handoff: naming a later wave": _MOVE,
+    "handoff: giving a block": _MOVE,
+    "handoff: acknowledging a block": _MOVE,
+    "handoff: saying cleared": _MOVE,
+    "handoff: change done": _MOVE,
+    "handoff: letting seats go": _MOVE,
+    "handoff: deciding to free seats": _ANY,
+    "handoff: freed seats recorded": _ANY,
+    "succession: successor ready": (*_ANY, "successor"),
+    "succession: naming the successor": (*_ANY, "successor"),
+    "succession: handing over": (*_ANY, "successor"),
+    "succession: taking over": (*_ANY, "successor"),
+    "checkpoint: ordering": (*_ANY, "store"),
+    "checkpoint: copying": (*_ANY, "store"),
+    "checkpoint: storing a part": (*_ANY, "store"),
+    "checkpoint: storing the manifest": (*_ANY, "store"),
+    "checkpoint: offering": (*_ANY, "store"),
+    "checkpoint: deciding to save": (*_ANY, "records"),
+    "checkpoint: save recorded": (*_ANY, "store"),
+    "checkpoint: sweeping": (*_ANY, "store"),
+    "checkpoint: ordering the result": (*_ANY, "store"),
+    "checkpoint: restoring": (*_ANY, "store"),
+    "launch: deciding": _POOL,
+    "launch: recorded": _POOL,
+    "launch: carried out": (*_POOL, "machine"),
+    "launch: deciding on the reply": (*_POOL, "machine"),
+    "launch: machine up": (*_POOL, "agent", "machine"),
+    "release: deciding": (*_POOL, "agent", "machine"),
+    "release: recorded": (*_POOL, "agent", "machine"),
+    "release: carried out": _POOL,
+    "release: deciding on the reply": _POOL,
+}
+AIMS = [(step, party) for step, parties in STEPS.items() for party in parties]
+
+_NOTES = {
+    "gave": "handoff: giving a block",
+    "took": "handoff: acknowledging a block",
+    "change": "handoff: change done",
+    "released": "handoff: letting seats go",
+    "succeeded": "succession: handing over",
+    "copied": "checkpoint: copying",
+    "offer": "checkpoint: offering",
+}
+_ACTIONS = {
+    actions.Store: "checkpoint: storing a part",
+    actions.Commit: "checkpoint: storing the manifest",
+    actions.Sweep: "checkpoint: sweeping",
+    actions.Fetch: "checkpoint: restoring",
+}
+_COMMITS = {
+    "assignment": ("handoff: deciding an assignment", "handoff: assignment recorded"),
+    "freed": ("handoff: deciding to free seats", "handoff: freed seats recorded"),
+    "saved": ("checkpoint: deciding to save", "checkpoint: save recorded"),
+}
+
+
+def mark(step, party):
+    return f"{step} / {party} crashes"
+
+
+@dataclass
+class _Cast:
+    """The parties to a job's newest handoff."""
+
+    plan: tuple[int, int] = (0, 0)
+    waves: int = 0
+    seats: defaultdict[str, list[int]] = field(default_factory=lambda: defaultdict(list))
+
+
+class Aims:
+    def __init__(self, world):
+        self.world = world
+        self._armed = {}
+        self._casts = defaultdict(_Cast)
+
+    def arm(self, step, party, chance=1.0):
+        self._armed[step] = party, chance
+
+    def see_action(self, seat, action):
+        if self._armed and (step := self._step_of(seat, action)):
+            self._reach(step, seat.order.job, seat)
+
+    def see_event(self, source, event, facts):
+        if not self._armed:
+            return
+        if event == "started" and not self.world.judge.jobs[source.order.job].seats[source.order.seat].vital:
+            self._reach("handoff: newcomer started", source.order.job, source)
+        elif event in ("requested", "up"):
+            self._reach("launch: machine up" if event == "up" else "launch: carried out", machine=facts["machine"])
+        elif event == "ended" and facts.get("why") == "terminated":
+            self._reach("release: carried out")
+
+    def see_batch(self, batch, recorded):
+        if not self._armed:
+            return
+        for event, facts in batch.notes:
+            if event in _COMMITS and facts.get("before") != 0:
+                self._reach(_COMMITS[event][recorded], facts["job"])
+            elif event in ("launched", "terminated") and facts["machines"] and not recorded:
+                kind = "launch" if event == "launched" else "release"
+                self._reach(f"{kind}: deciding on the reply", machine=facts["machines"][0])
+        if batch.launch:
+            self._reach("launch: recorded" if recorded else "launch: deciding")
+        if batch.terminate:
+            self._reach("release: recorded" if recorded else "release: deciding", machine=batch.terminate[0])
+
+    def _step_of(self, seat, action):
+        order, cast = seat.order, self._casts[seat.order.job]
+        match action:
+            case actions.Note("epoch", facts) if facts["coordinator"] != order.seat:
+                return "succession: naming the successor"
+            case actions.Note("epoch", facts) if facts["number"]:
+                cast.waves += 1
+                return "handoff: naming the epoch" if cast.waves == 1 else "handoff: naming a later wave"
+            case actions.Note("settled") if order.seat in cast.seats["successor"] and cast.plan[1]:
+                return "succession: taking over"
+            case actions.Note(event):
+                return _NOTES.get(event)
+            case actions.Send([to], peer.Prepare() as prepare) if prepare.plan:
+                if cast.plan != (order.term, prepare.plan):
+                    cast = self._casts[order.job] = _Cast((order.term, prepare.plan))
+                succeeds = self.world.judge.jobs[order.job].seats[to].role == "coordinator"
+                for party, plays in (("giver", prepare.gives), ("taker", prepare.takes), ("successor", succeeds)):
+                    cast.seats[party] += [to] if plays else []
+                return "handoff: ordering to prepare"
+            case actions.Send(_, peer.Ready(plan)) if plan:
+                return "handoff: saying ready" if order.role == "worker" else "succession: successor ready"
+            case actions.Send(_, peer.Cleared()):
+                return "handoff: saying cleared"
+            case actions.Send(_, peer.Go() as go) if go.save:
+                return "checkpoint: ordering"
+            case actions.Send(_, peer.Finish()):
+                return "checkpoint: ordering the result"
+            case actions.Ship(_, peer.Stock()):
+                return "handoff: sending constants"
+        return _ACTIONS.get(type(action))
+
+    def _reach(self, step, job=None, actor=None, machine=None):
+        if step not in self._armed:
+            return
+        party, chance = self._armed.pop(step)
+        if self.world.kernel.random.random() < chance and self._crash(party, job, actor, machine):
+            self.world.tell(self, "hit", {"step": step, "party": party})
+            self.world.marks[mark(step, party)] += 1
+        else:
+            self.arm(step, party, chance)
+
+    def _crash(self, party, job, actor, machine):
+        world, strike = self.world, self.world.faults.strike
+        if party in ("controller", "records", "cloud", "store"):
+            kinds = {"controller": "crash_controller", "records": "stop_records", "cloud": "hang_cloud"}
+            return strike(kinds.get(party, "stop_store"))
+        seats = world.seats(job) if job else []
+        cast = self._casts[job].seats
+        if party in ("coordinator", "worker"):
+            seats = [seat for seat in seats if seat.order.role == party and seat.order.seat not in cast["successor"]]
+            seats = seats or [seat for seat in world.seats(job) if seat.order.role == party]
+        elif party in ("giver", "taker", "successor"):
+            seats = [seat for seat in seats if seat.order.seat in cast[party]]
+        victim = actor if actor in seats else seats and world.kernel.random.choice(seats)
+        if party in ("agent", "machine"):
+            machine = victim.host if victim else machine
+            return machine and strike("restart_agent" if party == "agent" else "crash_machine", machine)
+        return victim and strike("crash_seat", victim)

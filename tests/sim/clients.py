@@ -1,0 +1,84 @@
+"""An operator, who repeats each request with its key until it is answered, and at times long afterwards."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from msgspec import structs
+
+from ebbtide.control.core.commands import job_id
+from ebbtide.protocol.api import ScaleStatus
+from ebbtide.protocol.jobs import JobSpec, Limits
+from tests.sim.kernel import Process
+
+RETRY_S = 1.5
+LATEST_REPEAT_S = 10.0
+
+
+@dataclass(eq=False)
+class Request:
+    key: str
+    verb: str
+    args: tuple
+    then: Callable[[], object] | None = None
+
+    def call(self, commands, now):
+        answer = getattr(commands, self.verb)(now, self.key, *self.args)
+        return structs.replace(answer) if isinstance(answer, ScaleStatus) else None
+
+
+class Client(Process):
+    def __init__(self, world):
+        super().__init__(world.kernel, "client")
+        self.world = world
+        self.jobs = {}
+        self.unanswered = set()
+        self.owed = 0  # requests that it has yet to make
+
+    @property
+    def idle(self):
+        return not self.unanswered and not self.owed
+
+    def later(self, delay_s, call, *args):
+        def make():
+            self.owed -= 1
+            call(*args)
+
+        self.owed += 1
+        self.after(delay_s, make)
+
+    def submit(self, blocks, iterations, workers, least=1, policy="fixed", stall_s=60.0, then=None):
+        key, params = f"key-{next(self.world.numbers)}", {"blocks": blocks, "iterations": iterations}
+        spec = JobSpec(key, "tangle.py:Tangle", params, blocks, Limits(workers, least, blocks), policy, {}, stall_s)
+        job = job_id(key)
+        self.jobs[job] = spec
+        self._make(Request(key, "submit", (spec, "checksum"), then and (lambda: then(job))))
+        return job
+
+    def ask(self, verb, *args, then=None):
+        self._make(Request(f"key-{next(self.world.numbers)}", verb, args, then))
+
+    def suspend_for(self, job, for_s):
+        self.ask("suspend", job, then=lambda: self.later(for_s, self.ask, "resume", job))
+
+    def answered(self, request, answer):
+        self.world.tell(self, "answered", {"key": request.key, "verb": request.verb, "answer": answer})
+        if request in self.unanswered:
+            self.unanswered.remove(request)
+            if self.kernel.random.random() < 0.5:
+                self.after(self.kernel.random.uniform(0, LATEST_REPEAT_S), self._send, request)
+            if request.then:
+                request.then()
+
+    def _make(self, request):
+        self.world.tell(self, "asking", {"key": request.key, "verb": request.verb, "args": request.args})
+        self.unanswered.add(request)
+        self._retry(request)
+
+    def _retry(self, request):
+        if request in self.unanswered:
+            self._send(request)
+            self.after(RETRY_S, self._retry, request)
+
+    def _send(self, request):
+        for spell in [controller.spell for controller in self.world.controllers if controller.spell]:
+            self.kernel.stream(self, spell, spell.ask, self, request)

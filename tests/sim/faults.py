@@ -1,0 +1,290 @@
+"""Every fault that a run may suffer. Each heals by itself, and tells the judge whom it has put out of action."""
+
+import math
+
+from ebbtide.protocol.api import ENDED
+from tests.sim.cloud import Reaper
+from tests.sim.controllers import ControllerProcess
+
+SERVICES = ("records", "cloud", "store", "client")
+KINDS = {}  # each with its weight in a storm
+
+
+def fault(weight):
+    def register(strike):
+        KINDS[strike.__name__] = weight
+        return strike
+
+    return register
+
+
+class Faults:
+    """A fault whose victim is not given picks one, and does nothing if there is none."""
+
+    def __init__(self, world):
+        self.world, self.kernel, self.draw = world, world.kernel, world.kernel.random
+        self.healed_at = 0.0
+        self._depth = {}
+
+    def strike(self, kind, *args):
+        """Returns whether it found a victim."""
+        self.world.tell(self, "fault", {"kind": kind})
+        struck = getattr(self, kind)(*args) is not False
+        self.world.marks[kind] += struck
+        return struck
+
+    @fault(8)
+    def crash_seat(self, seat=None):
+        if not (seat := seat or self._pick(self.world.seats())):
+            return False
+        self._excuse_seat(seat, math.inf)
+        seat.agent.kill_child(seat.number)
+
+    @fault(4)
+    def pause_seat(self):
+        if not (seat := self._pick(self.world.seats())):
+            return False
+        for_s = self._hold(seat, lambda on: seat.agent.stop_child(seat.number, on))
+        self._excuse_seat(seat, for_s)
+
+    @fault(3)
+    def reset_link(self):
+        links = [(one, n) for one in self.world.seats() for n, other in one.links.items() if other.alive]
+        if not links:
+            return False
+        seat, number = self.draw.choice(links)
+        self._excuse_seat(seat, math.inf)
+        self._excuse_seat(seat.links[number], math.inf)
+        seat.reset_link(number)
+
+    @fault(2)
+    def reset_uplink(self):
+        owners = [one for one in (*self._agents(), *self.world.seats()) if getattr(one, "uplink", None)]
+        if not (owner := self._pick(owners)):
+            return False
+        owner.handle(owner.uplink.reset)
+
+    @fault(1)
+    def crash_template(self):
+        children = [(agent, n) for agent in self._agents() for n, child in agent.children.items() if child is None]
+        if not children:
+            return False
+        agent, number = self.draw.choice(children)
+        agent.kill_child(number)
+
+    @fault(4)
+    def crash_machine(self, id=None):
+        """The cloud may list it for good, as a machine whose kernel has hung."""
+        cloud = self.world.cloud
+        if not (id := id or self._pick(cloud.running_machines())):
+            return False
+        self._excuse(id, math.inf)
+        if id in cloud.agents and self.draw.random() < 0.3:
+            cloud.agents[id].kill(silently=True)
+        else:
+            cloud.end(id, "crashed", silently=self.draw.random() < 0.6)
+
+    @fault(3)
+    def restart_agent(self, id=None):
+        if not (agent := self.world.cloud.agents.get(id) if id else self._pick(self._agents())):
+            return False
+        agent.kill(silently=self.draw.random() < 0.5)
+        for_s = self._heal(self._span(), self.world.cloud.boot, agent.host)
+        self._excuse(agent.host, for_s + 2)
+
+    @fault(3)
+    def pause_machine(self):
+        if not (agent := self._pick(self._agents())):
+            return False
+        self._excuse(agent.host, self._pause(agent))
+
+    @fault(5)
+    def partition_machine(self):
+        """From everything, from the controllers, or from one other machine; both ways, or one."""
+        if not (agent := self._pick(self._agents())):
+            return False
+        machines = [id for id in self.world.cloud.running_machines() if id != agent.host]
+        controllers = [controller.host for controller in self.world.controllers]
+        others = self.draw.choice(([*machines, *controllers, "store"], controllers, machines[-1:]))
+        for_s = self._cut(agent.host, others, self._span(40))
+        self._excuse(agent.host, for_s)
+
+    @fault(2)
+    def preempt(self):
+        if not (agent := self._pick(self._agents())):
+            return False
+        agent.preempted = True
+        self.world.tell(self, "preempted", {"machine": agent.host})
+        self.kernel.after(120 / self.world.setup.speed, self.crash_machine, agent.host)
+
+    @fault(2)
+    def slow_machine(self):
+        if not (agent := self._pick(self._agents())):
+            return False
+        agent.speed = 0.15
+        for seat in agent.seats:
+            seat.speed = agent.speed
+
+    @fault(5)
+    def crash_controller(self, controller=None, for_s=None):
+        controller = controller or self._leader()
+        if not controller.alive:
+            return False
+        controller.kill(silently=self.draw.random() < 0.5)
+        self._heal(for_s or self._span(), self._restart, controller)
+
+    @fault(4)
+    def pause_controller(self, for_s=None):
+        self._pause(self._leader(), for_s or self._span(25))
+
+    @fault(4)
+    def partition_controller(self):
+        """From everything, or from one service. Losing the machines alone is `partition_machine`, seen from here."""
+        everything = [*SERVICES, *(f"m-{number:04d}" for number in range(len(self.world.cloud.books.machines) + 8))]
+        others = self.draw.choice((everything, everything, ["records"], ["cloud"], ["client"]))
+        self._cut(self._leader().host, others, self._span(25))
+
+    @fault(0.4)
+    def lose_every_controller(self, for_s=140.0):
+        for controller in self.world.controllers:
+            self.crash_controller(controller, for_s)
+
+    @fault(2)
+    def stop_records(self):
+        self._pause(self.world.records)
+
+    @fault(2)
+    def slow_records(self):
+        delay_s = self.draw.choice((0.2, 1.0, 3.0))
+        self._hold("slow records", lambda on: setattr(self.world.records, "delay_s", delay_s * on))
+
+    @fault(3)
+    def stop_store(self):
+        self._hold("store", lambda on: setattr(self.world.ground.blobs, "down", on))
+
+    @fault(3)
+    def damage_checkpoint(self):
+        """And makes the job need it."""
+        jobs = self.world.judge.jobs
+        names = [
+            n for n, job in jobs.items() if job.record and job.record.checkpoints and job.record.state not in ENDED
+        ]
+        if not (name := self._pick(names)):
+            return False
+        job, objects = jobs[name], self.world.ground.blobs.objects
+        job.damaged = True
+        for ref in job.record.checkpoints[self.draw.choice((-1, -1, 0)) :]:
+            key = self.draw.choice(job.needs[ref.key])
+            if data := bytearray(objects.pop(key, b"")):
+                at = self.draw.randrange(len(data))
+                data[at] ^= 1 << self.draw.randrange(8)
+                if (remains := self.draw.choice((data, data, data[:at], None))) is not None:
+                    objects[key] = bytes(remains)
+        if seat := self._pick(self.world.seats(name)):
+            self.crash_seat(seat)
+
+    @fault(1.5)
+    def lose_power(self):
+        """Only the stores' contents and the cloud's books survive. Some machines start again, and some never do."""
+        world, for_s = self.world, self._span()
+        for controller in world.controllers:
+            self.crash_controller(controller, for_s * self.draw.uniform(1, 1.5))
+        for agent in self._agents():
+            agent.kill(silently=True)
+            if self.draw.random() < 0.5:
+                self._excuse(
+                    agent.host, self._heal(for_s * self.draw.uniform(1, 1.5), world.cloud.boot, agent.host) + 2
+                )
+            else:
+                self.crash_machine(agent.host)
+        self._pause(world.records, for_s)
+        self.stop_store()
+        self.crash_reaper()
+
+    @fault(2)
+    def hang_cloud(self):
+        self._pause(self.world.cloud)
+
+    @fault(2)
+    def slow_cloud(self):
+        delay_s = self.draw.choice((1.0, 5.0, 20.0))
+        self._hold("slow cloud", lambda on: setattr(self.world.cloud, "delay_s", delay_s * on))
+
+    @fault(3)
+    def lose_cloud_replies(self):
+        self.world.cloud.account.replies_to_lose += self.draw.randint(1, 3)
+
+    @fault(1.5)
+    def fail_boots(self):
+        self.world.cloud.account.boots_to_fail = self.draw.randint(1, 2)
+
+    @fault(3)
+    def drought(self):
+        cloud = self.world.cloud
+        limit = self.draw.randint(0, cloud.books.held + 1)
+        self._hold("drought", lambda on: cloud.books.set_capacity(cloud.now, limit if on else 1000), self._span(25))
+
+    @fault(0.5)
+    def crash_reaper(self):
+        if not self.world.reaper.alive:
+            return False
+        self.world.reaper.kill()
+        self._heal(self._span(), lambda: setattr(self.world, "reaper", Reaper(self.world)))
+
+    def _pick(self, choices):
+        return self.draw.choice(choices) if choices else None
+
+    def _span(self, longest_s=14.0):
+        """As often below each timeout as above it."""
+        return math.exp(self.draw.uniform(math.log(0.3), math.log(longest_s)))
+
+    def _agents(self):
+        return [agent for agent in self.world.cloud.agents.values() if agent.alive]
+
+    def _leader(self):
+        spell = self.world.records.holder
+        return spell.process if spell and spell.alive else self.draw.choice(self.world.controllers)
+
+    def _restart(self, controller):
+        controllers = self.world.controllers
+        controllers[controllers.index(controller)] = ControllerProcess(self.world, controller.host)
+
+    def _excuse(self, who, for_s):
+        self.world.tell(self, "out of action", {"who": who, "for_s": for_s})
+        self.world.judge.excuse(who, for_s)
+
+    def _excuse_seat(self, seat, for_s):
+        self._excuse((seat.order.job, seat.order.seat), for_s)
+
+    def _heal(self, for_s, call, *args):
+        self.healed_at = max(self.healed_at, self.kernel.now + for_s)
+        self.kernel.after(for_s, call, *args)
+        return for_s
+
+    def _hold(self, what, switch, for_s=None):
+        """Switches a condition on, and off once every fault that wants it has run out."""
+
+        def let_go():
+            self._depth[what] -= 1
+            if not self._depth[what]:
+                switch(False)
+
+        self._depth[what] = self._depth.get(what, 0) + 1
+        switch(True)
+        return self._heal(for_s or self._span(), let_go)
+
+    def _pause(self, process, for_s=None):
+        for_s = self._hold(process, lambda on: process.pause() if on else process.resume(), for_s)
+        self.world.tell(self, "paused", {"who": process.host, "for_s": for_s})
+        return for_s
+
+    def _cut(self, host, others, for_s):
+        ways = self.draw.choice(("both", "both", "out", "in"))
+        self.world.marks["a partition is one-way"] += ways != "both"
+        self.world.tell(self, "cut", {"who": host, "from": others, "ways": ways, "for_s": for_s})
+        cuts = self.kernel.cuts
+        pairs = [(host, other) for other in others if ways != "in"]
+        pairs += [(other, host) for other in others if ways != "out"]
+        for pair in pairs:
+            self._hold(pair, lambda on, pair=pair: cuts.add(pair) if on else cuts.discard(pair), for_s)
+        return for_s

@@ -1,0 +1,301 @@
+"""Holds a run against the six promises, as it goes. It sees what is recorded, noted and billed, and no core's state."""
+
+import functools
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+import msgspec
+
+import ebbtide
+from ebbtide.control.core import records
+from ebbtide.job import values
+from ebbtide.pool import machines as pool
+from ebbtide.protocol.api import ENDED, ScaleStatus
+from ebbtide.store.checkpoint import Shelf
+from tests.sim.seats import MemoryBlobs, SeatShell
+from tests.sim.tangle import Tangle
+
+LEAK_S = 120.0
+HARMLESS_S = 1.2  # a seat or machine that is out of action for no longer than this excuses nothing
+LINGERS_S = 10.0  # trouble this long before a seat was placed may still be what ends it
+
+
+class Violation(AssertionError):
+    pass
+
+
+def demand(holds, complaint, *details):
+    if not holds:
+        raise Violation(complaint % details)
+
+
+@functools.cache
+def reference(blocks, iterations):
+    return ebbtide.run(Tangle(blocks, iterations))
+
+
+@dataclass
+class Seat:
+    term: int
+    machine: str
+    role: str
+    since: float
+    vital: bool  # it founded its term, or a switch that involves it has begun
+    until: float = math.inf
+    lost: bool = False
+    started: bool = False
+    in_charge: bool = False
+    blocks: list[int] = field(default_factory=list)
+    unacknowledged: set[tuple[int, int]] = field(default_factory=set)
+    unsaved: set[int] = field(default_factory=set)
+
+
+@dataclass
+class Term:
+    restore: int | None
+    epochs: dict[int, list[int]] = field(default_factory=dict)
+    computed: dict[int, tuple[int, set[int]]] = field(default_factory=dict)  # by iteration: the epoch, and the blocks
+    settled: set[int] = field(default_factory=set)
+    preparing: list[int] = field(default_factory=list)
+    led_at: float = 0.0  # when a coordinator was last seen to be at work
+
+
+@dataclass
+class Job:
+    record: records.JobRecord | None = None
+    seats: dict[int, Seat] = field(default_factory=dict)
+    held: list[int] = field(default_factory=list)
+    terms: dict[int, Term] = field(default_factory=dict)
+    needs: dict[str, list[str]] = field(default_factory=dict)  # the objects that each checkpoint names
+    requests: list[str | None] = field(default_factory=lambda: [None])
+    asked: set[str] = field(default_factory=set)
+    damaged: bool = False
+
+
+class Judge:
+    def __init__(self, world):
+        self.world, self.kernel = world, world.kernel
+        self.jobs = defaultdict(Job)
+        self._troubles = defaultdict(list)  # (from, until), by machine or by (job, seat)
+        self._tokens = set()
+        self._releasing = set()
+        self._cared_at = {}
+        self._keys = set()
+        self._fates = {}
+        self._preempted = False
+        self._blobs = MemoryBlobs()  # a way in that no fault closes
+        self._blobs.objects = world.ground.blobs.objects
+
+    def excuse(self, who, for_s=math.inf):
+        """A fault has put a machine, or a (job, seat), out of action."""
+        self._troubles[who].append((self.kernel.now, self.kernel.now + for_s))
+
+    def hear(self, source, event, facts):
+        if isinstance(source, SeatShell):
+            order = source.order
+            job = self.jobs[order.job]
+            demand(order.seat in job.seats, "seat %s of %s runs, and was never recorded", order.seat, order.job)
+            self._hear_seat(job, job.terms[order.term], job.seats[order.seat], source, event, facts)
+        else:
+            self._hear_other(source, event, facts)
+
+    def recorded(self, writes):
+        for key, value in sorted(writes.items()):  # "jobs/" comes before "seats/"
+            folder, _, name = key.rpartition("/")
+            if value is None:
+                continue
+            if folder == "jobs":
+                self._job_recorded(name, self.jobs[name], msgspec.msgpack.decode(value, type=records.JobRecord))
+            elif folder == "seats":
+                self._seats_recorded(self.jobs[name], msgspec.msgpack.decode(value, type=records.SeatsRecord))
+            elif key.startswith(pool.LAUNCHES):
+                self._tokens.add(name)
+            elif key.startswith(pool.MACHINES):
+                going = pool.decode(key, value, pool.Machine).state in (pool.State.RELEASING, pool.State.GONE)
+                demand(going or name not in self._releasing, "the release of %s was undone", name)
+                if going:
+                    self._releasing.add(name)
+        held = [job.seats[number] for job in self.jobs.values() for number in job.held]
+        for machine, count in Counter(seat.machine for seat in held if seat.role == "worker").items():
+            demand(count <= self.world.slots, "%s has %d workers on record", machine, count)
+        for seat in held:
+            demand(seat.lost or seat.machine not in self._releasing, "%s is released with a live seat", seat.machine)
+
+    def deleted(self, keys):
+        for name, job in self.jobs.items():
+            for ref in job.record.checkpoints[-1 if job.record.state in ENDED else 0 :] if job.record else ():
+                demand(job.damaged or set(keys).isdisjoint(job.needs[ref.key]), "%s loses checkpoint %s", name, ref)
+
+    def look_for_leaks(self):
+        """Called every second."""
+        world, now = self.world, self.kernel.now
+        leader = world.records.holder
+        led = leader and leader.running and (leader.host, "cloud") not in self.kernel.cuts
+        for id in world.cloud.running_machines():
+            agent, token = world.cloud.agents.get(id), world.cloud.books.machines[id].token
+            known = pool.MACHINES + id in world.records.data or pool.LAUNCHES + token in world.records.data
+            if (led and known) or (agent and self._serves(agent)):
+                self._cared_at[id] = now
+            elif not world.cloud.running or not world.reaper.running or (agent and not agent.running):
+                self._cared_at[id] += 1.0  # those who could end it are out of action
+            demand(now - self._cared_at[id] <= LEAK_S, "%s has leaked for %g s", id, LEAK_S)
+
+    def conclude(self):
+        for name, spec in self.world.client.jobs.items():
+            job = self.jobs[name]
+            if job.record.state == "cancelled":
+                demand("cancel" in job.asked, "%s was cancelled unasked", name)
+                continue
+            shelf, final, right = Shelf(self._blobs, name), job.record.checkpoints[-1], reference(**spec.params)
+            demand(final.final and final.iteration == right.iterations, "%s ended at %s", name, final)
+            demand(values.loads(shelf.result(final)) == right.result, "%s has the wrong result", name)
+            published = [(one.iteration, one.block, values.loads(one.value)) for one in shelf.outputs(final)]
+            emitted = [(one.iteration, one.block, one.value) for one in right.outputs]
+            demand(published == emitted, "%s published the wrong output", name)
+        demand(self.jobs.keys() == self.world.client.jobs.keys(), "the jobs are not those submitted")
+
+    def _serves(self, agent):
+        terms = {(seat.order.job, seat.order.term) for seat in agent.seats}
+        return any(
+            seat.order.role == "coordinator" and (seat.order.job, seat.order.term) in terms
+            for other in self.world.cloud.agents.values()
+            for seat in other.seats
+        )
+
+    def _hear_seat(self, job, term, seat, source, event, facts):
+        order, iteration = source.order, facts.get("iteration")
+        match event:
+            case "computed":
+                epoch, blocks = term.computed.setdefault(iteration, (facts["epoch"], set()))
+                demand(epoch == facts["epoch"], "iteration %d runs under two epochs", iteration)
+                demand(blocks.isdisjoint(seat.blocks), "a block is computed twice in iteration %d", iteration)
+                blocks.update(seat.blocks)
+            case "iteration":
+                count = len(term.computed[iteration][1])
+                demand(count == len(term.epochs[0]), "iteration %d ends with %d blocks done", iteration, count)
+            case "epoch":
+                demand(facts["number"] not in term.epochs, "epoch %d is named twice", facts["number"])
+                begins = -1 if term.restore is None else term.restore
+                demand(term.epochs or facts["first"] == begins, "a term does not begin where it was recorded to")
+                term.epochs[facts["number"]], seat.in_charge = facts["owners"], True
+                for number in term.preparing:
+                    job.seats[number].vital = True
+            case "enter":
+                named = [block for block, owner in enumerate(term.epochs[facts["epoch"]]) if owner == order.seat]
+                demand(facts["blocks"] == named, "seat %d has its own idea of epoch %d", order.seat, facts["epoch"])
+                seat.blocks = named
+            case "prepare":
+                term.preparing = facts["seats"]
+            case "declined":
+                term.preparing = []
+            case "settled":
+                demand(facts["assignment"] not in term.settled, "assignment %d is settled twice", facts["assignment"])
+                term.settled.add(facts["assignment"])
+                seat.in_charge = True
+            case "succeeded":
+                seat.in_charge = False
+            case "gave":
+                seat.unacknowledged.update((iteration, block) for block in facts["blocks"])
+            case "acknowledged":
+                seat.unacknowledged.remove((iteration, facts["block"]))
+            case "copied":
+                seat.unsaved.add(iteration)
+            case "part":
+                job.seats[facts["seat"]].unsaved.remove(iteration)
+            case "started":
+                demand(not seat.started and seat.machine == source.host, "seat %d is started twice", order.seat)
+                workers = sum(other.order.role == "worker" for other in source.agent.seats)
+                demand(workers <= self.world.slots, "%s runs %d workers", source.host, workers)
+                seat.started = True
+            case "dismissed":
+                given_up = seat.lost or order.seat not in job.held or self._troubled(order.job, order.seat, seat)
+                demand(given_up, "seat %d of %s is ended while it is on record", order.seat, order.job)
+
+    def _hear_other(self, source, event, facts):
+        match event:
+            case "launch":
+                demand(facts["token"] in self._tokens, "launch %s is called before it is recorded", facts["token"])
+            case "terminate" if source is not self.world.reaper:
+                demand(self._releasing.issuperset(facts["machines"]), "%s: terminated, and not on record", facts)
+            case "requested":
+                self._cared_at[facts["machine"]] = self.kernel.now
+            case "powering off" if not self._serves(source):
+                self.excuse(source.host)
+            case "preempted":
+                self._preempted = True
+            case "assignment":
+                size, least = len(facts["workers"]), self.jobs[facts["job"]].record.limits.min_workers
+                kept = self._preempted or size >= min(facts["before"], facts["wanted"])
+                demand(size >= least and kept, "%s is made smaller than it wants to be", facts["job"])
+            case "asking" if facts["verb"] in ("cancel", "suspend"):
+                self.jobs[facts["args"][0]].asked.add(facts["verb"])
+            case "request" if not facts["action"].startswith("drain"):
+                demand(facts["key"] not in self._keys, "%s takes effect twice", facts["key"])
+                self._keys.add(facts["key"])
+            case "answered":
+                self._answered(facts["key"], facts["verb"], facts["answer"])
+
+    def _answered(self, key, verb, answer):
+        if isinstance(answer, Exception) or verb == "drain":
+            return
+        data = self.world.records.data
+        stored = f"keys/{key}" in data or any(k.startswith("specs/") and key.encode() in data[k] for k in data)
+        demand(stored, "%s is confirmed, and not on record", key)
+        if isinstance(answer, ScaleStatus) and answer.state != "queued":
+            demand(self._fates.setdefault(key, answer.state) == answer.state, "%s has two fates", key)
+
+    def _job_recorded(self, name, job, new):
+        old, job.record = job.record, new
+        job.terms.setdefault(new.term, Term(new.restore and new.restore.iteration))
+        demand(new.state != "failed", "%s failed: %s", name, new.error)
+        if new.request != job.requests[-1]:
+            demand(new.request not in job.requests, "%s takes effect twice", new.request)
+            job.requests.append(new.request)
+        if old is None:
+            return
+        demand(old.state not in ENDED or new.state == old.state, "%s had ended, and is now %s", name, new.state)
+        demand(new.term >= old.term and (new.saved or 0) >= (old.saved or 0), "%s is wound back", name)
+        for ref in new.checkpoints:
+            if ref.key not in job.needs:
+                demand(ref.term == old.term, "term %d of %s saves in term %d", ref.term, name, old.term)
+                self._check_saved(name, job, ref)
+        if new.term == old.term:
+            return
+        restored = new.restore and new.restore.iteration
+        demand(job.damaged or restored == new.saved, "%s saved %s, and goes back to %s", name, new.saved, restored)
+        seats = [(number, seat) for number, seat in job.seats.items() if seat.term == old.term and seat.vital]
+        excused = any(self._troubled(name, number, seat) for number, seat in seats) or (job.damaged and old.restore)
+        suspended = "suspend" in job.asked and new.rollbacks == old.rollbacks and new.fruitless <= old.fruitless
+        demand(excused or suspended, "term %d of %s ends, and no fault excuses it", old.term, name)
+
+    def _check_saved(self, name, job, ref):
+        job.needs[ref.key] = [ref.key]
+        if job.damaged and ref.key not in self._blobs.objects:
+            return  # a term that knew nothing of the damage may sweep what its successors save again
+        manifest, blocks = Shelf(self._blobs, name).manifest(ref), self.world.client.jobs[name].blocks
+        job.needs[ref.key] += [extent.key for extent in manifest.extents]
+        demand(job.damaged or all(key in self._blobs.objects for key in job.needs[ref.key]), "%s is not whole", ref)
+        demand(manifest.digest == reference(blocks=blocks, iterations=ref.iteration).digest, "%s has wrong bits", ref)
+
+    def _seats_recorded(self, job, new):
+        record, now = job.record, self.kernel.now
+        founding = all(seat.term != record.term for seat in job.seats.values())
+        for number, stored in new.seats.items():
+            demand(number in job.held or number not in job.seats, "seat %d is used again", number)
+            seat = job.seats.setdefault(number, Seat(record.term, stored.machine, stored.role, now, founding))
+            demand(seat.term == record.term, "seat %d outlives its term", number)
+            seat.lost = stored.lost is not None
+        for number in set(job.held).difference(new.seats):
+            seat = job.seats[number]
+            seat.until = now
+            if seat.term == record.term and record.state not in ENDED:
+                named = number in next(reversed(job.terms[seat.term].epochs.values()), ())
+                needed = named or seat.blocks or seat.unacknowledged or seat.unsaved or seat.in_charge
+                demand(not needed, "seat %d is freed too soon: %s", number, seat)
+        job.held = list(new.seats)
+
+    def _troubled(self, name, number, seat):
+        spans = [*self._troubles[seat.machine], *self._troubles[name, number]]
+        since = seat.since - LINGERS_S
+        return sum(end - start for start, end in spans if start <= seat.until and end >= since) > HARMLESS_S

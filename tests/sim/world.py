@@ -1,0 +1,123 @@
+"""A whole deployment in virtual time: every part's real state machine, under one seed."""
+
+import itertools
+from collections import Counter
+from contextlib import ExitStack, contextmanager
+from types import SimpleNamespace
+from unittest.mock import patch
+
+from ebbtide.control.core import outbox
+from ebbtide.control.core.controller import Setup
+from ebbtide.control.settings import PoolSettings
+from ebbtide.net.identity import Identity
+from ebbtide.pool.machines import LAUNCHES, MACHINES
+from ebbtide.protocol.api import ENDED
+from ebbtide.runtime.actions import Note
+from ebbtide.runtime.coordinator import saving, waves
+from ebbtide.store import checkpoint
+from ebbtide.store.blobs import DirectorySpec
+from tests.sim.aims import Aims
+from tests.sim.clients import Client
+from tests.sim.cloud import Cloud, Reaper
+from tests.sim.controllers import ControllerProcess
+from tests.sim.faults import Faults
+from tests.sim.judge import Judge, demand
+from tests.sim.kernel import Kernel
+from tests.sim.records import RecordStore
+from tests.sim.seats import Ground, SeatShell
+
+BEGINNING = 1_000_000.0
+BOOT_S = 2.0, 8.0  # policy seconds
+PATIENCE_S = 600.0  # from the healing of the last fault to the end of everything
+
+
+class World:
+    def __init__(self, seed, speed=4.0, slots=3, quota=6, controllers=2):
+        self.seed, self.slots = seed, slots
+        self.kernel = Kernel(seed)
+        self.kernel.now = BEGINNING
+        self.numbers = itertools.count(1)
+        self.story = []
+        self.marks = Counter()
+        self.noise = 0.0  # the share of control messages that are lost, late or repeated
+        pool = PoolSettings(slots, quota, boot_s=BOOT_S[1] + 2)
+        self.setup = Setup(lambda name: Identity(name, "", "", "", ""), DirectorySpec("/nowhere"), pool, speed=speed)
+        self.ground = Ground(self.kernel)
+        self.judge, self.faults, self.aims = Judge(self), Faults(self), Aims(self)
+        self.ground.watchers.append(self._watch)
+        self.ground.blobs.on_delete = self.judge.deleted
+        self.records, self.cloud, self.client = RecordStore(self), Cloud(self, BOOT_S), Client(self)
+        self.reaper = Reaper(self)
+        self.controllers = [ControllerProcess(self, f"controller-{number}") for number in range(controllers)]
+
+    @contextmanager
+    def running(self, in_waves=False, large_parts=False, small_commits=False):
+        """Takes the nonces from the seed, and may lower three limits of size so that small jobs meet them."""
+        with ExitStack() as stack:
+            nonces = SimpleNamespace(token_hex=lambda _: f"{next(self.numbers):x}")
+            changes = [(checkpoint, "secrets", nonces)]
+            changes += [(waves, "LOCAL_BYTES_PER_S", 300), (waves, "REMOTE_BYTES_PER_S", 300)] * in_waves
+            changes += [(saving, "INLINE_BYTES", 0)] * large_parts
+            changes += [(outbox, "MAX_STEP_WRITES", 1)] * small_commits
+            for change in changes:
+                stack.enter_context(patch.object(*change))
+            yield self
+
+    def tell(self, source, event, facts):
+        self.story.append((self.kernel.now, source, event, facts))
+        self.judge.hear(source, event, facts)
+        self.aims.see_event(source, event, facts)
+
+    def told(self, event):
+        return [facts for _, _, name, facts in self.story if name == event]
+
+    def lines(self):
+        for at, source, event, facts in self.story:
+            who = getattr(source, "host", "")
+            if isinstance(source, SeatShell):
+                order = source.order
+                who += f" {order.job} term {order.term} {order.role} {order.seat}"
+            yield f"{at - BEGINNING:8.3f} {who}: {event} " + " ".join(f"{k}={v!r}" for k, v in facts.items())
+
+    def seats(self, job=None):
+        seats = [seat for agent in self.cloud.agents.values() for seat in agent.seats]
+        return [seat for seat in seats if job in (None, seat.order.job)]
+
+    def run(self, for_s):
+        for _ in range(round(for_s)):
+            self.kernel.run(1.0)
+            self.judge.look_for_leaks()
+
+    def until(self, done, within_s=PATIENCE_S):
+        """Stops at the very event that makes it true."""
+        for _ in range(round(within_s)):
+            if self.kernel.run(1.0, done):
+                return
+            self.judge.look_for_leaks()
+        demand(False, "it did not happen within %g s", within_s)
+
+    def finish(self):
+        """Every job must end with the right answer, and leave no machine."""
+        began = self.kernel.now
+        while undone := self._undone():
+            demand(self.kernel.now < max(began, self.faults.healed_at) + PATIENCE_S, "no progress: %s", undone)
+            self.run(1)
+        self.judge.conclude()
+
+    def _undone(self):
+        if not self.client.idle:
+            return "a request has no answer"
+        for name in self.client.jobs:
+            record = self.judge.jobs[name].record
+            if record.state not in ENDED or not record.archive:
+                return f"{name} is {record.state}"
+        if self.cloud.books.held or self.cloud.changes_on_their_way:
+            return "machines are left"
+        if any(key.startswith((MACHINES, LAUNCHES)) for key in self.records.data):
+            return "the ledger is not empty"
+        return None
+
+    def _watch(self, seat, action):
+        if type(action) is Note:
+            self.tell(seat, action.event, action.facts)
+        self.aims.see_action(seat, action)
