@@ -6,6 +6,7 @@ import signal
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -15,31 +16,24 @@ from ebbtide.cli import output
 from ebbtide.cli.options import Number, json_option
 
 if TYPE_CHECKING:
-    from ebbtide.cli.demo_run import Findings, Plan, Run
+    from ebbtide.cli.demo_run import Findings, Plan, Run, Trial
 
 POLL_S = 0.25
 
 
 @click.command()
 @click.option(
-    "--seconds", type=Number(min=2, max=3600), default=80, show_default=True, help="About how long to compute."
+    "--seconds", type=Number(min=2, max=3600), default=84, show_default=True, help="About how long to compute."
 )
 @click.option("--cores", type=click.IntRange(min=2), help="How many to use. [default: three in four, from 2 to 24]")
 @json_option
 def demo(seconds: float, cores: int | None, as_json: bool) -> None:
     """Watch real solvers grow and shrink, in about two minutes, and see what it saves."""
-    from ebbtide.cli import demo_run
-
     # The cluster's services outlive their starter, so every way of ending must unwind as Ctrl-C does.
     for number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, signal.default_int_handler)
     began = time.monotonic()
-    plan = demo_run.make_plan(cores or max(2, min(len(os.sched_getaffinity(0)) * 3 // 4, 24)), seconds)
-    output.remark(plan.introduction())
-    if (load := os.getloadavg()[0]) > (os.cpu_count() or 1) / 2:
-        output.remark(f"This host is busy (load average {load:.0f}), which will blur the times and the bills.")
-    rounds = [["adaptive", "fixed"]] if plan.together else [["adaptive"], ["fixed"]]
-    findings = demo_run.judge(*(run for policies in rounds for run in _run(plan, policies)))
+    findings = _measure(cores or max(2, min(len(os.sched_getaffinity(0)) * 3 // 4, 24)), seconds)
     if as_json:
         output.print_json(findings)
     else:
@@ -51,27 +45,44 @@ def demo(seconds: float, cores: int | None, as_json: bool) -> None:
     sys.exit(0 if all(job.same_bits and job.accurate for job in findings.jobs) else 1)
 
 
-def _run(plan: "Plan", policies: list[str]) -> "list[Run]":
-    from ebbtide.cli.demo_run import Trial
+def _measure(cores: int, seconds: float) -> "Findings":
+    from ebbtide.cli import demo_run
     from ebbtide.cli.demo_view import View
+    from ebbtide.cli.progress import Bar
     from ebbtide.cluster.cluster import up
 
+    pilot = demo_run.make_plan(cores, {})
+    output.remark(pilot.introduction())
+    if (load := os.getloadavg()[0]) > (os.cpu_count() or 1) / 2:
+        output.remark(f"This host is busy (load average {load:.0f}), which will blur the times and the bills.")
+    rounds = [["adaptive", "fixed"]] if pilot.together else [["adaptive"], ["fixed"]]
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="ebbtide-demo-")))
-        clusters = [stack.enter_context(up(plan.cluster(folder / policy))) for policy in policies]
-        clients = [stack.enter_context(cluster.client()) for cluster in clusters]
-        output.remark(f"\nLive page: {clients[0].dashboard_url()}")
-        trials = [
-            Trial(cluster, client, plan, policy)
-            for cluster, client, policy in zip(clusters, clients, policies, strict=True)
-        ]
-        with View(plan, trials) as view:
-            while not all(trial.over for trial in trials):
-                time.sleep(POLL_S)
-                for trial in trials:
-                    trial.look()
-                view.show()
-        return [trial.finish() for trial in trials]
+
+        def begin(plan: "Plan", policies: list[str]) -> "list[Trial]":
+            return [demo_run.Trial(*site, plan, policy) for site, policy in zip(sites, policies, strict=True)]
+
+        with Bar("Starting") as bar:
+            clusters = [stack.enter_context(up(pilot.cluster(folder / name), bar.show)) for name in rounds[0]]
+            sites = [(cluster, stack.enter_context(cluster.client())) for cluster in clusters]
+            bar.say(f"Live page: {sites[0][1].dashboard_url()}")
+            timed = _follow(begin(pilot, ["fixed"] * len(sites)), lambda: bar.show("timing the solvers on this host"))
+        plan = demo_run.make_plan(cores, demo_run.iterations_for(timed[0], seconds / len(rounds)))
+        runs = []
+        for policies in rounds:
+            trials = begin(plan, policies)
+            with View(plan, trials) as view:
+                runs += _follow(trials, view.show)
+    return demo_run.judge(*runs)
+
+
+def _follow(trials: "list[Trial]", show: Callable[[], None]) -> "list[Run]":
+    while not all(trial.over for trial in trials):
+        time.sleep(POLL_S)
+        for trial in trials:
+            trial.look()
+        show()
+    return [trial.finish() for trial in trials]
 
 
 def _print(findings: "Findings") -> None:

@@ -2,30 +2,28 @@
 
 import asyncio
 import math
-import time
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
 from msgspec import Struct
 
-import ebbtide
 from ebbtide.client import Client, ClientError
 from ebbtide.cloud.simulated.client import SimulatedProvider
 from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.cluster.cluster import Cluster
 from ebbtide.cluster.config import CloudConfig, ClusterConfig
-from ebbtide.examples.integrate import Integrate
-from ebbtide.examples.relax import Relax
 from ebbtide.protocol import api
 from ebbtide.replay.findings import bill
 
-SPEED = 60.0
-BLOCKS_PER_WORKER = 8
-BLOCK_SIDE = 192  # cells: enough that arithmetic, not messages, takes most of an iteration
-SWEEPS = 16
+SPEED = 100.0
+BLOCKS_PER_WORKER = 4
+BLOCK_SIDE = 300  # cells: enough that arithmetic, not messages, takes most of an iteration
+SWEEPS = 40
+CASES_PER_BLOCK = 6
 WAVES = 2
-BUSY_SHARE = 0.85  # roughly, the busiest worker's mean iteration over that of one whose blocks are all active
-CALIBRATE_S = 0.5
+SHARPNESS = 24
+PILOT_ITERATIONS = 20
 TOLERANCE = 1e-4
 SIDE_BY_SIDE_CORES = 10
 
@@ -36,7 +34,6 @@ class Solver(Struct, frozen=True):
     target: str
     params: dict[str, Any]
     workers: int
-    max_workers: int
     iterations: int  # about
     error_key: str  # the part of its result that says how far it is from the true answer
 
@@ -99,62 +96,59 @@ class Findings(Struct, frozen=True):
     fixed_machine_minutes: int
 
 
-def make_plan(cores: int, seconds: float) -> Plan:
+def make_plan(cores: int, iterations: Mapping[str, int]) -> Plan:
     """Never more workers than cores, or the timings would be those of the scheduler."""
     together = cores >= SIDE_BY_SIDE_CORES
-    workers, seconds = (cores // 2, seconds) if together else (cores, seconds / 2)
+    workers = cores // 2 if together else cores
     for_sweep = workers // 4 if workers >= 8 else 0
-    solvers = [_relaxation(workers - for_sweep, seconds)]
+    solvers = [_relaxation(workers - for_sweep, iterations.get("relax", PILOT_ITERATIONS))]
     if for_sweep:
-        solvers.append(_sweep(for_sweep, seconds))
+        solvers.append(_sweep(for_sweep, iterations.get("integrate", PILOT_ITERATIONS)))
     return Plan(solvers, max(1, workers // 6), together)
 
 
-def _iteration_s(job: ebbtide.Job, iterations: int) -> float:
-    """On the wall clock, and for long enough to include whatever share of it other processes take."""
-    began, done = time.perf_counter(), 0
-    while (taken_s := time.perf_counter() - began) < CALIBRATE_S:
-        done += ebbtide.run(job, iterations).iterations
-    return taken_s / done
+def iterations_for(pilot: Run, seconds: float) -> dict[str, int]:
+    """From a short run of the real thing: timing one block alone missed by up to three times on a busy host."""
+    return {
+        outcome.solver.name: max(PILOT_ITERATIONS, round(seconds * outcome.status.iteration / outcome.time_s))
+        for outcome in pilot.outcomes
+    }
 
 
-def _relaxation(workers: int, seconds: float) -> Solver:
-    block_s = _iteration_s(Relax(BLOCK_SIDE, blocks=1, sweeps=SWEEPS), 5)
+def _relaxation(workers: int, moves: int) -> Solver:
     blocks = workers * BLOCKS_PER_WORKER
-    moves = max(10, round(seconds / (block_s * BLOCKS_PER_WORKER * BUSY_SHARE)))
     size = round(BLOCK_SIDE * math.sqrt(blocks))
-    waves = WAVES if workers >= 4 else 1  # with few workers, a swell has to last for a change of size to repay it
-    params = {"size": size, "blocks": blocks, "moves": moves, "waves": waves, "sharpness": 6, "sweeps": SWEEPS}
+    waves = WAVES if workers >= 4 else 1  # with few workers, a lull has to last for a smaller size to repay it
+    shape = {"moves": moves, "waves": waves, "sharpness": SHARPNESS, "sweeps": SWEEPS, "tolerance": TOLERANCE}
     about = f"red-black relaxation on {size} x {size} cells; its active region moves, swells and shrinks"
-    target = "ebbtide.examples.relax:Relax"
-    return Solver("relax", about, target, {**params, "tolerance": TOLERANCE}, workers, workers, moves, "residual")
+    params = {"size": size, "blocks": blocks, **shape}
+    return Solver("relax", about, "ebbtide.examples.relax:Relax", params, workers, moves, "residual")
 
 
-def _sweep(workers: int, seconds: float) -> Solver:
-    shape: dict[str, Any] = {"frequency": 200.0, "swing": 60.0}
-    block_s = _iteration_s(Integrate(cases=2, blocks=1, period=6, **shape), 6)
+def _sweep(workers: int, iterations: int) -> Solver:
     blocks = workers * BLOCKS_PER_WORKER
-    iterations = max(10, round(seconds / (block_s * BLOCKS_PER_WORKER * 1.1)))
-    params = {"cases": 2 * blocks, "blocks": blocks, "iterations": iterations, "period": iterations // WAVES, **shape}
-    about = f"{2 * blocks} adaptive integrals an iteration; their work swings"
-    target = "ebbtide.examples.integrate:Integrate"
-    return Solver("integrate", about, target, params, workers, workers, iterations, "error")
+    cases = CASES_PER_BLOCK * blocks
+    params = {"cases": cases, "blocks": blocks, "iterations": iterations, "period": iterations // WAVES, "swing": 60}
+    about = f"{cases} adaptive integrals an iteration; their work swings, but is always evenly spread"
+    return Solver("integrate", about, "ebbtide.examples.integrate:Integrate", params, workers, iterations, "error")
 
 
 class Trial:
-    """The plan's solvers under one policy, on a cluster of its own. It runs from no machine to no machine, so that
+    """The plan's solvers under one policy, with a cluster to themselves. It runs from no machine to no machine, so that
     boots and started minutes are in its bill."""
 
     def __init__(self, cluster: Cluster, client: Client, plan: Plan, policy: str) -> None:
         self._cluster, self._client, self._plan = cluster, client, plan
         self.policy = policy
+        self._billed_before = _bill(cluster)
+        self._reckoned_before = client.fleet().machine_minutes
         self.jobs = [
             client.submit(
                 solver.target,
                 solver.params,
                 name=solver.name,
                 workers=solver.workers,
-                max_workers=solver.max_workers,
+                max_workers=solver.workers,
                 policy=policy,
             )
             for solver in plan.solvers
@@ -164,6 +158,10 @@ class Trial:
     @property
     def over(self) -> bool:
         return not self.fleet.machines and all(job.state == "completed" for job in self.jobs)
+
+    @property
+    def machine_minutes(self) -> float:
+        return self.fleet.machine_minutes - self._reckoned_before
 
     def look(self) -> None:
         self.jobs, self.fleet = [self._client.job(job.id) for job in self.jobs], self._client.fleet()
@@ -176,7 +174,7 @@ class Trial:
         for solver, job in zip(self._plan.solvers, self.jobs, strict=True):
             error = client.result(job.id)[solver.error_key]
             outcomes.append(Outcome(solver, job, client.answer(job.id).digest, error, client.resizes(job.id)))
-        return Run(outcomes, _bill(self._cluster))
+        return Run(outcomes, _bill(self._cluster) - self._billed_before)
 
 
 def _bill(cluster: Cluster) -> int:

@@ -54,7 +54,7 @@ class View:
             if job.workers:
                 trace += [job.workers] * (int(done * TRACE_CELLS) + 1 - len(trace))
                 trace[-1] = job.workers
-            heights = "".join(BARS[-(-workers * (len(BARS) - 1) // solver.max_workers)] for workers in trace)
+            heights = "".join(BARS[-(-workers * (len(BARS) - 1) // solver.workers)] for workers in trace)
             table.add_row(
                 f"  {job.name}",
                 ProgressBar(1.0, done, width=14, complete_style="cyan", finished_style="green"),
@@ -78,4 +78,4 @@ class View:
 def _pool(trial: Trial) -> str:
     fleet = trial.fleet
     booting = f" ({fleet.booting} booting)" if fleet.booting else ""
-    return f"{output.count(fleet.machines, 'machine')}{booting}, {fleet.machine_minutes:.0f} machine-minutes so far"
+    return f"{output.count(fleet.machines, 'machine')}{booting}, {trial.machine_minutes:.0f} machine-minutes so far"

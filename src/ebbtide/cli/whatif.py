@@ -82,6 +82,8 @@ def _failures(report: Report) -> Iterator[str]:
             yield f"{job.name} gave a wrong answer"
     if report.machines_left:
         yield f"{output.count(report.machines_left, 'machine')} left running"
+    if report.audit_ok is False:
+        yield from (f"audit: {complaint}" for complaint in report.details["audit"]["complaints"])
 
 
 def _show(workload: workloads.Workload, found: Sequence[Report], page: Path | None, *, table: bool) -> None:

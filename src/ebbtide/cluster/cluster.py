@@ -15,7 +15,7 @@ from ebbtide.client.access import read_access
 from ebbtide.client.calls import PATIENCE_S
 from ebbtide.cloud.spec import ProviderSpec
 from ebbtide.cluster.config import ClusterConfig, anchored, check
-from ebbtide.cluster.deployment import Deployment, plan_deployment, read_deployment
+from ebbtide.cluster.deployment import Deployment, first_port, plan_deployment, read_deployment
 from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.services import SETTINGS, Kind, Service, find_service, list_services, locked
 from ebbtide.cluster.shutdown import Shutdown, shut_down
@@ -192,17 +192,19 @@ def configure(config: ClusterConfig) -> Cluster:
 
 def up(config: ClusterConfig, report: Report = _quiet) -> Cluster:
     """Starts a deployment on this host, or whichever of its services have stopped."""
-    ports_are_ours = config.first_port is None and read_deployment(Path(config.directory).expanduser()) is None
-    tries_left = PORT_TRIES if ports_are_ours else 1
+    new = read_deployment(Path(config.directory).expanduser()) is None
+    tries_left = PORT_TRIES if first_port(config) is None else 1
     while True:
         cluster = configure(config)
         try:
             return _start(cluster, report)
         except ClusterError as error:
+            if not new or cluster.config.spread:
+                raise
             # A port that was free when chosen may be taken before its service binds it. Nothing is stored yet.
             tries_left -= 1
             if not tries_left or "address already in use" not in str(error).lower():
-                raise
+                raise ClusterError(f"{error}. To start afresh with other settings: ebbtide down --erase") from None
             cluster.down(erase=True)
 
 
@@ -220,6 +222,8 @@ def _start(cluster: Cluster, report: Report) -> Cluster:
 
 def attach(directory: Path | str) -> Cluster:
     """A deployment that already exists, whether its services run here, elsewhere or not at all."""
+    if Path(directory).is_file():
+        raise ClusterError(f"this needs the cluster's whole directory, and {directory} is a file")
     deployment = read_deployment(Path(directory))
     if deployment is None:
         raise ClusterError(f"no cluster at {directory}; start one with `ebbtide up`, or name one with --cluster")

@@ -11,6 +11,7 @@ from ebbtide.cloud.spec import Ec2Spec
 from ebbtide.cluster.errors import ConfigError
 from ebbtide.cluster.tomlfile import read_toml
 from ebbtide.control.settings import Tuning
+from ebbtide.net.sockets import is_loopback
 
 LOOPBACK = "127.0.0.1"
 STORE_MEMBERS = 3
@@ -83,10 +84,6 @@ class ClusterConfig(Struct, frozen=True):
     def spread(self) -> bool:
         """Whether its services are reached over a network."""
         return not is_loopback(self.cloud.host)
-
-
-def is_loopback(host: str) -> bool:
-    return host == "localhost" or (is_ip(host) and ipaddress.ip_address(host).is_loopback)
 
 
 def is_ip(host: str) -> bool:

@@ -10,7 +10,7 @@ from ebbtide.client.access import ACCESS_FILE, Access
 from ebbtide.cloud import reaper
 from ebbtide.cloud.simulated import settings as simulated
 from ebbtide.cloud.spec import ProviderSpec, SimulatedSpec
-from ebbtide.cluster.config import ClusterConfig, is_ip, is_loopback
+from ebbtide.cluster.config import ClusterConfig, is_ip
 from ebbtide.cluster.deployment import (
     AUTHORITY,
     CA_FILE,
@@ -25,7 +25,7 @@ from ebbtide.cluster.services import MANIFEST, SERVICES, SETTINGS, Kind, Manifes
 from ebbtide.cluster.systemd import unit_file
 from ebbtide.control import settings as control
 from ebbtide.net.authority import Authority
-from ebbtide.net.sockets import join_address
+from ebbtide.net.sockets import is_loopback, join_address
 from ebbtide.store import disk
 from ebbtide.store.blobs import BlobsSpec, DirectorySpec, S3Spec
 from ebbtide.store.records import EtcdSpec, RecordsSpec, SqliteSpec
