@@ -100,7 +100,7 @@ class Adaptive:
         if slack_s < sizes.reserves_s[here] + MARGIN_S and load.work_s > CLIFF * work_s:
             work_s = load.work_s  # there is no time to let the average catch up
         self._reprice(situation, sizes, work_s, slack_s - float(sizes.reserves_s[here]))
-        loads = sizes.loads(work_s)
+        loads = sizes.times_s(work_s) / sizes.allowed_s(work_s)
         now = float(loads[here])
         danger, grow, shrink, gains = self._thresholds(load, situation, sizes, loads, slack_s, still_s)
         upper, lower = min(danger, float(grow.min())), float(shrink.max())
@@ -133,7 +133,7 @@ class Adaptive:
         self._priced = (situation.now, work_s)
         works_s, counts = self._outlook.levels()
         horizon_s = SPEND_S + SPEND_AGE * situation.elapsed_s if spare_s > 0 else CATCH_UP_S
-        self._price = price_for(situation.limits.stretch * (1 + spare_s / horizon_s), sizes, works_s, counts)
+        self._price = price_for(1 + spare_s / horizon_s, sizes, works_s, counts)
 
     def _thresholds(
         self, load: Load, situation: Situation, sizes: Sizes, loads: Floats, slack_s: float, still_s: float

@@ -188,14 +188,12 @@ class Gauge:
         before, self._before = (self._before, None) if usable else (None, self._before)
         if before is not None:
             left = layout.changed_machine(before)
-            changed = books.machines.compare_leavers(
-                seen.times, weights.mean, weights.noise, left, before.hosts, before.names
-            )
+            changed = books.machines.compare_leavers(seen.times, weights, left, before.hosts, before.names)
         if changed:
             self._window.clear()
         elif len(layout.names) > 1:
             if before is not None or self._share.surprised_by(seen.busiest_s / seen.work_s):
-                changed = books.machines.compare(seen.times, weights.mean, weights.noise, layout.hosts, layout.names)
+                changed = books.machines.compare(seen.times, 1, weights, layout.hosts, layout.names)
         elif books.serial_s.surprised_by(seen.serial_s) and books.serial_s.spread < STEADY * books.serial_s.mean:
             usual_work_s, usual_serial_s = map(statistics.median, zip(*books.recent, strict=True))
             ratios = (seen.serial_s + TINY_S) / (usual_serial_s + TINY_S), seen.work_s / self._crowded / usual_work_s
@@ -252,13 +250,13 @@ class Gauge:
         window = np.array(self._window, dtype=np.float64) + TINY_S / self._blocks
         self._window.clear()
         self._alert = False
-        if weights.seen and len(layout.names) > 1:
-            # A mild slowdown hides in one iteration's noise, but not in several.
-            noise = weights.noise / math.sqrt(len(window))
-            if books.machines.compare(window.sum(axis=0), weights.mean, noise, layout.hosts, layout.names):
-                self._recalibrate()
-                self._look = True
-                return
+        # A mild slowdown hides in one sample's noise, but not in several.
+        if weights.seen and books.machines.compare(
+            window.sum(axis=0), len(window), weights, layout.hosts, layout.names
+        ):
+            self._recalibrate()
+            self._look = True
+            return
         weights.learn(window)
         if self._forecast.is_stale(weights):
             self._recalibrate()

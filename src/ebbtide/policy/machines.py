@@ -11,11 +11,13 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
+from ebbtide.policy.weights import Weights
+
 Floats = NDArray[np.floating]
 Indices = NDArray[np.int64]
 
 LEAST_SHIFT = math.log(1.12)
-SHIFT_SIGMAS = 6.0
+SHIFT_SIGMAS = 5.0
 LEAST_BLOCKS = 3
 CANARY_SHIFT = math.log(1.3)
 WORTH_LEAVING = 1.5
@@ -31,27 +33,27 @@ class Machines:
     def worth_leaving(self, names: Sequence[str]) -> list[str]:
         return [name for name, factor in self.slowness.items() if factor >= WORTH_LEAVING and name in names]
 
-    def compare(self, times: Floats, weights: Floats, noise: float, hosts: Indices, names: Sequence[str]) -> bool:
+    def compare(self, times: Floats, samples: int, weights: Weights, hosts: Indices, names: Sequence[str]) -> bool:
         """Holds each machine's blocks against the other machines'. True if it has changed its mind about one.
 
-        `times` are already divided by the present factors, and `hosts` index `names`.
+        `times` are sums of `samples`, already divided by the present factors. `hosts` index `names`.
         """
-        expected = np.bincount(hosts, weights)
+        expected = np.bincount(hosts, weights.mean)
         used = expected > 0
         ratios = np.bincount(hosts, times)[used] / expected[used]
         if ratios.max() < ratios.min() * math.exp(LEAST_SHIFT):
             return False
-        surprise = np.log(times / weights + 1e-12)
+        surprise = np.log(times / weights.mean + 1e-12)
         groups = {host: surprise[hosts == host] for host in np.flatnonzero(used).tolist()}
         middles = {host: _quartiles(group)[1] for host, group in groups.items()}
         sound = [host for host in groups if names[host] not in self.slowness] or list(groups)
         # Of two candidates the faster sets the standard: that errs towards less slack.
-        standard = sorted(middles[host] for host in sound)[(len(sound) - 1) // 2]
-        shifts = [self._scale(names[host], _shift(group, standard, noise)) for host, group in groups.items()]
+        standard = groups[sorted(sound, key=middles.__getitem__)[(len(sound) - 1) // 2]]
+        shifts = [self._scale(names[host], _shift(group, standard, samples, weights)) for host, group in groups.items()]
         return any(shift != 1 for shift in shifts)
 
     def compare_leavers(
-        self, times: Floats, weights: Floats, noise: float, left: NDArray[np.bool_], was: Indices, names: Sequence[str]
+        self, times: Floats, weights: Weights, left: NDArray[np.bool_], was: Indices, names: Sequence[str]
     ) -> bool:
         """Holds the blocks that `left` a machine against those that stayed put, and corrects `weights` in place.
 
@@ -59,12 +61,12 @@ class Machines:
         """
         if left.sum() < LEAST_BLOCKS or (~left).sum() < LEAST_BLOCKS:
             return False
-        surprise = np.log(times / weights + 1e-12)
-        standard, changed = _quartiles(surprise[~left])[1], False
+        surprise = np.log(times / weights.mean + 1e-12)
+        standard, changed = surprise[~left], False
         for host in np.unique(was[left]).tolist():
-            factor = self._scale(names[host], -_shift(surprise[left & (was == host)], standard, noise))
+            factor = self._scale(names[host], -_shift(surprise[left & (was == host)], standard, 1, weights))
             if factor != 1:
-                weights[was == host] /= factor
+                weights.mean[was == host] /= factor
                 changed = True
         return changed
 
@@ -91,12 +93,15 @@ def _quartiles(values: Floats) -> tuple[float, float, float]:
     return ordered[last // 4], (ordered[last // 2] + ordered[(last + 1) // 2]) / 2, ordered[last - last // 4]
 
 
-def _shift(surprises: Floats, standard: float, noise: float) -> float:
+def _shift(surprises: Floats, standard: Floats, samples: int, weights: Weights) -> float:
     """How far a group of blocks has moved as one; 0 if noise could explain it, or if only some of them have."""
-    if len(surprises) < LEAST_BLOCKS:
+    if min(len(surprises), len(standard)) < LEAST_BLOCKS:
         return 0.0
     low, middle, high = _quartiles(surprises)
-    shift = middle - standard
-    clear = abs(shift) > max(LEAST_SHIFT, SHIFT_SIGMAS * 1.25 * noise / math.sqrt(len(surprises)))
+    shift = middle - _quartiles(standard)[1]
+    noise = math.hypot(weights.noise / math.sqrt(samples), weights.error)
+    chance = SHIFT_SIGMAS * 1.25 * noise * math.sqrt(1 / len(surprises) + 1 / len(standard))
+    # Blocks are placed by their estimated weights, so the errors of those that travel together do not cancel.
+    clear = abs(shift) > max(LEAST_SHIFT, chance + 2 * weights.error)
     alike = high - low < 2.5 * noise + abs(shift) / 4
     return float(shift) if clear and alike else 0.0

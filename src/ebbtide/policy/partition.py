@@ -19,7 +19,9 @@ Floats = NDArray[np.float64]
 Owners = NDArray[np.int32]
 
 NOBODY = -1
-ROUNDS = 5
+# What each round sheds first, and whether heavy blocks may push light ones aside. That takes more moves, so it waits.
+ROUNDS = (("heavy", False), ("light", False), ("heavy", True), ("light", False), ("heavy", False), ("light", False))
+LIGHT = 0.7  # of a block's weight: what it may push aside
 WEIGHT_CLASS = 0.08  # blocks whose costs differ by less than about this are interchangeable
 WORTH_A_MOVE = 0.3  # of its own weight: how much sooner another worker must finish, for a block to leave its owner
 WORTH_A_ROUND = 0.002
@@ -71,14 +73,14 @@ def partition(weights: Floats, slowness: Floats, owners: Owners, neighbours: Nei
     best, best_time = owners, np.inf
     if owners.min() > NOBODY and np.bincount(owners, minlength=len(slowness)).all():
         best_time = _finish(weights, slowness, owners).max()
-    for attempt in range(ROUNDS):
-        loose = _shed(weights, classes, fair, owners, neighbours, lightest_first=attempt % 2 == 1)
-        dealt = _leave_none_empty(weights, _deal(weights, classes, slowness, owners, loose, neighbours), len(slowness))
-        unchanged, owners = np.array_equal(dealt, owners), dealt
+    for first, pushy in ROUNDS:
+        loose = _shed(weights, classes, fair, owners, neighbours, lightest_first=first == "light")
+        owners = _deal(weights, classes, slowness, owners, loose, neighbours, pushy)
+        owners = _leave_none_empty(weights, owners, len(slowness))
         time = _finish(weights, slowness, owners).max()
         if time < best_time * (1 - WORTH_A_ROUND):
             best, best_time = owners, time
-        if (unchanged and attempt) or best_time < fair[0] * slowness[0] + weights.min() * 0.999:
+        if best_time < max(fair[0] * slowness[0] + weights.min() * 0.999, weights.max() * 1.001):
             break
     return best
 
@@ -137,6 +139,7 @@ def _deal(
     before: Owners,
     loose: NDArray[np.bool_],
     neighbours: Neighbours,
+    pushy: bool,
 ) -> Owners:
     kept = np.where(loose, NOBODY, before)
     loads = np.bincount(kept + 1, weights, len(slowness) + 1)[1:].tolist()
@@ -147,7 +150,11 @@ def _deal(
     for kind in sorted(by_class, reverse=True):
         blocks = by_class[kind]
         weight = sum(costs[block] for block in blocks) / len(blocks)
-        quotas = _quotas(loads, slow, weight, len(blocks), Counter(homes[block] for block in blocks))
+        firm = loads
+        if pushy:
+            light = np.bincount(kept + 1, weights * (weights < LIGHT * weight), len(loads) + 1)[1:]
+            firm = (loads - 0.9 * light).tolist()  # the last tenth breaks ties
+        quotas = _quotas(firm, slow, weight, len(blocks), Counter(homes[block] for block in blocks))
         _choose(blocks, quotas, owners, homes, neighbours)
         for block in blocks:
             loads[owners[block]] += costs[block]

@@ -15,11 +15,11 @@ from ebbtide.policy.sizes import Sizes
 PRICES = np.geomspace(1e-3, 10, 24)  # in units of the fixed size
 
 
-def price_for(pace_s: float, sizes: Sizes, works_s: NDArray[np.float64], counts: NDArray[np.float64]) -> float:
-    """The price at which `counts` iterations of `works_s` would take `pace_s` for each second of shadow clock."""
+def price_for(load: float, sizes: Sizes, works_s: NDArray[np.float64], counts: NDArray[np.float64]) -> float:
+    """The price at which `counts` iterations of `works_s` would together run at `load`."""
     fixed = sizes.workers[sizes.fixed]
     times_s = sizes.times_s(works_s[:, None])
     best = ((sizes.workers + fixed * PRICES[:, None, None]) * times_s).argmin(axis=2)
-    paces_s = times_s[np.arange(len(works_s)), best] @ counts / (sizes.shadow_s(works_s) @ counts)
-    rising = np.arange(len(PRICES)) * 1e-9 - paces_s
-    return float(fixed) * math.exp(np.interp(-pace_s, rising, np.log(PRICES)))
+    loads = times_s[np.arange(len(works_s)), best] @ counts / (counts @ np.asarray(sizes.allowed_s(works_s)))
+    rising = np.arange(len(PRICES)) * 1e-9 - loads
+    return float(fixed) * math.exp(np.interp(-load, rising, np.log(PRICES)))

@@ -39,13 +39,9 @@ class Sizes:
         """An iteration's predicted time."""
         return self.overheads_s + self._load.serial_s + work_s * self.shares
 
-    def shadow_s(self, work_s: Floats) -> Floats:
-        return self._load.serial_s + self._load.credit_s + work_s * self._load.fixed_share
-
-    def loads(self, work_s: float) -> Floats:
-        """The time that an iteration would take, over the time that it may take."""
-        load = self._load
-        return self.times_s(work_s) / (self._stretch * (load.serial_s + load.credit_s + work_s * load.fixed_share))
+    def allowed_s(self, work_s: float | Floats) -> float | Floats:
+        """The time that an iteration may take."""
+        return self._stretch * (self._load.serial_s + self._load.credit_s + work_s * self._load.fixed_share)
 
 
 def smallest_size(load: Load, situation: Situation) -> int:

@@ -40,7 +40,7 @@ class Trial:
         grew = load.size > max(was, fixed) and gain_s > WORTH_JUDGING * before_s
         if grew and before_s - took_s < LEAST_HELP * gain_s:
             self._hold(max(was, fixed), f"growth did not help: {numbers}", elapsed_s)
-        elif took_s > MISS * predicted_s:
+        elif took_s > MISS * predicted_s and took_s > sizes.allowed_s(work_s):
             self._hold(fixed, f"back to fixed size: {numbers}", elapsed_s)
 
     def _hold(self, size: int, reason: str, elapsed_s: float) -> None:

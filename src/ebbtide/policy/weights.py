@@ -24,8 +24,13 @@ class Weights:
     noise: float = 0.0  # relative standard deviation of one block in one iteration
     seen: int = 0
 
-    def learn(self, window: Floats) -> bool:
-        """Takes [iteration, block] times, two iterations at least. True if some block's cost has jumped."""
+    @property
+    def error(self) -> float:
+        """The relative standard error of a steady block's mean."""
+        return self.noise * math.sqrt(1.6 / min(self.seen or 1, 2 * MEMORY))
+
+    def learn(self, window: Floats) -> None:
+        """Takes [iteration, block] times, two iterations at least."""
         count, blocks = window.shape
         parts = window * (blocks / window.sum(axis=1))[:, None]
         np.maximum(parts, LEAST_WEIGHT, out=parts)
@@ -37,7 +42,7 @@ class Weights:
         self.noise += (noise - self.noise) * max(count / self.seen, 0.1)
         if first:
             self.mean, self.samples = np.median(parts, axis=0), np.full(blocks, count / 1.6)
-            return True
+            return
 
         reach = math.exp(JUMP_SIGMAS * max(self.noise, LEAST_NOISE))
         ceiling, floor = self.mean * reach, self.mean / reach
@@ -49,7 +54,6 @@ class Weights:
         if len(jumped):
             self.mean[jumped] = (high[jumped] + low[jumped]) / 2
             self.samples[jumped] = 2
-        return bool(len(jumped))
 
     def settled(self) -> Floats:
         """The weights, with every difference that noise could explain taken out, so that nothing chases it."""
