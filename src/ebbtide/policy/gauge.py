@@ -9,6 +9,8 @@ import statistics
 from collections.abc import Mapping, Sequence
 
 import numpy as np
+import numpy.ma  # NumPy would load these two on first use, for tens of milliseconds, with every worker waiting
+import numpy.random
 from numpy.typing import NDArray
 
 from ebbtide.policy.balance import Balancer

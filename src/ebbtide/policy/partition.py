@@ -2,8 +2,11 @@
 
 It works in rounds, starting from the map that the job has. Workers above their fair load shed blocks, and the loose
 blocks are dealt, heaviest first, to whoever would finish soonest. That settles *how many* blocks of each weight a
-worker gets. *Which* ones is settled by the neighbour graph, since blocks of one weight are interchangeable. A heavy
-block may push its taker over the top; the next round makes room by shedding light ones.
+worker gets. *Which* ones is settled by the neighbour graph, since blocks of one weight are interchangeable.
+
+The first round treats all small blocks as alike, so the bulk moves in compact patches. Later ones trim, shedding
+light blocks and heavy ones by turns. In one, heavy blocks may push light ones aside, which frees a worker that holds
+nothing else. The rounds end as soon as the map is good enough.
 
 Workers are numbered from 0 here, with those of one machine next to each other.
 """
@@ -19,12 +22,13 @@ Floats = NDArray[np.float64]
 Owners = NDArray[np.int32]
 
 NOBODY = -1
-# What each round sheds first, and whether heavy blocks may push light ones aside. That takes more moves, so it waits.
-ROUNDS = (("heavy", False), ("light", False), ("heavy", True), ("light", False), ("heavy", False), ("light", False))
+ROUNDS = ("patches", "light", "heavy", "light", "pushy", "light", "heavy", "light")
+PATCH_BLOCKS = 4  # in the first round, blocks of which this many fit in a worker count as one class
 LIGHT = 0.7  # of a block's weight: what it may push aside
 WEIGHT_CLASS = 0.08  # blocks whose costs differ by less than about this are interchangeable
 WORTH_A_MOVE = 0.3  # of its own weight: how much sooner another worker must finish, for a block to leave its owner
 WORTH_A_ROUND = 0.002
+GOOD_ENOUGH = 0.01  # above the fair load
 MAX_NEIGHBOURS = 16  # a block that talks to more has no neighbourhood worth keeping
 
 
@@ -70,17 +74,21 @@ def partition(weights: Floats, slowness: Floats, owners: Owners, neighbours: Nei
     """
     classes = np.rint(np.log(weights / np.median(weights)) / WEIGHT_CLASS).astype(np.int64)
     fair = weights.sum() / (1 / slowness).sum() / slowness
+    even = fair[0] * slowness[0]
+    good_enough = max(even + weights.min() * 0.999, even * (1 + GOOD_ENOUGH), weights.max() * 1.001)
     best, best_time = owners, np.inf
     if owners.min() > NOBODY and np.bincount(owners, minlength=len(slowness)).all():
         best_time = _finish(weights, slowness, owners).max()
-    for first, pushy in ROUNDS:
-        loose = _shed(weights, classes, fair, owners, neighbours, lightest_first=first == "light")
-        owners = _deal(weights, classes, slowness, owners, loose, neighbours, pushy)
+    coarse = np.where(weights * PATCH_BLOCKS < fair.min(), classes.min(), classes)
+    for kind in ROUNDS:
+        alike = coarse if kind == "patches" else classes
+        loose = _shed(weights, alike, fair, owners, neighbours, lightest_first=kind == "light")
+        owners = _deal(weights, alike, slowness, owners, loose, neighbours, pushy=kind == "pushy")
         owners = _leave_none_empty(weights, owners, len(slowness))
         time = _finish(weights, slowness, owners).max()
         if time < best_time * (1 - WORTH_A_ROUND):
             best, best_time = owners, time
-        if best_time < max(fair[0] * slowness[0] + weights.min() * 0.999, weights.max() * 1.001):
+        if best_time < good_enough:
             break
     return best
 
@@ -155,7 +163,7 @@ def _deal(
             light = np.bincount(kept + 1, weights * (weights < LIGHT * weight), len(loads) + 1)[1:]
             firm = (loads - 0.9 * light).tolist()  # the last tenth breaks ties
         quotas = _quotas(firm, slow, weight, len(blocks), Counter(homes[block] for block in blocks))
-        _choose(blocks, quotas, owners, homes, neighbours)
+        _choose(blocks, [quota * weight for quota in quotas], costs, owners, homes, neighbours)
         for block in blocks:
             loads[owners[block]] += costs[block]
     return np.array(owners, dtype=np.int32)
@@ -178,34 +186,46 @@ def _quotas(loads: list[float], slowness: list[float], weight: float, count: int
     return quotas
 
 
-def _choose(blocks: list[int], quotas: list[int], owners: list[int], homes: list[int], neighbours: Neighbours) -> None:
-    """Fills the quotas: with a worker's own blocks, then with those that touch them, then with compact patches."""
+def _choose(
+    blocks: list[int],
+    room: list[float],
+    costs: list[float],
+    owners: list[int],
+    homes: list[int],
+    neighbours: Neighbours,
+) -> None:
+    """Fills each worker's `room`: with its own blocks, then with those that touch them, then with compact patches."""
     free = set(blocks)
+
+    def fits(block: int, worker: int) -> bool:
+        return worker != NOBODY and 2 * room[worker] > costs[block]
+
+    def give(block: int, worker: int) -> None:
+        free.remove(block)
+        owners[block] = worker
+        room[worker] -= costs[block]
 
     def grow(worker: int, seed: int) -> None:
         patch = deque([seed])
-        while patch and quotas[worker]:
-            block = patch.popleft()
-            if block in free:
-                free.remove(block)
-                owners[block] = worker
-                quotas[worker] -= 1
+        while patch:
+            if (block := patch.popleft()) in free and fits(block, worker):
+                give(block, worker)
                 patch.extend(neighbours.of[block])
 
     for block in blocks:
-        if (home := homes[block]) != NOBODY and quotas[home]:
-            free.remove(block)
-            owners[block] = home
-            quotas[home] -= 1
+        if fits(block, homes[block]):
+            give(block, homes[block])
     for block in blocks:
-        if block in free:
-            for other in neighbours.of[block]:
-                if (worker := owners[other]) != NOBODY and quotas[worker]:
-                    grow(worker, block)
-                    break
+        for other in neighbours.of[block] if block in free else ():
+            if fits(block, owners[other]):
+                grow(owners[other], block)
+                break
     worker = 0  # taken in order, so that patches which lie side by side go to one machine
     for block in blocks:
         if block in free:
-            while not quotas[worker]:
+            while worker < len(room) and not fits(block, worker):
                 worker += 1
-            grow(worker, block)
+            if worker < len(room):
+                grow(worker, block)
+            else:
+                give(block, room.index(max(room)))
