@@ -24,6 +24,9 @@ from ebbtide.runtime.coordinator.steering import Steering
 from ebbtide.runtime.coordinator.watchdog import Deadlock, Stall, Watchdog
 from ebbtide.store.checkpoint import Extent, Manifest
 
+LOAD_AGE_S = 3.0  # policy seconds: where time is shortened, the policy cannot wait for the next beat
+LEAST_LOAD_AGE_S = 0.1
+
 
 class Coordinator:
     def __init__(self, order: SeatOrder, spec: JobSpec, speed: float, now: float) -> None:
@@ -49,6 +52,7 @@ class Coordinator:
         self._early: list[tuple[int, peer.PeerMessage]] = []
         self._holding: set[int] = set()
         self._load: Load | None = None
+        self._loaded_at = now
         self._serial = 0
         self._reported: tuple[object, ...] = ()
 
@@ -158,7 +162,7 @@ class Coordinator:
         if self.live:
             self._watch(now)
         if self.live and self.phase != "starting":
-            self._load = self._meter.gauge.load()
+            self._load, self._loaded_at = self._meter.gauge.load(), now
         self._review(now, beat=True)
 
     def on_uplink(self, now: float) -> None:
@@ -334,6 +338,8 @@ class Coordinator:
                 Note("iteration", {"iteration": iteration, "epoch": ended.layout.epoch.number, "wall_s": wall_s})
             )
             steering.passed(iteration, self._meter.observe(ended, wall_s, steering.places), self._meter)
+            if not ended.goes_on or now - self._loaded_at > max(LOAD_AGE_S / self._speed, LEAST_LOAD_AGE_S):
+                self._load, self._loaded_at = self._meter.gauge.load(), now
 
         if not ended.goes_on:
             self.phase, self._ended_at = "finishing", now
@@ -424,7 +430,7 @@ class Coordinator:
         seen = max(steering.assignment.number if steering.assignment else 0, steering.settled)
         saving = self.saving
         trouble = saving.trouble, self.broken, self.failed
-        news = phase, self._running_since, seen, steering.settled, self._holding, saving.offer, trouble
+        news = phase, self._running_since, seen, steering.settled, self._holding, saving.offer, trouble, self._loaded_at
         if self.broken and news != self._reported:
             self._out.append(Note("broken", {"cause": self.broken.cause}))
         if beat or news != self._reported:
