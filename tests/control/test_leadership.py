@@ -198,8 +198,9 @@ def test_row_13_a_woken_leader_must_commit_before_it_has_any_effect(world: World
     world.scale(job, 2)
     world.until(lambda: world.status(job).workers == 2)
     world.run(5)
+    assert not old.is_recorded(world.now, job)
     batch = old.step(world.now)
-    assert batch.steps
+    assert batch.steps and not old.is_recorded(world.now, job)
     assert not [name for name, _ in batch.notes if name in ("lost", "term")]
     assert last_orders.leader < world.coordinator(job).directive.leader
 

@@ -214,9 +214,9 @@ async def test_no_answer_leaves_before_its_commit(rig: Rig, monkeypatch: pytest.
     await rig.running()
     disk_works, commit = asyncio.Event(), sqlite._Spell.commit
 
-    async def slow_commit(self: sqlite._Spell, writes: dict[str, bytes | None]) -> None:
+    async def slow_commit(self: sqlite._Spell, *parts: dict[str, bytes | None]) -> None:
         await disk_works.wait()
-        await commit(self, writes)
+        await commit(self, *parts)
 
     monkeypatch.setattr(sqlite._Spell, "commit", slow_commit)
     write = asyncio.create_task(rig.ok("POST", "/v1/jobs/plume/cancel"))

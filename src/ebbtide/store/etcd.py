@@ -193,8 +193,8 @@ class _Spell:
                     return found
                 start = page.kvs[-1].key + b"\0"
 
-    async def commit(self, writes: Mapping[str, bytes | None]) -> None:
-        steps = split(writes)
+    async def commit(self, *parts: Mapping[str, bytes | None]) -> None:
+        steps = [step for writes in parts for step in split(writes)]
         async with self._turn:
             for step in steps:
                 self._steps += 1

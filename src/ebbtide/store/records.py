@@ -23,12 +23,14 @@ class Leadership(Protocol):
 
     async def load(self, prefix: str) -> dict[str, bytes]: ...
 
-    async def commit(self, writes: Mapping[str, bytes | None]) -> None:
+    async def commit(self, *parts: Mapping[str, bytes | None]) -> None:
         """Write durably (None deletes), in order, each only if this spell still leads.
 
         Up to 100 writes, within 1 MiB, are atomic; more are applied as several such steps. The call retries while the
         store is unreachable, and an abandoned attempt can never land after a later commit. It raises `DeposedError`
         once the spell is over.
+
+        Each of several `parts` begins a step of its own.
         """
 
     async def deposed(self) -> None:

@@ -103,8 +103,8 @@ class _Spell:
 
         return await self._run(read)
 
-    async def commit(self, writes: Mapping[str, bytes | None]) -> None:
-        steps = split(writes)
+    async def commit(self, *parts: Mapping[str, bytes | None]) -> None:
+        steps = [step for writes in parts for step in split(writes)]
         await self._run(lambda: self._write(steps))
 
     async def deposed(self) -> None:

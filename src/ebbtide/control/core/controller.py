@@ -10,7 +10,7 @@ A driver builds it from all the records, and then:
 4. drops it, with any batch not yet committed, on being deposed.
 
 So the state in memory runs ahead of the records, and nothing may leave except through a batch. Whoever reads the
-state must wait for the next batch's commit before telling anyone.
+state must wait for the next batch's commit before telling anyone, unless `is_recorded` says otherwise.
 """
 
 from collections.abc import Callable, Mapping
@@ -39,6 +39,7 @@ from ebbtide.protocol.control import Broken, JobReport, MachineReport, Ticket
 from ebbtide.store.blobs import BlobsSpec
 
 _FASTEST_TICK_S = 0.05
+_PULSE = "pulse"
 
 
 @dataclass(frozen=True)
@@ -91,6 +92,10 @@ class Controller:
     def pending(self) -> bool:
         news = self._ticked or self._stirred or self._calls.pending or self.machines.stirred
         return news or self.outbox.pending
+
+    def is_recorded(self, now: float, job: str) -> bool:
+        """Whether this job's state may be shown without waiting for a commit. A late tick may hide a pause."""
+        return now - self._ticked_at <= 2 * TICK_S and self.outbox.is_recorded(job) and self.outbox.is_recorded(_PULSE)
 
     def machine_report(self, now: float, name: str, report: MachineReport) -> bool:
         """`name` is what the link proved. False if the sender is not this machine's present agent, in our service."""
@@ -146,7 +151,7 @@ class Controller:
         tuning, silence = self.setup.tuning, self.hearing.check(now)
         if silence.paused:
             # Nothing leaves, and nothing is read, until this write shows that nobody took over meanwhile.
-            self.outbox.write_last("pulse", stored.Record())
+            self.outbox.write(_PULSE, _PULSE, stored.Record())
             self.outbox.note("paused")
         for machine in silence.quiet:
             self._doubt(machine)

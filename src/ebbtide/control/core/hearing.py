@@ -76,7 +76,10 @@ class Hearing:
         gap_s, self._checked_at = now - self._checked_at, now
         if gap_s > _PAUSE_S:
             self._excuse(now, gap_s)
-            self._settled_at = now + (_SETTLE_S if gap_s > _LINKS_LAST_S else BEAT_S)
+            if gap_s > _LINKS_LAST_S:
+                self._settled_at = now + _SETTLE_S
+            elif now > self._settled_at + BEAT_S:  # or a controller that is short of CPU would never plan
+                self._settled_at = now + BEAT_S
         edge = now - self._tuning.quiet_s
         silent = {machine: at for machine, at in self._heard_at.items() if at < edge}
         quiet = [machine for machine in silent if machine not in self._quiet]

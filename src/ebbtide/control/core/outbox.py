@@ -33,7 +33,7 @@ Chore = Tidy | Erase
 
 
 class Batch(Struct):
-    """Commit `steps` in order, one call each. Nothing else in it, or in a later batch, may act or be seen before."""
+    """Commit `steps` in order, each atomically. Nothing else in it, or in a later batch, may act or be seen before."""
 
     steps: list[Writes] = []
     messages: dict[Peer, Orders | Directive | None] = {}  # None: the peer is gone. Repeat the newest as the heartbeat
@@ -58,6 +58,7 @@ class Outbox:
         self.changed: dict[str, None] = {}
         self._groups: dict[str, dict[str, Record | None]] = {}
         self._last: dict[str, Record | None] = {}
+        self._taken: set[str] = set()  # the groups of the last batch, whose commit may still be under way
         self._serial = 0
 
     @property
@@ -82,6 +83,9 @@ class Outbox:
         """Makes a group land after those written so far."""
         self._groups[group] = self._groups.pop(group)
 
+    def is_recorded(self, group: str) -> bool:
+        return group not in self._groups and group not in self._taken
+
     def backlog(self, group: str) -> int:
         return len(self._groups.get(group, ()))
 
@@ -100,6 +104,7 @@ class Outbox:
         batch, self.batch = self.batch, Batch()
         batch.steps = _pack(groups)
         batch.changed = list(self.changed)
+        self._taken = set(self._groups)
         self._groups, self._last, self.changed = {}, {}, {}
         return batch
 

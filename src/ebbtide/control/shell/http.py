@@ -68,7 +68,7 @@ def application(office: Office) -> web.Application:
                 await spell.committed()  # these tell of the state too
                 raise
             response = answer if isinstance(answer, web.Response) else _json(answer)
-            await spell.committed()
+            await spell.committed(answer.id if isinstance(answer, api.JobStatus) and request.method == "GET" else None)
             return response
 
         return handle

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import gc
-import ipaddress
 import logging
 import os
 from collections.abc import Callable
@@ -21,7 +20,7 @@ from ebbtide.history import History
 from ebbtide.net import link
 from ebbtide.net.authority import Authority
 from ebbtide.net.identity import CONTROLLER, server_context
-from ebbtide.net.sockets import listen, split_address
+from ebbtide.net.sockets import is_loopback, listen, split_address
 from ebbtide.service import ServiceError
 from ebbtide.store.blobs import open_blobs
 from ebbtide.store.records import DeposedError, Leadership, Records, RecordsError, open_records
@@ -67,7 +66,7 @@ async def serve(settings: Settings, open_cloud: Callable[[ProviderSpec, str], Pr
         runner = web.AppRunner(application(office), access_log=None, shutdown_timeout=1.0, handler_cancellation=True)
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
-        tls = None if _is_loopback(api_host) else server_context(identity)
+        tls = None if is_loopback(api_host) else server_context(identity)
         await web.SockSite(runner, listen(api_host, api_port), ssl_context=tls, backlog=1024).start()
         while True:
             await _lead_once(outside, records, office)
@@ -104,10 +103,3 @@ async def _lead_once(outside: Outside, records: Records, office: Office) -> None
             with contextlib.suppress(RecordsError, DeposedError, TimeoutError):
                 await asyncio.wait_for(leadership.resign(), _RESIGN_S)
     await asyncio.sleep(_AFTER_TROUBLE_S)
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"

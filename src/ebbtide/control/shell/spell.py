@@ -72,9 +72,11 @@ class Spell:
             for watcher in self._handoff_watchers:
                 _abandon(watcher)
 
-    async def committed(self) -> None:
-        """Returns once everything that the core now holds is in the records."""
+    async def committed(self, job: str | None = None) -> None:
+        """Returns once everything that the core now holds, or all that it holds of one job, is in the records."""
         self._check()
+        if job is not None and self.core.is_recorded(self.now(), job):
+            return
         future = asyncio.get_running_loop().create_future()
         self._next_commit.append(future)
         self._woken.set()
@@ -133,9 +135,9 @@ class Spell:
             self._this_commit, self._next_commit = self._next_commit, []
             batch = self._step()
             handoffs = self._describe(batch.handoffs)
-            for step in batch.steps:
+            if batch.steps:
                 with self._timings.commit.time():
-                    await self._leadership.commit(step)
+                    await self._leadership.commit(*batch.steps)
             self._release(batch, handoffs)
             if self.core.pending:
                 self._woken.set()

@@ -1,0 +1,59 @@
+# Deciding that a machine is dead
+
+## The problem
+
+A job must iterate again within 8 s of a machine going silent. But a wrong verdict costs a rollback and a machine, and
+a wrong verdict about everybody, when it is the controller that cannot hear, costs the fleet. And one fault often takes
+several machines: if the new term is placed on one that is dead but not yet known to be, the job rolls back twice.
+
+## Two levels
+
+Doubt is cheap and a verdict is not. A closed link, or 1.75 s of silence, only stops new seats going there. The verdict
+comes at 5 s. A closed link is no verdict, since agents also hang up to redial. The price: when a killed machine takes
+the coordinator with it, nobody is left to report the break, and recovery waits out the silence.
+
+## The roll call
+
+Silence cannot show a second death that is 10 ms old. The options were:
+
+| option | cost |
+| --- | --- |
+| Place at once, on any machine not yet doubted | A second term, and up to 5 s, whenever a second machine has died unnoticed. |
+| Wait one beat | A second on every recovery, which is the whole budget for a killed worker. |
+| Raise the term, then wait for agents to report their seats gone | Two commits, and the freed slots are open to other jobs meanwhile. |
+| **Ask first**: send the broken term's machines fresh orders, which agents answer at once | One round trip, and 0.5 s at most. The term is raised and placed in one commit. |
+
+Only the first and the last were run; without the roll call, the test of a double fault fails. Our first version started
+the 0.5 s when the call was opened. But the orders leave only after their batch's commit, so a slow disk made healthy
+machines look absent and the job came back at half its size. The time now starts once they have left.
+
+## Silence that the controller could not have heard
+
+- **Its own pause** shows as a gap between ticks. A short one excuses a beat; one long enough for peers to have hung up
+  excuses 15 s. An overloaded controller looks paused to itself, so overload delays verdicts and does not cause them.
+- **A takeover** excuses 15 s too. At first the excuse covered every machine. It now ends, for each, when it is heard.
+- **Being cut off** looks like most machines falling silent at once. The cloud is the second witness. If it is silent
+  too, nobody is blamed. If it still lists them, they get 120 s. If it does not, they are lost with no excuse, which is
+  what makes a whole-cluster power loss quick. A lone machine gets no such patience, since one dies easily.
+
+We first meant to stop a "listening clock" while deaf, and keep machines in a queue ordered by it. A plain scan four
+times a second is far simpler, and all of `tick` was 2% of the controller's time at 1,000 machines.
+
+## Rollbacks without progress
+
+Counting terms since the last save would fail a healthy job that is hit often while the checkpoint store is down. So
+getting further than any earlier term is progress too. A crash that recurs at one iteration still reaches the limit.
+A term that never iterated counts towards the limit, but is not reported as a rollback: it lost no work.
+
+## Measured
+
+One job of 8 real workers on 4 simulated machines, three controllers, etcd and Garage, on a 32-core machine with a load
+average of about 40. Times run from the signal until `status` shows the new term running.
+
+| fault | seconds | terms spent |
+| --- | --- | --- |
+| SIGKILL to a worker, 4 times | 0.16 to 0.26 | 1 each |
+| SIGKILL to the coordinator, 4 times | 0.18 to 0.25 | 1 each |
+| a machine frozen, twice | 5.2, 5.2 | 1 each |
+| two machines killed together | 4.3 | 1 |
+| one killed and one frozen together | 4.7 | 1 |
