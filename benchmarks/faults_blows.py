@@ -12,6 +12,8 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
+
 from ebbtide.client import ClientError
 from ebbtide.cloud.provider import CloudError
 from ebbtide.cloud.simulated import messages as m
@@ -125,6 +127,15 @@ class Injector:
     def record(self, what: str, at: float, victim: str | None, aim: str | None = None, **facts: object) -> None:
         self.dealt[what] += 1
         self.history.note("fault", what=what, at=at, by=time.time(), victim=victim, handoff=aim, **facts)
+
+    def recorded(self, role: str, kind: str, /, since: float = 0.0, **facts: object) -> list[dict]:
+        """Lines of the history so far, oldest first. Each has the facts of its file's first line too."""
+        found = []
+        for path in self.cluster.history.glob(f"{role}-*.jsonl"):
+            if path.stat().st_mtime > since - 1.0:
+                events = msgspec.json.Decoder().decode_lines(path.read_bytes().rpartition(b"\n")[0])
+                found += [events[0] | event for event in events if event["e"] == kind and event["t"] > since]
+        return sorted((event for event in found if facts.items() <= event.items()), key=lambda event: event["t"])
 
     def _kill(self, processes: list[Process]) -> None:
         for process in processes:

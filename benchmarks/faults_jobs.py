@@ -1,6 +1,7 @@
 """The jobs that the fault campaign submits. Sleep stands in for heavy compute, and changes no bit of the answer."""
 
 import importlib
+import os
 import time
 
 import numpy as np
@@ -29,7 +30,9 @@ class Paced(ebbtide.Job):
 class Churn(ebbtide.Job):
     """Every value depends on every earlier one, so a message lost, doubled or taken from another term shows."""
 
-    def __init__(self, blocks, iterations, words, seed, block_s):
+    def __init__(self, blocks, iterations, words, seed, block_s, brake="/"):
+        """It sleeps only for as long as the path `brake` exists."""
+        self.brake = brake
         self.blocks, self.iterations, self.words, self.seed, self.block_s = blocks, iterations, words, seed, block_s
 
     def constant(self, block):
@@ -42,7 +45,7 @@ class Churn(ebbtide.Job):
         return {"words": block.constant.copy(), "sum": 0.0}
 
     def step(self, block, state):
-        if self.block_s:
+        if self.block_s and os.path.exists(self.brake):
             heavy = (block.index + block.iteration // 25) % self.blocks < self.blocks // 4  # so that blocks rebalance
             time.sleep(self.block_s * (2 if heavy else 0.7))
         words, hop = state["words"], 1 + block.iteration % 3

@@ -32,9 +32,9 @@ class Order:
     policy: str
     key: str
 
-    def submit(self, client: Client, block_s: float = BLOCK_S) -> str:
-        target, params = f"{JOBS}:{self.kind.__name__}", {**self.params, "block_s": block_s}
-        sizes = {"workers": self.workers, "min_workers": 1, "max_workers": 12}
+    def submit(self, client: Client, block_s: float = BLOCK_S, **more: object) -> str:
+        target, params = f"{JOBS}:{self.kind.__name__}", {**self.params, "block_s": block_s, **more}
+        sizes = {"workers": self.workers, "min_workers": 1, "max_workers": max(12, self.workers)}
         return client.submit(target, params, policy=self.policy, submission_id=self.key, **sizes).id
 
     def reference(self):
