@@ -320,6 +320,8 @@ class Ledger:
     def _unlisted(self, now: float, machine: Machine) -> None:
         lag_s, listed_at = self.settings.listing_lag_s, self._listed_at.get(machine.id)
         if machine.state is State.GONE:
+            if machine.token in self.launches:
+                return  # the reply to that launch may yet name it, and it must not come back as new
             if now - machine.since > (0 if self.closed and listed_at is not None else lag_s):
                 self._forget_machine(now, machine)
         elif machine.state is State.RELEASING:

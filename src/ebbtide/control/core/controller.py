@@ -182,7 +182,8 @@ class Controller:
         if self._ticked or self.machines.stirred:
             with self.outbox.containing("the ledger"):
                 actions = self.ledger.step(now * self.setup.speed)
-        for machine in actions.lost:
+        # After a commit that was cut short, a machine may hold seats while the ledger has it as still booting.
+        for machine in dict.fromkeys([*actions.lost, *actions.terminate]):
             self._lose_machine(now, machine)
         for note in actions.notes:
             self.outbox.note("pool", machine=note.machine, kind=note.kind, text=note.text)
@@ -323,6 +324,8 @@ class Controller:
             if demand := job.demand(now):
                 demands.append(demand)
         plan = self._allocator.plan(now * self.setup.speed, self.ledger, demands)
+        if plan.grants:
+            self.outbox.seal()  # or a commit cut short could record a slot's new holder and not its freeing
         for grant in plan.grants:
             with self.outbox.containing(f"job {grant.job}"):
                 self.active[grant.job].grant(now, grant)

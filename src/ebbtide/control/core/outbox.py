@@ -57,6 +57,7 @@ class Outbox:
         self.stale_jobs: dict[str, None] = {}  # their directives must be
         self.changed: dict[str, None] = {}
         self._groups: dict[str, dict[str, Record | None]] = {}
+        self._sealed: list[tuple[str, Writes]] = []
         self._last: dict[str, Record | None] = {}
         self._taken: set[str] = set()  # the groups of the last batch, whose commit may still be under way
         self._serial = 0
@@ -86,6 +87,11 @@ class Outbox:
     def is_recorded(self, group: str) -> bool:
         return group not in self._groups and group not in self._taken
 
+    def seal(self) -> None:
+        """Makes the groups so far land as they now stand, and no later than whatever is written next."""
+        self._sealed += [(name, _encoded(group)) for name, group in self._groups.items()]
+        self._groups = {}
+
     def backlog(self, group: str) -> int:
         return len(self._groups.get(group, ()))
 
@@ -98,14 +104,15 @@ class Outbox:
 
     def take(self, ledger_writes: Mapping[str, bytes | None]) -> Batch:
         """Jobs go first: a crash part way must not leave a live seat on a released machine or a new incarnation."""
-        groups = [_encoded(group) for group in self._groups.values()]
+        self.seal()
+        groups = [group for _, group in self._sealed]
         groups += [{key: value} for key, value in _encoded(self._last).items()]
         groups.append(dict(ledger_writes))
         batch, self.batch = self.batch, Batch()
         batch.steps = _pack(groups)
         batch.changed = list(self.changed)
-        self._taken = set(self._groups)
-        self._groups, self._last, self.changed = {}, {}, {}
+        self._taken = {name for name, _ in self._sealed}
+        self._sealed, self._last, self.changed = [], {}, {}
         return batch
 
 
