@@ -384,6 +384,9 @@ class Coordinator:
             self.broken = Broken(verdict.cause)
         elif verdict and current:
             self._out.append(Send(current.layout.members, peer.Probe(self._watchdog.wave, self.iteration)))
+        elif current is None and self.phase == "finishing":
+            # With no controller, a machine whose workers hear nothing from us powers off, and the unsaved work is lost.
+            self._out.append(Send(sorted(self._needed() - {self._seat}), peer.Probe(-1, self.iteration)))
 
     def _needed(self) -> set[int]:
         """The seats whose loss ends the term."""
