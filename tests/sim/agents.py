@@ -54,7 +54,8 @@ class Agent(Process):
         self.speed = self.kernel.random.choice((0.3, 0.5, 0.5, 0.5))
         self.preempted = False
         self.uplink = None
-        self.children = {}  # by the core's numbers; None for a base or a template
+        self.children = {}  # by the core's numbers; None for a base, a template or an unannounced seat
+        self._dead = set()
         self._tickets = {}
         self._serial = 0
         self.after(0, self._beat)
@@ -86,6 +87,7 @@ class Agent(Process):
                 self.uplink.close()
 
     def kill_child(self, number):
+        self._dead.add(number)
         if child := self.children[number]:
             child.kill()
         self.after(self.kernel.latency(), self._gone, number)
@@ -121,15 +123,12 @@ class Agent(Process):
                 return
             match action:
                 case machine.StartBase(number):
-                    self._fork(number, None)
+                    self._fork(number)
                 case machine.StartTemplate(number, _, job, ticket):
                     self._tickets[job] = ticket
-                    self._fork(number, None)
+                    self._fork(number)
                 case machine.StartSeat(number, _, order):
-                    kind = Worker if order.role == "worker" else Coordinator
-                    seat = kind(self, order, self._tickets[order.job])
-                    seat.number = number
-                    self._fork(number, seat)
+                    self._fork(number, order)
                 case machine.Kill(number):
                     if (seat := self.children[number]) and seat.running:
                         self.world.tell(seat, "dismissed", {})
@@ -142,14 +141,18 @@ class Agent(Process):
                     self.world.tell(self, "powering off", {"why": why})
                     self.world.cloud.end(self.host, "powered off")
 
-    def _fork(self, number, seat):
-        self.children[number] = seat
-        self.after(self.kernel.latency(), self._announce, number)
+    def _fork(self, number, order=None):
+        self.children[number] = None
+        self.after(self.kernel.latency(), self._announce, number, order)
 
-    def _announce(self, number):
-        if number not in self.children:
+    def _announce(self, number, order):
+        if number not in self.children or number in self._dead:
             return
-        seat = self.children[number]
+        seat = None
+        if order:
+            kind = Worker if order.role == "worker" else Coordinator
+            seat = self.children[number] = kind(self, order, self._tickets[order.job])
+            seat.number = number
         self._carry_out(self.core.announced(number, number, seat.port if seat else 0, self.kernel.now))
         if seat:
             self.world.tell(seat, "started", {})

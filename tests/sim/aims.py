@@ -53,6 +53,16 @@ STEPS = {
 }
 AIMS = [(step, party) for step, parties in STEPS.items() for party in parties]
 
+# The first of each is what a crash is for that party.
+_SEAT_BLOWS = ("crash_seat", "pause_seat", "pause_seat", "reset_link")
+_BLOWS = {
+    "controller": ("crash_controller", "pause_controller", "partition_controller"),
+    "agent": ("restart_agent", "pause_machine"),
+    "machine": ("crash_machine", "partition_machine"),
+    "records": ("stop_records",),
+    "cloud": ("hang_cloud",),
+    "store": ("stop_store",),
+}
 _NOTES = {
     "gave": "handoff: giving a block",
     "took": "handoff: acknowledging a block",
@@ -94,8 +104,9 @@ class Aims:
         self._armed = {}
         self._casts = defaultdict(_Cast)
 
-    def arm(self, step, party, chance=1.0):
-        self._armed[step] = party, chance
+    def arm(self, step, party, chance=1.0, crash=True):
+        """Without `crash`, the party is paused or cut off instead."""
+        self._armed[step] = party, chance, crash
 
     def see_action(self, seat, action):
         if self._armed and (step := self._step_of(seat, action)):
@@ -159,18 +170,19 @@ class Aims:
     def _reach(self, step, job=None, actor=None, machine=None):
         if step not in self._armed:
             return
-        party, chance = self._armed.pop(step)
-        if self.world.kernel.random.random() < chance and self._crash(party, job, actor, machine):
+        party, chance, crash = self._armed.pop(step)
+        if self.world.kernel.random.random() < chance and self._strike(party, crash, job, actor, machine):
             self.world.tell(self, "hit", {"step": step, "party": party})
-            self.world.marks[mark(step, party)] += 1
+            self.world.marks[mark(step, party) if crash else "an aimed pause, partition or reset"] += 1
         else:
-            self.arm(step, party, chance)
+            self.arm(step, party, chance, crash)
 
-    def _crash(self, party, job, actor, machine):
+    def _strike(self, party, crash, job, actor, machine):
         world, strike = self.world, self.world.faults.strike
+        blows = _BLOWS.get(party, _SEAT_BLOWS)
+        kind = blows[0] if crash else world.kernel.random.choice(blows[1:] or blows)
         if party in ("controller", "records", "cloud", "store"):
-            kinds = {"controller": "crash_controller", "records": "stop_records", "cloud": "hang_cloud"}
-            return strike(kinds.get(party, "stop_store"))
+            return strike(kind)
         seats = world.seats(job) if job else []
         cast = self._casts[job].seats
         if party in ("coordinator", "worker"):
@@ -181,5 +193,5 @@ class Aims:
         victim = actor if actor in seats else seats and world.kernel.random.choice(seats)
         if party in ("agent", "machine"):
             machine = victim.host if victim else machine
-            return machine and strike("restart_agent" if party == "agent" else "crash_machine", machine)
-        return victim and strike("crash_seat", victim)
+            return machine and strike(kind, machine)
+        return victim and strike(kind, victim)

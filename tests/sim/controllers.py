@@ -81,6 +81,10 @@ class Spell(Process):
         self._next_answers.append((client, request, answer))
 
     def act(self):
+        if self._batch and self is self.world.records.holder:
+            for name, job in self.core.jobs.items():
+                if self.core.is_recorded(self.now(), name):
+                    self.world.judge.shown(name, job.record)
         for _ in range(MOST_BATCHES_AT_ONCE):
             if self._batch or not self.running or not (self._next_answers or self.core.pending):
                 return
@@ -89,8 +93,7 @@ class Spell(Process):
             assert not batch.errors, batch.errors[0]
             self._steps = batch.steps[::-1]
             self.world.aims.see_batch(batch, recorded=False)
-            if self.alive:
-                self.committed()
+            self._go_on(self.committed)
         raise AssertionError("the controller spins: it always has something pending")
 
     def committed(self):
@@ -100,8 +103,11 @@ class Spell(Process):
             return
         batch, self._batch = self._batch, None
         self.world.aims.see_batch(batch, recorded=True)
-        if self.alive:
-            self._release(batch)
+        self._go_on(self._release, batch)
+
+    def _go_on(self, call, *args):
+        """An aimed fault may just have struck."""
+        call(*args) if self.running else self.handle(call, *args)
 
     def _tick(self):
         self.after(self.core.tick_s, self._tick)

@@ -41,15 +41,16 @@ class Faults:
         seat.agent.kill_child(seat.number)
 
     @fault(4)
-    def pause_seat(self):
-        if not (seat := self._pick(self.world.seats())):
+    def pause_seat(self, seat=None):
+        if not (seat := seat or self._pick(self.world.seats())):
             return False
         for_s = self._hold(seat, lambda on: seat.agent.stop_child(seat.number, on))
         self._excuse_seat(seat, for_s)
 
     @fault(3)
-    def reset_link(self):
-        links = [(one, n) for one in self.world.seats() for n, other in one.links.items() if other.alive]
+    def reset_link(self, seat=None):
+        seats = [seat] if seat else self.world.seats()
+        links = [(one, number) for one in seats for number, other in one.links.items() if other.alive]
         if not links:
             return False
         seat, number = self.draw.choice(links)
@@ -86,22 +87,22 @@ class Faults:
 
     @fault(3)
     def restart_agent(self, id=None):
-        if not (agent := self.world.cloud.agents.get(id) if id else self._pick(self._agents())):
+        if not (agent := self._agent(id)):
             return False
         agent.kill(silently=self.draw.random() < 0.5)
         for_s = self._heal(self._span(), self.world.cloud.boot, agent.host)
         self._excuse(agent.host, for_s + 2)
 
     @fault(3)
-    def pause_machine(self):
-        if not (agent := self._pick(self._agents())):
+    def pause_machine(self, id=None):
+        if not (agent := self._agent(id)):
             return False
         self._excuse(agent.host, self._pause(agent))
 
     @fault(5)
-    def partition_machine(self):
+    def partition_machine(self, id=None):
         """From everything, from the controllers, or from one other machine; both ways, or one."""
-        if not (agent := self._pick(self._agents())):
+        if not (agent := self._agent(id)):
             return False
         machines = [id for id in self.world.cloud.running_machines() if id != agent.host]
         controllers = [controller.host for controller in self.world.controllers]
@@ -162,7 +163,11 @@ class Faults:
     def stop_store(self):
         self._hold("store", lambda on: setattr(self.world.ground.blobs, "down", on))
 
-    @fault(3)
+    @fault(1)
+    def lose_store_replies(self):
+        self.world.ground.blobs.replies_to_lose += self.draw.randint(1, 3)
+
+    @fault(4)
     def damage_checkpoint(self):
         """And makes the job need it."""
         jobs = self.world.judge.jobs
@@ -240,6 +245,9 @@ class Faults:
 
     def _agents(self):
         return [agent for agent in self.world.cloud.agents.values() if agent.alive]
+
+    def _agent(self, id):
+        return self._pick([agent for agent in self._agents() if id in (None, agent.host)])
 
     def _leader(self):
         spell = self.world.records.holder

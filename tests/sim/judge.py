@@ -58,7 +58,6 @@ class Term:
     computed: dict[int, tuple[int, set[int]]] = field(default_factory=dict)  # by iteration: the epoch, and the blocks
     settled: set[int] = field(default_factory=set)
     preparing: list[int] = field(default_factory=list)
-    led_at: float = 0.0  # when a coordinator was last seen to be at work
 
 
 @dataclass
@@ -122,6 +121,12 @@ class Judge:
         for seat in held:
             demand(seat.lost or seat.machine not in self._releasing, "%s is released with a live seat", seat.machine)
 
+    def shown(self, name, record):
+        """A controller would give this status to a client, without waiting for a commit."""
+        stored = self.jobs[name].record
+        facts = [one and (one.state, one.term, one.saved, one.pinned) for one in (record, stored)]
+        demand(facts[0] == facts[1], "%s is shown as %s, and recorded as %s", name, *facts)
+
     def deleted(self, keys):
         for name, job in self.jobs.items():
             for ref in job.record.checkpoints[-1 if job.record.state in ENDED else 0 :] if job.record else ():
@@ -144,6 +149,8 @@ class Judge:
     def conclude(self):
         for name, spec in self.world.client.jobs.items():
             job = self.jobs[name]
+            if job.record.state == "failed":
+                continue
             if job.record.state == "cancelled":
                 demand("cancel" in job.asked, "%s was cancelled unasked", name)
                 continue
@@ -248,7 +255,8 @@ class Judge:
     def _job_recorded(self, name, job, new):
         old, job.record = job.record, new
         job.terms.setdefault(new.term, Term(new.restore and new.restore.iteration))
-        demand(new.state != "failed", "%s failed: %s", name, new.error)
+        gave_up = new.state == "failed" and new.term >= new.fruitless == self.world.setup.tuning.max_rollbacks
+        demand(gave_up or new.state != "failed", "%s failed: %s", name, new.error)
         if new.request != job.requests[-1]:
             demand(new.request not in job.requests, "%s takes effect twice", new.request)
             job.requests.append(new.request)
@@ -260,10 +268,13 @@ class Judge:
             if ref.key not in job.needs:
                 demand(ref.term == old.term, "term %d of %s saves in term %d", ref.term, name, old.term)
                 self._check_saved(name, job, ref)
-        if new.term == old.term:
+        if new.term > old.term:
+            restored = new.restore and new.restore.iteration
+            demand(job.damaged or restored == new.saved, "%s saved %s, and restores %s", name, new.saved, restored)
+        elif gave_up and old.state != "failed":
+            self.world.marks["a job gives up after too many rollbacks"] += 1
+        else:
             return
-        restored = new.restore and new.restore.iteration
-        demand(job.damaged or restored == new.saved, "%s saved %s, and goes back to %s", name, new.saved, restored)
         seats = [(number, seat) for number, seat in job.seats.items() if seat.term == old.term and seat.vital]
         excused = any(self._troubled(name, number, seat) for number, seat in seats) or (job.damaged and old.restore)
         suspended = "suspend" in job.asked and new.rollbacks == old.rollbacks and new.fruitless <= old.fruitless

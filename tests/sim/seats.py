@@ -18,6 +18,7 @@ class MemoryBlobs:
     def __init__(self):
         self.objects = {}
         self.down = False
+        self.replies_to_lose = 0
         self.on_delete = lambda keys: None
 
     def _reach(self):
@@ -28,6 +29,9 @@ class MemoryBlobs:
         self._reach()
         assert key not in self.objects, "a key is never written twice"
         self.objects[key] = b"".join(parts)
+        if self.replies_to_lose:
+            self.replies_to_lose -= 1
+            raise BlobsError("the store did not answer")
 
     def get(self, key, offset=0, length=None):
         self._reach()

@@ -8,10 +8,11 @@ from dataclasses import dataclass
 
 from tests.sim.aims import AIMS
 from tests.sim.faults import KINDS
-from tests.sim.world import BEGINNING, World
+from tests.sim.world import BEGINNING, BOOT_S, World
 
 STORM_S = 14.0
 POLICIES = ("fixed", "fixed", "balanced", "adaptive", "adaptive", "static", "hpa")
+WISHES = {"scale": 10, "drain": 4, "suspend": 2, "unpin": 1, "cancel": 0.5}
 
 
 @dataclass
@@ -36,13 +37,14 @@ def play(seed, story=False):
     step, party = AIMS[seed % len(AIMS)]
     world = World(seed, draw.choice((1, 2, 4, 4, 4, 4)), draw.randint(2, 4), draw.randint(4, 7), draw.randint(1, 3))
     in_waves, large_parts = "wave" in step or draw.random() < 0.25, "a part" in step or draw.random() < 0.4
+    fierce = draw.random() < 0.12
     failure = None
     with world.running(in_waves, large_parts, small_commits=draw.random() < 0.3):
-        world.aims.arm(step, party, chance=0.7)
-        if draw.random() < 0.3 and (second := draw.choice(AIMS))[0] != step:
-            world.aims.arm(*second, chance=0.5)
-        _order_work(world, draw, step)
-        _brew(world, draw, step)
+        for aim in draw.sample(AIMS, 8 if fierce else draw.randint(0, 2)):
+            world.aims.arm(*aim, chance=0.5, crash=draw.random() < 0.3)
+        world.aims.arm(step, party, chance=0.8)
+        _order_work(world, draw, step, fierce)
+        _brew(world, draw, step, fierce)
         try:
             world.finish()
         except Exception:
@@ -50,24 +52,23 @@ def play(seed, story=False):
     return Outcome(seed, failure, +world.marks, world.kernel.now - BEGINNING, list(world.lines()) if story else [])
 
 
-def _order_work(world, draw, step):
-    client = world.client
+def _order_work(world, draw, step, fierce):
+    client, boot_s = world.client, BOOT_S[1] / world.setup.speed
 
     def submit(first):
-        blocks = draw.choice((4, 5, 6))
-        workers = draw.randint(1, 4)
-        iterations = draw.choice((16, 22, 28) if first else (1, 6, 10, 16))
-        least = draw.choice((1, 1, workers))
-        wishes = draw.choices(
-            ("scale", "drain", "suspend", "unpin", "cancel"), (10, 4, 2, 1, 0.7), k=draw.randint(0, 3)
-        )
-        if first:
-            wishes += ["drain"] if "succession" in step else ["scale", "scale"] if "handoff" in step else []
-        client.submit(blocks, iterations, workers, least, draw.choice(POLICIES), then=lambda job: plan(job, wishes))
+        blocks, workers = draw.choice((4, 5, 6)), draw.randint(1, 4)
+        iterations = draw.choice((14, 20, 26) if first else (1, 5, 9, 14))
+        wishes = draw.choices(list(WISHES), list(WISHES.values()), k=draw.randint(0, 10 if fierce else 2))
+        if first and step.startswith(("handoff", "succession")):
+            wishes += ["drain", "drain"] if "succession" in step else ["drain", "scale"]
+            iterations += round(3 * boot_s)
+        iterations *= 2 if first and fierce else 1
+        least, policy = draw.choice((1, 1, workers)), draw.choice(POLICIES)
+        client.submit(blocks, iterations, workers, least, policy, then=lambda job: plan(job, wishes, iterations))
 
-    def plan(job, wishes):
+    def plan(job, wishes, iterations):
         for wish in wishes:
-            client.later(draw.uniform(0, 7) + 4 / world.setup.speed, make, job, wish)
+            client.later(draw.uniform(0.4, 1) * boot_s + draw.uniform(0, iterations / 4), make, job, wish)
 
     def make(job, wish):
         if wish == "scale":
@@ -77,23 +78,24 @@ def _order_work(world, draw, step):
         elif wish != "drain":
             client.ask(wish, job)
         elif machines := [seat.host for seat in world.seats(job) if seat.order.role == "coordinator"]:
-            client.ask("drain", draw.choice((machines[0], machines[0], *world.cloud.running_machines()[:1])))
+            client.ask("drain", draw.choice([machines[0]] * 4 + world.cloud.running_machines()[-2:]))
 
     client.later(0, submit, True)
     for _ in range(draw.choice((0, 1, 1, 2))):
         client.later(draw.uniform(0, 8), submit, False)
 
 
-def _brew(world, draw, step):
-    """Each seed leaves out about half the kinds of fault, so that the rest meet one another more often."""
+def _brew(world, draw, step, fierce):
+    """Each seed leaves out half the kinds of fault, so that the rest meet one another more often."""
     kernel, faults = world.kernel, world.faults
     kinds = draw.sample(list(KINDS), len(KINDS) // 2)
+    count, for_s = (draw.randint(6, 16), 3 * STORM_S) if fierce else (draw.randint(0, 4), STORM_S)
     at_s = 0.0
-    for kind in draw.choices(kinds, [KINDS[kind] for kind in kinds], k=draw.choice((0, 1, 2, 3, 4, 6))):
-        at_s = at_s + draw.expovariate(2) if at_s and draw.random() < 0.4 else draw.uniform(0, STORM_S)
+    for kind in draw.choices(kinds, [KINDS[kind] for kind in kinds], k=count):
+        at_s = at_s + draw.expovariate(2) if at_s and draw.random() < 0.4 else draw.uniform(0, for_s)
         kernel.after(at_s, faults.strike, kind)
     if "restoring" in step:
-        kernel.after(draw.uniform(0.5, 1) * STORM_S, faults.strike, "crash_seat")
-    kernel.jitter_s = draw.choice((0.001, 0.004, 0.004))
+        kernel.after(draw.uniform(1.3, 1.8) * (BOOT_S[1] + 8) / world.setup.speed, faults.strike, "crash_seat")
+    kernel.jitter_s = draw.choice((0.001, 0.004, 0.004, 0.01))
     world.noise = draw.choice((0, 0, 0.05, 0.3))
     kernel.after(3 * STORM_S, setattr, world, "noise", 0)
