@@ -25,7 +25,7 @@ from ebbtide.job.fiber import Alone, Board, Fiber
 from ebbtide.job.frozen import freeze
 from ebbtide.job.values import dump_parts, dump_state, dumps, loads
 
-SLICE_S = 0.001  # how long `run` keeps starting blocks before its owner may look at the network again
+SLICE_S = 0.001
 MAX_PHASES = 64
 
 
@@ -201,11 +201,16 @@ class Engine:
     def runnable(self) -> bool:
         return bool(self._board.ready)
 
-    def run(self) -> None:
-        """Run blocks for about a millisecond, those that are furthest behind first.
+    @property
+    def expecting(self) -> bool:
+        """Some owned block has not arrived."""
+        return bool(self._absent)
+
+    def run(self, for_s: float = SLICE_S) -> None:
+        """Start blocks for this long, those that are furthest behind first.
 
         It returns early when letters wait and the next block is a call ahead, so that edges leave before the
-        long computation that follows an exchange.
+        long computation that follows an exchange. A one-way letter may feed a pipeline, and waits only for `SLICE_S`.
         """
         board, slots, clock = self._board, self._slots, self._clock
         ready = board.ready
@@ -213,7 +218,7 @@ class Engine:
             return
         seconds = self._seconds[self.collectives % MAX_PHASES]
         started = clock()
-        deadline = started + SLICE_S
+        deadline, soon = started + for_s, started + SLICE_S
         self._enter()
         try:
             while True:
@@ -224,7 +229,9 @@ class Engine:
                 started = now
                 if self._failure is not None:
                     raise self._failure
-                if not ready or now >= deadline or (board.letters and ready[0][0] > calls):
+                if not ready or now >= deadline:
+                    break
+                if board.letters and (ready[0][0] > calls or (board.one_way and now >= soon)):
                     break
         finally:
             sys.unraisablehook = self._outer_hook
@@ -245,7 +252,8 @@ class Engine:
 
     def take_letters(self) -> list[tuple[int, int, bytes]]:
         """(source, destination, payload) for blocks on other workers, in the order sent."""
-        letters, self._board.letters = self._board.letters, []
+        board = self._board
+        letters, board.letters, board.one_way = board.letters, [], False
         return letters
 
     def deliver(self, source: int, destination: int, payload: bytes) -> None:

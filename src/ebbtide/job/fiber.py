@@ -24,6 +24,7 @@ class Board:
     fibers: dict[int, "Fiber"] = field(default_factory=dict)  # by block
     ready: list[tuple[int, int]] = field(default_factory=list)  # a heap of (calls made, slot)
     letters: list[tuple[int, int, bytes]] = field(default_factory=list)  # for blocks on other workers
+    one_way: bool = False  # some exchange has named its sources since the letters were last taken
     offers: list[Any] = field(default_factory=list)  # by slot, what was passed to the collective under way
     offered: int = 0
     boxed: bool = False  # some offer was a numpy.float64
@@ -88,7 +89,9 @@ class Fiber(Block):
             else:
                 board.letters.append((index, partner, dumps(value, "message")))
         self.sent.update(outgoing)
-        wanted = outgoing if sources is None else dict.fromkeys(map(self._peer, sources))
+        wanted = outgoing
+        if sources is not None:
+            wanted, board.one_way = dict.fromkeys(map(self._peer, sources)), True
         self.calls += 1
         self.missing = {source for source in wanted if not mail[source]}
         if not self.missing:  # it yields all the same, so that its letters leave before it computes on

@@ -28,6 +28,11 @@ class Cargo:
         self._unacknowledged: dict[int, dict[int, Held]] = {}  # by iteration; kept whole until the new owner has them
         self._given_at: dict[int, float] = {}
 
+    @property
+    def awaiting(self) -> bool:
+        """A block or an acknowledgement is on its way here."""
+        return bool(self._unacknowledged) or self._engine.expecting
+
     def prepare(self, coordinator: int, order: Prepare) -> None:
         self._turn_to(order.plan)
         self._preparing = coordinator, order

@@ -11,15 +11,14 @@ The clock only times work. No decision depends on it.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from enum import Enum, auto
 
 import msgspec
 
 from ebbtide.job import values
 from ebbtide.job.api import Job, JobError
-from ebbtide.job.engine import Engine, Stage
+from ebbtide.job.engine import SLICE_S, Engine, Stage
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Fetch, Note, Send, Store, WorkerAction
 from ebbtide.runtime.worker import copies
@@ -67,20 +66,22 @@ class Worker:
         self._out.clear()
         return actions
 
-    def compute(self) -> None:
-        """Runs user code for a short while, or for one stretch."""
-        with self._guard():
-            self._engine.run()
+    def compute(self, for_s: float = SLICE_S) -> None:
+        """Runs user code for about this long, or for one stretch; and only briefly while blocks are on the move."""
+        try:
+            self._engine.run(SLICE_S if self._cargo.awaiting else for_s)
             self._post_letters()
             if contribution := self._engine.take_contribution():
                 self._tell(peer.Contribute(self.iteration, contribution))
             elif self._engine.finished:
                 self._finish_round()
+        except JobError as error:
+            self.fail(str(error))
 
     def on_message(self, sender: int, message: peer.PeerMessage) -> None:
         if self.state is State.ENDED and not isinstance(message, peer.Acknowledge):
             return
-        with self._guard():
+        try:
             match message:
                 case peer.Letters():
                     self._on_letters(message)
@@ -109,6 +110,8 @@ class Worker:
                     self._begin(Stage.RESULT, message.iteration)
                 case peer.Probe():
                     self._on_probe(sender, message)
+        except JobError as error:
+            self.fail(str(error))
 
     def on_connected(self, seat: int) -> None:
         self._cargo.connected(seat)
@@ -125,12 +128,14 @@ class Worker:
         self._tell(peer.SaveDelayed(cause))
 
     def on_fetched(self, piece: Piece) -> None:
-        with self._guard():
+        try:
             if piece.kind == "constant":
                 self._restoring[piece.block] = values.loads(piece.data)
             elif self.state is State.COMPUTING:
                 self._engine.stock(piece.block, self._restoring.pop(piece.block, None))
                 self._engine.adopt(piece.block, values.loads(piece.data), [])
+        except JobError as error:
+            self.fail(str(error))
 
     def on_damaged(self, cause: str) -> None:
         self.state = State.ENDED
@@ -255,10 +260,3 @@ class Worker:
     def _tell(self, message: peer.PeerMessage) -> None:
         if self._coordinator >= 0:
             self._out.append(Send([self._coordinator], message))
-
-    @contextmanager
-    def _guard(self) -> Iterator[None]:
-        try:
-            yield
-        except JobError as error:
-            self.fail(str(error))

@@ -14,6 +14,10 @@ from ebbtide.runtime.worker.core import Worker
 from ebbtide.runtime.worker.freight import Freight
 from ebbtide.store.checkpoint import Extent, Piece, Shelf
 
+# How long blocks that can run keep the worker from its sockets. User code leaves the processor's caches cold, so a look
+# costs about 0.2 ms, and nothing that it could find is needed while there is work in hand.
+UNATTENDED_S = 0.1
+
 
 class WorkerShell:
     """User code runs on the event loop, a stretch at a time, and the sockets are polled between stretches."""
@@ -65,7 +69,7 @@ class WorkerShell:
     def _compute(self) -> None:
         self._scheduled = False
         if self._worker.runnable:
-            self._worker.compute()
+            self._worker.compute(UNATTENDED_S)
             self._act()
 
     def _act(self) -> None:
