@@ -1,14 +1,18 @@
 import asyncio
+import contextlib
 import os
 import random
 import select
+import socket
 import time
 
 import pytest
+import uvloop
 from msgspec.structs import replace
 
 from ebbtide.net import handshake, link, sockets
 from ebbtide.net.authority import Authority
+from ebbtide.net.link import serve
 from tests.net.ends import End, controller, on_uvloop, until
 
 
@@ -186,3 +190,26 @@ async def test_a_cut_cable_holds_everything_in_order_except_within_the_machine(h
     cut(False)
     await until(lambda: server.closes)
     assert server.frames == [b"in flight", b"held"]
+
+
+def test_a_busy_listener_accepts_many_connections_in_each_turn() -> None:
+    async def check() -> None:
+        listener, seen = socket.create_server(("127.0.0.1", 0)), []
+        address, identity = listener.getsockname(), Authority.create().issue("controller")
+        server = await serve(
+            listener,
+            identity,
+            target="controller",
+            secret_for=lambda _: None,
+            on_link=lambda _: None,
+            admitting=lambda: bool(seen.append(None)),
+        )
+        with contextlib.ExitStack() as stack:
+            for _ in range(100):
+                stack.enter_context(socket.create_connection(address))
+            for _ in range(20):
+                await asyncio.sleep(0)
+            server.close()
+        assert len(seen) == 100
+
+    uvloop.run(check())

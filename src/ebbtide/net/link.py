@@ -24,6 +24,8 @@ FLUSH_S = 30.0  # how long a closed link goes on trying to deliver what was sent
 
 _JOIN_BELOW_BYTES = 1 << 16  # copying a smaller frame behind its length costs less than a second write
 _HANDSHAKE_TICKS = 20
+_ACCEPTS_A_TURN = 64
+_ACCEPT_RETRY_S = 0.2
 
 log = logging.getLogger(__name__)
 _pack, _unpack_from = LENGTH.pack, LENGTH.unpack_from
@@ -329,7 +331,7 @@ class _Accepted(Link):
 class Server:
     """A listener. Closing it leaves the links that it has handed over open."""
 
-    _listening: asyncio.AbstractServer
+    _listener: socket.socket
 
     def __init__(
         self,
@@ -346,11 +348,14 @@ class Server:
         self.handshakes: dict[Link, int] = {}  # oldest first, with the tick at which each began
         self._tick_s = handshake_s / _HANDSHAKE_TICKS
         self._ticks = 0
+        self._adopting: set[asyncio.Task[None]] = set()
         self._timer: asyncio.TimerHandle | None = None
 
     async def start(self, listener: socket.socket) -> None:
-        loop = asyncio.get_running_loop()
-        self._listening = await loop.create_server(lambda: _Accepted(self), sock=listener, backlog=BACKLOG)
+        self._listener, self._loop = listener, asyncio.get_running_loop()
+        listener.setblocking(False)
+        listener.listen(BACKLOG)
+        self._listen()
 
     def watch(self, link: Link) -> None:
         if len(self.handshakes) >= MAX_HANDSHAKES:
@@ -360,9 +365,40 @@ class Server:
             self._timer = asyncio.get_running_loop().call_later(self._tick_s, self._tick)
 
     def close(self) -> None:
-        self._listening.close()
+        if self._listener.fileno() >= 0:
+            self._loop.remove_reader(self._listener.fileno())
+            self._listener.close()
+        for task in self._adopting:
+            task.cancel()
         for link in list(self.handshakes):
             link.close()
+
+    def _listen(self) -> None:
+        if self._listener.fileno() >= 0:
+            self._loop.add_reader(self._listener.fileno(), self._accept)
+
+    def _accept(self) -> None:
+        """uvloop's own server accepts one connection a turn, so a busy loop would reach each after it had given up."""
+        for _ in range(_ACCEPTS_A_TURN):
+            try:
+                connection, _ = self._listener.accept()
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError as error:
+                log.warning("cannot accept connections just now: %s", error)
+                self._loop.remove_reader(self._listener.fileno())
+                self._loop.call_later(_ACCEPT_RETRY_S, self._listen)
+                return
+            task = self._loop.create_task(self._adopt(connection))
+            self._adopting.add(task)
+            task.add_done_callback(self._adopting.discard)
+
+    async def _adopt(self, connection: socket.socket) -> None:
+        try:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            await self._loop.connect_accepted_socket(lambda: _Accepted(self), connection)
+        except OSError:
+            connection.close()
 
     def _tick(self) -> None:
         # Ticks, not the clock: time for which this process was itself busy or frozen is not the dialler's fault.
