@@ -11,7 +11,7 @@ import msgspec
 import pytest
 from msgspec import structs
 
-from ebbtide.cluster import ClusterConfig, ClusterError, attach, configure, up
+from ebbtide.cluster import ClusterConfig, ClusterError, attach, configure, shutdown, up
 from ebbtide.cluster.config import CloudConfig, ControllersConfig
 from ebbtide.cluster.processes import identify, marked
 from tests.conftest import eventually, run_command
@@ -68,6 +68,22 @@ def test_down_leaves_nothing_with_the_controller_dead_and_the_rest_frozen(cluste
     (tmp_path / "end").touch()
     up(cluster.config)
     assert client.wait(job, 60).state == "completed", "nobody was there to cancel it, so it resumes"
+
+
+def test_the_cloud_alone_is_enough_to_end_machines_and_its_silence_is_reported(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(speed=10)
+    with cluster.client() as client:
+        job = start_job(client, tmp_path / "never")
+        machines, workers = list(client.job(job).machines), [identify(seat.pid) for seat in client.seats(job)]
+    cluster.service("controller-0").kill()
+    outcome = shutdown.Shutdown()
+    assert shutdown.sweep_machines(cluster, outcome) == []
+    assert set(machines) <= set(outcome.terminated) and not any(worker.alive for worker in workers)
+
+    cluster.service("cloud").kill()
+    monkeypatch.setattr(shutdown, "SILENT_CLOUD_S", 0.5)
+    (left,) = shutdown.sweep_machines(cluster, outcome)
+    assert f"any machines tagged {cluster.name}" in left
 
 
 def test_up_starts_only_what_has_stopped(cluster, client, tmp_path):

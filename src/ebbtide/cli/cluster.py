@@ -88,7 +88,7 @@ def up(file: Path | None, replicated: bool, speed: float | None, place: Path | N
 @click.option("--erase", is_flag=True, help="Also delete its results, checkpoints, records and credentials.")
 @cluster_option
 def down(erase: bool, place: Path | None) -> None:
-    """Cancel running jobs, release every machine and stop every service.
+    """Cancel running jobs, release machines and stop every service.
 
     Results and suspended jobs are kept, and are there again after `ebbtide up`.
     """
@@ -173,9 +173,9 @@ def restart(names: tuple[str, ...], place: Path | None) -> None:
 @json_option
 @cluster_option
 def configure(file: Path, place: Path | None, as_json: bool) -> None:
-    """Write each service's settings, credentials and systemd unit, and start nothing.
+    """Write each service's settings, credentials and systemd unit.
 
-    Copy each service's folder to the same path on its host, and run `ebbtide serve NAME` there.
+    It starts nothing. Copy each service's folder to the same path on its host, and run `ebbtide serve NAME` there.
     """
     from ebbtide.cluster.cluster import configure as write
 
@@ -198,7 +198,7 @@ def configure(file: Path, place: Path | None, as_json: bool) -> None:
 )
 @cluster_option
 def serve(name: str, accept_loss: bool, place: Path | None) -> None:
-    """Run one service in the foreground, for systemd or any other launcher."""
+    """Run one service in the foreground, for systemd or the like."""
     service = find_service(find_cluster(place), name)
     if accept_loss and service.kind not in ("etcd", "garage"):
         raise click.UsageError(f"--accept-loss is for etcd and Garage members, and {name} is neither")

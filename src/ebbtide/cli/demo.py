@@ -28,7 +28,7 @@ POLL_S = 0.25
 @click.option("--cores", type=click.IntRange(min=2), help="How many to use. [default: three in four, from 2 to 24]")
 @json_option
 def demo(seconds: float, cores: int | None, as_json: bool) -> None:
-    """Watch real solvers grow and shrink, in about two minutes, and see what it saves."""
+    """Watch real solvers grow and shrink, in about two minutes."""
     # The cluster's services outlive their starter, so every way of ending must unwind as Ctrl-C does.
     for number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, signal.default_int_handler)

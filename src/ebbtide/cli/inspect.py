@@ -120,7 +120,7 @@ def status(client: Client, job: str, as_json: bool) -> None:
 @json_option
 @with_client
 def explain(client: Client, job: str, as_json: bool) -> None:
-    """Say why a job has its size, and why it is not growing or shrinking."""
+    """Say why a job has its size, and is not growing or shrinking."""
     why = client.explain(job)
     if as_json:
         return output.print_json(why)

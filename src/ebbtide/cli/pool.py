@@ -68,7 +68,7 @@ def drain(client: Client, machine: str, wait: bool) -> None:
 @json_option
 @with_client
 def pool(client: Client, max_machines: int | None, spare_machines: int | None, as_json: bool) -> None:
-    """Show the pool, or set its cap on machines and its floor of warm spares."""
+    """Show the pool, or set its cap and its floor of warm spares."""
     if max_machines is not None or spare_machines is not None:
         client.set_pool(max_machines=max_machines, spare_machines=spare_machines)
     fleet = client.fleet()

@@ -106,10 +106,10 @@ def submit(
 @click.option("--iterations", type=click.IntRange(min=0), default=20, show_default=True, help="0 checks to the end.")
 @json_option
 def check(target: str, params: dict[str, Any], include: tuple[str, ...], iterations: int, as_json: bool) -> None:
-    """Find out, with no cluster, whether moving a job's blocks changes its answer.
+    """See whether moving a job's blocks changes its answer.
 
-    Runs the job in one process, and again with every block moved and restored before each iteration. Names the first
-    block and iteration that differ, and then exits with 1.
+    With no cluster, runs the job plainly, and again with every block moved and restored before each iteration.
+    Names the first block and iteration that differ, and then exits with 1.
     """
     from ebbtide.cli.progress import Bar
     from ebbtide.client.submission import as_file, as_sent, load_job_config

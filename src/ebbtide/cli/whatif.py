@@ -121,7 +121,7 @@ def _show(workload: workloads.Workload, found: Sequence[Report], page: Path | No
 @click.option("--processes", type=click.IntRange(min=1), help="How many to use. The report does not depend on it.")
 @click.option("--trace", is_flag=True, help="Print each decision and its reason.")
 def simulate(policy_options: dict[str, float], processes: int | None, trace: bool, **common: Any) -> None:
-    """Run a workload in virtual time, through the real policy, allocator and ledger."""
+    """Run a workload in virtual time, through the real policies."""
     from ebbtide.simulate.run import simulate as run_simulation
 
     def run(workload: workloads.Workload, policy: str, bar: "Bar") -> Report:
@@ -157,7 +157,7 @@ def replay(
     place: Path | None,
     **common: Any,
 ) -> None:
-    """Run a workload on real processes, with its faults, and check every answer."""
+    """Run a workload on real processes, and check every answer."""
     import shutil
 
     from ebbtide.cluster.cluster import attach
@@ -238,7 +238,7 @@ def _read_report(path: Path) -> Report:
 @click.option("--json", is_flag=True, expose_value=False, help="Changes nothing: a workload is always JSON.")
 @cluster_option
 def export(jobs: tuple[str, ...], kind: workloads.Kind, save: Path | None, place: Path | None) -> None:
-    """Write the measured load of completed jobs as a workload, for simulate and replay."""
+    """Write the measured load of completed jobs as a workload."""
     from ebbtide.client.export import export as export_jobs
     from ebbtide.cluster.config import CloudConfig
     from ebbtide.cluster.deployment import read_deployment

@@ -1,6 +1,6 @@
 """One method for each thing that a user can ask of a cluster."""
 
-import http.client
+import hashlib
 import re
 import secrets
 import time
@@ -118,7 +118,8 @@ class Client:
     def answer(self, job: str) -> api.Result:
         """The result still encoded, with the digest of the final state."""
         result = self._get(_job(job, "result"), api.Result)
-        self._history.note("result", job=job, digest=result.digest, iterations=result.iterations)
+        value = hashlib.sha256(result.value).hexdigest()
+        self._history.note("result", job=job, digest=result.digest, iterations=result.iterations, value=value)
         return result
 
     def result(self, job: str) -> Any:
@@ -211,11 +212,7 @@ class Client:
 
     def health(self, address: str, timeout_s: float = 1.0) -> api.Health | None:
         """Asks one controller, once. None if it does not answer."""
-        try:
-            _, reply = self._transport.once(address, "GET", "/health", None, None, timeout_s)
-            return msgspec.json.decode(reply, type=api.Health)
-        except (OSError, http.client.HTTPException, msgspec.DecodeError):
-            return None
+        return self._transport.health(address, timeout_s)
 
     def dashboard_url(self) -> str:
         """The live page on the leading controller. The token rides in the fragment, which browsers never send."""

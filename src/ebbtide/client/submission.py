@@ -9,7 +9,7 @@ import msgspec
 from msgspec import Meta, Struct, structs
 
 from ebbtide.cluster.errors import ConfigError
-from ebbtide.cluster.tomlfile import from_table, read_toml
+from ebbtide.cluster.tomlfile import check_finite, from_table, read_toml
 from ebbtide.job import loader
 from ebbtide.job.api import count_blocks
 from ebbtide.policy.registry import DEFAULT_POLICY
@@ -49,6 +49,7 @@ def load_job_config(target: str) -> JobConfig:
 
 def as_sent(params: dict[str, Any]) -> dict[str, Any]:
     """The parameters as the cluster will see them, so that a job built here is the job that runs there."""
+    check_finite(params, "params")
     try:
         return msgspec.json.decode(msgspec.json.encode(params), type=dict[str, Any])
     except (TypeError, msgspec.MsgspecError) as error:

@@ -1,4 +1,4 @@
-"""Carries a request to whichever controller leads. Built on http.client, which starts in a tenth of aiohttp's time."""
+"""Carries a request to whichever controller leads. Built on http.client, which imports far quicker than aiohttp."""
 
 import http.client
 import ssl
@@ -9,7 +9,7 @@ import msgspec
 
 from ebbtide.client.access import Access
 from ebbtide.client.errors import ClientError, RefusedError, UnreachableError
-from ebbtide.protocol.api import KEY_HEADER, Problem
+from ebbtide.protocol.api import KEY_HEADER, Health, Problem
 
 # A paused controller accepts connections and never answers, so the first try is short. A controller that is merely
 # slow gets twice as long in each later round.
@@ -36,7 +36,7 @@ class Transport:
             timed_out = False
             for address in sorted(self.access.addresses, key=lambda address: address != self.leader):
                 try:
-                    status, reply = self.once(address, method, path, body, key, try_s + wait_s)
+                    status, reply = self._once(address, method, path, body, key, try_s + wait_s)
                 except ssl.SSLCertVerificationError as error:
                     troubles[address] = f"its certificate is not this cluster's ({error.verify_message})"
                 except (OSError, http.client.HTTPException) as error:
@@ -57,7 +57,13 @@ class Transport:
             try_s *= 2 if timed_out else 1
             time.sleep(ROUND_PAUSE_S)
 
-    def once(
+    def health(self, address: str, timeout_s: float) -> Health | None:
+        try:
+            return msgspec.json.decode(self._once(address, "GET", "/health", None, None, timeout_s)[1], type=Health)
+        except (OSError, http.client.HTTPException, msgspec.DecodeError):
+            return None
+
+    def _once(
         self, address: str, method: str, path: str, body: bytes | None, key: str | None, timeout_s: float
     ) -> tuple[int, bytes]:
         url = urlsplit(address)

@@ -13,6 +13,7 @@ from msgspec import Struct
 from ebbtide.client import Client
 from ebbtide.client.access import read_access
 from ebbtide.client.calls import PATIENCE_S
+from ebbtide.client.transport import Transport
 from ebbtide.cloud.spec import ProviderSpec
 from ebbtide.cluster.config import ClusterConfig, anchored, check
 from ebbtide.cluster.deployment import Deployment, first_port, plan_deployment, read_deployment
@@ -68,8 +69,7 @@ class Cluster:
 
     def health(self, controller: Service, timeout_s: float = 1.0) -> Health | None:
         assert controller.address is not None
-        with Client(read_access(self.directory)) as client:
-            return client.health(controller.address, timeout_s)
+        return Transport(read_access(self.directory), 0).health(controller.address, timeout_s)
 
     def leader(self, timeout_s: float = PATIENCE_S) -> Service:
         """The active controller. One that has just woken from a pause may not yet know that it was replaced."""

@@ -21,7 +21,7 @@ TEARDOWN_S = 30.0
 TERMINATE_S = 5.0
 SWEEP_S = 90.0
 SILENT_CLOUD_S = 15.0
-LISTING_LAG_S = 6.0  # a machine that has just been launched may be missing from the cloud's list for this long
+LISTING_LAG_S = 15.0  # a machine that has just been launched may be missing from the cloud's list for this long
 STRAY_S = 10.0
 
 
@@ -57,7 +57,7 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
         service.stop()
     if not confirmed and not own_cloud:
         report("terminating machines")
-        left += _sweep(cluster, outcome)
+        left += sweep_machines(cluster, outcome)
 
     report("stopping the other services")
     services = cluster.services()
@@ -87,11 +87,14 @@ def _await_terminations(client: Client) -> None:
         time.sleep(0.05)
 
 
-def _sweep(cluster: "Cluster", outcome: Shutdown) -> list[str]:
+def sweep_machines(cluster: "Cluster", outcome: Shutdown) -> list[str]:
+    """Terminates the deployment's machines through the cloud alone. Returns what may be left."""
     import asyncio
 
     from ebbtide.cloud.provider import CloudError
     from ebbtide.cloud.spec import open_provider
+
+    lag_s = LISTING_LAG_S / cluster.config.speed
 
     async def sweep() -> list[str]:
         provider = open_provider(cluster.provider, cluster.name)
@@ -110,7 +113,7 @@ def _sweep(cluster: "Cluster", outcome: Shutdown) -> list[str]:
                 now = time.monotonic()
                 if left:
                     empty_since = now
-                if now - empty_since > LISTING_LAG_S or now - began > SWEEP_S or now - heard > SILENT_CLOUD_S:
+                if now - empty_since > lag_s or now - began > SWEEP_S or now - heard > SILENT_CLOUD_S:
                     return left
                 await asyncio.sleep(1.0)
         finally:

@@ -46,7 +46,7 @@ def from_table(table: dict[str, Any], kind: type[T]) -> T:
     shape = inspect.type_info(kind)
     assert isinstance(shape, inspect.StructType)
     _check_keys(table, shape, "", _all_keys(shape, ""))
-    _check_finite(table, "")
+    check_finite(table, "")
     try:
         return msgspec.convert(table, kind)
     except msgspec.ValidationError as error:
@@ -89,16 +89,16 @@ def _suggest(key: str, here: list[str], everywhere: list[str]) -> str:
     return f"the keys here are {', '.join(here)}"
 
 
-def _check_finite(value: object, key: str) -> None:
+def check_finite(value: object, key: str) -> None:
     """TOML has nan and inf; the JSON in which settings travel has neither, and would turn them into null."""
     if isinstance(value, float) and not math.isfinite(value):
         raise ConfigError(f"`{key}` must be a finite number, not {value}")
     if isinstance(value, dict):
         for name, item in value.items():
-            _check_finite(item, f"{key}.{name}".lstrip("."))
-    elif isinstance(value, list):
+            check_finite(item, f"{key}.{name}".lstrip("."))
+    elif isinstance(value, list | tuple):
         for item in value:
-            _check_finite(item, key)
+            check_finite(item, key)
 
 
 def _reword(message: str) -> str:

@@ -73,7 +73,7 @@ class Plot {
       return;
     }
     if (this.zero) [low, high] = [Math.min(low, 0), Math.max(high, 0)];
-    const step = Math.max(roundStep((high - low || 1) / 4), 10 ** -this.digits);
+    const step = Math.max(roundStep((high - low || 1) / 5), 10 ** -this.digits);
     [low, high] = [Math.floor(low / step) * step, Math.max(Math.ceil(high / step) * step, low + step)];
     const [x0, x1, y0, y1] = [MARGIN.left, width - MARGIN.right, this.height - MARGIN.bottom, MARGIN.top];
     this.toX = (x) => x0 + ((x - left) / (right - left)) * (x1 - x0);
