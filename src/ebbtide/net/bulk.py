@@ -17,6 +17,7 @@ import threading
 from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from ebbtide.net import cable
 from ebbtide.net.handshake import LENGTH, MAX_GREETING_BYTES, Answering, Dialling, RefusedError, only
@@ -34,16 +35,28 @@ _SIZES = struct.Struct("<IQ")  # of a parcel's header and body
 _MAX_PARTS_A_CALL = os.sysconf("SC_IOV_MAX")
 
 Part = bytes | bytearray | memoryview
+Allocate = Callable[[int], NDArray[np.uint8]]
 
 log = logging.getLogger(__name__)
+
+
+def fresh_bytes(size: int) -> NDArray[np.uint8]:
+    """NumPy spends no time zeroing them, and asks for huge pages, which are several times cheaper to fill."""
+    return np.empty(size, np.uint8)
 
 
 class BulkListener:
     """Calls `on_parcel(header, body)` in the connection's thread. The body is writable, aligned and the callee's."""
 
     def __init__(
-        self, host: str, identity: Identity, target: str, on_parcel: Callable[[bytes, memoryview], None]
+        self,
+        host: str,
+        identity: Identity,
+        target: str,
+        on_parcel: Callable[[bytes, memoryview], None],
+        allocate: Allocate = fresh_bytes,
     ) -> None:
+        self._allocate = allocate
         self._identity, self._target, self._on_parcel = identity, target, on_parcel
         self._listener = listen(host)
         self.port: int = self._listener.getsockname()[1]
@@ -81,7 +94,7 @@ class BulkListener:
         try:
             machine_local = self._admit(stream)
             while True:
-                header, body = stream.read_parcel()
+                header, body = stream.read_parcel(self._allocate)
                 cable.wait(machine_local)
                 if self._closed.is_set():
                     return
@@ -242,11 +255,11 @@ class _Stream:
             if sent:
                 views[done] = views[done][sent:]
 
-    def read_parcel(self) -> tuple[bytes, memoryview]:
+    def read_parcel(self, allocate: Allocate) -> tuple[bytes, memoryview]:
         header_size, body_size = _SIZES.unpack(self._read(_SIZES.size))
         _check_sizes(header_size, body_size, ConnectionError)
-        # One buffer and one read for both, placed so that the body is aligned. NumPy does not spend time zeroing it.
-        space = np.empty(header_size + body_size + ALIGNMENT, np.uint8)
+        # One buffer and one read for both, placed so that the body is aligned.
+        space = allocate(header_size + body_size + ALIGNMENT)
         start = -(space.__array_interface__["data"][0] + header_size) % ALIGNMENT
         parcel = space.data[start : start + header_size + body_size]
         with self.moving():

@@ -34,6 +34,7 @@ class Epoch(Struct, frozen=True, array_like=True):
     first: int
     owners: list[int]
     coordinator: int
+    relays: dict[int, int] = {}  # the member through which a member's collectives pass, if any
 
 
 class SaveOrder(Struct, frozen=True, array_like=True):
@@ -65,6 +66,8 @@ class Go(_Message):
 
 
 class Resolve(_Message):
+    """Relays pass it on, as they do `Contribute` the other way."""
+
     iteration: int
     verdict: Verdict
 
@@ -104,7 +107,7 @@ class Done(_Message):
     epoch: int
     stop: bool
     timings: bytes  # float32 seconds, [owned block, phase]
-    sent: int  # `Letters` of this iteration
+    sent: int  # messages of this iteration, to other workers
     received: int
     partners: dict[int, list[int]] | None = None  # now and then
     sizes: dict[int, int] | None = None  # bytes of state
@@ -166,6 +169,7 @@ class Stock(_Message):
 
     plan: int
     block: int
+    state_bytes: int = 0
 
 
 class Move(_Message):

@@ -22,6 +22,7 @@ from ebbtide.runtime.coordinator.rounds import Layout, Round
 from ebbtide.runtime.coordinator.saving import Saving
 from ebbtide.runtime.coordinator.steering import Steering
 from ebbtide.runtime.coordinator.watchdog import Deadlock, Stall, Watchdog
+from ebbtide.runtime.relay import spread
 from ebbtide.store.checkpoint import Extent, Manifest
 
 LOAD_AGE_S = 3.0  # policy seconds: where time is shortened, the policy cannot wait for the next beat
@@ -195,7 +196,7 @@ class Coordinator:
             steering.settled = assignment.number
             self._out.append(Note("settled", {"assignment": assignment.number, "declined": None}))
         first = base.iteration if base else peer.SETUP
-        epoch = peer.Epoch(0, first, self._meter.gauge.plan(assignment.workers).tolist(), self._seat)
+        epoch = steering.epoch(0, first, self._meter.gauge.plan(assignment.workers))
         layout = self._take_charge(now, epoch)
         self._note_epoch(layout)
         places = {seat: steering.places[seat] for seat in layout.members}
@@ -298,12 +299,9 @@ class Coordinator:
             return
         if verdict is None:
             return
-        seats = current.layout.members
-        if verdict.only_for is not None:
-            root = current.layout.epoch.owners[verdict.only_for]
-            self._out.append(Send([root], peer.Resolve(message.iteration, verdict)))
-            seats, verdict = [seat for seat in seats if seat != root], verdict.hollow()
-        self._out.append(Send(seats, peer.Resolve(message.iteration, verdict)))
+        layout = current.layout
+        for seats, word in spread(verdict, layout.members if current.final else layout.speakers, layout.epoch):
+            self._out.append(Send(seats, peer.Resolve(message.iteration, word)))
 
     def _on_done(self, now: float, sender: int, done: peer.Done) -> bool:
         """Returns whether that ended a round."""

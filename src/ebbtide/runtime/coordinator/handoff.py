@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from ebbtide.protocol.control import Assignment
 from ebbtide.protocol.peer import Place, Prepare
 from ebbtide.runtime.coordinator.rounds import Layout
+from ebbtide.runtime.relay import choose_relays
 
 
 class Step(Enum):
@@ -63,11 +64,14 @@ class Handoff:
                 if len(pair) == 2 and pair not in linked:
                     linked.add(pair)
                     peers[target[block]].append(target[partner])
+        for seat, relay in choose_relays({seat: places[seat].machine for seat in self.workers}).items():
+            if layout.epoch.relays.get(seat) != relay and frozenset((seat, relay)) not in linked:
+                peers[seat].append(relay)
 
         members = set(layout.members)
         everyone = {seat: places[seat] for seat in sorted(members | self.workers.keys())}
         newcomers = {seat: place for seat, place in everyone.items() if seat not in members}
-        parties = list(everyone) if newcomers else sorted(gives.keys() | takes.keys())
+        parties = list(everyone) if newcomers else sorted(gives.keys() | takes.keys() | peers.keys())
         orders = {
             seat: Prepare(self.plan, newcomers if seat in members else everyone, peers[seat], gives[seat], takes[seat])
             for seat in parties

@@ -18,6 +18,9 @@ class Layout:
         self._by_seat = np.argsort(self.owners, kind="stable")
         seats, self._starts = np.unique(self.owners[self._by_seat], return_index=True)
         self.members: list[int] = seats.tolist()
+        self.speakers = [
+            seat for seat in self.members if seat not in epoch.relays
+        ]  # to the coordinator, in collectives
 
     def timings(self, dones: dict[int, Done]) -> tuple[NDArray[np.float32], float]:
         """Seconds by phase and block; and the sum, over the phases, of the busiest worker's."""

@@ -13,6 +13,7 @@ from ebbtide.runtime.coordinator.handoff import Handoff, Step
 from ebbtide.runtime.coordinator.meter import Meter
 from ebbtide.runtime.coordinator.rounds import Layout
 from ebbtide.runtime.coordinator.waves import Roads
+from ebbtide.runtime.relay import choose_relays
 
 PREPARE_S = 20.0  # plus a few iterations; doubled after each miss, since constant data and caches may take long
 CHANGES_KEPT = 8
@@ -97,6 +98,11 @@ class Steering:
             self._out.append(Note("declined", {"plan": self.handoff.plan, "reason": reason}))
             self._settle(reason)
 
+    def epoch(self, number: int, first: int, owners: NDArray[np.int32]) -> peer.Epoch:
+        seats: list[int] = owners.tolist()
+        relays = choose_relays({seat: self.places[seat].machine for seat in set(seats)})
+        return peer.Epoch(number, first, seats, self._seat, relays)
+
     def next_epoch(self, iteration: int, meter: Meter, may_succeed: bool) -> peer.Epoch | None:
         """The epoch that begins at `iteration`, if any does. It is final once returned."""
         handoff, old = self.handoff, self.layout
@@ -116,10 +122,10 @@ class Steering:
             handoff.moved_blocks += int(moved.sum())
             if (owners == handoff.target).all():
                 handoff.last = iteration
-            epoch = peer.Epoch(old.epoch.number + 1, iteration, owners.tolist(), self._seat)
+            epoch = self.epoch(old.epoch.number + 1, iteration, owners)
         elif may_succeed and not self.unacknowledged:
             handoff.last = iteration
-            epoch = peer.Epoch(old.epoch.number + 1, iteration, old.epoch.owners, handoff.coordinator)
+            epoch = peer.Epoch(old.epoch.number + 1, iteration, old.epoch.owners, handoff.coordinator, old.epoch.relays)
         else:
             return None
         handoff.step = Step.SWITCHING

@@ -1,9 +1,11 @@
 """Spreads a handoff over as many boundaries as it takes to hide it.
 
 A block that moves starts late by the time that it travels, and its new owner computes other blocks meanwhile. So a
-wave costs the job nothing if every road is clear again early in the iteration. Small state goes in one wave.
+wave costs the job nothing if every road is clear again early in the iteration, and no worker that has to wait for a
+block is among the busiest. Small state goes in one wave.
 """
 
+import os
 from collections import defaultdict
 from collections.abc import Hashable, Mapping
 from dataclasses import dataclass
@@ -38,31 +40,39 @@ class Roads:
         iteration_s: float,
     ) -> tuple[NDArray[np.int32], float]:
         """The next map on the way to `target`, and how long its busiest road should be busy."""
+        if os.environ.get("EBBTIDE_WAVES") == "one":
+            return target, 0.0
         budget_s = max(WAVE_SHARE * iteration_s, SHORTEST_WAVE_S)
         moving = np.flatnonzero(owners != target).tolist()
         trips = {block: self._trip(int(owners[block]), int(target[block]), sizes[block], hosts) for block in moving}
+        load = np.bincount(owners, costs, max(owners.max(), target.max()) + 1).astype(np.float64)
         busy: defaultdict[Hashable, float] = defaultdict(float)
         for roads, seconds in trips.values():
             for road in roads:
                 busy[road] += seconds
-        if max(busy.values(), default=0.0) <= budget_s:
-            return target, max(busy.values(), default=0.0)
+        longest_s = max(busy.values(), default=0.0)
+        kept = np.bincount(owners, costs * (owners == target), len(load))
+        if longest_s <= min(budget_s, max(kept[target[moving]].min(), SHORTEST_WAVE_S)):
+            return target, longest_s
 
         # No worker may be busier on the way than the busiest is at either end, or the waves would slow the job.
-        load = np.bincount(owners, costs, max(owners.max(), target.max()) + 1).astype(np.float64)
-        most = max(load.max(), np.bincount(target, costs).max()) * 1.02
-        step = owners.copy()
+        at_end = np.bincount(target, costs).max() * 1.02
+        most = max(load.max() * 1.02, at_end)
+        step, in_hand = owners.copy(), load.copy()
         busy.clear()
         for careful in (True, False):
             for block in _in_turn(moving, owners, load):
-                roads, seconds = trips[block]
+                giver, taker, (roads, seconds) = owners[block], target[block], trips[block]
                 if any(busy[road] and busy[road] + seconds > budget_s for road in roads):
                     continue
-                if careful and load[target[block]] + costs[block] > most:
+                # A taker that runs out of blocks before the new ones are in starts on them late.
+                idle_s = max(busy[road] for road in roads) + seconds - in_hand[taker] - SHORTEST_WAVE_S
+                if careful and load[taker] + costs[block] > (at_end - idle_s if idle_s > 0 else most):
                     continue
-                step[block] = target[block]
-                load[owners[block]] -= costs[block]
-                load[target[block]] += costs[block]
+                step[block] = taker
+                in_hand[giver] -= costs[block]
+                load[giver] -= costs[block]
+                load[taker] += costs[block]
                 for road in roads:
                     busy[road] += seconds
             if (step != owners).any():

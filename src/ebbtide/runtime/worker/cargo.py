@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 
 from ebbtide.job import values
 from ebbtide.job.engine import Engine, Held
-from ebbtide.protocol.peer import Acknowledge, Cleared, Move, Prepare, Ready, Stock
+from ebbtide.protocol.peer import Acknowledge, Cleared, Epoch, Move, Prepare, Ready, Stock
 from ebbtide.runtime.actions import Connect, Note, Send, Ship, WorkerAction
 from ebbtide.runtime.worker.copies import dump_block, size_of
 
@@ -22,6 +22,7 @@ class Cargo:
         self.sizes: dict[int, int] = {}
         self._plan = 0
         self._stocked: set[int] = set()
+        self._coming: dict[int, int] = {}  # the size of each stocked block for which no epoch is named yet
         self._preparing: tuple[int, Prepare] | None = None  # who asked, until it is answered
         self._unconnected: set[int] = set()
         self._arrived: defaultdict[int, list[tuple[Move, memoryview]]] = defaultdict(list)
@@ -43,7 +44,7 @@ class Cargo:
             parts = values.dump_parts(held.constant)
             # Taking the road that the state will take opens it in good time.
             bulk = max(size_of(parts), self.sizes.get(block, 0)) > BULK_BYTES
-            self._out.append(Ship(seat, Stock(order.plan, block), parts, bulk))
+            self._out.append(Ship(seat, Stock(order.plan, block, self.sizes.get(block, 0)), parts, bulk))
         self._answer_if_ready()
 
     def connected(self, seat: int) -> None:
@@ -55,7 +56,12 @@ class Cargo:
         if head.plan == self._plan and head.block not in self._stocked:
             self._engine.stock(head.block, values.loads(body))
             self._stocked.add(head.block)
+            self._coming[head.block] = head.state_bytes
             self._answer_if_ready()
+
+    def arriving(self, epoch: Epoch, seat: int) -> list[int]:
+        """The sizes of the blocks that this epoch brings."""
+        return [self._coming.pop(block) for block in list(self._coming) if epoch.owners[block] == seat]
 
     def give(self, iteration: int, owners: dict[int, int]) -> None:
         """Sends each block to its new owner."""
@@ -80,6 +86,7 @@ class Cargo:
 
     def receive(self, sender: int, head: Move, body: memoryview) -> None:
         self._arrived[head.iteration].append((head, body))
+        self.sizes[head.block] = len(body)
         self._out.append(Note("took", {"iteration": head.iteration, "block": head.block, "from": sender}))
         self._out.append(Send([sender], Acknowledge(head.iteration, head.block)))
 
@@ -97,6 +104,7 @@ class Cargo:
         if plan > self._plan:
             self._plan, self._preparing = plan, None
             self._stocked.clear()
+            self._coming.clear()
             self._engine.unstock()
 
     def _answer_if_ready(self) -> None:

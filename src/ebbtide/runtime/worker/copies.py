@@ -8,8 +8,11 @@ import numpy as np
 from ebbtide.job import values
 from ebbtide.job.api import JobError
 from ebbtide.job.engine import Held
+from ebbtide.net.bulk import Allocate, fresh_bytes
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import Piece
+
+JOIN_BELOW_BYTES = 1 << 18
 
 
 def size_of(parts: Sequence[Buffer]) -> int:
@@ -23,13 +26,13 @@ def dump_block(block: int, state: object) -> Sequence[Buffer]:
         raise JobError(f"block {block}: {error}") from error
 
 
-def copy_states(held: Mapping[int, Held]) -> list[Piece]:
-    return [Piece("state", block, _joined(dump_block(block, one.state))) for block, one in held.items()]
+def copy_states(held: Mapping[int, Held], allocate: Allocate) -> list[Piece]:
+    return [Piece("state", block, _joined(dump_block(block, one.state), allocate)) for block, one in held.items()]
 
 
 def copy_constants(held: Mapping[int, Held]) -> list[Piece]:
     return [
-        Piece("constant", block, _joined(values.dump_parts(one.constant)))
+        Piece("constant", block, _joined(values.dump_parts(one.constant), fresh_bytes))
         for block, one in held.items()
         if one.constant is not None
     ]
@@ -42,6 +45,8 @@ def take_outputs(held: Mapping[int, Held]) -> list[Piece]:
     return [Piece("output", emitted[0].block, memoryview(msgspec.msgpack.encode(emitted)))] if emitted else []
 
 
-def _joined(parts: Sequence[Buffer]) -> memoryview:
-    # NumPy asks for huge pages, which makes a large copy several times cheaper than bytes.join.
-    return np.concatenate([np.frombuffer(part, np.uint8) for part in parts]).data
+def _joined(parts: Sequence[Buffer], allocate: Allocate) -> memoryview:
+    size = size_of(parts)
+    if size < JOIN_BELOW_BYTES:
+        return memoryview(b"".join(parts))
+    return np.concatenate([np.frombuffer(part, np.uint8) for part in parts], out=allocate(size)).data

@@ -16,11 +16,14 @@ from enum import Enum, auto
 
 import msgspec
 
-from ebbtide.job import values
+from ebbtide.job import collectives, values
 from ebbtide.job.api import Job, JobError
+from ebbtide.job.collectives import Contribution
 from ebbtide.job.engine import SLICE_S, Engine, Stage
+from ebbtide.net.bulk import Allocate, fresh_bytes
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Fetch, Note, Send, Store, WorkerAction
+from ebbtide.runtime.relay import Relay, deed, spread
 from ebbtide.runtime.worker import copies
 from ebbtide.runtime.worker.cargo import Cargo
 from ebbtide.store.checkpoint import Extent, Piece
@@ -37,20 +40,22 @@ class State(Enum):
 
 
 class Worker:
-    def __init__(self, job: Job, seat: int, clock: Callable[[], float]) -> None:
+    def __init__(self, job: Job, seat: int, clock: Callable[[], float], allocate: Allocate = fresh_bytes) -> None:
         self.seat = seat
         self.state = State.IDLE
         self.iteration = peer.SETUP  # under way, or the last one finished
         self.epoch: peer.Epoch | None = None
-        self._clock = clock
+        self._clock, self._allocate = clock, allocate
         self._out: list[WorkerAction] = []
         self._engine = Engine(job, clock)
         self._cargo = Cargo(self._engine, self._out, clock)
         self._coordinator = -1
+        self._above: int | None = None  # the relay of this worker's collectives
+        self._relay = Relay(job.blocks, [])
         self._owners: list[int] = []
         self._mine: list[int] = []
         self._named: dict[int, peer.Go] = {}
-        self._early: defaultdict[int, list[peer.Letters]] = defaultdict(list)
+        self._early: defaultdict[int, list[peer.Letters | peer.Contribute]] = defaultdict(list)
         self._sent = self._received = 0
         self._describe_at = 0
         self._restoring: dict[int, object] = {}  # constants that wait for their block's state
@@ -72,7 +77,7 @@ class Worker:
             self._engine.run(SLICE_S if self._cargo.awaiting else for_s)
             self._post_letters()
             if contribution := self._engine.take_contribution():
-                self._tell(peer.Contribute(self.iteration, contribution))
+                self._contribute(contribution)
             elif self._engine.finished:
                 self._finish_round()
         except JobError as error:
@@ -83,10 +88,10 @@ class Worker:
             return
         try:
             match message:
-                case peer.Letters():
-                    self._on_letters(message)
+                case peer.Letters() | peer.Contribute():
+                    self._on_traffic(message)
                 case peer.Resolve():
-                    self._engine.resolve(message.verdict)
+                    self._resolve(message)
                 case peer.Go():
                     self._named[message.iteration] = message
                     self._advance()
@@ -107,11 +112,17 @@ class Worker:
                     self._cargo.prepare(sender, message)
                 case peer.Finish():
                     self._final = message.save, self._copy(message.iteration, message.save)
+                    self._above, self._relay.below = None, []  # a worker that has ended could relay nothing
                     self._begin(Stage.RESULT, message.iteration)
                 case peer.Probe():
                     self._on_probe(sender, message)
         except JobError as error:
             self.fail(str(error))
+
+    def memory_for(self, go: peer.Go) -> list[int]:
+        """The sizes of the copies and of the arriving blocks that this boundary will bring, where known."""
+        copied = [self._cargo.sizes.get(block, 0) for block in self._mine] if go.save else []
+        return copied + self._cargo.arriving(go.new, self.seat) if go.new else copied
 
     def on_connected(self, seat: int) -> None:
         self._cargo.connected(seat)
@@ -174,6 +185,8 @@ class Worker:
             self._describe_at = 0
         self.epoch, self._owners, self._coordinator = epoch, epoch.owners, epoch.coordinator
         self._mine = [block for block, seat in enumerate(epoch.owners) if seat == self.seat]
+        self._above = epoch.relays.get(self.seat)
+        self._relay.below = [seat for seat, relay in epoch.relays.items() if relay == self.seat]
         view = values.checksum([msgspec.msgpack.encode(epoch.owners)])
         self._out.append(
             Note("enter", {"epoch": epoch.number, "first": epoch.first, "map": view, "blocks": self._mine})
@@ -185,13 +198,43 @@ class Worker:
         self._sent = self._received = 0
         self._engine.begin(stage, iteration, self._mine)
         self._cargo.unpack(iteration)
-        for letters in self._early.pop(iteration, ()):
-            self._on_letters(letters)
+        for message in self._early.pop(iteration, ()):
+            self._on_traffic(message)
 
-    def _on_letters(self, message: peer.Letters) -> None:
+    def _on_traffic(self, message: peer.Letters | peer.Contribute) -> None:
         if self.state is State.IDLE or message.iteration > self.iteration:
             self._early[message.iteration].append(message)
-            return
+        elif isinstance(message, peer.Letters):
+            self._on_letters(message)
+        elif message.iteration < self.iteration or self.state is not State.COMPUTING:
+            raise self._unjoined(message.contribution)
+        else:
+            self._received += 1
+            self._contribute(message.contribution)
+
+    def _contribute(self, contribution: Contribution) -> None:
+        if whole := self._relay.add(contribution):
+            if self._above is None:
+                self._tell(peer.Contribute(self.iteration, whole))
+            else:
+                self._out.append(Send([self._above], peer.Contribute(self.iteration, whole)))
+                self._sent += 1
+
+    def _resolve(self, message: peer.Resolve) -> None:
+        if below := self._relay.below:
+            assert self.epoch
+            for seats, verdict in spread(message.verdict, below, self.epoch):
+                self._out.append(Send(seats, peer.Resolve(message.iteration, verdict)))
+            self._sent += len(below)
+        self._received += self._above is not None
+        self._engine.resolve(message.verdict)
+
+    def _unjoined(self, made: Contribution) -> JobError:
+        return collectives.mismatch(
+            made.iteration, made.block, deed(made), self._mine[0], "returned without calling it"
+        )
+
+    def _on_letters(self, message: peer.Letters) -> None:
         if message.iteration < self.iteration:
             source, destination, _ = message.letters[0]
             raise JobError(
@@ -216,6 +259,8 @@ class Worker:
     def _finish_round(self) -> None:
         assert self.epoch
         engine = self._engine
+        if self._relay.heard:
+            raise self._unjoined(self._relay.heard[0])
         if self._final:
             order, pieces = self._final
             if engine.result is not None:
@@ -240,7 +285,7 @@ class Worker:
 
     def _copy(self, iteration: int, order: peer.SaveOrder) -> list[Piece]:
         held, began = self._engine.held, self._clock()
-        pieces = copies.copy_states(held) + copies.take_outputs(held)
+        pieces = copies.copy_states(held, self._allocate) + copies.take_outputs(held)
         self._copy_s = self._clock() - began
         self._out.append(Note("copied", {"iteration": iteration, "blocks": self._mine}))
         return pieces + copies.copy_constants(held) if order.constants else pieces

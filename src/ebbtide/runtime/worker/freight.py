@@ -7,7 +7,7 @@ from functools import partial
 
 import msgspec
 
-from ebbtide.net.bulk import BulkListener, BulkSender
+from ebbtide.net.bulk import Allocate, BulkListener, BulkSender
 from ebbtide.net.sockets import join_address, split_address
 from ebbtide.protocol.peer import BulkPort, Move, Parcel, PeerMessage, Stock
 from ebbtide.runtime.actions import Ship
@@ -24,10 +24,12 @@ class Freight:
         self,
         seat: Seat,
         mesh: Mesh,
+        allocate: Allocate,
         on_messages: Callable[[int, list[PeerMessage]], None],
         on_lost: Callable[[int, str], None],
     ) -> None:
         self._seat, self._mesh, self._on_messages, self._on_lost = seat, mesh, on_messages, on_lost
+        self._allocate = allocate
         self._loop = asyncio.get_running_loop()
         self._listener: BulkListener | None = None
         self._senders: dict[int, BulkSender] = {}
@@ -46,7 +48,8 @@ class Freight:
         if not port:
             if self._listener is None:
                 host = self._seat.listener.getsockname()[0]
-                self._listener = BulkListener(host, identity, target_name(order.term, order.seat), self._arrived)
+                name = target_name(order.term, order.seat)
+                self._listener = BulkListener(host, identity, name, self._arrived, self._allocate)
             self._mesh.post([peer], BulkPort(self._listener.port))
             return
         place = self._mesh.places[peer]

@@ -10,6 +10,7 @@ from ebbtide.runtime.actions import Connect, Fetch, Note, Send, Ship, Store
 from ebbtide.runtime.errands import Errands
 from ebbtide.runtime.mesh import Mesh, TooLargeError
 from ebbtide.runtime.seat import Seat
+from ebbtide.runtime.worker.buffers import Buffers
 from ebbtide.runtime.worker.core import Worker
 from ebbtide.runtime.worker.freight import Freight
 from ebbtide.store.checkpoint import Extent, Piece, Shelf
@@ -25,9 +26,10 @@ class WorkerShell:
     def __init__(self, seat: Seat, job: Job, history: History) -> None:
         self._seat, self._history = seat, history
         self._loop = asyncio.get_running_loop()
-        self._worker = Worker(job, seat.order.seat, time.perf_counter)
+        self._buffers = Buffers()
+        self._worker = Worker(job, seat.order.seat, time.perf_counter, self._buffers.take)
         self.mesh = Mesh(seat, self._on_messages, self._on_connected, self._on_lost)
-        self._freight = Freight(seat, self.mesh, self._on_messages, self._on_lost)
+        self._freight = Freight(seat, self.mesh, self._buffers.take, self._on_messages, self._on_lost)
         self._errands = Errands(seat, self._on_store_delayed, self._on_damaged)
         self._scheduled = False
 
@@ -36,7 +38,10 @@ class WorkerShell:
             if type(message) is peer.BulkPort:
                 self._freight.on_port(sender, message.port)
                 continue
-            if type(message) in (peer.Go, peer.Probe):
+            if type(message) is peer.Go:
+                self._seat.serving()
+                self._buffers.reserve(message.iteration, self._worker.memory_for(message))
+            elif type(message) is peer.Probe:
                 self._seat.serving()
             self._worker.on_message(sender, message)
         self._act()

@@ -1,0 +1,73 @@
+"""A worker's place in the tree along which collectives climb to the coordinator, and their verdicts come back."""
+
+import os
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import groupby
+
+from ebbtide.job import collectives
+from ebbtide.job.collectives import REDUCTIONS, Contribution, Tree, Verdict
+from ebbtide.protocol.peer import Epoch
+
+
+def spread(verdict: Verdict, seats: Sequence[int], epoch: Epoch) -> Iterator[tuple[Sequence[int], Verdict]]:
+    """What to send to which of `seats`. What one block gathers goes down its own branch alone."""
+    if verdict.only_for is not None:
+        branch: int | None = epoch.owners[verdict.only_for]
+        while branch is not None and branch not in seats:
+            branch = epoch.relays.get(branch)
+        if branch is not None:
+            yield [branch], verdict
+        seats, verdict = [seat for seat in seats if seat != branch], verdict.hollow()
+    yield seats, verdict
+
+
+class Relay:
+    """Merges a worker's contribution with those of the workers below it. The order of additions is the blocks' own."""
+
+    def __init__(self, blocks: int, below: list[int]) -> None:
+        self.below = below
+        self.heard: list[Contribution] = []
+        self._tree = Tree(blocks)
+
+    def add(self, contribution: Contribution) -> Contribution | None:
+        """Returns the whole branch's, once all of it has been heard."""
+        if not self.below:
+            return contribution
+        heard = self.heard
+        heard.append(contribution)
+        first = heard[0]
+        call, root, iteration = first.call, first.root, first.iteration
+        if contribution.call != call or contribution.root != root:
+            raise collectives.mismatch(iteration, first.block, deed(first), contribution.block, deed(contribution))
+        if len(heard) <= len(self.below):
+            return None
+        self.heard = []
+        keys, values, count, boxed = [], [], 0, False
+        for one in heard:
+            keys += one.keys
+            values += one.values
+            count += one.count
+            boxed |= one.boxed
+        if call in REDUCTIONS:
+            self._tree.add(call, iteration, keys, values)
+            keys, values = self._tree.drain()
+        return Contribution(call, root, iteration, first.block, count, keys, values, boxed)
+
+
+def deed(contribution: Contribution) -> str:
+    return f"called {collectives.describe(contribution.call, contribution.root)}"
+
+
+def choose_relays(machines: Mapping[int, str]) -> dict[int, int]:
+    """For each of these seats that does not speak to the coordinator itself, the seat through which it speaks."""
+    shape, _, width = os.environ.get("EBBTIDE_COLLECTIVES", "flat").partition(":")
+    relays: dict[int, int] = {}
+    level = sorted(machines, key=lambda seat: (machines[seat], seat))
+    if shape == "machine":
+        for _, group in groupby(level, machines.__getitem__):
+            seats = list(group)
+            relays |= {seat: seats[at - at % int(width)] for at, seat in enumerate(seats) if at % int(width)}
+    while shape == "tree" and len(level) > int(width):
+        relays |= {seat: level[at - at % int(width)] for at, seat in enumerate(level) if at % int(width)}
+        level = level[:: int(width)]
+    return relays
