@@ -313,6 +313,11 @@ def one_process_finds_another_answer(h):
     h.first("injector", "expected")["digest"] = "0" * 32
 
 
+@caught_by("right-answer")
+def one_process_finds_another_result(h):
+    h.first("injector", "expected")["value"] = "0" * 64
+
+
 def test_the_real_history_is_clean_and_tries_every_check(forgery):
     verdict = audit(forgery.write())
     assert verdict.ok, verdict.complaints

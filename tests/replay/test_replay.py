@@ -78,6 +78,7 @@ def test_every_kind_of_fault_fires_and_the_answer_is_right(tmp_path):
     report = replay(workload(job("long", iterations=110), faults=faults), "fixed", speed=SPEED, directory=tmp_path)
     (outcome,) = report.jobs
     assert outcome.answer_ok and report.machines_left == 0
+    assert report.audit_ok, report.details["audit"]["complaints"]
     assert report.faults_fired == 8 and {blow["entry"] for blow in report.details["faults"]} == set(range(8))
     assert outcome.faults_hit == 5 and 1 <= outcome.rollbacks <= 5
 

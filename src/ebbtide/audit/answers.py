@@ -9,9 +9,9 @@ from .verdict import Checks
 
 
 def judge_job(
-    checks: Checks, job: str, record: JobRecord, terms: Mapping[int, Term], results: list[Event], expected: str | None
+    checks: Checks, job: str, record: JobRecord, terms: Mapping[int, Term], results: list[Event], expected: Event
 ) -> None:
-    """`results` are what clients were given, and `expected` is the digest of a run in one process."""
+    """`results` are what clients were given. `expected` is from one process: a `digest`, the result's hash, or none."""
     expect = checks["same-bits"].expect
     digests: dict[int, str] = {}
     final = None
@@ -28,7 +28,8 @@ def judge_job(
     for result in results:
         given = result["digest"], result["iterations"]
         expect(given == final, "job %s: a client was given %s, but the job ended with %s", job, given, final)
-    if expected and final:
-        checks["right-answer"].expect(
-            final[0] == expected, "job %s ended with the digest %s, and one process with %s", job, final[0], expected
-        )
+    right = checks["right-answer"].expect
+    if final and (wanted := expected.get("digest")):
+        right(final[0] == wanted, "job %s ended with the digest %s, and one process with %s", job, final[0], wanted)
+    for result in results if "value" in expected else ():
+        right(result["value"] == expected["value"], "job %s: a client was given another result than one process", job)

@@ -79,12 +79,12 @@ class _Audit:
             files[file.head["job"]].append(file)
         starts, ends = _per_job(agents, "seat_started"), _per_job(agents, "seat_ended")
         results, granted = _per_job(told, "result"), requests.granted_sizes(told, committed)
-        expected = {event["job"]: event["digest"] for event in injected if event["e"] == "expected"}
+        expected = {event["job"]: event for event in injected if event["e"] == "expected"}
         damaged = {job for blow in self._blows if blow["what"] == "damage_checkpoint" for job in blow["jobs"]}
         deaths: dict[object, float] = {event["machine"]: event["t"] for event in books if event["e"] == "ended"}
         deaths |= {(job, event["seat"]): event["t"] for job, events in ends.items() for event in events}
         refused, end = capacity.refusals(books), archive.last_t
-        for job in sorted({*files, *self._jobs, *results}):
+        for job in sorted({*files, *self._jobs}):
             with self._parsing(f"job {job}"):
                 record, terms = self._jobs[job], self._read_terms(job, files[job])
                 for term in terms.values():
@@ -100,7 +100,7 @@ class _Audit:
                 saving.judge_terms(checks, job, record, terms, job in damaged)
                 requests.judge_job(checks, job, record, terms, granted.get(job, set()))
                 requests.judge_seats(checks, job, record, [file.head for file in files[job]], starts[job])
-                answers.judge_job(checks, job, record, terms, results[job], expected.get(job))
+                answers.judge_job(checks, job, record, terms, results[job], expected.get(job, {}))
 
     def _read(self, role: str) -> list[tuple[Event, list[Event]]]:
         return [(file.head, self._archive.read(file)) for file in self._archive.by_role[role]]

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import signal
 import tempfile
 import threading
@@ -10,12 +11,16 @@ from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from types import FrameType
 
+import msgspec
+
+from ebbtide.audit import audit
 from ebbtide.cloud.provider import CloudError
 from ebbtide.cloud.simulated.client import SimulatedProvider
 from ebbtide.cloud.simulated.messages import Statement, Terms
 from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.cluster import CloudConfig, Cluster, ClusterConfig, up
 from ebbtide.history import History
+from ebbtide.job.values import dumps
 from ebbtide.policy.registry import make_policy
 from ebbtide.replay import findings
 from ebbtide.replay.answers import Answers
@@ -222,6 +227,9 @@ class _Run:
             struck.append({"at_s": round(clock.seconds(blow.at), 3), **facts})
         hits = findings.hits(faults, blows, served, clock.speed)
         ids = {name: id for id, name in stage.names.items()}
+        for name, id in ids.items():
+            stage.history.note("expected", job=id, value=hashlib.sha256(dumps(self._answers.found[name])).hexdigest())
+        verdict = audit(self._history)
         return Report(
             mode="replay",
             policy=policy,
@@ -230,6 +238,7 @@ class _Run:
             machines_left=sum(machine.ended_s is None for machine in statement.machines),
             longest_leak_s=round(findings.longest_leak(billed, self._watch.care.spans, served) * clock.speed, 3),
             faults_fired=len(findings.fired(faults, blows, timelines, statement)),
+            audit_ok=verdict.ok,
             jobs=[
                 self._outcome(job, timelines[ids.get(job.name, "")], hits[ids.get(job.name, "")])
                 for job in stage.workload.jobs
@@ -239,6 +248,7 @@ class _Run:
                 "history": str(self._history),
                 "hosts_without_history": self._unheard,
                 "faults": struck,
+                "audit": msgspec.to_builtins(verdict) | {"complaints": verdict.complaints},
                 "machines": len(statement.machines) - len(before.machines),
                 "unbilled": [service.name for service in stage.cluster.services() if "cloud" not in service.kind],
             },

@@ -38,6 +38,7 @@ class Report(Struct):
     faults_fired: int
     jobs: list[JobOutcome]
     workload: str = ""
+    audit_ok: bool | None = None  # whether a replay's history keeps every promise
     details: dict[str, Any] = {}  # whatever else the mode measured
     version: int = 1
 
