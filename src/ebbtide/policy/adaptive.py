@@ -29,12 +29,13 @@ FIRST_SAMPLES = 8  # at fixed size, before anything is decided
 SPEND_S = 600.0  # spare slack is spent over this long
 SPEND_AGE = 0.1  # and the price aims to spend it over that plus this part of the job's age
 CATCH_UP_S = 300.0
+FAR_BEHIND_S = 120.0  # for a job this late, a second gained is worth a second of its whole fixed size
 MARGIN_S = 3.0  # of slack, between what a new size must have and what would drive the job from it
 LEAST_GAIN = (
     0.003  # of the bill: a resize must gain this, and more the sooner it follows the last, and the larger it is
 )
 MOVE_S = 4.0
-CHURN = 0.03
+CHURN = 0.05
 YOUTH_S = 60.0  # a new policy counts as having resized this long ago
 CLIFF = 1.3  # work this far from its average is not waited out
 QUICK_S, CALM_S, PRICE_S = 3.0, 12.0, 45.0  # how often to think: near the reserve, far from it, and about the price
@@ -97,9 +98,12 @@ class Adaptive:
 
     def _think(self, load: Load, situation: Situation, sizes: Sizes, slack_s: float, still_s: float) -> Wish:
         here, work_s = sizes.index(situation.asked), self._outlook.work_s
-        if slack_s < sizes.reserves_s[here] + MARGIN_S and load.work_s > CLIFF * work_s:
+        if (
+            load.work_s > CLIFF * work_s
+            and slack_s < sizes.reserves_s[min(here, sizes.index(situation.size))] + MARGIN_S
+        ):
             work_s = load.work_s  # there is no time to let the average catch up
-        self._reprice(situation, sizes, work_s, slack_s - float(sizes.reserves_s[here]))
+        self._reprice(situation, sizes, work_s, slack_s)
         loads = sizes.times_s(work_s) / sizes.allowed_s(work_s)
         now = float(loads[here])
         danger, grow, shrink, gains = self._thresholds(load, situation, sizes, loads, slack_s, still_s)
@@ -126,28 +130,36 @@ class Adaptive:
         reason = f"load {now:.2f}, thresholds {lower:.2f} and {upper:.2f}, slack {slack_s:.0f} s: {verdict}"
         return Wish(size, reason, now, upper, lower, slack_s, load.slow_machines, _steps(sizes, situation.size, size))
 
-    def _reprice(self, situation: Situation, sizes: Sizes, work_s: float, spare_s: float) -> None:
+    def _reprice(self, situation: Situation, sizes: Sizes, work_s: float, slack_s: float) -> None:
         at, for_work_s = self._priced
         if self.even_pace or (situation.now - at < PRICE_S and 1 / CLIFF < work_s / for_work_s < CLIFF):
             return
         self._priced = (situation.now, work_s)
         works_s, counts = self._outlook.levels()
-        horizon_s = SPEND_S + SPEND_AGE * situation.elapsed_s if spare_s > 0 else CATCH_UP_S
-        self._price = price_for(1 + spare_s / horizon_s, sizes, works_s, counts)
+        horizon_s = SPEND_S + SPEND_AGE * situation.elapsed_s if slack_s > 0 else CATCH_UP_S
+        urgency = situation.limits.workers * min(-slack_s / FAR_BEHIND_S, 1.0)
+        self._price = max(price_for(1 + slack_s / horizon_s, sizes, works_s, counts), urgency)
 
     def _thresholds(
         self, load: Load, situation: Situation, sizes: Sizes, loads: Floats, slack_s: float, still_s: float
     ) -> _Thresholds:
         here, workers = sizes.index(situation.asked), sizes.workers
         now, size = float(loads[here]), float(workers[here])
-        danger = _bearable(situation, slack_s, now, float(sizes.waits_s[here])) * min(now / sizes.worst_loads[here], 1)
+
+        # Workers take a boot to come, and until then the job goes on losing slack at the size that it has.
+        have = sizes.index(situation.size)
+        losing = max(1 - 1 / float(loads[have]), 0.0)
+        to_come_s = max(situation.boot_s - still_s, 0.0) if here > have else situation.boot_s / 2
+        danger = _bearable(situation, slack_s - losing * to_come_s, float(sizes.waits_s[here]))
+        danger *= min(now / sizes.worst_loads[here], 1)
 
         # The highest load that each size may have: it keeps its reserve, and takes a good while to spend the rest.
         spare_s = slack_s - MARGIN_S - sizes.reserves_s
+        spare_s[have + 1 :] -= losing * situation.boot_s
         paces = np.where(spare_s > 0, 1 + spare_s / SPEND_S, 0.0)
         paces[sizes.fixed :] = np.maximum(paces[sizes.fixed :], loads[sizes.fixed] * (1 + 1e-9))  # always a way home
         if slack_s < 0:  # a job that is behind is not slowed further
-            np.minimum(paces, loads[sizes.index(situation.size)] * 1.005, out=paces)
+            np.minimum(paces, loads[have] * 1.005, out=paces)
         if now <= danger:
             paces[here:] = np.maximum(paces[here:], now)
         paces *= sizes.allowed
@@ -168,9 +180,8 @@ class Adaptive:
         return _Thresholds(float(danger), grow, shrink, np.where(fits, savings - worth * slower * now, -np.inf))
 
 
-def _bearable(situation: Situation, slack_s: float, load: float, wait_s: float) -> float:
+def _bearable(situation: Situation, slack_s: float, wait_s: float) -> float:
     """The load that could last for `wait_s` without using up the slack."""
-    slack_s -= max(1 - 1 / load, 0) * situation.boot_s / 2  # the load may turn while growth is already under way
     if slack_s < 0:
         return max(1 + slack_s / CATCH_UP_S, 1 / situation.limits.stretch + 0.02)
     return 1 / (1 - slack_s / wait_s) if slack_s < wait_s else math.inf

@@ -51,7 +51,7 @@ class Balancer:
         self._peak = 0.0  # the least imbalance seen since the last look
         self._wait = FIRST_LOOK
         self._due = 0
-        self._life_s = LONGEST_LIFE_S / 4  # how long a map has stayed good lately
+        self._life_s = 0.0  # how long a map has stayed good lately
         self._moved_at_s = 0.0
 
     def plan(self, layout: Layout | None, workers: Mapping[int, str], even: bool) -> Owners:

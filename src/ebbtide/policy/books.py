@@ -25,6 +25,7 @@ class Average:
     mean: float = 0.0
     spread: float = 0.0
     count: int = 0
+    streak: int = 0  # of surprises on one side
 
     def add(self, sample: float) -> None:
         self.count += 1
@@ -32,6 +33,20 @@ class Average:
         if self.count > 1:
             self.spread += (abs(sample - self.mean) - self.spread) * gain
         self.mean += (sample - self.mean) * gain
+
+    def follow(self, sample: float) -> None:
+        """Like `add`, but starts afresh once the samples have plainly moved."""
+        side = (1 if sample > self.mean else -1) if self.surprised_by(sample) else 0
+        self.streak = self.streak + side if self.streak * side > 0 else side
+        if abs(self.streak) >= 2:
+            self.mean, self.streak = sample, 0
+            self.loosen()
+        else:
+            self.add(sample)
+
+    def loosen(self) -> None:
+        """Lets the next few samples outweigh all before."""
+        self.count = min(self.count, 3)
 
     @property
     def error(self) -> float:

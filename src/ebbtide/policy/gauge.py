@@ -46,7 +46,7 @@ class Gauge:
         self._speeds: NDArray[np.float32] | None = None  # of each block's machine, if any is slow
         self._window: list[NDArray[np.float32]] = []
         self._share = Average(24)
-        self._last_fixed_share = self._credit_s = self._best_share = 0.0
+        self._last_fixed_share = self._last_overhead_s = self._credit_s = self._best_share = 0.0
         self._crowded, self._crowding_error = 1.0, 0.0
         self._disturbed, self._settled = 0.0, 0
         self._part: Sample | None = None  # short iterations, until they make a sample
@@ -71,6 +71,7 @@ class Gauge:
         self._before = self._before or before
         if before is None or before.size != self._layout.size:
             self._settled, self._share = 0, Average(24)
+            self._books.overhead_s.loosen()
         self._books.machines.keep([*self._layout.names, *(self._before.names if self._before else ())])
         self._look, self._part = False, None
         self._recalibrate()
@@ -194,7 +195,7 @@ class Gauge:
         if changed:
             self._window.clear()
         elif len(layout.names) > 1:
-            if before is not None or self._share.surprised_by(seen.busiest_s / seen.work_s):
+            if before or self._speeds is not None or self._share.surprised_by(seen.busiest_s / seen.work_s):
                 changed = books.machines.compare(seen.times, 1, weights, layout.hosts, layout.names)
         elif books.serial_s.surprised_by(seen.serial_s) and books.serial_s.spread < STEADY * books.serial_s.mean:
             usual_work_s, usual_serial_s = map(statistics.median, zip(*books.recent, strict=True))
@@ -202,7 +203,7 @@ class Gauge:
             changed = books.machines.compare_serial(layout.names[0], *ratios)
         if changed:
             self._recalibrate()
-            self._alert = True
+            self._alert = self._look = True
         return changed
 
     def _first_stall(self, times: NDArray[np.float32]) -> bool:
@@ -217,7 +218,7 @@ class Gauge:
         share, fixed_share = (seen.busiest_s + TINY_S) / seen.work_s, (seen.fixed_s + TINY_S) / seen.work_s
         surprised = self._share.surprised_by(share)
         self._share.add(share)
-        books.fixed_share.add(fixed_share)
+        books.fixed_share.follow(fixed_share)
         if self._last_fixed_share:
             change = abs(fixed_share - self._last_fixed_share) / books.fixed_share.mean
             books.fixed_jitter.add(change * math.sqrt(math.pi) / 2)
@@ -225,15 +226,16 @@ class Gauge:
         if self._best_share and books.weights.seen > WINDOW:
             books.miss.add(share / self._best_share)
         overhead_s = max(seen.wall_s - seen.busiest_s - seen.alone_s, 0.0)
-        if books.overhead_s.count > 2:  # one long wait is a fault, and the slack pays for it
-            overhead_s = min(overhead_s, 3 * books.overhead_s.mean + 0.02 * seen.busiest_s)
-        books.overhead_s.add(overhead_s)
+        # One long wait is a fault, which the slack pays for. Two running are how this job now communicates.
+        usual_s = max(3 * books.overhead_s.mean + 0.02 * seen.busiest_s, self._last_overhead_s)
+        books.overhead_s.add(min(overhead_s, usual_s) if books.overhead_s.count else overhead_s)
+        self._last_overhead_s = overhead_s
         if layout.size == self._fixed:
             books.shadow.measure_overhead(overhead_s)
         if books.crowding.learn(layout.size, self._fixed, seen.work_s):
             self._recalibrate()
         books.iteration_s.add(seen.wall_s)
-        books.serial_s.add(seen.serial_s)
+        books.serial_s.follow(seen.serial_s)
         books.longest_s = max(books.longest_s, seen.fixed_s + seen.serial_s)
         books.recent = [*books.recent[-4:], (seen.work_s / self._crowded, seen.serial_s)]
         books.worked_s += seen.work_s / self._crowded
@@ -252,9 +254,10 @@ class Gauge:
         window = np.array(self._window, dtype=np.float64) + TINY_S / self._blocks
         self._window.clear()
         self._alert = False
-        # A mild slowdown hides in one sample's noise, but not in several.
-        if weights.seen and books.machines.compare(
-            window.sum(axis=0), len(window), weights, layout.hosts, layout.names
+        # The newest sample shows a recent change at its full size. A mild one shows only in several.
+        if weights.seen and any(
+            books.machines.compare(times, samples, weights, layout.hosts, layout.names)
+            for times, samples in ((window[-1], 1), (window.sum(axis=0), len(window)))
         ):
             self._recalibrate()
             self._look = True

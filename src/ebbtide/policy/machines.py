@@ -38,18 +38,21 @@ class Machines:
 
         `times` are sums of `samples`, already divided by the present factors. `hosts` index `names`.
         """
+        if len(names) < 2:
+            return False
         expected = np.bincount(hosts, weights.mean)
-        used = expected > 0
-        ratios = np.bincount(hosts, times)[used] / expected[used]
+        ratios = np.bincount(hosts, times) / expected
         if ratios.max() < ratios.min() * math.exp(LEAST_SHIFT):
             return False
         surprise = np.log(times / weights.mean + 1e-12)
-        groups = {host: surprise[hosts == host] for host in np.flatnonzero(used).tolist()}
+        groups = {host: surprise[hosts == host] for host in range(len(names))}
         middles = {host: _quartiles(group)[1] for host, group in groups.items()}
         sound = [host for host in groups if names[host] not in self.slowness] or list(groups)
         # Of two candidates the faster sets the standard: that errs towards less slack.
         standard = groups[sorted(sound, key=middles.__getitem__)[(len(sound) - 1) // 2]]
         shifts = [self._scale(names[host], _shift(group, standard, samples, weights)) for host, group in groups.items()]
+        fastest = self.factors(names).min()  # slowness is relative, so one machine at least is sound
+        shifts += [self._scale(name, -math.log(fastest)) for name in names]
         return any(shift != 1 for shift in shifts)
 
     def compare_leavers(

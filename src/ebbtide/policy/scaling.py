@@ -19,6 +19,7 @@ Floats = NDArray[np.float64]
 
 DRAWS = 64
 MOST_SIZES = 128  # wider limits are covered in equal ratios
+LARGEST = 65535  # what a curve can hold
 HEAVY = 1.4  # times the typical block: dealt one by one, where lighter ones only fill up
 
 
@@ -104,7 +105,7 @@ class Forecast:
     def update(self, weights: Weights, crowding: Crowding, limits: Limits) -> None:
         blocks = len(weights.mean)
         if limits != self._limits or self.is_stale(weights):
-            smallest, largest = min(limits.min_workers, blocks), min(limits.max_workers, blocks)
+            smallest, largest = (min(size, blocks, LARGEST) for size in (limits.min_workers, limits.max_workers))
             self._sizes = candidate_sizes(smallest, largest, limits.workers)
             self._shares = busiest_shares(weights.settled(), weights.noise, self._sizes)
             self._limits, self._unevenness, self._noise = limits, _unevenness(weights), weights.noise

@@ -3,7 +3,7 @@
 from ebbtide.policy.load import Load
 from ebbtide.policy.sizes import Sizes
 
-TRIAL_SAMPLES = 16
+FIRST_SAMPLES, LAST_SAMPLES = 6, 24  # after a resize, between which it is on trial
 MISS = 1.15  # an iteration this much longer than predicted, beyond its noise
 WORTH_JUDGING = 0.05  # of an iteration: a smaller predicted gain is lost in the noise
 LEAST_HELP = 0.25  # of the predicted gain
@@ -25,11 +25,13 @@ class Trial:
 
     def update(self, load: Load, sizes: Sizes, work_s: float, elapsed_s: float, fixed: int) -> None:
         if self._latest and self._latest[0] != load.size:
-            self._before = self._latest
+            self._before = self._before or self._latest  # a second resize does not end the trial of the first
         self._latest = (load.size, sizes)
-        if self._before is None or load.settled < TRIAL_SAMPLES:
+        if self._before is None or load.settled < FIRST_SAMPLES:
             return
-        (was, foreseen), self._before = self._before, None
+        was, foreseen = self._before
+        if load.settled >= LAST_SAMPLES:
+            self._before = None
         if load.slow_machines or load.size == fixed:
             return
         times_s = foreseen.overheads_s + load.serial_s + work_s * foreseen.shares
@@ -45,5 +47,5 @@ class Trial:
 
     def _hold(self, size: int, reason: str, elapsed_s: float) -> None:
         self.size, self.reason = size, f"{reason}; held for {self._hold_s:.0f} s"
-        self._until_s = elapsed_s + self._hold_s
+        self._before, self._until_s = None, elapsed_s + self._hold_s
         self._hold_s = min(2 * self._hold_s, LONGEST_HOLD_S)

@@ -1,0 +1,124 @@
+"""Made-up jobs for the gauge and the policies."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import msgspec
+import numpy as np
+
+from ebbtide.policy.base import Situation, Wish
+from ebbtide.policy.gauge import Gauge
+from ebbtide.policy.registry import make_policy
+from ebbtide.protocol.jobs import Limits
+
+BOOT_S = 90.0
+
+
+def seats(size, per_machine=8):
+    return {seat: f"m{seat // per_machine:02}" for seat in range(size)}
+
+
+@dataclass
+class Solver:
+    """Runs a gauge over timings that a test makes up, and keeps the true fixed-size time beside it."""
+
+    blocks: int = 384
+    limits: Limits = field(default_factory=lambda: Limits(32, 4, 96))
+    work_s: Callable[[int], float] = lambda iteration: 32.0
+    shape: Callable[[int], np.ndarray] | None = None  # the blocks' relative costs
+    serial_s: float = 0.2
+    noise: float = 0.0
+    jitter: float = 0.0  # of whole iterations
+    crowding: Callable[[int], float] = lambda size: 1.0
+    overhead_s: Callable[[int], float] = lambda size: 0.002
+    block_bytes: int = 4096
+    per_machine: int = 8
+    seed: int = 0
+
+    def __post_init__(self):
+        self.gauge = Gauge(self.blocks, self.limits, None)
+        self.gauge.describe({}, dict.fromkeys(range(self.blocks), self.block_bytes))
+        self.random = np.random.default_rng(self.seed)
+        self.slow = {}
+        self.iteration = self.rebalances = 0
+        self.now = self.fixed_s = self.worker_s = 0.0
+        self.worst_stretch = 0.0
+        self.resize(self.limits.workers)
+
+    def resize(self, size):
+        self.move_to(seats(size, self.per_machine))
+
+    def move_to(self, workers):
+        self.workers, self.owners = workers, self.gauge.plan(workers)
+        self.gauge.place(self.owners, workers)
+
+    @property
+    def size(self):
+        return len(self.workers)
+
+    def step(self, extra_s=0.0, disturbed=False, spoil=None):
+        shape = self.shape(self.iteration) if self.shape else np.ones(self.blocks)
+        timings = np.zeros((2, self.blocks))
+        level = self.work_s(self.iteration) * self.random.lognormal(0, self.jitter)
+        timings[0] = shape / shape.sum() * level * self.random.lognormal(0, self.noise, self.blocks)
+        timings[1, 0] = self.serial_s
+        firsts = np.arange(self.limits.workers) * self.blocks // self.limits.workers
+        self.fixed_s += np.add.reduceat(timings[0], firsts).max() + self.serial_s
+        timings[0] *= self.crowding(self.size)
+        if self.slow:
+            timings *= [self.slow.get(self.workers[seat], 1.0) for seat in self.owners.tolist()]
+        if spoil:
+            spoil(timings)
+        self.last_s = np.bincount(self.owners, timings[0]).max() + timings[1, 0] + self.overhead_s(self.size) + extra_s
+        self.last_s = float(self.last_s)
+        self.gauge.observe(self.last_s, timings.astype(np.float32), disturbed)
+        self.iteration += 1
+        self.now += self.last_s
+        self.worker_s += self.last_s * self.size
+        if self.iteration > 10:
+            self.worst_stretch = max(self.worst_stretch, self.now / self.fixed_s)
+        if (owners := self.gauge.rebalance()) is not None:
+            self.owners = owners
+            self.rebalances += 1
+            self.gauge.place(owners, self.workers)
+
+    def run(self, iterations):
+        for _ in range(iterations):
+            self.step()
+        return self.gauge.load()
+
+
+class Steered:
+    """A solver under a policy. Growth takes the longest boot; a shrink is made at once."""
+
+    def __init__(self, solver, policy="adaptive", options=None, slot_memory_bytes=0):
+        self.solver, self.policy, self.memory = solver, make_policy(policy, options or {}), slot_memory_bytes
+        self.asked = solver.size
+        self.wishes: list[tuple[float, Wish]] = []  # each one that differed from the last
+        self._booting = []
+
+    def step(self, **trouble):
+        solver = self.solver
+        solver.step(**trouble)
+        situation = Situation(solver.now, solver.now, solver.limits, solver.size, self.asked, BOOT_S, self.memory)
+        self.wish = wish = self.policy.decide(solver.gauge.load(), situation)
+        msgspec.msgpack.encode(wish)  # fails on a stray NumPy scalar
+        assert all(math.isfinite(number) for number in (wish.load, wish.upper, wish.lower, wish.slack_s))
+        if wish.size != self.asked:
+            self.wishes.append((solver.now, wish))
+            self._booting.append((solver.now + BOOT_S, wish.size))
+        self.asked = wish.size
+        size = min(max([solver.size, *(size for up_s, size in self._booting if up_s <= solver.now)]), self.asked)
+        self._booting = [(up_s, size) for up_s, size in self._booting if up_s > solver.now]
+        if size != solver.size:
+            solver.resize(size)
+
+    def run(self, seconds):
+        until = self.solver.now + seconds
+        while self.solver.now < until:
+            self.step()
+        return self
+
+    def sizes(self, since_s=0.0):
+        return [wish.size for at_s, wish in self.wishes if at_s >= since_s]
