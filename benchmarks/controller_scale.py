@@ -66,9 +66,12 @@ class Driver:
 
     async def ask(self, path: str, body: object = None, key: str = "") -> bytes:
         method, data = ("GET", None) if body is None else ("POST", msgspec.json.encode(body))
-        async with self._session.request(method, path, data=data, headers={api.KEY_HEADER: key}) as reply:
-            reply.raise_for_status()
-            return await reply.read()
+        while True:
+            async with self._session.request(method, path, data=data, headers={api.KEY_HEADER: key}) as reply:
+                if reply.status != 503:
+                    reply.raise_for_status()
+                    return await reply.read()
+            await asyncio.sleep(0.2)  # as a client does; the wait counts in the latency
 
     async def metrics(self) -> dict[str, float]:
         families = text_string_to_metric_families((await self.ask("/metrics")).decode())

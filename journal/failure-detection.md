@@ -39,6 +39,13 @@ machines look absent and the job came back at half its size. The time now starts
 We first meant to stop a "listening clock" while deaf, and keep machines in a queue ordered by it. A plain scan four
 times a second is far simpler, and all of `tick` was 2% of the controller's time at 1,000 machines.
 
+## A coordinator that dies while its successor waits
+
+We first gave the successor 2 s to say that it had taken charge, hoping to save a rollback. An audit of a 1,000-fault run
+found that 18 of 605 rollbacks stood still for that, one for 14.7 s, because a takeover's excuse stretched the wait. A
+successor needs its predecessor until its first iteration ends, so the wait bought almost nothing. The term now breaks
+at once.
+
 ## Rollbacks without progress
 
 Counting terms since the last save would fail a healthy job that is hit often while the checkpoint store is down. So

@@ -241,6 +241,18 @@ def test_draining_moves_workers_and_coordinator_with_no_rollback(world: World, n
     assert (status.term, status.workers, status.state, status.resizes) == (1, 4, "running", 1)
 
 
+def test_losing_the_coordinator_while_its_successor_waits_is_acted_on_at_once(world: World) -> None:
+    job = world.start(4)
+    old = world.seats(job, "coordinator")[0]
+    world.coordinator(job).frozen = True
+    world.commands.drain(world.now, world.key(), old.machine)
+    world.until(lambda: len(world.seats(job, "coordinator")) == 2)
+    world.take_over()
+    world.run(1.5)
+    world.kill_seat(job, old)
+    assert world.until(lambda: recovered(world, job)) < 0.5
+
+
 def test_a_silent_coordinator_on_a_healthy_machine_is_replaced(world: World) -> None:
     job = world.start()
     world.coordinators.clear()

@@ -106,6 +106,7 @@ class JobStatus(JobSummary, frozen=True, kw_only=True):
     error: str | None  # the whole traceback or cause
     save_trouble: str | None
     request: ScaleStatus | None  # the newest
+    shadow_s: float = 0.0  # the shadow clock: what its iterations so far would have taken at fixed size, in policy time
 
 
 class LogLine(Struct, frozen=True):

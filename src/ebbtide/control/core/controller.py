@@ -238,7 +238,7 @@ class Controller:
                 self.outbox.stale_jobs[job.id] = None
                 starting = record.term_began_at is None
                 self.hearing.expect_job(job.id, now + (tuning.start_s if starting else tuning.coordinator_s))
-                job.check_coordinator(now)
+                job.check_coordinator()
         seated = [machine for job in self.active.values() for machine in job.seating.machines()]
         for machine in dict.fromkeys([*self.machines.serving(), *self.agents.known, *seated]):
             known = self.ledger.machines.get(machine)
@@ -270,7 +270,7 @@ class Controller:
                 if status.port:
                     job.seating.addresses[status.seat] = join_address(report.host, status.port)
                 if status.ended is not None:
-                    job.lose_seat(now, status.seat, status.ended)
+                    job.lose_seat(status.seat, status.ended)
                     self.review(now, job)
         for chunk in report.logs:
             if job := self.jobs.get(chunk.job):
@@ -293,7 +293,7 @@ class Controller:
         for order in self.agents.ordered(machine):
             with self.outbox.containing(f"job {order.job}"):
                 job = self.active[order.job]
-                job.lose_seat(now, order.seat, why)
+                job.lose_seat(order.seat, why)
                 self.review(now, job)
 
     def _close_roll_calls(self, now: float) -> None:

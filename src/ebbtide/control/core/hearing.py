@@ -57,9 +57,6 @@ class Hearing:
     def expect_job(self, job: str, by: float) -> None:
         self._job_due[job] = by
 
-    def hasten_job(self, job: str, by: float) -> None:
-        self._job_due[job] = min(by, self._job_due.get(job, by))
-
     def forget_job(self, job: str) -> None:
         self._job_due.pop(job, None)
 

@@ -31,7 +31,6 @@ from ebbtide.protocol.jobs import CheckpointRef
 _ERROR_CHARS = 16_000
 _REF_CHARS = 1000
 _HOSTS = 256  # former machines whose log lines are still taken
-_HANDOVER_S = 2 * BEAT_S  # how long a successor has to say that it is in charge, once its predecessor is gone
 
 
 @dataclass(frozen=True)
@@ -181,22 +180,17 @@ class Job:
             self.break_term(report.broken)
         return True
 
-    def lose_seat(self, now: float, number: int, why: str) -> None:
+    def lose_seat(self, number: int, why: str) -> None:
         seating = self.seating
         if not seating.lose(number, why):
             return
         seat = seating.seats[number]
         self._outbox.note("lost", job=self.id, term=self.record.term, seat=number, machine=seat.machine, why=why)
-        self.check_coordinator(now)
+        self.check_coordinator()
 
-    def check_coordinator(self, now: float) -> None:
-        """A coordinator judges every loss but its own."""
-        seating = self.seating
-        if seating.seats[seating.record.in_charge].lost is None:
-            return
-        if any(other > seating.record.in_charge for other in seating.live_coordinators()):
-            self._around.hearing.hasten_job(self.id, now + _HANDOVER_S)
-        else:
+    def check_coordinator(self) -> None:
+        """A coordinator judges every loss but its own. A successor is not waited for: it needs its predecessor."""
+        if self.seating.seats[self.seating.record.in_charge].lost is not None:
             self.break_term(Broken("the coordinator was lost"))
 
     def printed(self, now: float, machine: str, chunk: LogChunk) -> None:
@@ -266,8 +260,7 @@ class Job:
         record, seating = self.record, self.seating
         was_in_flight = seating.in_flight
         self.stirred |= seating.take_word(now, report)
-        if seating.seats[report.seat].lost is None:
-            self._around.hearing.expect_job(self.id, now + self._around.tuning.coordinator_s)
+        self._around.hearing.expect_job(self.id, now + self._around.tuning.coordinator_s)
         if was_in_flight and not seating.in_flight:
             self._settle(now, report)
         if report.phase != self.phase:

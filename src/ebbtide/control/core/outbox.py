@@ -117,7 +117,7 @@ class Outbox:
 
 
 class _Containment(Struct):
-    """Entered for every report, so it is a class: `contextmanager` took about as long as the work that it guarded."""
+    """Entered for every report, so it is a class: `contextmanager` showed in the profile."""
 
     outbox: Outbox
     subject: str

@@ -52,6 +52,7 @@ def status(core: Controller, now: float, job: Job) -> api.JobStatus:
         error=job.record.error,
         save_trouble=job.save_trouble,
         request=request and scale_status(job, request),
+        shadow_s=job.record.shadow_s,
     )
 
 
