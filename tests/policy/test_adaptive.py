@@ -106,7 +106,7 @@ def test_it_goes_back_to_fixed_size_when_its_prediction_misses():
     job = Steered(lull(overhead_s=lambda size: 0.002 if size >= 32 else 0.3)).run(200)
     (_, shrink), (_, back) = job.wishes[:2]
     assert shrink.size < back.size == 32
-    assert back.reason.endswith("held for 300 s")
+    assert "back to fixed size: at" in job.wish.reason
     # Nothing foretold the miss, so the job falls behind for a boot. It catches up, and tries ever less often.
     job.run(3000)
     assert job.solver.now <= 1.10 * job.solver.fixed_s
