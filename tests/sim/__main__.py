@@ -17,6 +17,7 @@ def main():
     parser.add_argument("--count", type=int, default=1, help="how many seeds")
     parser.add_argument("--jobs", type=int, default=1, help="how many processes")
     parser.add_argument("--story", action="store_true", help="print all that happens under the first seed")
+    parser.add_argument("--stop", action="store_true", help="stop at the first seed that fails")
     parser.add_argument("--marks", action="store_true", help="print how often each fault struck")
     options = parser.parse_args()
     if options.story:
@@ -28,12 +29,14 @@ def main():
     # A killed worker's greenlets are never collected, so processes are replaced now and then.
     with multiprocessing.Pool(options.jobs, maxtasksperchild=100) as pool:
         seeds = range(options.first, options.first + options.count)
-        for done, (outcome, took_s) in enumerate(pool.imap_unordered(_timed, seeds, chunksize=10), 1):
+        for done, (outcome, took_s) in enumerate(pool.imap(_timed, seeds, chunksize=10), 1):
             marks.update(outcome.marks)
             virtual_s, cpu_s = virtual_s + outcome.seconds, cpu_s + took_s
             if outcome.failure:
                 failed += 1
                 print(outcome, end="\n\n", flush=True)
+                if options.stop:
+                    return True
             if done % 5000 == 0:
                 print(f"{done} seeds, {failed} failed", file=sys.stderr)
     hits = [marks[mark(*aim)] for aim in AIMS]

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from tests.sim.aims import AIMS
 from tests.sim.faults import KINDS
+from tests.sim.judge import Violation
 from tests.sim.world import BEGINNING, BOOT_S, World
 
 STORM_S = 14.0
@@ -47,8 +48,10 @@ def play(seed, story=False):
         _brew(world, draw, step, fierce)
         try:
             world.finish()
-        except Exception:
-            failure = traceback.format_exc(limit=-3)
+        except Violation as violation:
+            failure = str(violation)
+        except Exception as error:
+            failure = f"{error!r}\n{traceback.format_exc(limit=-4)}"
     return Outcome(seed, failure, +world.marks, world.kernel.now - BEGINNING, list(world.lines()) if story else [])
 
 

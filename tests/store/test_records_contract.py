@@ -44,11 +44,11 @@ def spec(request: pytest.FixtureRequest, tmp_path: Path) -> RecordsSpec:
 
 
 @pytest.fixture
-async def controller(spec: RecordsSpec) -> AsyncIterator[Callable[[], Records]]:
+async def controller(spec: RecordsSpec) -> AsyncIterator[Callable[..., Records]]:
     async with contextlib.AsyncExitStack() as stack:
 
-        def another() -> Records:
-            records = open_records(spec)
+        def another(lease_s: float = LEASE_S) -> Records:
+            records = open_records(msgspec.structs.replace(spec, lease_s=lease_s))
             stack.push_async_callback(records.close)
             return records
 
@@ -153,3 +153,14 @@ async def test_a_paused_leader_is_succeeded_and_changes_nothing_when_it_wakes(co
     (value,) = set(inherited.values())
     assert int(value) in (confirmed, confirmed + 1)
     assert await successor.load("n/") == inherited
+
+
+@pytest.mark.parametrize("spec", ["etcd"], indirect=True)
+async def test_a_leader_that_has_not_heard_of_its_successor_writes_nothing(controller):
+    """The store itself must refuse, since no timer can: the successor here is too impatient for any heartbeat."""
+    first = await controller().lead("first")
+    second = await controller(lease_s=0.001).lead("second")
+    with pytest.raises(DeposedError):
+        await first.commit({"late": b"1"})
+    await second.resign()
+    assert await (await controller().lead("third")).load("") == {}

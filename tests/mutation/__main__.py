@@ -1,0 +1,69 @@
+"""`python -m tests.mutation [NAME ...]`: takes each safety rule out of a copy of the source, and sees a test fail."""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from tests.mutation.mutants import MUTANTS, SEEDS
+
+ROOT = Path(__file__).parents[2]
+SEED_COUNT = 1500
+TESTS_FAILED = 1  # pytest's status; any other means that it did not get as far
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m tests.mutation", description=__doc__)
+    parser.add_argument("names", nargs="*", metavar="NAME", help="only these mutants")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="how many at once")
+    options = parser.parse_args()
+    if unknown := set(options.names).difference(mutant.name for mutant in MUTANTS):
+        parser.error(f"no mutant is named {', '.join(sorted(unknown))}")
+    chosen = [mutant for mutant in MUTANTS if mutant.name in options.names or not options.names]
+
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(options.jobs) as threads:
+        original = Path(folder, "original")
+        for name in ("src", "tests"):
+            shutil.copytree(ROOT / name, original / name)
+        shutil.copy(ROOT / "pyproject.toml", original)
+        # A test that fails anyway would seem to catch everything.
+        for test in sorted({mutant.caught_by for mutant in chosen}):
+            control = _run(original, test, "--jobs", str(options.jobs))
+            if control.returncode:
+                sys.exit(f"{test} does not pass on the source as it is:\n{control.stdout}{control.stderr}")
+        survivors = 0
+        for mutant, catch in zip(chosen, threads.map(lambda one: _try(original, one), chosen), strict=True):
+            print(f"| `{mutant.name}` | {mutant.rule} | {catch or '**SURVIVED**'} |", flush=True)
+            survivors += catch is None
+    print(f"{len(chosen) - survivors} of {len(chosen)} caught")
+    return bool(survivors)
+
+
+def _try(original, mutant):
+    """Says what caught it, if anything did."""
+    copy = shutil.copytree(original, original.with_name(mutant.name))
+    for file, text in mutant.sources(copy / "src/ebbtide").items():
+        (copy / "src/ebbtide" / file).write_text(text)
+    done = _run(copy, mutant.caught_by)
+    shutil.rmtree(copy)
+    if mutant.caught_by != SEEDS:
+        return f"`{mutant.caught_by.partition('::')[2]}`" if done.returncode == TESTS_FAILED else None
+    found = re.search(r"^seed (\d+): (.*)", done.stdout, re.MULTILINE)
+    return found and f"seed {found[1]}: {found[2][:100]}"
+
+
+def _run(copy, test, *seed_options):
+    seeds = ["tests.sim", "0", "--count", str(SEED_COUNT), "--stop", *seed_options]
+    command = [sys.executable, "-m", *(seeds if test == SEEDS else ["pytest", "-qx", "--timeout=120", test])]
+    path = os.pathsep.join([str(ROOT / ".tools" / "bin"), os.environ["PATH"]])
+    environment = {**os.environ, "PYTHONPATH": str(copy / "src"), "PATH": path}
+    return subprocess.run(command, cwd=copy, env=environment, capture_output=True, text=True, stdin=subprocess.DEVNULL)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,24 @@
+"""Keeps the mutants in step with the source. `python -m tests.mutation` runs them."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from tests.mutation.mutants import MUTANTS, SEEDS
+
+ROOT = Path(__file__).parents[2]
+
+
+@pytest.mark.parametrize("mutant", MUTANTS, ids=lambda mutant: mutant.name)
+def test_a_mutant_still_applies_and_its_test_exists(mutant):
+    for file, text in mutant.sources(ROOT / "src" / "ebbtide").items():
+        compile(text, file, "exec")
+    if mutant.caught_by != SEEDS:
+        file, _, test = mutant.caught_by.partition("::")
+        assert f"def {test.partition('[')[0]}(" in (ROOT / file).read_text()
+
+
+def test_the_manual_lists_every_mutant():
+    manual = (ROOT / "docs" / "testing.md").read_text()
+    assert re.findall(r"^\| `([a-z-]+)` \|", manual, re.MULTILINE) == [mutant.name for mutant in MUTANTS]

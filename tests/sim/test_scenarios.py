@@ -1,0 +1,116 @@
+"""Stories told by hand to the whole system. The judge watches each of them, as it does a seed.
+
+What a seed means shifts with every change to the code, so each bug that a seed has found is pinned here instead.
+"""
+
+from tests.sim.world import World
+
+
+def start(world, workers, iterations=40):
+    job = world.client.submit(6, iterations, workers)
+    world.until(lambda: (record := world.judge.jobs[job].record) and record.state == "running")
+    return job
+
+
+def record(world, job):
+    return world.judge.jobs[job].record
+
+
+def test_a_commit_cut_short_never_leaves_a_slot_with_two_holders():
+    """One batch, too large to be atomic, ends one job and gives its slots to another whose record was written first."""
+    with World(0, slots=3, quota=2).running(small_commits=True) as world:
+        growing, leaving = start(world, 3, 80), start(world, 3, 80)
+        world.records.pause()
+        for request in (("unpin", growing), ("scale", growing, 6), ("cancel", leaving)):
+            world.client.ask(*request)
+            world.run(1)
+        world.records.resume()
+        world.finish()
+    assert len(world.told("assignment")[-1]["workers"]) == 6
+
+
+def test_a_machine_released_as_still_booting_takes_its_seats_along():
+    """A job's seats are recorded, and the controller dies before recording that their machine is up."""
+    with World(0).running(small_commits=True) as world:
+        job = world.client.submit(6, 10, 2)
+        world.until(lambda: world.judge.jobs[job].held)
+        world.faults.lose_every_controller(20)
+        world.faults.crash_machine()
+        world.finish()
+    assert world.told("leading")[1]["states"] == {"m-0000": "booting"}
+    assert "did not come up" in world.told("lost")[0]["why"]
+
+
+def test_a_late_reply_to_a_launch_revives_no_machine():
+    """The cloud answers no launch call until the machine has come, served its job and gone."""
+    with World(0).running() as world:
+        world.cloud.account.replies_to_lose = 1000
+        start(world, 2, 5)
+        world.run(60)
+        assert not world.cloud.books.held
+        world.cloud.account.replies_to_lose = 0
+        world.finish()
+    assert [facts["machines"] for facts in world.told("launched")] == [["m-0000"]]
+
+
+def test_a_job_that_finishes_with_no_controller_loses_no_work():
+    """Its workers have nothing left to hear, but their machines must not take that for being abandoned."""
+    with World(0, slots=2).running() as world:
+        job = start(world, 6)
+        world.faults.lose_every_controller(300)
+        world.finish()
+    assert record(world, job).term == 1
+    assert not world.told("powering off")
+
+
+def test_with_no_controller_every_machine_ends_within_two_minutes():
+    """One machine comes up and is claimed by nobody, and the other never comes up."""
+    with World(0, slots=2).running() as world:
+        world.cloud.account.boots_to_fail = 1
+        world.client.submit(6, 10, 4)
+        world.until(lambda: world.cloud.books.held == 2)
+        world.faults.lose_every_controller(200)
+        world.run(120)
+        assert sorted(facts["why"] for facts in world.told("ended")) == ["powered off", "terminated"]
+        world.finish()
+
+
+def test_a_worker_that_stays_stopped_is_replaced_in_seconds():
+    with World(0).running() as world:
+        job = start(world, 3)
+        worker = next(seat for seat in world.seats(job) if seat.order.role == "worker")
+        world.judge.excuse((job, worker.order.seat))
+        worker.agent.stop_child(worker.number, True)
+        world.until(lambda: record(world, job).term == 2, within_s=7)
+        world.finish()
+
+
+def test_a_standby_leads_within_ten_seconds_and_the_job_never_waits():
+    with World(0).running() as world:
+        job = start(world, 3, 80)
+        world.faults.pause_controller(30)
+        world.until(lambda: len(world.told("leading")) == 2, within_s=10)
+        world.finish()
+    assert record(world, job).term == 1
+    assert max(facts["wall_s"] for facts in world.told("iteration")) < 2
+
+
+def test_after_a_power_loss_the_job_resumes_from_its_last_save():
+    with World(0).running() as world:
+        job = start(world, 4, 60)
+        world.until(lambda: len(record(world, job).checkpoints) == 2)
+        saved = record(world, job).saved
+        world.faults.lose_power()
+        world.finish()
+    assert world.told("restoring")[0]["iteration"] == saved
+
+
+def test_in_a_drought_a_job_that_wants_to_grow_runs_on_at_its_size():
+    with World(0).running() as world:
+        job = start(world, 3, 60)
+        world.cloud.books.set_capacity(world.cloud.now, 1)
+        world.client.ask("scale", job, 6)
+        world.finish()
+    assert world.told("launch_failed")
+    assert len(world.told("assignment")) == 1
+    assert [facts["state"] for facts in world.told("concluded")] == ["refused"]

@@ -1,0 +1,50 @@
+"""The quick, fixed set of seeds. `python -m tests.sim` runs any number."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.sim.aims import AIMS, STEPS, mark
+from tests.sim.faults import KINDS
+from tests.sim.storm import play
+
+MOST_TRIES = 30
+FOUND_BUGS = (1870, 2461, 2840, 2870)  # as the code then stood; test_scenarios.py holds what they found
+
+
+def marks_of(seed):
+    outcome = play(seed)
+    assert not outcome.failure, outcome
+    return outcome.marks
+
+
+@pytest.mark.parametrize("step", STEPS)
+def test_every_party_crashes_at(step):
+    for party in STEPS[step]:
+        seeds = range(AIMS.index((step, party)), MOST_TRIES * len(AIMS), len(AIMS))
+        assert any(marks_of(seed)[mark(step, party)] for seed in seeds), f"no seed reached {mark(step, party)}"
+
+
+def test_every_kind_of_fault_strikes():
+    unseen = {*KINDS, "a partition is one-way", "the cloud's reply is lost", "an aimed pause, partition or reset"}
+    unseen |= {f"a control message is {fate}" for fate in ("lost", "late", "repeated")}
+    for seed in range(10_000, 11_000):
+        if not (unseen := unseen - marks_of(seed).keys()):
+            break
+    assert not unseen
+
+
+@pytest.mark.parametrize("seed", FOUND_BUGS)
+def test_a_seed_that_once_found_a_bug(seed):
+    marks_of(seed)
+
+
+def test_a_seed_fixes_the_whole_run_whatever_the_hash_order_and_whatever_ran_before():
+    seeds = range(20_000, 20_008)
+    code = f"from tests.sim.storm import play; print([play(seed, True).fingerprint for seed in {seeds[::-1]}][::-1])"
+    environment = {**os.environ, "PYTHONHASHSEED": "1"}
+    there = subprocess.check_output([sys.executable, "-c", code], cwd=Path(__file__).parents[2], env=environment)
+    assert there.decode().strip() == str([play(seed, story=True).fingerprint for seed in seeds])
