@@ -38,7 +38,9 @@ Everything that a job can influence becomes a text node; there is no `innerHTML`
 by hash in the stand-alone page. The token arrives in the address's fragment, which is never sent, and moves to session
 storage. A cookie would have needed protection against forged requests, on an API that runs code.
 
-The page polls once a second and touches only the cells that changed. Tables show 50 rows until asked for more.
+The page polls once a second and touches only the cells that changed. Tables show 50 rows until asked for more. With
+400 made-up jobs and 1,000 machines, all of them changing at every poll, a refresh with its layout took 151 ms at the median
+with 50 rows and 308 ms with all 400, in headless Chromium on a host with a load average of 145.
 
 Drawing a job's slack paid for itself at once: at `speed` 30 it was a saw-tooth 30 s deep, because the job's clock ran on
 between reports while its shadow clock stood still. No table of numbers had shown that.

@@ -126,9 +126,11 @@ def simulate(policy_options: dict[str, float], processes: int | None, trace: boo
 
     def run(workload: workloads.Workload, policy: str, bar: "Bar") -> Report:
         def tell(now_s: float, subject: str, text: str) -> None:
-            bar.say(output.one_line(f"{now_s:.0f} s {subject}: {text}"))
+            bar.show(f"{output.duration(now_s)} of virtual time")
+            if trace:
+                bar.say(output.one_line(f"{now_s:.0f} s {subject}: {text}"))
 
-        return run_simulation(workload, policy, policy_options, processes=processes, trace=tell if trace else None)
+        return run_simulation(workload, policy, policy_options, processes=processes, trace=tell)
 
     _run_all(run, options=policy_options, **common)
 

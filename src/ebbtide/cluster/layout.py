@@ -32,6 +32,9 @@ from ebbtide.store.records import EtcdSpec, RecordsSpec, SqliteSpec
 from ebbtide.store.servers.launcher import write_certificates
 from ebbtide.store.servers.plan import Stores, plan_stores
 
+# Real seconds, which `speed` cannot shorten. Expecting less, a fast cluster would give up on every boot of a slow host.
+AGENT_START_S = 2.0
+
 
 class Layout:
     def __init__(self, deployment: Deployment) -> None:
@@ -125,7 +128,7 @@ class Layout:
             slots_per_machine=config.cloud.slots_per_machine,
             max_machines=config.cloud.quota if config.pool.max_machines is None else config.pool.max_machines,
             spare_machines=config.pool.spare_machines,
-            boot_s=config.cloud.boot_s[1],
+            boot_s=max(config.cloud.boot_s[1], AGENT_START_S * config.speed),
         )
         for number, (host, api_port, link_port) in enumerate(places):
             name = f"controller-{number}"

@@ -80,9 +80,10 @@ class JobView {
     const marks = samples
       .filter((sample, index) => index && sample.rollbacks > samples[index - 1].rollbacks)
       .map((sample) => ({ x: sample.at, colour: "var(--coral)", label: `rollback ${sample.rollbacks}, at ${clock(sample.at)}` }));
-    const upper = line("upper", (sample) => sample.upper, "var(--sand)", { dashed: true });
-    const lower = line("lower", (sample) => sample.lower, "var(--kelp)", { dashed: true });
-    this.load.show([line("load", (sample) => sample.load, "var(--sea)"), upper, lower], { band: [upper, lower] });
+    const measured = (field) => (sample) => (sample.load ? sample[field] : null); // a load of 0 means none is known yet
+    const upper = line("upper", measured("upper"), "var(--sand)", { dashed: true });
+    const lower = line("lower", measured("lower"), "var(--kelp)", { dashed: true });
+    this.load.show([line("load", measured("load"), "var(--sea)"), upper, lower], { band: [upper, lower] });
     this.size.show(
       [
         line("workers", (sample) => sample.workers, "var(--sea)", { step: true, area: true }),

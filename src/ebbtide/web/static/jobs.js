@@ -13,7 +13,7 @@ const elapsed = (job, now) => (job.started_at === null ? null : (job.finished_at
 
 // The load as a needle, over the stretch between its two thresholds.
 function loadGauge(job) {
-  if (job.load === null) return NONE;
+  if (!job.load) return NONE;
   const share = (value) => `${Math.round((100 * Math.min(Math.max(value, 0), GAUGE_TOP)) / GAUGE_TOP)}%`;
   const outside = job.load > (job.upper ?? Infinity) ? "above" : job.load < (job.lower ?? 0) ? "below" : "";
   return h(
