@@ -14,7 +14,7 @@ whose load average was between 20 and 160 from other work, so they show which wa
 | Relaxation with 8 blocks of 192 x 192 a worker and 16 sweeps, on 2 cores | It never shrank. A resting block cost 1.6 ms and an active one 5 ms, since resting blocks still exchange edges. One worker would have taken over 1.5 times as long as two. | 4 blocks of 300 x 300 a worker, and 40 sweeps. |
 | The same, with a source that is swollen for most of the run | Heavy iterations are three times as long, so the swell took most of the time. The only shrink came in the last 5 s. | The example gained `sharpness`, for brief swells between long lulls. The cloud's time runs 100-fold, not 60-fold, so that a lull outlasts the policy's caution. |
 | The run's length set by timing one block alone | A run meant for 60 s was stopped after 165 s, still unfinished. | A pilot of 20 iterations runs on the cluster itself. |
-| A boot expected within 90 s of the cloud's time | That is 0.9 real seconds, which an agent's start alone can exceed. One run took 10 s to get its two machines. | The controller is never told to expect a boot in under 2 real seconds. |
+| A boot expected within 90 s of the cloud's time | That is 0.9 real seconds, which an agent's start alone can exceed. One run took 10 s to get its two machines, probably for that reason. | The controller is never told to expect a boot in under 2 real seconds. |
 
 The wrong guess behind the second row was that swinging work is enough to make a job shrink. It is not: a job that scales
 well needs all its workers at any load to keep pace with its fixed-size run. Room comes from uneven or serial work. The
@@ -26,9 +26,10 @@ integration sweep stays in the larger demo to show a job that has little to gain
 | --- | --- | --- | --- | --- |
 | 2 cores | 54 | 2, 1, 2 | 0.92 | 0.86 |
 | 2 cores, pinned, from an installed wheel | 141 | 2, 1, 2 | 0.87 | 0.78 |
+| 2 cores | 119 | 2, 1, 2 | 0.99 | 0.93 |
 | 10 cores, side by side | 54 to 75 | 2 to 5 | **1.25** | **1.10** |
 
-Answers had the same bits in every run. The last row breaks the promise of 1.10. The likely cause is the host: with more
+Answers had the same bits in every run that finished. The last row breaks the promise of 1.10. The likely cause is the host: with more
 runnable processes than cores, a job's share of the processor falls with its number of workers, and each of its 80
 exchanges an iteration waits for the scheduler. That has not been confirmed on a quiet host.
 

@@ -88,7 +88,7 @@ class FleetView {
     ]);
     this.spend.show([
       line("billed", "machine_minutes", "var(--sea)", { area: true }),
-      line("at fixed size (estimate)", "fixed_machine_minutes", "var(--muted)", { dashed: true }),
+      line("at fixed size (an estimate, without boots)", "fixed_machine_minutes", "var(--muted)", { dashed: true }),
     ]);
   }
 
