@@ -13,7 +13,6 @@ from pathlib import Path
 from tests.mutation.mutants import MUTANTS, SEEDS
 
 ROOT = Path(__file__).parents[2]
-SEED_COUNT = 1500
 TESTS_FAILED = 1  # pytest's status; any other means that it did not get as far
 
 
@@ -21,6 +20,7 @@ def main():
     parser = argparse.ArgumentParser(prog="python -m tests.mutation", description=__doc__)
     parser.add_argument("names", nargs="*", metavar="NAME", help="only these mutants")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="how many at once")
+    parser.add_argument("--seeds", type=int, default=1500, help="how many seeds the simulation may try on a mutant")
     options = parser.parse_args()
     if unknown := set(options.names).difference(mutant.name for mutant in MUTANTS):
         parser.error(f"no mutant is named {', '.join(sorted(unknown))}")
@@ -32,24 +32,26 @@ def main():
             shutil.copytree(ROOT / name, original / name)
         shutil.copy(ROOT / "pyproject.toml", original)
         # A test that fails anyway would seem to catch everything.
-        for test in sorted({mutant.caught_by for mutant in chosen}):
-            control = _run(original, test, "--jobs", str(options.jobs))
+        tests = sorted({mutant.caught_by for mutant in chosen})
+        controls = threads.map(lambda test: _run(original, test, options.seeds, options.jobs), tests)
+        for test, control in zip(tests, controls, strict=True):
             if control.returncode:
                 sys.exit(f"{test} does not pass on the source as it is:\n{control.stdout}{control.stderr}")
         survivors = 0
-        for mutant, catch in zip(chosen, threads.map(lambda one: _try(original, one), chosen), strict=True):
+        catches = threads.map(lambda mutant: _try(original, mutant, options.seeds), chosen)
+        for mutant, catch in zip(chosen, catches, strict=True):
             print(f"| `{mutant.name}` | {mutant.rule} | {catch or '**SURVIVED**'} |", flush=True)
             survivors += catch is None
     print(f"{len(chosen) - survivors} of {len(chosen)} caught")
     return bool(survivors)
 
 
-def _try(original, mutant):
+def _try(original, mutant, seeds):
     """Says what caught it, if anything did."""
     copy = shutil.copytree(original, original.with_name(mutant.name))
     for file, text in mutant.sources(copy / "src/ebbtide").items():
         (copy / "src/ebbtide" / file).write_text(text)
-    done = _run(copy, mutant.caught_by)
+    done = _run(copy, mutant.caught_by, seeds)
     shutil.rmtree(copy)
     if mutant.caught_by != SEEDS:
         return f"`{mutant.caught_by.partition('::')[2]}`" if done.returncode == TESTS_FAILED else None
@@ -57,9 +59,9 @@ def _try(original, mutant):
     return found and f"seed {found[1]}: {found[2][:100]}"
 
 
-def _run(copy, test, *seed_options):
-    seeds = ["tests.sim", "0", "--count", str(SEED_COUNT), "--stop", *seed_options]
-    command = [sys.executable, "-m", *(seeds if test == SEEDS else ["pytest", "-qx", "--timeout=120", test])]
+def _run(copy, test, seeds, jobs=1):
+    simulate = ["tests.sim", "0", "--count", str(seeds), "--stop", "--jobs", str(jobs)]
+    command = [sys.executable, "-m", *(simulate if test == SEEDS else ["pytest", "-qx", "--timeout=120", test])]
     path = os.pathsep.join([str(ROOT / ".tools" / "bin"), os.environ["PATH"]])
     environment = {**os.environ, "PYTHONPATH": str(copy / "src"), "PATH": path}
     return subprocess.run(command, cwd=copy, env=environment, capture_output=True, text=True, stdin=subprocess.DEVNULL)

@@ -423,3 +423,9 @@ mutant(
     SCENARIOS + "a_job_that_finishes_with_no_controller_loses_no_work",
     (COORDINATOR, 'elif current is None and self.phase == "finishing":', "elif False:"),
 )
+mutant(
+    "unbegun-kept",
+    "A term that cannot begin without a controller keeps no machine on",
+    SCENARIOS + "a_term_that_cannot_begin_without_a_controller_keeps_no_machine",
+    (COORDINATOR, 'return self.live and self.phase != "starting"', "return self.live"),
+)

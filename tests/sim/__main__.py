@@ -1,6 +1,7 @@
 """`python -m tests.sim FIRST [--count N]`: runs seeds of the whole-system simulation."""
 
 import argparse
+import gc
 import multiprocessing
 import sys
 import time
@@ -26,6 +27,8 @@ def main():
         return bool(outcome.failure)
 
     began, marks, failed, virtual_s, cpu_s = time.monotonic(), Counter(), 0, 0.0, 0.0
+    gc.freeze()
+    gc.set_threshold(50_000)  # the default spends a tenth of the time on collecting
     # A killed worker's greenlets are never collected, so processes are replaced now and then.
     with multiprocessing.Pool(options.jobs, maxtasksperchild=100) as pool:
         seeds = range(options.first, options.first + options.count)

@@ -36,7 +36,7 @@ class Coordinator(CoordinatorShell):
 
     def _tick(self):
         super()._tick()
-        if self.core.live:
+        if self.core.serving:
             self.agent.core.serving(self.kernel.now)
 
     def kill(self, silently=False):

@@ -63,6 +63,7 @@ _BLOWS = {
     "cloud": ("hang_cloud",),
     "store": ("stop_store",),
 }
+_COMMONPLACE = {peer.Letters, peer.Contribute, peer.Resolve, peer.Done}
 _NOTES = {
     "gave": "handoff: giving a block",
     "took": "handoff: acknowledging a block",
@@ -109,6 +110,8 @@ class Aims:
         self._armed[step] = party, chance, crash
 
     def see_action(self, seat, action):
+        if type(action) is actions.Send and type(action.message) in _COMMONPLACE:
+            return
         if self._armed and (step := self._step_of(seat, action)):
             self._reach(step, seat.order.job, seat)
 

@@ -46,6 +46,7 @@ class Seat:
     lost: bool = False
     started: bool = False
     in_charge: bool = False
+    broken: bool = False
     blocks: list[int] = field(default_factory=list)
     unacknowledged: set[tuple[int, int]] = field(default_factory=set)
     unsaved: set[int] = field(default_factory=set)
@@ -163,12 +164,10 @@ class Judge:
         demand(self.jobs.keys() == self.world.client.jobs.keys(), "the jobs are not those submitted")
 
     def _serves(self, agent):
+        """Whether it has a seat of a term that a live coordinator is running."""
         terms = {(seat.order.job, seat.order.term) for seat in agent.seats}
-        return any(
-            seat.order.role == "coordinator" and (seat.order.job, seat.order.term) in terms
-            for other in self.world.cloud.agents.values()
-            for seat in other.seats
-        )
+        orders = [seat.order for seat in self.world.seats() if (seat.order.job, seat.order.term) in terms]
+        return any(seat.in_charge and not seat.broken for seat in (self.jobs[o.job].seats[o.seat] for o in orders))
 
     def _hear_seat(self, job, term, seat, source, event, facts):
         order, iteration = source.order, facts.get("iteration")
@@ -200,6 +199,8 @@ class Judge:
                 demand(facts["assignment"] not in term.settled, "assignment %d is settled twice", facts["assignment"])
                 term.settled.add(facts["assignment"])
                 seat.in_charge = True
+            case "broken":
+                seat.broken = True
             case "succeeded":
                 seat.in_charge = False
             case "gave":

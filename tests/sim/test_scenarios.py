@@ -63,6 +63,21 @@ def test_a_job_that_finishes_with_no_controller_loses_no_work():
     assert not world.told("powering off")
 
 
+def test_a_term_that_cannot_begin_without_a_controller_keeps_no_machine():
+    """The last controller dies having told the coordinator that it is in charge, but not where one worker listens."""
+    with World(0, slots=2).running() as world:
+        world.client.submit(6, 10, 4, stall_s=600)
+        world.until(lambda: len(world.told("assignment")) == 1)
+        (machine,) = set(world.cloud.agents) - {world.told("assignment")[0]["coordinator_machine"]}
+        world.faults.crash_machine(machine)
+        world.run(1)
+        assert world.told("started") and not world.told("epoch")
+        world.faults.lose_every_controller(200)
+        world.run(120)
+        assert len(world.told("powering off")) == 1
+        world.finish()
+
+
 def test_with_no_controller_every_machine_ends_within_two_minutes():
     """One machine comes up and is claimed by nobody, and the other never comes up."""
     with World(0, slots=2).running() as world:

@@ -62,6 +62,11 @@ class Coordinator:
         """In charge of a term that can go on."""
         return self.phase not in ("waiting", "succeeded") and not (self.broken or self.failed)
 
+    @property
+    def serving(self) -> bool:
+        """Worth keeping its machine on for. A term that has not begun needs a controller, and has nothing to lose."""
+        return self.live and self.phase != "starting"
+
     def take_actions(self) -> list[CoordinatorAction]:
         actions = self._out[:]
         self._out.clear()

@@ -44,7 +44,7 @@ class CoordinatorShell:
     def _tick(self) -> None:
         self._loop.call_later(BEAT_S, self._tick)
         self._core.tick(_now())
-        if self._core.live:
+        if self._core.serving:
             self._seat.serving()
         self._act()
 
