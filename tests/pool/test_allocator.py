@@ -4,6 +4,7 @@ import random
 import pytest
 
 from ebbtide.policy.base import Wish
+from ebbtide.pool.allocator import STUCK_S
 from ebbtide.pool.glue import demand_of, reseat
 from ebbtide.pool.plan import Cause, Stage
 from ebbtide.protocol.jobs import Limits
@@ -222,7 +223,7 @@ def test_slots_that_a_stuck_handoff_never_frees_are_not_waited_for() -> None:
     pool = Pool()
     stuck, grower = pool.start("stuck", 12), pool.start("grower", 4)
     stuck.handoff_s, stuck.wants, grower.wants = math.inf, 4, 12
-    assert pool.until(lambda: grower.size == 12) <= 130
+    assert pool.until(lambda: grower.size == 12) <= STUCK_S + 100
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -342,3 +343,30 @@ def test_a_demand_keeps_within_limits_and_holds_still_without_a_wish() -> None:
 
     assert [size(Stage.RUNNING, Wish(wanted, "")) for wanted in (1, 9, 99)] == [4, 9, 16]
     assert (size(Stage.NEW, None), size(Stage.RUNNING, None)) == (8, 5)
+
+
+def test_an_anchored_job_is_moved_by_a_drain_and_by_nothing_else() -> None:
+    pool = Pool()
+    jobs = []
+    for number in range(3):
+        jobs.append(pool.start(f"anchored{number}", 2, anchored=True))
+        pool.start(f"filler{number}", SLOTS - 2)
+    for number in range(3):
+        del pool.jobs[f"filler{number}"]
+    pool.start("fussy", 1, avoid=list(jobs[0].members))
+    pool.run(300)
+    assert [len(job.grants) for job in jobs] == [1, 1, 1]
+    pool.ledger.drain(pool.now, str(jobs[0].coordinator), "repairs")
+    pool.until(lambda: len(pool.cloud.running) == 2, within_s=10)
+
+
+def test_a_resize_brings_stragglers_home() -> None:
+    pool = Pool()
+    filler = pool.start("filler", 3)
+    job = pool.start("a", 7)
+    assert sorted(job.members.values()) == [2, 5]
+    del pool.jobs[filler.name]
+    job.wants = 8
+    pool.run(3)
+    assert list(job.members.values()) == [8]
+    assert len(job.grants) == 2

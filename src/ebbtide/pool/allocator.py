@@ -6,6 +6,7 @@ A job that cannot be served keeps the free slots from those behind it, so that s
 """
 
 import bisect
+import functools
 import math
 from collections.abc import Sequence
 
@@ -17,15 +18,10 @@ from ebbtide.pool.plan import Cause, Demand, Grant, Plan, Stage, Wait
 from ebbtide.pool.shares import admit, within_capacity, within_quota
 
 START_LEAD_S = 8.0  # a new job counts on machines launched up to this long after its submission
-STUCK_S = 30.0  # slots that a handoff has not freed in this long are no longer counted on
+STUCK_S = 60.0  # slots that a handoff has not freed in this long are no longer counted on
 LEAST_STEP = 0.15  # part of a growth is worth a move of its own if it adds this much to the job's size
 LAST_CALL_S = 30.0  # before a preemption, workers that have nowhere to go are given up
 LAZY_SHRINK = False
-TIDY = 0
-CANCEL_ALWAYS = False
-PATIENT_PART = 0.0
-PATIENT_SLACK_S = 10.0
-LAUNCH_DELAY_S = 0.0
 SOON_PART = 0.15  # of the machines old enough to be up, about this part comes within a few seconds
 
 
@@ -174,7 +170,10 @@ class _Pass:
         needs = sum(d.size for d in new) + sum(max(0, d.size - self.size[d.job]) for d in running)
         lazy = LAZY_SHRINK and not self.closed and needs <= self.free.total
         for demand in running:
-            if (self.allowed[demand.job] < self.size[demand.job] and not lazy) or self._stranded(demand):
+            if (
+                self.allowed[demand.job] < self.size[demand.job]
+                and not (lazy and demand.size >= LAZY_SHRINK * self.size[demand.job])
+            ) or self._stranded(demand):
                 self._reshape(demand, min(self.allowed[demand.job], self.size[demand.job]))
 
         promised = sum(d.limits.workers for d in self.jobs if d.size)
@@ -240,10 +239,13 @@ class _Pass:
 
     def _worth_a_step(self, size: int, part: int, goal: int) -> bool:
         """Whether to grow part of the way now, at the price of a second move."""
+        return goal - part > self._slots_soon and part - size >= max(size * LEAST_STEP, (goal - size) / 3)
+
+    @functools.cached_property
+    def _slots_soon(self) -> float:
         shortest_s = min(self.ledger.totals.boots_s, default=0.0)
         ripe = sum(self.now - m.launched_at >= shortest_s for m in self.booting)
-        soon = self.freeing + ripe * self.slots * SOON_PART
-        return goal - part > soon and part - size >= max(size * LEAST_STEP, (goal - size) / 3)
+        return self.freeing + ripe * self.slots * SOON_PART
 
     def _stranded(self, demand: Demand) -> bool:
         return demand.coordinator in self.draining or not self.draining.keys().isdisjoint(demand.members)
@@ -259,7 +261,8 @@ class _Pass:
         if size != before:
             part = "" if size == demand.size else f" (of the {demand.size} that it wants)"
             reasons.append(f"{before} -> {size} workers{part}: {demand.reason}")
-        for machine in sorted(self.closed.intersection(workers), key=lambda m: (m not in self.draining, m)):
+        closed = self._closed_to(demand)
+        for machine in sorted(closed.intersection(workers), key=lambda m: (m not in self.draining, m)):
             count = workers[machine]
             if count <= self.available:
                 del workers[machine]
@@ -273,14 +276,17 @@ class _Pass:
                 reasons.append(f"{count - moved} workers are given up: {machine} is preempted, and no slot is free")
             elif machine in self.draining:
                 self._wait(demand, size, count, gather=count, what=f"to leave {machine}")
-        if reasons and TIDY and not self.gathered:
-            self.free.tidy(workers, TIDY)
+        if reasons and self.supply >= self.wanted and not (self.gathered or demand.exact or demand.anchored):
+            self.free.tidy(workers)
         coordinator = self._coordinator(demand, workers)
         # Alone, it moves only from where no worker must still follow: the job would be busy when their slots come.
         if not reasons and demand.coordinator not in (coordinator, *workers) and demand.coordinator is not None:
             reasons.append(f"its coordinator leaves {demand.coordinator}: {self._why_closed(demand.coordinator)}")
         if reasons:
             self._grant(demand, workers, "; ".join(reasons))
+
+    def _closed_to(self, demand: Demand) -> set[str]:
+        return set(self.draining) if demand.anchored else self.closed
 
     def _last_call(self, machine: str) -> bool:
         known = self.draining.get(machine)
@@ -298,7 +304,7 @@ class _Pass:
     def _coordinator(self, demand: Demand, workers: dict[str, int]) -> str:
         """It stays among the job's workers: elsewhere it would be one more machine that the job can lose."""
         present = demand.coordinator if demand.stage is Stage.RUNNING else None
-        if present in workers and present not in self.closed:
+        if present in workers and present not in self._closed_to(demand):
             return present
         reachable = self.ledger.reachable
         best = max(workers, key=lambda m: (m in reachable and m not in self.closed, workers[m]))
@@ -352,7 +358,7 @@ class _Pass:
         leaving = sum(self.up[m].slots for m in self.memory.departures.chosen)
         surplus = self.supply - leaving + self.coming - self.wanted - self.plan.spare_slots
         # While a job waits, any of the machines on their way may be the first to come.
-        for booting in self.booting if CANCEL_ALWAYS or not self.queued else ():
+        for booting in self.booting if not self.queued else ():
             if surplus >= self.slots and ledger.paid_s(self.now, booting) <= margin_s:
                 release[booting.id] = f"still booting, and no longer needed: {surplus} slots would be idle"
                 surplus -= self.slots
@@ -362,16 +368,6 @@ class _Pass:
         # Half a machine is bought for nobody's sake but the operator's floor.
         spare = max(self.settings.min_spare_slots, spare - self.slots // 2)
         missing = self.wanted + spare - self.supply - self.coming
-        if missing > 0:
-            missing -= sum(
-                d.size for d in self.jobs if d.stage is Stage.NEW and self.now - d.submitted_at < LAUNCH_DELAY_S
-            )
-            patient = sum(
-                min(int(d.size * PATIENT_PART), max(0, d.size - self.size[d.job]))
-                for d in self.jobs
-                if d.stage is Stage.RUNNING and not d.exact and d.slack_s > PATIENT_SLACK_S
-            )
-            missing -= min(patient, self.slots - 1)
         if missing > 0:
             self.plan.launch = min(math.ceil(missing / self.slots), self.ledger.room(self.now))
             self.plan.launch_reason = (

@@ -14,10 +14,8 @@ from ebbtide.pool.settings import PoolSettings
 
 EMPTYING_S = 20.0  # a machine is chosen at most this long before its release: workers leave only at boundaries
 QUICKEST_EMPTYING_S = 4.0
-WORKER_MOVE_SLOT_S = 8.0  # what moving one worker is taken to cost, in slot-seconds, beside its job's pause
-TENANT_S = 0.0
-STEADY_S = 0.0
-KEEP_PART = 0.0
+WORKER_MOVE_SLOT_S = 8.0  # what moving one worker is taken to cost, in slot-seconds
+KEPT_PART = 0.004  # of a large pool stays though idle: its demand wavers by this much from second to second
 SLOW_MEMORY_S = 120.0  # a machine is shunned for this long after the last complaint
 SLOW_PATIENCE_S = 30.0  # and replaced once complaints have lasted this long
 MOST_SHUNNED_PART = 0.1  # when more machines than this look slow, the fault is not theirs
@@ -38,7 +36,7 @@ class SlowMachines:
     def update(self, now: float, demands: Sequence[Demand], up: Mapping[str, Machine]) -> dict[str, bool]:
         """The machines to keep work from, and for each whether it is worth a replacement."""
         for demand in demands:
-            for machine in demand.avoid:
+            for machine in () if demand.anchored else demand.avoid:
                 self._complaints[machine] = (self._complaints.get(machine, (now, now))[0], now)
         self._complaints = {m: at for m, at in self._complaints.items() if m in up and now - at[1] < SLOW_MEMORY_S}
         if len(self._complaints) > max(2, MOST_SHUNNED_PART * len(up)):
@@ -66,7 +64,6 @@ class Departures:
 
     def __init__(self) -> None:
         self.chosen: dict[str, None] = {}
-        self.counts: list[tuple[float, int]] = []
 
     def update(
         self,
@@ -77,9 +74,7 @@ class Departures:
         demands: Sequence[Demand],
         handoffs: Handoffs,
     ) -> None:
-        up = len(ledger.by_state[State.UP])
-        self.counts = [(at, need) for at, need in self.counts if now - at < STEADY_S] + [(now, up - count)]
-        count = up - max(need for _, need in self.counts) - int(KEEP_PART * up)
+        count -= int(KEPT_PART * len(ledger.by_state[State.UP]))
         if count <= 0:
             self.chosen = {}
             return
@@ -90,17 +85,18 @@ class Departures:
             if (left := ledger.paid_s(now, machine) - settings.release_margin_s) <= EMPTYING_S
             and machine.id in ledger.reachable
         }
-        costs = {machine: used.get(machine, 0) * WORKER_MOVE_SLOT_S for machine in left_s}
         takes_s: dict[str, float] = {}
         for demand in demands:
+            if demand.anchored:
+                for machine in (*demand.members, demand.coordinator or ""):
+                    left_s.pop(machine, None)
             for machine in left_s.keys() & demand.members.keys():
                 handoff_s = handoffs.took_s.get(demand.job, 0.0) + 1
                 # A job with slow handoffs is asked as early as any is, though it may not be in time.
                 takes_s[machine] = max(takes_s.get(machine, QUICKEST_EMPTYING_S), min(handoff_s, 0.75 * EMPTYING_S))
-                costs[machine] += TENANT_S
         ranked = []
         for machine, left in left_s.items():
             slots, begun = ledger.machines[machine].slots, machine in self.chosen
             if begun or left >= takes_s.get(machine, -math.inf):
-                ranked.append((not begun, costs[machine] + left * slots, machine))
+                ranked.append((not begun, used.get(machine, 0) * WORKER_MOVE_SLOT_S + left * slots, machine))
         self.chosen = {machine: None for _, _, machine in sorted(ranked)[:count]}

@@ -20,10 +20,11 @@ def demand_of(
     pinned: Sequence[str] = (),
     busy: bool = False,
     size: int | None = None,
+    anchored: bool = False,
 ) -> Demand:
     """`size` overrides the wish, and is granted whole or not at all; it is 0 for a job that has ended."""
     demand = Demand(job, limits, stage, submitted_at, limits.workers, members, held, coordinator, pinned, busy)
-    demand.reason = "its fixed size"
+    demand.reason, demand.anchored = "its fixed size", anchored
     if wish is not None:
         demand.slack_s, demand.avoid = wish.slack_s, wish.avoid
     if size is not None:

@@ -4,8 +4,6 @@ from collections.abc import Collection, Mapping
 
 from ebbtide.pool.plan import Slots
 
-EMPTY_FIRST = False
-
 
 class FreeSlots:
     """The free slots of the machines that are open to new work, indexed by how many each has."""
@@ -38,7 +36,7 @@ class FreeSlots:
         while count:
             count -= self._take_from(self._best(count), count, into)
 
-    def tidy(self, workers: dict[str, int], how: int) -> None:
+    def tidy(self, workers: dict[str, int]) -> None:
         """Bring a job's stragglers to the machines where it has more workers, as far as those have room."""
         for machine in sorted(workers, key=workers.__getitem__):
             homes = [m for m in workers if m != machine and workers[m] >= workers[machine]]
@@ -46,24 +44,6 @@ class FreeSlots:
                 count = workers.pop(machine)
                 for home in homes:
                     count -= self._take_from(home, count, workers)
-        if how > 1:
-            small = sorted(workers, key=workers.__getitem__)
-            room = max((n for n, holes in enumerate(self._holes) if any(h not in workers for h in holes)), default=0)
-            if how > 2 and self._empty:
-                room = len(self._holes) - 1
-            picked = []
-            for machine in small:
-                if sum(workers[m] for m in picked) + workers[machine] <= room:
-                    picked.append(machine)
-            if len(picked) > 1:
-                count = sum(workers[m] for m in picked)
-                best = self._best(count)
-                if self.free[best] < count and self._empty:
-                    best = next(iter(self._empty))
-                if best not in workers and self.free[best] >= count:
-                    for m in picked:
-                        del workers[m]
-                    self._take_from(best, count, workers)
 
     def _best(self, count: int) -> str:
         # A job that needs a whole machine gets one: strewing it over holes frees nothing that draining would not.
@@ -72,8 +52,6 @@ class FreeSlots:
         for holes in self._holes[count:]:
             if holes:
                 return next(iter(holes))
-        if EMPTY_FIRST and self._empty:
-            return next(iter(self._empty))
         for holes in reversed(self._holes[:count]):
             if holes:
                 return next(iter(holes))

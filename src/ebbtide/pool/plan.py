@@ -35,6 +35,7 @@ class Demand(Struct):
     pinned: Sequence[str] = ()  # machines of its other coordinator seats
     busy: bool = False  # an assignment is in flight, or the job is starting or ending: it gets no grant
     exact: bool = False  # a person asked for `size`: it is granted whole or not at all
+    anchored: bool = False  # its policy moves nothing, so it leaves a machine only if that is draining
     slack_s: float = 0.0
     reason: str = ""  # why it wants `size`
     avoid: Sequence[str] = ()  # machines that it has found slow

@@ -1,7 +1,7 @@
 """`simulate`: a whole workload in virtual time."""
 
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from ebbtide.policy.registry import DEFAULT_POLICY, make_policy
 from ebbtide.pool.settings import PoolSettings
@@ -16,6 +16,9 @@ AFTERMATH_S = 120.0  # what still runs this long after the last job is reported 
 GIVE_UP_S = 2 * 3600.0  # with no job running for this long, and no change to come, the rest are reported unfinished
 JOBS_PER_PROCESS = 12
 MOST_PROCESSES = 16
+PROGRESS_S = 60
+
+Progress = Callable[[float, int], None]  # the virtual time, and how many jobs have finished
 
 
 def simulate(
@@ -27,9 +30,10 @@ def simulate(
     charges: Charges | None = None,
     settings: PoolSettings | None = None,
     trace: Trace | None = None,
+    on_progress: Progress | None = None,
 ) -> Report:
     """The same arguments give the same report, whatever `processes` is. Raises ValueError for a bad policy."""
-    make_policy(policy, options)
+    anchored = not make_policy(policy, options).rebalances
     if processes is None:
         processes = max(1, min(len(os.sched_getaffinity(0)), MOST_PROCESSES, len(workload.jobs) // JOBS_PER_PROCESS))
     elif processes < 1:
@@ -38,9 +42,9 @@ def simulate(
     settings = settings or PoolSettings(cloud.slots_per_machine, cloud.quota, cloud.boot_s[1])
     shards = Shards(Shard(workload, policy, options or {}, charges or Charges()), processes)
     try:
-        world = World(workload, settings, shards, trace)
+        world = World(workload, settings, shards, anchored, trace)
         faults = Faults(workload, world)
-        _play(workload, world, faults)
+        _play(workload, world, faults, on_progress)
     finally:
         shards.close()
 
@@ -55,16 +59,27 @@ def simulate(
         "coordinator_moves": counts["coordinator_moves"],
         "machines_per_job": round(counts["job_machine_seconds"] / max(1, counts["job_seconds"]), 2),
     }
-    left, leak_s = len(world.cloud.running), world.cloud.longest_leak_s
-    return Report("simulate", policy, minutes, left, leak_s, faults.fired, world.outcomes, workload.name, details)
+    return Report(
+        mode="simulate",
+        policy=policy,
+        machine_minutes=minutes,
+        machines_left=len(world.cloud.running),
+        longest_leak_s=world.cloud.longest_leak_s,
+        faults_fired=faults.fired,
+        jobs=world.outcomes,
+        workload=workload.name,
+        details=details,
+    )
 
 
-def _play(workload: Workload, world: World, faults: Faults) -> None:
+def _play(workload: Workload, world: World, faults: Faults, on_progress: Progress | None) -> None:
     hope_s = max(workload.cloud.capacity[-1][0], *(job.submit_s for job in workload.jobs))
     while not world.done and world.now < hope_s + GIVE_UP_S:
         world.skip_idle_time(faults.next_at_s)
         faults.strike()
         world.tick()
+        if on_progress and world.now % PROGRESS_S == 0:
+            on_progress(world.now, sum(outcome.finished_s is not None for outcome in world.outcomes))
         if any(run.machines() for run in world.runs.values()):
             hope_s = max(hope_s, world.now)
     end_s = world.now + AFTERMATH_S

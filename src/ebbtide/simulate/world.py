@@ -54,7 +54,9 @@ class Run(Struct):
 
 
 class World:
-    def __init__(self, workload: Workload, settings: PoolSettings, shards: Shards, trace: Trace | None) -> None:
+    def __init__(
+        self, workload: Workload, settings: PoolSettings, shards: Shards, anchored: bool, trace: Trace | None
+    ) -> None:
         self.now = 0.0
         self.cloud = VirtualCloud(workload.cloud, workload.seed)
         self.outcomes = [JobOutcome(job.name, job.submit_s) for job in workload.jobs]
@@ -67,6 +69,7 @@ class World:
 
         self._workload, self._settings, self._shards, self._trace = workload, settings, shards, trace
         self._arrivals = sorted(range(len(workload.jobs)), key=lambda i: (-workload.jobs[i].submit_s, -i))
+        self._anchored = anchored
         self._records: dict[str, bytes] = {}
         self._spells = 0
         self._ledger: Ledger | None = None
@@ -167,6 +170,7 @@ class World:
                 run.coordinator,
                 [run.old_coordinator] if run.old_coordinator else [],
                 busy=run.changing or run.target is not None or run.broken_until is not None,
+                anchored=self._anchored,
             )
         return run.demand
 

@@ -114,6 +114,7 @@ class Job:
             pinned=others,
             busy=busy,
             size=record.pinned,
+            anchored=not self.sizing.policy.rebalances,
         )
         if stage is Stage.RECOVERING and self._suspects:
             demand.avoid = [*demand.avoid, *self._suspects]
