@@ -260,3 +260,10 @@ def test_a_record_that_cannot_be_read_is_named(value: bytes, complaint: str) -> 
 def test_bad_settings_are_named(bad: dict[str, int]) -> None:
     with pytest.raises(ValueError, match=next(iter(bad))):
         PoolSettings(**{"slots_per_machine": 8, "quota": 10} | bad)
+
+
+def test_no_boot_is_blamed_before_the_least_wait() -> None:
+    pool = Pool(boot_s=(200, 200), least_boot_wait_s=300)
+    pool.ledger.settings = msgspec.structs.replace(pool.settings, boot_s=10)
+    pool.start("a", SLOTS)
+    assert len(pool.books.machines) == 1

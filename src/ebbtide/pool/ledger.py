@@ -288,7 +288,7 @@ class Ledger:
                 self._next.launch.append(launch)
 
     def _judge_boots(self, now: float) -> None:
-        longest_s, totals = self.settings.boot_s, self.totals
+        longest_s, totals = max(self.settings.boot_s, self.settings.least_boot_wait_s), self.totals
         overdue_s = max([longest_s, *totals.boots_s]) + OVERDUE_S
         periods = math.ceil(max(longest_s * GIVE_UP_FACTOR, longest_s + 2 * OVERDUE_S) / self.settings.billing_s)
         deadline_s = max(periods * self.settings.billing_s - self.settings.release_margin_s, longest_s + OVERDUE_S)

@@ -7,6 +7,7 @@ class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
     slots_per_machine: int
     quota: int  # the most machines ever held, booting ones included
     boot_s: float = 90.0  # the longest that a healthy boot is expected to take
+    least_boot_wait_s: float = 0.0  # however short `boot_s`, no machine is blamed sooner than this
     min_spare_slots: int = 0  # kept free and warm whatever the jobs need
     max_spare_slots: int | None = None  # a cap on the warm slots kept for jobs that are short of slack
     billing_s: float = 60.0  # a machine is billed for every started period of this length

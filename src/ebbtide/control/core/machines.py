@@ -111,7 +111,8 @@ class Machines:
             quota=limits.max_machines,
             boot_s=self.given.boot_s,
             min_spare_slots=limits.spare_machines * slots,
-            # A call takes real time, however fast the policy's clock runs.
+            # Calls and an agent's start take real time, however fast the policy's clock runs.
+            least_boot_wait_s=8 * self._speed,
             call_timeout_s=max(10.0, 2 * self._speed),
             release_margin_s=min(max(3.0, 0.2 * self._speed), 20.0),
         )
