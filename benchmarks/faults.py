@@ -27,6 +27,7 @@ from ebbtide.cluster import CloudConfig, Cluster, ClusterConfig, attach, up
 from ebbtide.control.settings import Tuning
 from ebbtide.history import History
 
+GAP_S = 0.3
 QUIET_S = 240.0  # with no fault landing for this long, the cluster has stopped giving anything to aim at
 
 
@@ -50,13 +51,14 @@ def campaign(
     *,
     jobs: int,
     iterations: int = 200,
-    blackout_every: int = 250,
+    blackout_every: int = 200,
+    gap_s: float = GAP_S,
     say: Callable[[str], None] = print,
 ) -> list[str]:
     """Returns whatever the clients found wrong."""
     with contextlib.closing(History("injector", cluster.history, seed=seed)) as history, cluster.client() as client:
         injector, load = Injector(cluster, history), Load(client, history, seed, jobs, iterations)
-        storm = Storm(injector, seed, faults, local=True, blackout_every=blackout_every)
+        storm = Storm(injector, seed, faults, local=True, blackout_every=blackout_every, gap_s=gap_s)
         return _weather(load, storm, injector, float("inf"), say)
 
 
@@ -64,7 +66,7 @@ def load_alone(place: Path, history_in: Path, seed: int, faults: int, jobs: int,
     history = History("injector", history_in, seed=seed)
     load = Load(Client(read_access(place), history=history_in), history, seed, jobs)
     injector = Injector(attach(place), history) if faults else None
-    storm = injector and Storm(injector, seed, faults, local=False, blackout_every=0)
+    storm = injector and Storm(injector, seed, faults, local=False, blackout_every=0, gap_s=GAP_S)
     return _weather(load, storm, injector, seconds, print)
 
 
@@ -124,6 +126,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", type=int, help="how many to deal [1000; with -C, 0]")
     parser.add_argument("--jobs", type=int, default=10, help="at a time, of 2 to 8 workers each [10]")
+    parser.add_argument("--gap", type=float, default=GAP_S, help="mean seconds between a lane's blows to seats [0.3]")
     parser.add_argument("-C", "--cluster", type=Path, help="its directory; without --faults, its client.json will do")
     parser.add_argument("--seconds", type=float, default=300.0, help="with -C, for how long to submit and scale [300]")
     given = parser.parse_args()
@@ -136,7 +139,7 @@ def main() -> None:
         parser.error(f"{directory} is not empty")
     else:
         with start(directory, given.seed) as cluster:
-            troubles = campaign(cluster, given.seed, given.faults or 1000, jobs=given.jobs)
+            troubles = campaign(cluster, given.seed, given.faults or 1000, jobs=given.jobs, gap_s=given.gap)
         verdict = audit(cluster.history)
         (directory / "verdict.json").write_bytes(msgspec.json.encode(verdict))
         for what, (struck, inside) in sorted(verdict.faults.by_kind.items()):

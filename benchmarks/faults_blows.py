@@ -9,7 +9,7 @@ import subprocess
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -38,7 +38,7 @@ ON_SEATS = {
     "preempt": 3,
 }
 ON_CONTROLLERS = ("kill_controller", "pause_controller")
-ON_STORES = ("kill", "pause", "empty", "old")
+ON_STORES = ("kill", "pause", "empty", "old", "empty", "old", "outage")
 
 
 class Injector:
@@ -84,7 +84,7 @@ class Injector:
 
     def service(self, what: str, service: Service, for_s: float, aim: str | None = None) -> None:
         """`what` begins with kill or pause; or, for a store member, empty or old, which is the disk it returns with."""
-        how, disk, at = what.partition("_")[0], service.folder / "data", time.time()
+        how, at = what.partition("_")[0], time.time()
         if how == "pause":
             service.pause()
         else:
@@ -92,13 +92,20 @@ class Injector:
         self.record(what, at, service.name, aim, for_s=for_s)
         time.sleep(for_s)
         if how in ("empty", "old"):
-            with locked(service.folder):  # which its server holds until it is quite gone
-                shutil.rmtree(disk)
-                if how == "old":
-                    disk.with_name("old").rename(disk)
+            self._spoil_disk(service, how)
         service.resume()
         service.start()
         self.history.note("healed", victim=service.name)
+
+    def outage(self, members: list[Service], for_s: float, aim: str | None = None) -> None:
+        """Pauses most of a store at once, so that everyone else is cut off from it."""
+        at = time.time()
+        for member in members:
+            member.pause()
+        self.record(f"outage_{members[0].kind}", at, None, aim, for_s=for_s)
+        time.sleep(for_s)
+        for member in members:
+            member.resume()
 
     def copy_disk(self, member: Service) -> None:
         """As a crash at this moment would leave it, for an `old` fault later on."""
@@ -111,13 +118,15 @@ class Injector:
         finally:
             member.resume()
 
-    def blackout(self, aim: str | None = None) -> None:
-        """Kills every process of the deployment, and starts its services again."""
+    def blackout(self, aim: str | None = None, disks: Sequence[tuple[Service, str]] = ()) -> None:
+        """Kills every process of the deployment and starts its services again, some on an empty or old disk."""
         at = time.time()
         self._kill(marked(self.cluster.name))
-        self.record("kill_cluster", at, None, aim)
+        self.record("kill_cluster", at, None, aim, disks={member.name: how for member, how in disks})
         while strays := marked(self.cluster.name):  # forked meanwhile
             self._kill(strays)
+        for member, how in disks:
+            self._spoil_disk(member, how)
         self.cluster.start()
         self.history.note("healed", victim=None)
 
@@ -137,6 +146,13 @@ class Injector:
                 found += [events[0] | event for event in events if event["e"] == kind and event["t"] > since]
         return sorted((event for event in found if facts.items() <= event.items()), key=lambda event: event["t"])
 
+    def _spoil_disk(self, member: Service, how: str) -> None:
+        disk = member.folder / "data"
+        with locked(member.folder):  # which its server holds until it is quite gone
+            shutil.rmtree(disk)
+            if how == "old":
+                disk.with_name("old").rename(disk)
+
     def _kill(self, processes: list[Process]) -> None:
         for process in processes:
             process.send(signal.SIGKILL)
@@ -152,7 +168,10 @@ class Injector:
 class Storm:
     """Strikes in several lanes at once, each with its own seeded draws, until `enough` faults have landed."""
 
-    def __init__(self, injector: Injector, seed: int, enough: int, *, local: bool, blackout_every: int) -> None:
+    def __init__(
+        self, injector: Injector, seed: int, enough: int, *, local: bool, blackout_every: int, gap_s: float
+    ) -> None:
+        self._gap_s = gap_s
         self._injector, self._cluster = injector, injector.cluster
         self._client = self._cluster.client(0.0)
         self._enough, self._local, self._blackout_every = enough, local, blackout_every
@@ -222,7 +241,7 @@ class Storm:
             if seats and self._injector.seat(
                 what, job, draw.choice(draw.choice([movers or seats, seats])), for_s, aimed
             ):
-                self._over.wait(draw.uniform(0.0, 0.4))
+                self._over.wait(draw.uniform(0.0, 2 * self._gap_s))
 
     def _on_controllers(self, draw: random.Random) -> None:
         if self._over.wait(draw.uniform(8.0, 25.0)):
@@ -234,7 +253,7 @@ class Storm:
             self._injector.service(what, leader, for_s, handoff and handoff.job)
 
     def _on_stores(self, draw: random.Random) -> None:
-        """One member at a time, since the stores promise no more."""
+        """One disk at a time, since the stores promise no more."""
         member = self._cluster.service(f"{draw.choice(['etcd', 'garage'])}-{draw.randrange(3)}")
         how, for_s = draw.choice(ON_STORES), draw.uniform(0.2, 6.0)
         if self._over.wait(draw.uniform(0.5, 3.0)):
@@ -244,7 +263,11 @@ class Storm:
                 self._injector.copy_disk(member)
                 self._over.wait(4.0)
             handoff = self._handoff(draw, 3.0)
-            self._injector.service(f"{how}_{member.kind}", member, for_s, handoff and handoff.job)
+            if how == "outage":
+                others = [other for other in self._cluster.services(member.kind) if other != member]
+                self._injector.outage(others, 2 * for_s, handoff and handoff.job)
+            else:
+                self._injector.service(f"{how}_{member.kind}", member, for_s, handoff and handoff.job)
             self._injector.await_stores()
 
     def _on_cloud(self, draw: random.Random) -> None:
@@ -268,5 +291,10 @@ class Storm:
         if self._over.wait(0.5) or dealt.total() < (dealt["kill_cluster"] + 0.6) * self._blackout_every:
             return
         with self._stores, self._controllers:
+            kinds = ("etcd", "garage") if self._cluster.config.replicated else ()
+            disks = [(draw.choice(self._cluster.services(kind)), draw.choice(["empty", "old"])) for kind in kinds]
+            for member in (member for member, how in disks if how == "old"):
+                self._injector.copy_disk(member)
+                time.sleep(3.0)
             handoff = self._handoff(draw, 5.0)
-            self._injector.blackout(handoff and handoff.job)
+            self._injector.blackout(handoff and handoff.job, disks)

@@ -5,6 +5,7 @@
     standby  from the leader's death or pause until another leads, and the longest iteration meanwhile
     leak     from the leader's death until its successor has ended a stray machine, or adopted one whose reply was lost
     alone    from the death of the only controller until each kind of machine is no longer billed
+    stalled  with no controller, from a job's last finished iteration until its machines are no longer billed
 
 Jobs have small state and iterations of about 30 ms, which are sleep. Boots are short unless they are being measured.
 """
@@ -50,8 +51,8 @@ class Rig:
         self.cluster, self.client = cluster, cluster.client()
         self.injector = Injector(cluster, History("injector", cluster.history))
 
-    def submit(self, workers: int) -> str:
-        order = churn(10**9, workers)
+    def submit(self, workers: int, iterations: int = 10**9) -> str:
+        order = churn(iterations, workers)
         order.params["blocks"] = max(12, 3 * workers)
         job = order.submit(self.client, 0.01)
         until(lambda: self.client.job(job).saved)
@@ -173,12 +174,39 @@ def alone(trials: int) -> Figures:
             ends = {kind: rig.first("cloud", "ended", at, machine=machine) for machine, kind in kinds.items()}
             return [(f"with no controller: a machine {kind} is ended", took_s) for kind, took_s in ends.items()]
 
+    return at_once(trial, trials)
+
+
+def stalled(trials: int) -> Figures:
+    def trial(number: int) -> list[tuple[str, float]]:
+        time.sleep(2.3 * number)
+        how = ("has computed its last iteration", "has lost a worker", "has a frozen machine")[number % 3]
+        with started(replicated=False, slots_per_machine=2) as rig:
+            job = rig.submit(4, 600 if "last" in how else 10**9)
+            home = rig.member(job, "coordinator").machine
+            other = next(seat for seat in rig.client.seats(job) if seat.machine != home)
+            rig.cluster.leader().kill()
+            if "last" not in how:
+                assert rig.injector.seat("kill_worker" if "worker" in how else "pause_machine", job, other, 3600.0)
+            machines = [home] if "frozen" in how else [home, other.machine]
+            try:
+                ended_at = max(rig.first("cloud", "ended", 0.0, machine=machine) for machine in machines)
+            except TimeoutError:
+                ended_at = float("inf")
+            took_s = ended_at - rig.injector.recorded("coordinator", "iteration")[-1]["t"]
+            return [(f"with no controller: a job that {how} is off the bill", took_s)]
+
+    return at_once(trial, 3 * max(1, trials // 3))
+
+
+def at_once(trial: Callable[[int], list[tuple[str, float]]], trials: int) -> Figures:
+    """These mostly wait, each on a cluster of its own."""
     with ThreadPoolExecutor(trials) as threads:
         for figures in threads.map(trial, range(trials)):
             yield from figures
 
 
-PARTS = {part.__name__: part for part in (kill, silence, standby, leak, alone)}
+PARTS = {part.__name__: part for part in (kill, silence, standby, leak, alone, stalled)}
 
 
 def main() -> None:
