@@ -429,3 +429,15 @@ mutant(
     SCENARIOS + "a_term_that_cannot_begin_without_a_controller_keeps_no_machine",
     (COORDINATOR, 'return self.live and self.phase != "starting"', "return self.live"),
 )
+mutant(
+    "unled-stalls",
+    "Waiting for a controller is not a stall",
+    SCENARIOS + "a_term_that_waits_for_a_controller_to_begin_has_not_stalled",
+    (COORDINATOR, " or unled):", "):"),
+)
+mutant(
+    "restore-stalls",
+    "Nor is waiting for the store in mid-restore",
+    SCENARIOS + "a_term_that_waits_for_the_store_in_mid_restore_has_not_stalled",
+    (COORDINATOR, "if self.iteration == self._first:", "if False:"),
+)

@@ -7,6 +7,7 @@ from tests.sim.cloud import Reaper
 from tests.sim.controllers import ControllerProcess
 
 SERVICES = ("records", "cloud", "store", "client")
+LONG_SHARE = 0.015
 KINDS = {}  # each with its weight in a storm
 
 
@@ -240,7 +241,9 @@ class Faults:
         return self.draw.choice(choices) if choices else None
 
     def _span(self, longest_s=14.0):
-        """As often below each timeout as above it."""
+        """Mostly on either side of the timeouts of seconds, and now and then beyond those of minutes."""
+        if self.draw.random() < LONG_SHARE:
+            return self.draw.uniform(65, 150)
         return math.exp(self.draw.uniform(math.log(0.3), math.log(longest_s)))
 
     def _agents(self):

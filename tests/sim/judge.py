@@ -137,7 +137,7 @@ class Judge:
         """Called every second."""
         world, now = self.world, self.kernel.now
         leader = world.records.holder
-        led = leader and leader.running and (leader.host, "cloud") not in self.kernel.cuts
+        led = leader and leader.running
         for id in world.cloud.running_machines():
             agent, token = world.cloud.agents.get(id), world.cloud.books.machines[id].token
             known = pool.MACHINES + id in world.records.data or pool.LAUNCHES + token in world.records.data

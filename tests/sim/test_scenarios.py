@@ -78,6 +78,32 @@ def test_a_term_that_cannot_begin_without_a_controller_keeps_no_machine():
         world.finish()
 
 
+def test_a_term_that_waits_for_a_controller_to_begin_has_not_stalled():
+    with World(0, slots=2).running() as world:
+        job = world.client.submit(6, 10, 4, stall_s=20)
+        world.until(lambda: len(world.told("assignment")) == 1)
+        (machine,) = set(world.cloud.agents) - {world.told("assignment")[0]["coordinator_machine"]}
+        world.cloud.agents[machine].pause()
+        world.run(1)
+        world.faults.lose_every_controller(40)
+        world.cloud.agents[machine].resume()
+        world.finish()
+    assert record(world, job).term == 1
+
+
+def test_a_term_that_waits_for_the_store_in_mid_restore_has_not_stalled():
+    with World(0).running() as world:
+        job = start(world, 3)
+        world.until(lambda: record(world, job).saved)
+        world.faults.crash_seat()
+        world.until(lambda: world.told("restoring"))
+        world.ground.blobs.down = True
+        world.run(150)
+        world.ground.blobs.down = False
+        world.finish()
+    assert record(world, job).term == 2
+
+
 def test_with_no_controller_every_machine_ends_within_two_minutes():
     """One machine comes up and is claimed by nobody, and the other never comes up."""
     with World(0, slots=2).running() as world:

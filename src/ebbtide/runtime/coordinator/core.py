@@ -27,6 +27,7 @@ from ebbtide.store.checkpoint import Extent, Manifest
 
 LOAD_AGE_S = 3.0  # policy seconds: where time is shortened, the policy cannot wait for the next beat
 LEAST_LOAD_AGE_S = 0.1
+UNLED_S = 5.0  # with no directive for this long, the controller is taken to be away
 
 
 class Coordinator:
@@ -42,6 +43,7 @@ class Coordinator:
         self._meter = Meter(spec, speed, None)
         self._watchdog = Watchdog(now, spec.stall_s)
         self._directive: Directive | None = None
+        self._directed_at = now
         self._rounds: dict[int, Round] = {}
         self._first = 0  # our first round: until it is done, the workers may not hold their blocks
         self._round_began = now
@@ -73,7 +75,7 @@ class Coordinator:
         return actions
 
     def on_directive(self, now: float, directive: Directive) -> None:
-        known = self._directive
+        known, self._directed_at = self._directive, now
         older = known is not None and (directive.leader, directive.serial) <= (known.leader, known.serial)
         if older or directive.term != self._order.term:
             return
@@ -113,6 +115,8 @@ class Coordinator:
                     self._out.append(Commit(draft))
             case peer.SaveDelayed():
                 self.saving.trouble = message.cause
+                if self.iteration == self._first:
+                    self._watchdog.next_round()  # it waits for the store to give it its blocks
             case peer.Lost():
                 self._lose(message.seat, f"seat {sender} lost its link to seat {message.seat}: {message.cause}", sender)
             case peer.Damaged():
@@ -377,8 +381,9 @@ class Coordinator:
 
     def _watch(self, now: float) -> None:
         current = self._rounds.get(self.iteration)
-        if current is None and (self.phase == "finishing" or self.saving.trouble):
-            self._watchdog.next_round()  # waiting for a store is no reason to begin again
+        unled = now - self._directed_at > UNLED_S
+        if current is None and (self.phase == "finishing" or self.saving.trouble or unled):
+            self._watchdog.next_round()  # waiting for a store, or for a controller, is no reason to begin again
         verdict = self._watchdog.tick(now, current, self._meter.iteration_s)
         if isinstance(verdict, Deadlock):
             when = "setup" if self.iteration == peer.SETUP else f"iteration {self.iteration}"
