@@ -26,8 +26,9 @@ from ebbtide.policy.sizes import Floats, Sizes, smallest_size
 from ebbtide.policy.trial import Trial
 
 FIRST_SAMPLES = 8  # at fixed size, before anything is decided
-SPEND_S = 600.0  # spare slack is spent over this long
-SPEND_AGE = 0.1  # and the price aims to spend it over that plus this part of the job's age
+SPEND_S = 600.0  # spare slack is spent over this long at least
+PRICE_HORIZON_S = 200.0  # the price aims to spend all slack in this long,
+PRICE_HORIZON_AGE = 0.2  # plus this part of the job's age, since an old job is likely to run on
 CATCH_UP_S = 300.0
 FAR_BEHIND_S = 120.0  # for a job this late, a second gained is worth a second of its whole fixed size
 MARGIN_S = 3.0  # of slack, between what a new size must have and what would drive the job from it
@@ -126,7 +127,7 @@ class Adaptive:
             else:
                 verdict = f"{size} workers keep pace, at load {loads[sizes.index(size)]:.2f}, and cost less"
         size = max(situation.clamp(size), smallest_size(load, situation))
-        upper, lower = (min(max(threshold, 0.0), HIGHEST_SHOWN) for threshold in (upper, lower))
+        upper, lower = (min(max(threshold, 0.0), HIGHEST_SHOWN) for threshold in (upper, min(lower, upper)))
         reason = f"load {now:.2f}, thresholds {lower:.2f} and {upper:.2f}, slack {slack_s:.0f} s: {verdict}"
         return Wish(size, reason, now, upper, lower, slack_s, load.slow_machines, _steps(sizes, situation.size, size))
 
@@ -136,7 +137,7 @@ class Adaptive:
             return
         self._priced = (situation.now, work_s)
         works_s, counts = self._outlook.levels()
-        horizon_s = SPEND_S + SPEND_AGE * situation.elapsed_s if slack_s > 0 else CATCH_UP_S
+        horizon_s = PRICE_HORIZON_S + PRICE_HORIZON_AGE * situation.elapsed_s if slack_s > 0 else CATCH_UP_S
         urgency = situation.limits.workers * min(-slack_s / FAR_BEHIND_S, 1.0)
         self._price = max(price_for(1 + slack_s / horizon_s, sizes, works_s, counts), urgency)
 
