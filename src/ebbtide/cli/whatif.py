@@ -126,11 +126,15 @@ def simulate(policy_options: dict[str, float], processes: int | None, trace: boo
 
     def run(workload: workloads.Workload, policy: str, bar: "Bar") -> Report:
         def tell(now_s: float, subject: str, text: str) -> None:
-            bar.show(f"{output.duration(now_s)} of virtual time")
-            if trace:
-                bar.say(output.one_line(f"{now_s:.0f} s {subject}: {text}"))
+            bar.say(output.one_line(f"{now_s:.0f} s {subject}: {text}"))
 
-        return run_simulation(workload, policy, policy_options, processes=processes, trace=tell)
+        def show(now_s: float, finished: int) -> None:
+            jobs = len(workload.jobs)
+            bar.show(f"at {output.duration(now_s)}: {finished}/{jobs} jobs done", finished / jobs)
+
+        return run_simulation(
+            workload, policy, policy_options, processes=processes, trace=tell if trace else None, on_progress=show
+        )
 
     _run_all(run, options=policy_options, **common)
 
