@@ -21,7 +21,6 @@ START_LEAD_S = 8.0  # a new job counts on machines launched up to this long afte
 STUCK_S = 60.0  # slots that a handoff has not freed in this long are no longer counted on
 LEAST_STEP = 0.15  # part of a growth is worth a move of its own if it adds this much to the job's size
 LAST_CALL_S = 30.0  # before a preemption, workers that have nowhere to go are given up
-LAZY_SHRINK = False
 SOON_PART = 0.15  # of the machines old enough to be up, about this part comes within a few seconds
 
 
@@ -167,13 +166,8 @@ class _Pass:
             self._grant(demand, workers[demand.job], f"recovers on {size} of the {demand.size} workers that it wants")
 
     def _serve(self, new: list[Demand], running: list[Demand]) -> None:
-        needs = sum(d.size for d in new) + sum(max(0, d.size - self.size[d.job]) for d in running)
-        lazy = LAZY_SHRINK and not self.closed and needs <= self.free.total
         for demand in running:
-            if (
-                self.allowed[demand.job] < self.size[demand.job]
-                and not (lazy and demand.size >= LAZY_SHRINK * self.size[demand.job])
-            ) or self._stranded(demand):
+            if self.allowed[demand.job] < self.size[demand.job] or self._stranded(demand):
                 self._reshape(demand, min(self.allowed[demand.job], self.size[demand.job]))
 
         promised = sum(d.limits.workers for d in self.jobs if d.size)
