@@ -277,7 +277,9 @@ class Judge:
         else:
             return
         seats = [(number, seat) for number, seat in job.seats.items() if seat.term == old.term and seat.vital]
-        excused = any(self._troubled(name, number, seat) for number, seat in seats) or (job.damaged and old.restore)
+        excused = any(self._troubled(name, number, seat) for number, seat in seats)
+        # Damage excuses only the term that found it: one that began from a checkpoint which is now given up.
+        excused |= job.damaged and old.restore in old.checkpoints and old.restore not in new.checkpoints
         suspended = "suspend" in job.asked and new.rollbacks == old.rollbacks and new.fruitless <= old.fruitless
         demand(excused or suspended, "term %d of %s ends, and no fault excuses it", old.term, name)
 
