@@ -241,6 +241,21 @@ def test_draining_moves_workers_and_coordinator_with_no_rollback(world: World, n
     assert (status.term, status.workers, status.state, status.resizes) == (1, 4, "running", 1)
 
 
+def test_a_predecessors_late_report_frees_nothing_and_does_not_put_it_back_in_charge(world: World) -> None:
+    job = world.start(4)
+    old, machine = world.coordinator(job), world.seats(job, "coordinator")[0].machine
+    world.commands.drain(world.now, world.key(), machine)
+    world.until(lambda: len(world.seats(job, "coordinator")) == 2 and old.phase == "preparing")
+    late = structs.replace(old.report(world.now), serial=10_000)
+    # The successor, like a real one, holds its predecessor for a while.
+    newest = world.core.jobs[job].seating.record.assignment
+    word = structs.replace(late, seat=newest.coordinator, phase="running", settled=late.seen)
+    word = structs.replace(word, members=list(newest.workers), holding=[*newest.workers, word.seat, late.seat])
+    for report in (word, late):
+        assert world.core.job_report(world.now, old.name, report)
+        assert world.core.jobs[job].seating.record.in_charge == newest.coordinator
+
+
 def test_losing_the_coordinator_while_its_successor_waits_is_acted_on_at_once(world: World) -> None:
     job = world.start(4)
     old = world.seats(job, "coordinator")[0]

@@ -122,13 +122,13 @@ mutant(
 mutant(
     "predecessor-resumes",
     "A coordinator that has handed over has no more say",
-    SEEDS,
+    TERMS + "a_predecessors_late_report_frees_nothing_and_does_not_put_it_back_in_charge",
     (JOB, " and report.seat >= self.seating.record.in_charge:", ":"),
 )
 mutant(
     "predecessor-dropped",
     "It is kept until every worker has turned to its successor",
-    SEEDS,
+    "tests/runtime/test_handoff.py::test_a_coordinator_is_held_until_every_worker_has_turned_to_its_successor",
     (COORDINATOR, "return seats if self._predecessor is None else seats | {self._predecessor}", "return seats"),
 )
 mutant(
@@ -183,7 +183,7 @@ mutant(
 mutant(
     "paused-blames",
     "A controller that was paused blames nobody for the silence",
-    SEEDS,
+    "tests/control/test_leadership.py::test_a_controller_that_wakes_to_some_reports_does_not_blame_the_rest",
     (HEARING, "            self._excuse(now, gap_s)\n", ""),
 )
 mutant("deaf-blames", "Nor does one that was cut off", SEEDS, (HEARING, "self._excuse(now, deaf_s)", "pass"))
@@ -196,7 +196,7 @@ mutant(
 mutant(
     "growth-first",
     "Recovery outranks growth",
-    "tests/pool/test_allocator.py::test_row_26_two_jobs_below_their_minimum_do_not_block_each_other",
+    "tests/pool/test_allocator.py::test_slots_gather_for_a_recovery_that_must_wait_and_no_growth_takes_them",
     (ALLOCATOR, "self._wait(demand, least, least, gather=least)", "self._wait(demand, least, least, gather=0)"),
 )
 
@@ -220,7 +220,7 @@ mutant(
 mutant(
     "untagged",
     "A deployment ends only machines that bear its tag",
-    "tests/cloud/test_contract.py::test_row_18_only_the_named_machines_of_this_deployment_end",
+    "tests/cloud/test_books.py::test_deployments_share_nothing_but_capacity",
     ("cloud/simulated/books.py", "listed = self.accounts[deployment].listed", "listed = self.machines"),
 )
 mutant(
@@ -291,7 +291,7 @@ mutant(
 mutant(
     "switch-dropped",
     "Switch: a named epoch is never taken back",
-    SEEDS,
+    "tests/runtime/test_handoff.py::test_a_switch_that_outlasts_the_deadline_for_preparing_is_not_declined",
     (STEERING, "        if handoff and handoff.step is Step.SWITCHING:\n            return\n", ""),
 )
 mutant(
@@ -345,13 +345,13 @@ mutant(
 mutant(
     "any-incarnation",
     "An agent ignores orders for an earlier run of itself",
-    SEEDS,
+    "tests/agent/test_machine.py::test_row_13_an_older_controller_has_no_effect",
     (AGENT, "orders.incarnation != self._incarnation or ", ""),
 )
 mutant(
     "stale-agent",
     "Reports of an agent's earlier run count for nothing",
-    SEEDS,
+    TERMS + "a_restarted_agent_has_lost_its_seats_and_its_old_reports_count_for_nothing",
     (AGENTS, "return report.incarnation in agent.record.retired", "return False"),
 )
 mutant(

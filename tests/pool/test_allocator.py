@@ -168,6 +168,16 @@ def test_recovery_is_at_once_on_the_survivors_and_outranks_growth() -> None:
     pool.until(lambda: (job.size, grower.size) == (2 * SLOTS, 8))
 
 
+def test_slots_gather_for_a_recovery_that_must_wait_and_no_growth_takes_them() -> None:
+    pool = Pool()
+    job, grower = pool.start("a", 2 * SLOTS, least=2 * SLOTS), pool.start("grower", SLOTS, slack_s=-100.0)
+    pool.books.set_capacity(pool.now, 0)
+    pool.kill(next(iter(job.members)))
+    grower.wants, grower.extra["exact"] = SLOTS + 4, True
+    pool.run(20)
+    assert (job.size, grower.size) == (0, SLOTS)
+
+
 def test_a_recovery_gets_its_own_slots_back() -> None:
     pool = Pool(min_spare_slots=SLOTS)
     jobs = [pool.start(f"j{number}", 6) for number in range(4)]

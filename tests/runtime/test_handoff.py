@@ -126,6 +126,36 @@ def test_row_10_the_coordinator_and_the_first_worker_can_be_scaled_away():
     assert stage.term == 1
 
 
+def test_a_coordinator_is_held_until_every_worker_has_turned_to_its_successor():
+    stage = Stage(Tangle(), 3)
+    stage.run_to(2)
+    predecessor, workers = stage.seats[stage.report.seat], [stage.seats[seat] for seat in stage.report.members]
+    stage.resize(3, move_coordinator=True)
+    assert stage.run(until=lambda: stage.notes("succeeded"))
+    for worker in workers:
+        worker.pause()
+    stage.run(5)
+    assert stage.report.seat != predecessor.order.seat
+    assert predecessor.alive
+    for worker in workers:
+        worker.resume()
+    assert stage.run(5, until=lambda: not predecessor.alive)
+    stage.finish_right()
+
+
+def test_a_switch_that_outlasts_the_deadline_for_preparing_is_not_declined():
+    stage = Stage(Tangle(), 3)
+    stage.run_to(2)
+    (newcomer,) = stage.resize(4)
+    assert stage.run(until=lambda: len(stage.notes("epoch")) == 2)
+    newcomer.pause()
+    stage.run(60)
+    newcomer.resume()
+    stage.settle()
+    assert not stage.report.declined
+    stage.finish_right()
+
+
 def test_an_assignment_that_names_a_released_seat_is_declined():
     stage = Stage(Tangle(), 4)
     stage.run_to(2)

@@ -23,6 +23,7 @@ def test_a_reset_link_between_members_starts_a_new_term():
     stage.run_to(5)
     one, other, _ = stage.report.members
     stage.seats[one].reset_link(other)
+    assert stage.run(2, until=lambda: stage.term == 2), "it must not be left to the watchdog"
     stage.finish_right()
     assert stage.term == 2
 
