@@ -36,6 +36,9 @@ that is down for a fault may find it taken when it returns.
   teardown took 6.0 s, and 16 s after a restart. A simulated cloud on the same host ends its machines with itself, so there
   `down` now waits only until the terminations are acknowledged: 1.7 s for the whole command on an idle cluster, on a busy
   32-core host. Any other cloud is still asked until its list has been empty for longer than it may lag.
+- A host of the simulated cloud sometimes ignored SIGTERM, and `down` had to kill it after 10 s. In Python 3.11
+  `asyncio.wait_for` swallows a cancellation that comes just as its call ends, and `down` closes the host's link and signals
+  it in the same instant. Provoked on purpose, 3 of 24 hosts hung; with `asyncio.timeout`, none of 24.
 - `down --erase` could have deleted the directory. But `directory = "."` is a natural thing to write. It deletes only the
   entries that Ebbtide makes, and a new deployment refuses a directory in which one of those names is already in use.
 

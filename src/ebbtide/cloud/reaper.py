@@ -87,11 +87,13 @@ async def serve(settings: Settings) -> None:
 
 async def _sweep(reaper: Reaper, provider: Provider, history: History) -> None:
     asked_at, unix_time = time.monotonic(), time.time()
-    listing = await asyncio.wait_for(provider.instances(), CALL_TIMEOUT_S)
+    async with asyncio.timeout(CALL_TIMEOUT_S):
+        listing = await provider.instances()
     if overdue := reaper.overdue(listing, asked_at, unix_time):
         log.info("ending machines that never came up: %s", ", ".join(overdue))
         history.note("reaping", machines=overdue)
-        await asyncio.wait_for(provider.terminate(overdue), CALL_TIMEOUT_S)
+        async with asyncio.timeout(CALL_TIMEOUT_S):
+            await provider.terminate(overdue)
 
 
 if __name__ == "__main__":

@@ -47,7 +47,9 @@ class Host:
                         dial = session.ws_connect(
                             "/link", heartbeat=m.HEARTBEAT_S, server_hostname=server_name(cloud), max_msg_size=64 << 20
                         )
-                        link = await asyncio.wait_for(dial, DIAL_TIMEOUT_S)
+                        # Python 3.11's wait_for would swallow a cancellation that comes just as its call ends.
+                        async with asyncio.timeout(DIAL_TIMEOUT_S):
+                            link = await dial
                     except (aiohttp.ClientError, TimeoutError) as error:
                         if isinstance(error, aiohttp.WSServerHandshakeError) and error.status == 401:
                             raise ServiceError(f"the cloud at {cloud.url} does not accept this host's token") from None
@@ -83,7 +85,8 @@ class Host:
         if link.close_code == m.REPLACED:
             raise ServiceError(f"another host has signed up as {self._sign_up.name!r}: give each its own `name`")
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(link.close(), 1.0)
+            async with asyncio.timeout(1.0):
+                await link.close()
 
 
 async def serve(settings: HostSettings) -> None:
