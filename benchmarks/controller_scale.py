@@ -147,8 +147,10 @@ async def measure(name: str, driver: Driver, ids: list[str], phase: Callable[[],
 
 async def drive(settings: Settings, jobs: int, steady_s: float) -> None:
     options: dict[str, Any] = {"base_url": f"http://{settings.api}", "headers": {"Authorization": f"Bearer {TOKEN}"}}
-    # The watcher has connections of its own, so that it never queues behind the stampede on the client's side.
-    async with aiohttp.ClientSession(**options) as busy, aiohttp.ClientSession(**options) as watching:
+    # As with the real client, each request makes a connection of its own.
+    busy = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=JOBS, force_close=True), **options)
+    watching = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, force_close=True), **options)
+    async with busy, watching:
         driver, watcher = Driver(busy, jobs), Driver(watching, jobs)
         ids = await driver.start()
         await measure("stampede", watcher, ids, lambda: driver.stampede(ids))

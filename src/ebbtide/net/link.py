@@ -12,9 +12,10 @@ from collections.abc import Callable
 from typing import cast
 
 from ebbtide.net import cable
+from ebbtide.net.acceptor import ACCEPTS_A_TURN, Acceptor
 from ebbtide.net.handshake import LENGTH, MAX_GREETING_BYTES, Answering, Dialling, RefusedError, SecretFor
 from ebbtide.net.identity import Identity, client_context, server_context, tls_name
-from ebbtide.net.sockets import BACKLOG, plain_route, split_address
+from ebbtide.net.sockets import plain_route, split_address
 from ebbtide.net.tunnel import Tunnel
 
 MAX_FRAME_BYTES = 1 << 30
@@ -24,8 +25,6 @@ FLUSH_S = 30.0  # how long a closed link goes on trying to deliver what was sent
 
 _JOIN_BELOW_BYTES = 1 << 16  # copying a smaller frame behind its length costs less than a second write
 _HANDSHAKE_TICKS = 20
-_ACCEPTS_A_TURN = 64
-_ACCEPT_RETRY_S = 0.2
 
 log = logging.getLogger(__name__)
 _pack, _unpack_from = LENGTH.pack, LENGTH.unpack_from
@@ -331,7 +330,7 @@ class _Accepted(Link):
 class Server:
     """A listener. Closing it leaves the links that it has handed over open."""
 
-    _listener: socket.socket
+    _acceptor: Acceptor
 
     def __init__(
         self,
@@ -348,14 +347,10 @@ class Server:
         self.handshakes: dict[Link, int] = {}  # oldest first, with the tick at which each began
         self._tick_s = handshake_s / _HANDSHAKE_TICKS
         self._ticks = 0
-        self._adopting: set[asyncio.Task[None]] = set()
         self._timer: asyncio.TimerHandle | None = None
 
-    async def start(self, listener: socket.socket) -> None:
-        self._listener, self._loop = listener, asyncio.get_running_loop()
-        listener.setblocking(False)
-        listener.listen(BACKLOG)
-        self._listen()
+    def start(self, listener: socket.socket, accepts_a_turn: int) -> None:
+        self._acceptor = Acceptor(listener, lambda: _Accepted(self), accepts_a_turn=accepts_a_turn)
 
     def watch(self, link: Link) -> None:
         if len(self.handshakes) >= MAX_HANDSHAKES:
@@ -365,40 +360,9 @@ class Server:
             self._timer = asyncio.get_running_loop().call_later(self._tick_s, self._tick)
 
     def close(self) -> None:
-        if self._listener.fileno() >= 0:
-            self._loop.remove_reader(self._listener.fileno())
-            self._listener.close()
-        for task in self._adopting:
-            task.cancel()
+        self._acceptor.close()
         for link in list(self.handshakes):
             link.close()
-
-    def _listen(self) -> None:
-        if self._listener.fileno() >= 0:
-            self._loop.add_reader(self._listener.fileno(), self._accept)
-
-    def _accept(self) -> None:
-        """uvloop's own server accepts one connection a turn, so a busy loop would reach each after it had given up."""
-        for _ in range(_ACCEPTS_A_TURN):
-            try:
-                connection, _ = self._listener.accept()
-            except (BlockingIOError, ConnectionAbortedError):
-                return
-            except OSError as error:
-                log.warning("cannot accept connections just now: %s", error)
-                self._loop.remove_reader(self._listener.fileno())
-                self._loop.call_later(_ACCEPT_RETRY_S, self._listen)
-                return
-            task = self._loop.create_task(self._adopt(connection))
-            self._adopting.add(task)
-            task.add_done_callback(self._adopting.discard)
-
-    async def _adopt(self, connection: socket.socket) -> None:
-        try:
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            await self._loop.connect_accepted_socket(lambda: _Accepted(self), connection)
-        except OSError:
-            connection.close()
 
     def _tick(self) -> None:
         # Ticks, not the clock: time for which this process was itself busy or frozen is not the dialler's fault.
@@ -418,6 +382,7 @@ async def serve(
     admitting: Callable[[], bool] = lambda: True,
     max_frame: int = MAX_FRAME_BYTES,
     handshake_s: float = HANDSHAKE_S,
+    accepts_a_turn: int = ACCEPTS_A_TURN,
 ) -> Server:
     """Hands each link whose dialler has proved its name to `on_link`, which sets its `on_frame` and `on_close`.
 
@@ -425,5 +390,5 @@ async def serve(
     closed before any work is spent on them.
     """
     server = Server(identity, target, secret_for, on_link, admitting, max_frame, handshake_s)
-    await server.start(listener)
+    server.start(listener, accepts_a_turn)
     return server

@@ -18,6 +18,7 @@ from ebbtide.control.shell.metrics import Timings
 from ebbtide.control.shell.spell import Spell
 from ebbtide.history import History
 from ebbtide.net import link
+from ebbtide.net.acceptor import Acceptor
 from ebbtide.net.authority import Authority
 from ebbtide.net.identity import CONTROLLER, server_context
 from ebbtide.net.sockets import is_loopback, listen, split_address
@@ -26,6 +27,7 @@ from ebbtide.store.blobs import open_blobs
 from ebbtide.store.records import DeposedError, Leadership, Records, RecordsError, open_records
 
 _MAX_REPORT_BYTES = 16 << 20
+_HANDSHAKES_A_TURN = 8  # each takes most of a millisecond, and an API call needs several turns
 _RESIGN_S = 3.0
 _AFTER_TROUBLE_S = 1.0
 
@@ -61,13 +63,15 @@ async def serve(settings: Settings, open_cloud: Callable[[ProviderSpec, str], Pr
             on_link=lambda new: office.spell.switchboard.connect(new) if office.spell else new.close(),
             admitting=lambda: office.spell is not None,
             max_frame=_MAX_REPORT_BYTES,
+            accepts_a_turn=_HANDSHAKES_A_TURN,
         )
         stack.callback(links.close)
         runner = web.AppRunner(application(office), access_log=None, shutdown_timeout=1.0, handler_cancellation=True)
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
         tls = None if is_loopback(api_host) else server_context(identity)
-        await web.SockSite(runner, listen(api_host, api_port), ssl_context=tls, backlog=1024).start()
+        assert runner.server is not None
+        stack.callback(Acceptor(listen(api_host, api_port), runner.server, tls).close)
         while True:
             await _lead_once(outside, records, office)
 
