@@ -210,7 +210,7 @@ class Engine:
         """Start blocks for this long, those that are furthest behind first.
 
         It returns early when letters wait and the next block is a call ahead, so that edges leave before the
-        long computation that follows an exchange. A one-way letter may feed a pipeline, and waits only for `SLICE_S`.
+        long computation that follows an exchange. An urgent letter waits only for `SLICE_S`.
         """
         board, slots, clock = self._board, self._slots, self._clock
         ready = board.ready
@@ -231,7 +231,7 @@ class Engine:
                     raise self._failure
                 if not ready or now >= deadline:
                     break
-                if board.letters and (ready[0][0] > calls or (board.one_way and now >= soon)):
+                if board.letters and (ready[0][0] > calls or (board.urgent and now >= soon)):
                     break
         finally:
             sys.unraisablehook = self._outer_hook
@@ -253,7 +253,7 @@ class Engine:
     def take_letters(self) -> list[tuple[int, int, bytes]]:
         """(source, destination, payload) for blocks on other workers, in the order sent."""
         board = self._board
-        letters, board.letters, board.one_way = board.letters, [], False
+        letters, board.letters, board.urgent = board.letters, [], False
         return letters
 
     def deliver(self, source: int, destination: int, payload: bytes) -> None:

@@ -14,6 +14,8 @@ from ebbtide.job.api import Block, JobError, Op
 from ebbtide.job.collectives import ALLGATHER, BROADCAST, GATHER, REDUCTIONS, Verdict
 from ebbtide.job.values import dumps, loads
 
+LARGE_BYTES = 16 << 10
+
 
 @dataclass(slots=True)
 class Board:
@@ -24,7 +26,7 @@ class Board:
     fibers: dict[int, "Fiber"] = field(default_factory=dict)  # by block
     ready: list[tuple[int, int]] = field(default_factory=list)  # a heap of (calls made, slot)
     letters: list[tuple[int, int, bytes]] = field(default_factory=list)  # for blocks on other workers
-    one_way: bool = False  # some exchange has named its sources since the letters were last taken
+    urgent: bool = False  # some letter is slow to travel, or goes one way and so may feed a pipeline
     offers: list[Any] = field(default_factory=list)  # by slot, what was passed to the collective under way
     offered: int = 0
     boxed: bool = False  # some offer was a numpy.float64
@@ -87,11 +89,14 @@ class Fiber(Block):
             if partner in fibers:
                 fibers[partner].post(index, dumps(value, "message"))
             else:
-                board.letters.append((index, partner, dumps(value, "message")))
+                payload = dumps(value, "message")
+                board.letters.append((index, partner, payload))
+                if len(payload) > LARGE_BYTES:
+                    board.urgent = True
         self.sent.update(outgoing)
         wanted = outgoing
         if sources is not None:
-            wanted, board.one_way = dict.fromkeys(map(self._peer, sources)), True
+            wanted, board.urgent = dict.fromkeys(map(self._peer, sources)), True
         self.calls += 1
         self.missing = {source for source in wanted if not mail[source]}
         if not self.missing:  # it yields all the same, so that its letters leave before it computes on

@@ -290,7 +290,8 @@ class Coordinator:
             epoch = self.steering.next_epoch(iteration, self._meter, may_succeed=self.saving.idle)
         layout = self.steering.layout
         if layout.epoch.coordinator == self._seat:
-            if directive and iteration > 0 and self.saving.idle and (now >= self.saving.due_at or directive.save_now):
+            due = self.saving.due(now, self.steering.resizing(iteration), self._meter.sizes.sum() / len(old.members))
+            if directive and iteration > 0 and self.saving.idle and (due or directive.save_now):
                 save = self.saving.order(iteration, old.members)
             self._rounds[iteration] = Round(layout, Collector(self._spec.blocks), disturbed=bool(epoch or save))
         if epoch:

@@ -45,6 +45,10 @@ class Saving:
         """Workers whose part is not stored yet, and so cannot be released."""
         return self._save.owing if self._save else set()
 
+    def due(self, now: float, resizing: bool, worker_bytes: float) -> bool:
+        """A large one gives way to a resize, for one interval at most: it would crowd the roads and hold leavers."""
+        return now >= self.due_at + (self.interval_s if resizing and worker_bytes > INLINE_BYTES else 0.0)
+
     def order(self, iteration: int, members: list[int], final: bool = False) -> SaveOrder:
         self._save = _Save(iteration, final, set(members))
         return SaveOrder(self.base is None, INLINE_BYTES // len(members))

@@ -1,5 +1,6 @@
 """Takes a job from one membership to the next: ask, prepare, switch, release."""
 
+import math
 from collections import deque
 
 import numpy as np
@@ -39,10 +40,15 @@ class Steering:
         self._roads = Roads()
         self._waves: dict[int, tuple[float, float]] = {}  # by iteration: expected seconds, and the longest so far
         self._prepare_s = PREPARE_S
+        self._resized_at = -math.inf
 
     @property
     def pending(self) -> Assignment | None:
         return self.assignment if self.assignment and self.assignment.number > self.settled else None
+
+    def resizing(self, iteration: int) -> bool:
+        """From the request until the gauge has had two undisturbed iterations in which to time the new size."""
+        return self.pending is not None or iteration <= self._resized_at + 2
 
     def committed_seats(self) -> set[int]:
         """Those that the handoff cannot do without."""
@@ -155,6 +161,8 @@ class Steering:
         self.changes.append(Change(epoch, number, handoff.first, *sizes, handoff.moved_blocks, pause_s))
         facts = {"assignment": number, "began": handoff.began, "iteration": handoff.first, "last": iteration}
         self._out.append(Note("change", {**facts, "from_workers": sizes[0], "to_workers": sizes[1]}))
+        if handoff.assignment:
+            self._resized_at = iteration
         meter.moved(pause_s, handoff.moved_blocks)
         if handoff.coordinator == self._seat:
             self._settle(None)

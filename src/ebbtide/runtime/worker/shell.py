@@ -1,6 +1,7 @@
 """Runs a worker's state machine on sockets."""
 
 import asyncio
+import os
 import time
 
 from ebbtide.history import History
@@ -18,6 +19,7 @@ from ebbtide.store.checkpoint import Extent, Piece, Shelf
 # How long blocks that can run keep the worker from its sockets. User code leaves the processor's caches cold, so a look
 # costs about 0.2 ms, and nothing that it could find is needed while there is work in hand.
 UNATTENDED_S = 0.1
+SPIN_S = float(os.environ.get("EBBTIDE_SPIN_S", 0))
 
 
 class WorkerShell:
@@ -76,6 +78,8 @@ class WorkerShell:
         if self._worker.runnable:
             self._worker.compute(UNATTENDED_S)
             self._act()
+            if SPIN_S:
+                self._spin(time.perf_counter() + SPIN_S)
 
     def _act(self) -> None:
         while actions := self._worker.take_actions():
@@ -105,6 +109,11 @@ class WorkerShell:
         if self._worker.runnable and not self._scheduled:
             self._scheduled = True
             self._loop.call_soon(self._compute)
+
+    def _spin(self, until: float) -> None:
+        if not self._scheduled and time.perf_counter() < until:
+            os.sched_yield()
+            self._loop.call_soon(self._spin, until)
 
     def _store(self, action: Store) -> None:
         def store(shelf: Shelf) -> None:
