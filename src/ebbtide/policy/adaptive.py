@@ -37,6 +37,8 @@ LEAST_GAIN = (
 )
 MOVE_S = 4.0
 CHURN = 0.05
+SECOND_THOUGHTS = 0.02  # and this much more to undo a shrink though the work has not changed
+RETRY_SLACK_S = 120.0  # a size that had to be given up is tried again, for the same work, only with this to spare
 YOUTH_S = 60.0  # a new policy counts as having resized this long ago
 CLIFF = 1.3  # work this far from its average is not waited out
 QUICK_S, CALM_S, PRICE_S = 3.0, 12.0, 45.0  # how often to think: near the reserve, far from it, and about the price
@@ -68,6 +70,8 @@ class Adaptive:
     _price: float = field(default=0.0, init=False)
     _priced: tuple[float, float] = field(default=(-math.inf, 1.0), init=False)  # when, and for what work
     _moved_s: float | None = field(default=None, init=False)
+    _shrank_for_s: float = field(default=0.0, init=False)  # the work at the last shrink, until the work changes
+    _given_up: int = field(default=0, init=False)
 
     def decide(self, load: Load, situation: Situation) -> Wish:
         slack_s, limits = situation.slack_s(load), situation.limits
@@ -87,11 +91,17 @@ class Adaptive:
         sizes = Sizes(load, situation)
         self._outlook.update(load, situation.boot_s)
         self._trial.update(load, sizes, self._outlook.work_s, situation.elapsed_s, limits.workers)
+        if not 1 / CLIFF < self._shrank_for_s / self._outlook.work_s < CLIFF:
+            self._shrank_for_s, self._given_up = 0.0, 0
         if self._moved_s is None:
             self._moved_s = situation.elapsed_s - YOUTH_S
         self._wish = wish = self._think(load, situation, sizes, slack_s, situation.elapsed_s - self._moved_s)
         if wish.size != situation.asked:
             self._moved_s = situation.elapsed_s
+            if wish.size < situation.asked:
+                self._shrank_for_s = self._outlook.work_s
+            elif self._shrank_for_s:
+                self._given_up = situation.asked
         self._basis, self._reserve_s = basis, float(sizes.reserves_s[sizes.index(wish.size)])
         calm = not self._reserve_s or slack_s - self._reserve_s > CALM_S
         self._until = situation.now + (CALM_S if calm else QUICK_S)
@@ -157,6 +167,7 @@ class Adaptive:
         # The highest load that each size may have: it keeps its reserve, and takes a good while to spend the rest.
         spare_s = slack_s - MARGIN_S - sizes.reserves_s
         spare_s[have + 1 :] -= losing * situation.boot_s
+        spare_s[workers <= self._given_up] -= RETRY_SLACK_S
         paces = np.where(spare_s > 0, 1 + spare_s / SPEND_S, 0.0)
         paces[sizes.fixed :] = np.maximum(paces[sizes.fixed :], loads[sizes.fixed] * (1 + 1e-9))  # always a way home
         if slack_s < 0:  # a job that is behind is not slowed further
@@ -169,6 +180,7 @@ class Adaptive:
         slower = loads / now - 1
         move_s = MOVE_S + 2 * load.pause_s
         hurdles = LEAST_GAIN + move_s / max(still_s, 1) + CHURN * np.abs(workers - size) / np.maximum(workers, size)
+        hurdles[here:] += SECOND_THOUGHTS if self._shrank_for_s else 0
         hurdles[here] = 0
         savings = 1 - workers / size * (1 + slower) - hurdles
         worth = max(self._price, 1e-9) / (size * now)
