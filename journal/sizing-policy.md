@@ -1,0 +1,71 @@
+# Choosing a job's size
+
+**Problem.** The lowest bill with no job later than 1.10 times its fixed-size time, for jobs that may end at any moment
+and wait up to 90 s for a machine.
+
+All figures here are simulated. Unless one says "fleet", jobs ran one at a time through the real gauge and policy, growth
+came after a boot, and no slot was ever idle. Cost is worker-seconds over the oracle's. `swings` means its first 160
+jobs, `stampede` its first 80, and `mixed` 100 generated ones.
+
+## Designs
+
+| design | `swings` | `stampede` | `thrash` (resizes, reversals a job-hour) | `mixed` |
+| --- | --- | --- | --- | --- |
+| fixed size | 1.435 | | | |
+| fixed size, rebalanced | 1.156 | | | |
+| even pace: the smallest size that keeps it (87b4c93) | 1.039 | | | |
+| even pace: the cheapest size that keeps it (9987188) | 1.032 | 1.045 | 1.015 (5.7, 0.71) | 1.017 |
+| a price on time, with a prior that expects a lull (9987188) | 1.033 | 1.043 | 1.027 (1.6, 0.07) | 1.022 |
+| **a price on time, from the job's past alone** (182e60b) | 1.029 | 1.037 | 1.018 (1.9, 0.04) | 1.017 |
+
+No job was late in any. With the fixes below, the last is at 1.030 on `swings` and 1.017 (2.0, 0.00) on `thrash`.
+
+- **The cheapest size is not the smallest.** With 720 blocks, 103 workers are as fast as 119. Choosing by cost was worth
+  twice as much as anything that came after.
+- **The price gains little on the bill:** 0.3% on `swings`, 0.7% on `stampede`, nothing on `mixed`. By hand, a job that
+  alternates between heavy and light work should gain 8%. But a job sees one or two swings in its life, and one that
+  starts light cannot borrow from the heavy part. We keep the price for a reason that we had not expected: it says what
+  a resize is *worth*, so the job sits still when little is at stake. That took `thrash` from 5.7 resizes to 1.9.
+  `even_pace=1` still selects the other design.
+- **Wrong guess: bank slack against a lull that has not been seen yet.** Most jobs never spent it. Their mean stretch
+  fell from 1.032 to 1.016, and the bill rose.
+- **The constants hardly matter.** Nine variations of the horizons and hurdles gave 1.028 to 1.030 on `swings`, and 1.015
+  to 1.018 on `mixed`. Only the hurdle for a move showed: halving it gave `thrash` 0.14 reversals for 0 and saved 0.15%.
+  So the samples were looked at in choosing them, but there was little there to fit.
+
+## The reserve
+
+A size is taken only if the slack covers a whole boot at the worst load that the size could have. The worst case needs no
+guess about how high a cliff is: as parallel work grows, load tends to the ratio of this size's busiest share to the fixed
+size's. At or above the fixed size over 1.10 the reserve is zero, which is why the job needs no warm spare.
+
+Two cautious choices were nearly free on `swings`. Assuming that the imbalance which slows the fixed-size run may vanish
+cost 0.11%. Allowing four long iterations for a decision to take effect cost 0.01%.
+
+## Which average
+
+One moving average cannot serve both a cliff and a wave as long as a boot. The policy keeps four, from a fifth of a boot
+to twelve, and uses whichever has best foretold the next two boots. When the slack is down to the reserve and the last
+two iterations are far above the average, it goes by those.
+
+## What the tests found
+
+- **Asking for too few, a boot at a time.** A job at 9 workers met a cliff and asked for 12, 16, 24 and 32, ending at a
+  stretch of 1.107. Its fixed-size share was averaged over 32 iterations, and the slack lost while waiting was not
+  counted. Now two surprises running restart that average, and a larger size must have its reserve on arrival. It asks
+  for 48 at once, and ends at 1.03.
+- **A price that depended on the present size.** We priced the slack *above the reserve*. A small size has a large
+  reserve, so time looked dear there and cheap one size up. A steady job went 21, 24, 21, 24, every 400 s.
+- **A steady job still did not settle.** It alternated between a size that just loses slack and one that just gains it,
+  about twice an hour. That is the cheapest way to use all of the 10%, but it is also the swinging that people report of
+  other autoscalers. Hurdles of 2% and 4% did not stop it, nor did spending slack eight times more slowly: noise in the
+  predicted load let the smaller size back in. Now a size that had to be given up needs 120 s of spare slack, or a
+  change in the work. Fifteen steady jobs, most of them mainly serial, pay 1.8% more for it; `swings` pays nothing.
+- **A job 90 s behind did not grow.** At the marginal price, the net gain of a move is of second order, and fell under
+  the hurdle. Being behind now puts a floor under the price.
+
+## What it cannot do
+
+A miss that nothing foretold costs a boot. In a test where communication leaps as soon as the job is below its fixed size,
+the job was at a stretch of 1.19 early in its life before it had its workers back. It caught up, but had it ended then it
+would have been late.
