@@ -6,7 +6,8 @@ import os
 import signal
 import subprocess
 import sys
-from collections.abc import Iterator
+import time
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Literal, NoReturn
 
@@ -109,13 +110,8 @@ class Service:
         os.chdir(self.folder)
         os.execve(sys.executable, [*self._command(), *arguments], environment)
 
-    def stop(self, timeout_s: float = STOP_S) -> None:
-        """Asks it to end, and kills it if it does not."""
-        if process := self.process:
-            process.send(signal.SIGTERM)
-            self.resume()
-            process.wait(timeout_s)
-        self.kill()
+    def stop(self) -> None:
+        stop_all([self])
 
     def kill(self) -> None:
         if process := self.process:
@@ -170,6 +166,19 @@ class Service:
         draft = self._record.with_suffix(".new")
         draft.write_bytes(msgspec.json.encode(identify(pid, zombies=True)))
         draft.replace(self._record)
+
+
+def stop_all(services: Sequence[Service]) -> None:
+    """Asks them all to end, once each, since a second signal could cut a clean exit short. Kills those that do not."""
+    for service in services:
+        if process := service.process:
+            process.send(signal.SIGTERM)
+            service.resume()
+    deadline = time.monotonic() + STOP_S
+    for service in services:
+        if process := service.process:
+            process.wait(deadline - time.monotonic())
+        service.kill()
 
 
 @contextlib.contextmanager

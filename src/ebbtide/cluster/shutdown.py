@@ -12,6 +12,7 @@ from ebbtide.client import Client, ClientError
 from ebbtide.cluster import deployment
 from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.processes import marked
+from ebbtide.cluster.services import stop_all
 
 if TYPE_CHECKING:
     from ebbtide.cluster.cluster import Cluster
@@ -53,20 +54,14 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
 
     # Controllers stop before the cloud is swept, or one would replace the machines as they went.
     report("stopping the controllers")
-    for service in cluster.services("controller"):
-        service.stop()
+    stop_all(cluster.services("controller"))
     if not confirmed and not own_cloud:
         report("terminating machines")
         left += sweep_machines(cluster, outcome)
 
     report("stopping the other services")
-    services = cluster.services()
-    for service in services:
-        if process := service.process:
-            process.send(signal.SIGTERM)
-    for service in services:
-        with contextlib.suppress(ClusterError):  # the next step names it
-            service.stop()
+    with contextlib.suppress(ClusterError):  # the next step names whatever is left
+        stop_all(cluster.services())
     left += _kill_strays(cluster.name)
     if left:
         raise ClusterError(f"still there: {'; '.join(left)}. Run `ebbtide down` again once that can be mended")
