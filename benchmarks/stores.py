@@ -19,8 +19,9 @@ from pathlib import Path
 
 import msgspec
 
-from ebbtide.store.blobs import BlobsError, BlobsSpec, DirectorySpec, MissingBlobError, open_blobs
-from ebbtide.store.records import RecordsSpec, SqliteSpec, open_records
+from ebbtide.store import directory, sqlite
+from ebbtide.store.blobs import BlobsError, BlobsSpec, MissingBlobError, open_blobs
+from ebbtide.store.records import RecordsSpec, open_records
 from tests.store.rig import Rig, running
 from tests.store.test_etcd_members import etcd_leader
 from tests.store.test_records_contract import COUNTER
@@ -98,7 +99,7 @@ def restart(rig: Rig, number: int) -> None:
 
 
 async def measure_records(folder: Path) -> None:
-    await commits("sqlite", SqliteSpec(str(folder / "records")))
+    await commits("sqlite", sqlite.found(folder / "records"))
     with running(folder / "etcd", "etcd") as rig:
         await commits("etcd", rig.stores.records)
         for fault in FAULTS:
@@ -113,7 +114,7 @@ async def measure_records(folder: Path) -> None:
 
 async def measure_takeover(folder: Path) -> None:
     with running(folder / "etcd", "etcd") as rig:
-        for name, spec in [("sqlite", SqliteSpec(str(folder / "records"))), ("etcd", rig.stores.records)]:
+        for name, spec in [("sqlite", sqlite.found(folder / "records")), ("etcd", rig.stores.records)]:
             for fault in FAULTS:
                 print(f"{name}: takeover after {fault.name}: {spread([await takeover(spec, fault) for _ in range(3)])}")
         seconds = []
@@ -151,7 +152,7 @@ async def measure_blobs(folder: Path) -> None:
     with running(folder / "garage", "garage") as rig:
         transfers("garage", rig.stores.blobs)
         print(f"garage: an emptied node is whole again after {timed(lambda: restart(rig, 1)):.1f} s")
-    transfers("directory", DirectorySpec(str(folder / "blobs")))
+    transfers("directory", directory.found(folder / "blobs"))
 
 
 async def measure_outage(folder: Path) -> None:

@@ -21,7 +21,8 @@ from ebbtide.net import link, sockets
 from ebbtide.net.authority import Authority
 from ebbtide.protocol.control import MachineReport, Orders, Role, SeatOrder, SeatStatus, Ticket
 from ebbtide.protocol.jobs import JobSpec, Limits
-from ebbtide.store.blobs import DirectorySpec, open_blobs
+from ebbtide.store import directory
+from ebbtide.store.blobs import open_blobs
 
 T = TypeVar("T")
 
@@ -42,7 +43,7 @@ class Rig:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self.authority = Authority.create()
-        self.blobs = DirectorySpec(str(folder / "blobs"))
+        self.blobs = directory.found(folder / "blobs")
         self.tickets: dict[str, Ticket] = {}
         self.seats: list[SeatOrder] = []
         self.serial = 0

@@ -16,8 +16,7 @@ from ebbtide.net.identity import Identity
 from ebbtide.net.sockets import address_of, listen
 from ebbtide.net.uplink import Uplink
 from ebbtide.protocol.control import BEAT_S, Directive, Orders, SeatOrder
-from ebbtide.store.blobs import DirectorySpec
-from ebbtide.store.records import SqliteSpec
+from ebbtide.store import directory, sqlite
 from tests.control.standins import StandInAgent, StandInCloud, StandInCoordinator
 
 TOKEN = "a-token"
@@ -44,8 +43,8 @@ def settings_for(folder: Path, count: int, pool: PoolSettings, link_host: str = 
             controllers=addresses[1::2],
             authority=str(folder / "authority"),
             token=TOKEN,
-            records=SqliteSpec(str(folder / "records")),
-            blobs=DirectorySpec(str(folder / "blobs")),
+            records=sqlite.found(folder / "records"),
+            blobs=directory.found(folder / "blobs"),
             provider=SimulatedSpec("", ""),
             pool=pool,
         )

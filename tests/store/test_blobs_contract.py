@@ -7,13 +7,14 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from ebbtide.store.blobs import Blobs, DirectorySpec, MissingBlobError, open_blobs
+from ebbtide.store.blobs import Blobs, MissingBlobError, open_blobs
+from ebbtide.store.directory import found
 
 
 @pytest.fixture(params=["directory", "s3"])
 def blobs(request: pytest.FixtureRequest, tmp_path: Path) -> Blobs:
     if request.param == "directory":
-        return open_blobs(DirectorySpec(str(tmp_path / "blobs")))
+        return open_blobs(found(tmp_path / "blobs"))
     return open_blobs(request.getfixturevalue("garage").stores.blobs)
 
 

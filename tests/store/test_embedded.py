@@ -11,12 +11,13 @@ import threading
 import pytest
 
 from ebbtide.store import sqlite
-from ebbtide.store.blobs import BlobsError, DirectorySpec, open_blobs
+from ebbtide.store.blobs import BlobsError, open_blobs
+from ebbtide.store.directory import found
 from ebbtide.store.records import DeposedError, RecordsError, SqliteSpec, open_records
 
 
 def test_a_put_syncs_the_file_before_naming_it_and_then_every_folder(tmp_path, monkeypatch):
-    blobs, synced = open_blobs(DirectorySpec(str(tmp_path))), []
+    blobs, synced = open_blobs(found(tmp_path)), []
     monkeypatch.setattr(os, "fsync", lambda fd: synced.append(os.readlink(f"/proc/self/fd/{fd}")))
     blobs.put("a/b/c", [b"x"])
     assert synced[0].startswith(f"{tmp_path}/.drafts/")
@@ -24,7 +25,7 @@ def test_a_put_syncs_the_file_before_naming_it_and_then_every_folder(tmp_path, m
 
 
 def test_a_dead_writers_draft_and_empty_folders_are_collected(tmp_path):
-    blobs = open_blobs(DirectorySpec(str(tmp_path)))
+    blobs = open_blobs(found(tmp_path))
     blobs.put("a/b/c", [b"x"])
     for name in ("dead", "live"):
         (tmp_path / ".drafts" / name).write_bytes(b"half")
@@ -34,6 +35,7 @@ def test_a_dead_writers_draft_and_empty_folders_are_collected(tmp_path):
 
 
 def test_a_full_disk_is_an_error_that_leaves_nothing(tmp_path):
+    found(tmp_path)
     script = f"""
 import resource
 from ebbtide.store.blobs import *
@@ -48,10 +50,11 @@ except BlobsError as error:
 
 
 def test_a_folder_that_is_gone_is_unreachable_and_hides_nothing(tmp_path):
-    spec = DirectorySpec(str(tmp_path / "blobs"))
+    spec = found(tmp_path / "blobs")
     blobs = open_blobs(spec)
     blobs.put("a/b", [b"x"])
     (tmp_path / "blobs").rename(tmp_path / "away")
+    blobs = open_blobs(spec)  # as a new term's worker does
     for call in (lambda: blobs.get("a/b"), lambda: blobs.keys("a/"), lambda: blobs.put("a/c", [])):
         with pytest.raises(BlobsError):
             call()
@@ -109,3 +112,9 @@ async def test_records_of_another_format_are_refused_and_kept(tmp_path):
     with pytest.raises(RecordsError, match="format 9"):
         await open_records(SqliteSpec(str(tmp_path))).lead("only")
     assert (tmp_path / "4.sqlite").exists()
+
+
+async def test_a_folder_of_records_that_is_gone_is_not_taken_for_an_empty_store(tmp_path):
+    with pytest.raises(RecordsError, match="cannot use"):
+        await open_records(SqliteSpec(str(tmp_path / "unmounted"))).lead("only")
+    assert list(tmp_path.iterdir()) == []

@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from ebbtide.store import sqlite
 from ebbtide.store.records import DeposedError, Records, RecordsSpec, SqliteSpec, open_records
 
 LEASE_S = 2.0
@@ -18,6 +19,7 @@ LEASE_S = 2.0
 # Leads, then commits a counter for ever, printing each value that was confirmed.
 COUNTER = """
 import asyncio, itertools, sys, msgspec
+from ebbtide.store import sqlite
 from ebbtide.store.records import *
 
 async def main():
@@ -38,7 +40,7 @@ asyncio.run(main())
 @pytest.fixture(params=["sqlite", "etcd"])
 def spec(request: pytest.FixtureRequest, tmp_path: Path) -> RecordsSpec:
     if request.param == "sqlite":
-        return SqliteSpec(str(tmp_path / "odd ?name#" / "records"), LEASE_S)
+        return SqliteSpec(sqlite.found(tmp_path / "odd ?name#" / "records").path, LEASE_S)
     shared = request.getfixturevalue("etcd").stores.records
     return msgspec.structs.replace(shared, prefix=f"{uuid.uuid4().hex}/", lease_s=LEASE_S)
 

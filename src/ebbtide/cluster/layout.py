@@ -26,7 +26,7 @@ from ebbtide.cluster.systemd import unit_file
 from ebbtide.control import settings as control
 from ebbtide.net.authority import Authority
 from ebbtide.net.sockets import is_loopback, join_address
-from ebbtide.store import disk
+from ebbtide.store import directory, disk, sqlite
 from ebbtide.store.blobs import BlobsSpec, DirectorySpec, S3Spec
 from ebbtide.store.records import EtcdSpec, RecordsSpec, SqliteSpec
 from ebbtide.store.servers.launcher import write_certificates
@@ -41,10 +41,15 @@ class Layout:
         self._deployment = deployment
         self._config = deployment.config
         self._root = deployment.directory
+        self._checkpoints = Path(self._config.stores.checkpoints or self._root / CHECKPOINTS)
         self._changed: set[str] = set()
 
     def write(self) -> set[str]:
         """Safe to repeat. Returns the services whose settings it has changed."""
+        if not (self._config.replicated or (self._root / RECORD).exists()):
+            sqlite.found(self._root / RECORDS)
+            if not self._config.stores.s3:
+                directory.found(self._checkpoints)
         self._put(self._root / RECORD, self._deployment)
         if not (self._root / AUTHORITY).exists():
             Authority.create().save(self._root / AUTHORITY)
@@ -66,7 +71,7 @@ class Layout:
         """As seen by the controller that runs from `folder`."""
         config = self._config
         records: RecordsSpec = SqliteSpec(str(self._root / RECORDS))
-        blobs: BlobsSpec = DirectorySpec(config.stores.checkpoints or str(self._root / CHECKPOINTS))
+        blobs: BlobsSpec = DirectorySpec(str(self._checkpoints))
         if members:
             files = map(str, write_certificates(folder / "etcd", members.identity))
             records, blobs = EtcdSpec(members.records.endpoints, next(files), next(files), next(files)), members.blobs

@@ -16,16 +16,19 @@ from ebbtide.store.keys import check_key, check_prefix, check_range
 # A writer that was only paused for this long finds its draft gone, and fails with an error that is safe to retry.
 ABANDONED_AFTER_S = 600.0
 _RENAME_ATTEMPTS = 20
+_DRAFTS = ".drafts"
+
+
+def found(path: Path) -> DirectorySpec:
+    """Makes a new store. Opening one never does: a folder that is not mounted would pass for an empty store."""
+    disk.make_folder(path.absolute() / _DRAFTS)
+    return DirectorySpec(str(path))
 
 
 class DirectoryBlobs:
     def __init__(self, spec: DirectorySpec) -> None:
         self._root = Path(spec.path).absolute()
-        self._drafts = self._root / ".drafts"
-        # If this fails, so will every call, and callers are ready for that.
-        with contextlib.suppress(OSError):
-            if not self._drafts.is_dir():
-                disk.make_folder(self._drafts)
+        self._drafts = self._root / _DRAFTS
 
     def put(self, key: str, parts: Sequence[Buffer]) -> None:
         check_key(key)

@@ -13,11 +13,12 @@ the highest. So every confirmed write is in the copy, and a late write lands in 
 import asyncio
 import contextlib
 import fcntl
+import itertools
 import os
 import sqlite3
 import time
 import uuid
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -32,6 +33,12 @@ POLL_S = 0.1
 T = TypeVar("T")
 
 
+def found(path: Path) -> SqliteSpec:
+    """Makes a new store. Leading never does: a folder that is not mounted would pass for a store with no jobs."""
+    disk.make_folder(path)
+    return SqliteSpec(str(path))
+
+
 class SqliteRecords:
     def __init__(self, spec: SqliteSpec) -> None:
         self._folder = Path(spec.path).absolute()
@@ -41,11 +48,8 @@ class SqliteRecords:
     async def lead(self, name: str) -> Leadership:
         while True:
             try:
-                disk.make_folder(self._folder)
                 self._spell = spell = _Spell(self._folder, await self._vacancy() + 1, name)
-            except FileExistsError as error:
-                if not self._folder.is_dir():
-                    raise RecordsError(f"{self._folder} must be a folder") from error
+            except FileExistsError:
                 continue  # another standby was quicker
             except OSError as error:
                 raise RecordsError(f"cannot use {self._folder}: {error}") from error
@@ -104,7 +108,7 @@ class _Spell:
         return await self._run(read)
 
     async def commit(self, *parts: Mapping[str, bytes | None]) -> None:
-        steps = [step for writes in parts for step in split(writes)]
+        steps = itertools.chain(*map(split, parts))
         await self._run(lambda: self._write(steps))
 
     async def deposed(self) -> None:
@@ -174,7 +178,7 @@ class _Spell:
             if spell.isdigit() and int(spell) < self.number:
                 old.unlink(missing_ok=True)
 
-    def _write(self, steps: list[Step]) -> None:
+    def _write(self, steps: Iterable[Step]) -> None:
         assert self._database is not None
         with self._database as database:
             for step in steps:
