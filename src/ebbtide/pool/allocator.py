@@ -214,7 +214,7 @@ class _Pass:
             useful = [demand.size] if allowed == demand.size else []
         else:
             parts = demand.sizes or range(step, allowed + 1)
-            useful = sorted({part for part in parts if size < part <= allowed} | ({allowed} & {demand.size}))
+            useful = sorted({part for part in parts if step <= part <= allowed} | ({allowed} & {demand.size}))
             if not useful and allowed >= step:
                 useful = [allowed]
         if self.fair[demand.job] <= size and not demand.exact:
