@@ -24,3 +24,9 @@ job's code already loaded, and forks seats from it. The recovery times that this
 - A damaged checkpoint needs no special state. The next term begins from the one before, or from setup, and since jobs
   are deterministic it recomputes the same bits. Output is published through a chain that hangs off the manifest, so
   each manifest is a whole history by itself, and going back cannot double anything.
+
+**When a live coordinator is not enough.** At first a machine stayed on, with no controller, for as long as its job had a
+live coordinator. The seeded simulation showed finished jobs losing their unsaved work that way, so we made a finishing
+coordinator keep its workers' machines on too (`7e7dfc0`). The live leak measurements then showed the other side: a job
+that had ended, or that waited for a frozen machine, was still billed after 200 s, and would have been for ever. The two
+minutes are a promise and unsaved work can be recomputed, so a machine now stays on only while its job's iterations end.

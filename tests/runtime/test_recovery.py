@@ -76,3 +76,20 @@ def test_old_checkpoints_are_collected():
     stage.run(2)
     kept = {int(key.split("/")[3].split("-")[0]) for key in stage.ground.blobs.keys("jobs/j/state/")}
     assert kept == {save.iteration for save in stage.saves[-2:]}
+
+
+def test_a_job_that_gets_nowhere_does_not_keep_its_machines_on():
+    stage = Stage(Tangle(iterations=150), 3)
+    stage.recording = False
+    stage.run_to(5)
+    coordinator, worker = stage.seats[stage.report.seat].core, stage.seats[stage.report.members[0]]
+    worker.pause()
+    stage.run(15)
+    assert coordinator.serving
+    stage.run(10)
+    assert not coordinator.serving
+    worker.resume()
+    stage.run_to(20)
+    assert coordinator.serving
+    stage.run_to(150)
+    assert not coordinator.serving

@@ -88,6 +88,7 @@ class Finish(_Message):
 class Probe(_Message):
     wave: int
     iteration: int
+    serving: bool  # the iteration is not yet overdue, so the worker's machine should stay on even with no controller
 
 
 # Worker to coordinator.

@@ -66,8 +66,12 @@ class Coordinator:
 
     @property
     def serving(self) -> bool:
-        """Worth keeping its machine on for. A term that has not begun needs a controller, and has nothing to lose."""
-        return self.live and self.phase != "starting"
+        """Whether the job is getting anywhere. If not, and no controller is left, its machines are a leak."""
+        current = self._rounds.get(self.iteration)
+        if not self.live or current is None:
+            return False
+        length_unknown = current.final or not self._meter.iteration_s
+        return length_unknown or not self._watchdog.overdue(self._meter.iteration_s)
 
     def take_actions(self) -> list[CoordinatorAction]:
         actions = self._out[:]
@@ -392,10 +396,9 @@ class Coordinator:
         elif isinstance(verdict, Stall):
             self.broken = Broken(verdict.cause)
         elif verdict and current:
-            self._out.append(Send(current.layout.members, peer.Probe(self._watchdog.wave, self.iteration)))
-        elif current is None and self.phase == "finishing":
-            # With no controller, a machine whose workers hear nothing from us powers off, and the unsaved work is lost.
-            self._out.append(Send(sorted(self._needed() - {self._seat}), peer.Probe(-1, self.iteration)))
+            self._out.append(
+                Send(current.layout.members, peer.Probe(self._watchdog.wave, self.iteration, self.serving))
+            )
 
     def _needed(self) -> set[int]:
         """The seats whose loss ends the term."""

@@ -7,6 +7,7 @@ from ebbtide.runtime.coordinator.rounds import Round
 
 QUIET_S = 1.0, 10.0  # probing starts after two ordinary iterations without news, within these bounds
 UNDELIVERED_S = 30.0
+OVERDUE_S = 20.0  # with the 90 s that an abandoned machine then waits, this keeps a leak under 2 minutes
 LONGEST_TICK_S = 3.0  # a longer gap is our own pause, in which we could not have heard anything
 
 
@@ -42,6 +43,9 @@ class Watchdog:
 
     def next_round(self) -> None:
         self._round_s = 0.0
+
+    def overdue(self, iteration_s: float) -> bool:
+        return self._round_s > max(OVERDUE_S, 3 * iteration_s)
 
     def answered(self, seat: int, blocked: Blocked) -> None:
         if blocked.wave == self.wave:

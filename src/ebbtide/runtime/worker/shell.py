@@ -43,7 +43,7 @@ class WorkerShell:
             if type(message) is peer.Go:
                 self._seat.serving()
                 self._buffers.reserve(message.iteration, self._worker.memory_for(message))
-            elif type(message) is peer.Probe:
+            elif type(message) is peer.Probe and message.serving:
                 self._seat.serving()
             self._worker.on_message(sender, message)
         self._act()
