@@ -1,0 +1,72 @@
+# Turning fewer workers into fewer machines
+
+A policy saves worker-seconds, and the cloud bills machine-minutes. The difference is the allocator's, so the simulator
+splits each bill into slots that work, slots that warm up, boots, idle slots and rounding. Every figure here is
+simulated, as a multiple of the yardstick's oracle. The policy changed while these were measured, so compare only within
+a table.
+
+Three benches, of which the first two are generated and share nothing with `workloads/`:
+
+- **small:** 36 pools of 10 jobs of about 10 minutes, all submitted within 90 s, with loads of any shape;
+- **medium:** 6 pools of 30 jobs of 15-40 minutes, submitted over 25 minutes;
+- **large:** the sizes that the policy chose on `swings`, replayed without feedback, with handoffs of 2-8 s.
+
+## Moving workers is nearly all of it
+
+| | small | medium | idle part, small | idle part, medium |
+| --- | --- | --- | --- | --- |
+| release only machines that fall empty | 1.335 | 1.200 | 0.171 | 0.123 |
+| also move workers off a machine | 1.252 | 1.117 | 0.077 | 0.034 |
+
+The plan was to drain the emptiest machine. But a move costs a job milliseconds and a machine costs a minute, so *when
+a machine's minute ends* matters more than how full it is. The allocator waits until a whole machine's worth of slots
+is idle, and then takes a machine within 20 s of its next minute, by fewest workers and soonest end. Windows of 12 s and
+35 s gave 1.253 and 1.250 on small, against 1.251. Ignoring fullness altogether cost nothing on the bill and a tenth
+more moves.
+
+The first version wasted about half of its moves on medium. It began emptying machines that a slow job could not leave
+in time. And it moved a coordinator alone while there was no room yet for the workers, which kept the job busy just
+when room came. Timing each job's handoffs, and holding the coordinator back, cut moves from 10.0 to 5.4 a job-hour at
+the same bill.
+
+## What did not help
+
+What is left on small is 12 points of boots, which the start promise makes us pay, and 8 of idle slots, of which half a
+machine can never be released. We expected cleverness to win several points there. The first four trials are switches in
+commit f28154e.
+
+| trial | small | medium | verdict |
+| --- | --- | --- | --- |
+| as built | 1.251 | 1.116 | |
+| put off a shrink until its slots are needed, or free a machine | 1.243 | 1.114 | see below |
+| buy no machine for the last fifth of a growth while the job has slack | 1.249 | 1.114 | too little for overruling the policy |
+| wait 6 s before launching for a new job, in case others shrink | 1.251 | 1.116 | nothing |
+| cancel surplus boots even while jobs wait | -0.001 | +0.002 | nothing, and it risks slow starts |
+| wait 40 s before buying machines for growth beyond the fixed size (not committed) | -0.002 | -0.001 | too little |
+
+Putting off shrinks looked like the one winner: idle slots earn slack for free, and resizes fell from 13.0 to 10.6 a
+job-hour. But it was only covering for a restless policy. Once `adaptive` weighed the cost of its moves, the gain was
+0.001 on small and nothing on medium, and a job that says it wants 8 workers and keeps 12 is hard to explain. Removed.
+
+## Keeping a job together
+
+Filling holes scatters jobs. On large, a job that could fit on about 2 machines spanned 5.3, and each of those is a
+machine whose loss rolls it back. The bill hardly cared what we did (commit eb1960f), so we chose on spread and moves.
+
+| large | bill | moves | machines a job | launched |
+| --- | --- | --- | --- | --- |
+| before | 1.0419 | 4,429 | 5.31 | 1,027 |
+| a handoff also brings stragglers to the job's own machines | 1.0422 | 3,565 | 4.33 | 1,028 |
+| ... and also merges them into any large hole | 1.0423 | 3,828 | 4.40 | 1,003 |
+| break into an empty machine before using small holes | 1.0420 | 4,240 | 5.01 | 1,047 |
+| drain the machine with the fewest tenants | 1.0420 | 3,017 | 5.84 | 1,024 |
+| release only after 10 s of surplus | 1.0423 | 2,820 | 4.78 | 1,000 |
+| release only after 30 s of surplus | 1.0437 | 2,037 | 4.34 | 888 |
+| keep 0.4% of the pool idle | 1.0420 | 2,968 | 4.73 | 950 |
+| **stragglers home, and 0.4% kept** | 1.0419 | 2,486 | 4.19 | 927 |
+
+Draining by fewest tenants backfired: it breaks up the well-placed jobs. Tidying had a trap of its own, which the test
+of row 23 caught. With a handoff of over 30 s the stragglers' old slots counted as stuck, and one machine too many was
+bought. Now nothing is tidied while the pool is short of slots, and a handoff counts as stuck after 60 s.
+
+A job still spans twice the machines that it must. Fixing that takes moves that free no machine, and we make none.
