@@ -1,4 +1,4 @@
-"""Where a reduction's time goes, on 32 workers that sleep for 10 ms between them: `python benchmarks/collectives.py`."""
+"""Where a reduction's time goes, on 32 workers that sleep 10 ms between two: `python benchmarks/collectives.py`."""
 
 import tempfile
 import time

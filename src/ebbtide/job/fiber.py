@@ -83,13 +83,15 @@ class Fiber(Block):
             self._misplaced()
         board, index, count, mail = self.board, self.index, self.count, self.mail
         fibers = board.fibers
+        payload, encoded = b"", None
         for partner, value in outgoing.items():
             if type(partner) is not int or not 0 <= partner < count:
                 partner = self._peer(partner)
+            if value is not encoded or not payload:  # one value for several partners is encoded once
+                payload, encoded = dumps(value, "message"), value
             if partner in fibers:
-                fibers[partner].post(index, dumps(value, "message"))
+                fibers[partner].post(index, payload)
             else:
-                payload = dumps(value, "message")
                 board.letters.append((index, partner, payload))
                 if len(payload) > LARGE_BYTES:
                     board.urgent = True

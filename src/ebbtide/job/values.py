@@ -36,6 +36,7 @@ _LIST, _TUPLE, _DICT, _NAMESPACE, _ARRAY, _SCALAR, _BIG_INT, _COMPLEX = range(8)
 _BYTEARRAY, _SLICE, _RANGE, _SPARSE, _GENERATOR, _NUMPY_TEXT = range(8, 14)
 _ATOMS = frozenset({type(None), bool, float, str, bytes})
 _INT_LIMIT = 1 << 63
+_PLAIN_BYTES = 1 << 30  # so many are sure to encode
 _VIEW_BYTES = 4096  # smaller arrays are copied, so that a state of many small arrays is still few parts
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -269,10 +270,13 @@ def _build(node: Any, buffer: Buffer, start: int) -> Any:
 
 def dumps(value: Any, name: str = "value") -> bytes:
     """Encode a copy of the value. If it cannot be sent, the JobError calls it `name`."""
-    if type(value) is np.ndarray and (value.ndim == 1 or not value.flags.fnc):
+    kind = type(value)
+    if kind is np.ndarray and (value.ndim == 1 or not value.flags.fnc):
         head = _plain_array_head(value.dtype, value.shape)
         if head is not None:
             return head + value.tobytes()
+    elif kind is float or (kind is bytes and len(value) < _PLAIN_BYTES):
+        return _head(value, _TREE)
     return b"".join(dump_parts(value, name))
 
 
@@ -292,7 +296,7 @@ def loads(buffer: Buffer) -> Any:
     if version != VERSION:
         raise ValueError(f"this value is in format {version}, and this Ebbtide reads only format {VERSION}")
     end = _PREFIX.size + length
-    tree = buffer[_PREFIX.size : end]
+    tree = (buffer if length < _VIEW_BYTES else memoryview(buffer))[_PREFIX.size : end]
     start = end + -end % ALIGNMENT
     if form == _LONE_ARRAY:
         return _array(buffer, start, _lone_array_layout(bytes(tree)))
