@@ -32,12 +32,10 @@ PRICE_HORIZON_AGE = 0.2  # plus this part of the job's age, since an old job is 
 CATCH_UP_S = 300.0
 FAR_BEHIND_S = 120.0  # for a job this late, a second gained is worth a second of its whole fixed size
 MARGIN_S = 3.0  # of slack, between what a new size must have and what would drive the job from it
-LEAST_GAIN = (
-    0.003  # of the bill: a resize must gain this, and more the sooner it follows the last, and the larger it is
-)
-MOVE_S = 4.0
-CHURN = 0.05
-SECOND_THOUGHTS = 0.02  # and this much more to undo a shrink though the work has not changed
+LEAST_GAIN = 0.003  # of the bill
+ONWARD_S, TURN_S = 1.5, 4.0  # a resize must also gain this much of the job's time in as long as the last one stood
+CHURN = 0.05  # of the cost of new workers
+SECOND_THOUGHTS = 0.02  # of the bill, to undo a shrink though the work has not changed
 RETRY_SLACK_S = 120.0  # a size that had to be given up is tried again, for the same work, only with this to spare
 YOUTH_S = 60.0  # a new policy counts as having resized this long ago
 CLIFF = 1.3  # work this far from its average is not waited out
@@ -71,6 +69,7 @@ class Adaptive:
     _priced: tuple[float, float] = field(default=(-math.inf, 1.0), init=False)  # when, and for what work
     _moved_s: float | None = field(default=None, init=False)
     _shrank_for_s: float = field(default=0.0, init=False)  # the work at the last shrink, until the work changes
+    _grew: bool = field(default=False, init=False)
     _given_up: int = field(default=0, init=False)
 
     def decide(self, load: Load, situation: Situation) -> Wish:
@@ -97,8 +96,8 @@ class Adaptive:
             self._moved_s = situation.elapsed_s - YOUTH_S
         self._wish = wish = self._think(load, situation, sizes, slack_s, situation.elapsed_s - self._moved_s)
         if wish.size != situation.asked:
-            self._moved_s = situation.elapsed_s
-            if wish.size < situation.asked:
+            self._moved_s, self._grew = situation.elapsed_s, wish.size > situation.asked
+            if not self._grew:
                 self._shrank_for_s = self._outlook.work_s
             elif self._shrank_for_s:
                 self._given_up = situation.asked
@@ -178,9 +177,7 @@ class Adaptive:
 
         # Costs are in parts of the present bill. A move is worth making if `savings` exceed `worth` * `slower` * load.
         slower = loads / now - 1
-        move_s = MOVE_S + 2 * load.pause_s
-        hurdles = LEAST_GAIN + move_s / max(still_s, 1) + CHURN * np.abs(workers - size) / np.maximum(workers, size)
-        hurdles[here:] += SECOND_THOUGHTS if self._shrank_for_s else 0
+        hurdles = self._hurdles(load, situation, workers, size, still_s)
         hurdles[here] = 0
         savings = 1 - workers / size * (1 + slower) - hurdles
         worth = max(self._price, 1e-9) / (size * now)
@@ -191,6 +188,17 @@ class Adaptive:
         grow = np.where(fits & (workers > size), even, np.inf)
         shrink = np.where(workers < size, np.minimum(even, paces / (1 + slower)), 0.0)
         return _Thresholds(float(danger), grow, shrink, np.where(fits, savings - worth * slower * now, -np.inf))
+
+    def _hurdles(self, load: Load, situation: Situation, workers: Floats, size: float, still_s: float) -> Floats:
+        """What a move to each size must gain, in parts of the bill."""
+        turning = workers < size if self._grew else workers > size
+        moves_s = np.where(turning, TURN_S, ONWARD_S) + 2 * load.pause_s
+        # A new worker may need a machine, whose boot is billed. A young job may well end before that is repaid.
+        boot_part = CHURN + situation.boot_s / (situation.elapsed_s + YOUTH_S)
+        second_thoughts = SECOND_THOUGHTS if self._shrank_for_s else 0.0
+        growth = np.where(workers > size, boot_part * (1 - size / workers) + second_thoughts, 0.0)
+        hurdles: Floats = LEAST_GAIN + moves_s / max(still_s, 1) + growth
+        return hurdles
 
 
 def _bearable(situation: Situation, slack_s: float, wait_s: float) -> float:
