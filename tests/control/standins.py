@@ -35,6 +35,10 @@ class StandInAgent:
         self._newest = (0, 0)
         self._serial = 0
 
+    @property
+    def claimed(self) -> bool:
+        return self._newest > (0, 0)
+
     def obey(self, orders: Orders) -> list[SeatOrder]:
         """Returns the seats that it starts."""
         if orders.incarnation != self.incarnation or (orders.leader, orders.serial) <= self._newest:

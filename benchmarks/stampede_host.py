@@ -1,0 +1,83 @@
+"""A host of the simulated cloud whose machines are stand-ins, and what those machines witness."""
+
+import asyncio
+import time
+from multiprocessing.connection import Connection
+
+import aiohttp
+import msgspec
+import uvloop
+from msgspec import Struct
+
+from ebbtide.cloud.provider import Instance
+from ebbtide.cloud.simulated import messages as m
+from ebbtide.cloud.simulated.client import open_session
+from ebbtide.cloud.spec import SimulatedSpec
+from ebbtide.net.sockets import raise_file_limit
+from tests.control.crowd import Crowd
+
+LOOK_EVERY_S = 0.25
+SAVE_EVERY = 10
+
+
+class Witness(Struct):
+    """Times are Unix times."""
+
+    sizes: dict[str, list[int]] = {}  # each job's, in order
+    terms: dict[str, int] = {}  # the highest that had a coordinator
+    stopped_at: dict[str, float] = {}  # when a job first lacked a member or its coordinator
+    claimed_at: dict[str, float] = {}  # when a machine first had orders
+    overfull: set[str] = set()  # machines that were ordered to run more workers than they have slots
+
+    def look(self, crowd: Crowd) -> None:
+        now, seats = time.time(), set[tuple[str, int]]()
+        for machine, agent in crowd.agents.items():
+            seats.update(agent.seats)
+            if agent.claimed:
+                self.claimed_at.setdefault(machine, now)
+            if sum(order.role == "worker" for order in agent.seats.values()) > agent.slots:
+                self.overfull.add(machine)
+        whole = set()
+        for (job, seat), coordinator in crowd.coordinators.items():
+            self.terms[job] = max(self.terms.get(job, 0), coordinator.order.term)
+            if coordinator.in_charge and coordinator.members:
+                sizes = self.sizes.setdefault(job, [])
+                if sizes[-1:] != [len(coordinator.members)]:
+                    sizes.append(len(coordinator.members))
+                if not coordinator.broken and all((job, n) in seats for n in (seat, *coordinator.members)):
+                    whole.add(job)
+        for job in self.sizes.keys() - whole:
+            self.stopped_at.setdefault(job, now)
+
+
+def run_host(cloud: SimulatedSpec, controllers: list[str], slots: int, room: int, pipe: Connection) -> None:
+    """Answers each message on `pipe` with its `Witness`."""
+
+    async def host() -> None:
+        crowd, witness = Crowd(controllers, slots, save_every=SAVE_EVERY), Witness()
+        async with open_session(cloud) as session, session.ws_connect("/link", max_msg_size=0) as link:
+            await link.send_bytes(msgspec.msgpack.encode(m.SignUp("stand-ins", "only", room)))
+            following = asyncio.create_task(_follow(link, crowd))
+            while not following.done():
+                await asyncio.sleep(LOOK_EVERY_S)
+                witness.look(crowd)
+                if pipe.poll():
+                    pipe.recv()
+                    pipe.send(witness)
+            following.result()
+
+    raise_file_limit()
+    uvloop.run(host())
+
+
+async def _follow(link: aiohttp.ClientWebSocketResponse, crowd: Crowd) -> None:
+    running: set[str] = set()
+    async for frame in link:
+        wanted = {boot.id: boot for boot in msgspec.msgpack.decode(frame.data, type=m.Wanted).machines}
+        for id in running - wanted.keys():
+            crowd.stop(id)
+        for id in wanted.keys() - running:
+            identity = wanted[id].enlistment.identity
+            crowd.boot(Instance(id, identity.name.removeprefix("launch-"), wanted[id].launched_at), identity, 0.0)
+        running = set(wanted)
+        await link.send_bytes(msgspec.msgpack.encode(m.Running(list(wanted), list(wanted), {})))
