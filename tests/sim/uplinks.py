@@ -2,8 +2,10 @@
 
 import msgspec
 
-SEARCH_AFTER_S = 3.0  # these two are as in `ebbtide.net.uplink`
-DROP_AFTER_S = 6.0
+from ebbtide.net import uplink
+
+SEARCH_AFTER_S = uplink.SEARCH_AFTER_TICKS * uplink.TICK_S
+DROP_AFTER_S = uplink.DROP_AFTER_TICKS * uplink.TICK_S
 LATEST_S = 12.0
 
 

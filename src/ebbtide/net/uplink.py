@@ -1,7 +1,7 @@
 """A link to whichever controller leads.
 
-Only a leader keeps a link and speaks on it, every second. So while none is heard, every controller is dialled at once,
-and the first to speak is kept. A dead or unreachable controller thus delays nobody.
+Only a leader keeps a link and speaks on it, every 2.5 s or sooner. So while none is heard, every controller is dialled
+at once, and the first to speak is kept. A dead or unreachable controller thus delays nobody.
 """
 
 import asyncio
@@ -15,8 +15,8 @@ from ebbtide.net.sockets import split_address
 
 # Silence is counted in ticks, so that time for which this process was frozen is not held against the controller.
 TICK_S = 0.5
-SEARCH_AFTER_TICKS = 6  # dial the others, while still listening to the one that has gone quiet
-DROP_AFTER_TICKS = 12
+SEARCH_AFTER_TICKS = 8  # dial the others, while still listening to the one that has gone quiet
+DROP_AFTER_TICKS = 14
 FIRST_RETRY_S = 0.05
 LAST_RETRY_S = 1.0
 MAX_BACKLOG_BYTES = 4 << 20

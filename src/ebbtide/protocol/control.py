@@ -1,7 +1,8 @@
 """Messages between the controller and its agents and coordinators.
 
-Each one states its sender's whole wish or view, and is sent on any change and again every `BEAT_S`. So one that is
-lost, late or repeated does no harm. Agents and coordinators dial; only the leading controller keeps the link.
+Each one states its sender's whole wish or view, and is sent on any change and again every `BEAT_S` (by the controller,
+every other). So one that is lost, late or repeated does no harm. Agents and coordinators dial; only the leading
+controller keeps the link.
 
 A **seat** is one process of one job: a worker or a coordinator. Its number is never used twice in a job. It belongs to
 one term, lives on one machine and is started at most once. A worker's seat takes a slot; a coordinator's does not.

@@ -182,11 +182,12 @@ class _Spell:
         assert self._database is not None
         with self._database as database:
             for step in steps:
-                for key, value in step:
-                    if value is None:
-                        database.execute("DELETE FROM records WHERE key = ?", (key.encode(),))
-                    else:
-                        database.execute("INSERT OR REPLACE INTO records VALUES (?, ?)", (key.encode(), value))
+                # Not a statement a row: after each, this thread must win the GIL back from a busy event loop.
+                if gone := [key.encode() for key, value in step if value is None]:
+                    database.execute(f"DELETE FROM records WHERE key IN ({','.join('?' * len(gone))})", gone)
+                if cells := [cell for key, value in step if value is not None for cell in (key.encode(), value)]:
+                    rows = ",".join(["(?, ?)"] * (len(cells) // 2))
+                    database.execute(f"INSERT OR REPLACE INTO records VALUES {rows}", cells)
 
     def _release(self) -> None:
         try:

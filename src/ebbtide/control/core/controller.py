@@ -33,13 +33,15 @@ from ebbtide.net.identity import Identity
 from ebbtide.net.sockets import join_address
 from ebbtide.pool.allocator import Allocator
 from ebbtide.pool.machines import Actions, State
-from ebbtide.pool.plan import Demand, Wait
+from ebbtide.pool.plan import Demand, Grant, Wait
 from ebbtide.protocol.api import FleetSample
 from ebbtide.protocol.control import Broken, JobReport, MachineReport, Ticket
 from ebbtide.store.blobs import BlobsSpec
 
 _FASTEST_TICK_S = 0.05
 _PULSE = "pulse"
+_SEATS_A_PASS = 4000  # recording and announcing this many takes some 20 ms, in which no request is answered
+_SEATS_A_JOB = 4  # with many jobs a pass is dear in itself, and must get more done
 
 
 @dataclass(frozen=True)
@@ -326,9 +328,7 @@ class Controller:
         plan = self._allocator.plan(now * self.setup.speed, self.ledger, demands)
         if plan.grants:
             self.outbox.seal()  # or a commit cut short could record a slot's new holder and not its freeing
-        for grant in plan.grants:
-            with self.outbox.containing(f"job {grant.job}"):
-                self.active[grant.job].grant(now, grant)
+        self._grant(now, plan.grants)
         waits: dict[str, Wait] = {wait.job: wait for wait in reversed(plan.waits)}
         for job in self.active.values():
             wait = job.sizing.wait = waits.get(job.id)
@@ -336,6 +336,18 @@ class Controller:
                 job.diary.decide(now, f"wait: {wait.cause.value}", wait.reason)
         self.ledger.carry_out(now * self.setup.speed, plan)
         self.machines.stirred = True
+
+    def _grant(self, now: float, grants: list[Grant]) -> None:
+        """As far down the ranks as one turn allows. The allocator reserves nothing, so it offers the rest again."""
+        seats_left = max(_SEATS_A_PASS, _SEATS_A_JOB * len(self.active))
+        for grant in grants:
+            job = self.active[grant.job]
+            if seats_left <= 0 and job.record.state != "recovering":
+                self._owed = True
+                continue
+            seats_left -= grant.size
+            with self.outbox.containing(f"job {job.id}"):
+                job.grant(now, grant)
 
     def _compose(self) -> None:
         outbox = self.outbox

@@ -1,5 +1,6 @@
 """What there is to tell about one job: its log, decisions, time series and resizes. Each is bounded."""
 
+import zlib
 from collections import deque
 from collections.abc import Reversible
 from itertools import accumulate, islice, takewhile
@@ -41,7 +42,8 @@ class Diary:
         self._notes = loaded.one(f"notes/{job}", NotesRecord)
         self._series = loaded.one(f"series/{job}", SeriesRecord)
         self._pages = {int(number): page for number, page in loaded.folder(f"resizes/{job}", ResizesRecord).items()}
-        self._saved_at = 0.0
+        self._phase_s = zlib.crc32(job.encode()) / 2**32 * _SAVE_EVERY_S
+        self._period: float | None = None
         self._work_s: list[float] = []
         self.lines = deque(self._notes.tail)
         self._chars = sum(_weight(line) for _, line in self.lines)
@@ -107,8 +109,9 @@ class Diary:
             self._outbox.write(self._job, key, None)
 
     def _save_now_and_then(self, now: float) -> None:
-        if now - self._saved_at >= _SAVE_EVERY_S:
-            self._saved_at = now
+        """Each job has its own moment, or after a takeover all would write their series at once, every minute."""
+        before, self._period = self._period, (now + self._phase_s) // _SAVE_EVERY_S
+        if before not in (None, self._period):
             self.save()
 
     def _save_notes(self) -> None:

@@ -50,7 +50,12 @@ async def logs(call: Call) -> api.Logs:
     def ended() -> bool:
         return views.log_ended(call.core, call.now, job)
 
-    await call.spell.until(job.id, lambda: ended() or bool(lines_after(job.diary.lines, after)), call.wait_s)
+    def news() -> bool:
+        return bool(lines_after(job.diary.lines, after))
+
+    deadline = call.now + call.wait_s
+    await call.spell.until(job.id, lambda: job.ended or news(), call.wait_s)
+    await call.spell.until(job.id, lambda: ended() or news(), deadline - call.now, call.core.tick_s)
     is_over = ended()
     lines = lines_after(job.diary.lines if job.record.archive is None else (await _archive(call, job)).lines, after)
     return api.Logs([line for _, line in lines], lines[-1][0] if lines else after, is_over)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import secrets
 import time
 from collections import defaultdict
@@ -48,6 +49,7 @@ class Spell:
         self._this_commit: list[asyncio.Future[None]] = []
         self._watchers: dict[str, set[asyncio.Future[None]]] = defaultdict(set)
         self._handoff_watchers: dict[asyncio.Future[Handoff], Callable[[Handoff], bool]] = {}
+        self._slowest_pass_s = 0.0
         self._over = False
 
     def now(self) -> float:
@@ -85,8 +87,8 @@ class Spell:
         except TimeoutError:
             raise BusyError("the record store is not answering") from None
 
-    async def until(self, job: str, ready: Callable[[], bool], wait_s: float) -> None:
-        """Waits for a condition on one job. It is tested when the job changes, and now and then besides."""
+    async def until(self, job: str, ready: Callable[[], bool], wait_s: float, every_s: float = math.inf) -> None:
+        """Waits for a condition on one job. It is tested when the job changes, and after `every_s` without a change."""
         deadline = self.now() + wait_s
         while not ready() and (left_s := deadline - self.now()) > 0:
             self._check()
@@ -94,7 +96,7 @@ class Spell:
             self._watchers[job].add(future)
             try:
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(future, min(left_s, self.core.tick_s))
+                    await asyncio.wait_for(future, min(left_s, every_s))
             finally:
                 self._watchers[job].discard(future)
                 if not self._watchers[job]:
@@ -144,12 +146,15 @@ class Spell:
             await asyncio.sleep(0)
 
     def _step(self) -> Batch:
-        passes, began = self.core.passes, time.thread_time()
-        batch = self.core.step(self.now())
+        passes, began, now = self.core.passes, time.thread_time(), self.now()
+        batch = self.core.step(now)
         if self.core.passes != passes:
             took_s = time.thread_time() - began
             self._timings.plan.observe(took_s)
             self.core.pace_s = min(took_s / _PLANNING_SHARE, max(1.0, took_s / _STRAINED_SHARE))
+            if (wall_s := self.now() - now) > self._slowest_pass_s:
+                self._slowest_pass_s = wall_s
+                self.outside.history.note("slowest_pass", wall_s=wall_s, cpu_s=took_s)
         return batch
 
     def _describe(self, jobs: list[str]) -> list[Handoff]:

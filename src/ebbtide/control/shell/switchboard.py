@@ -8,23 +8,43 @@ import msgspec
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.outbox import Peer
 from ebbtide.net.link import Link
-from ebbtide.protocol.control import BEAT_S, Directive, JobReport, MachineReport, Orders
+from ebbtide.protocol.control import BEAT_S, Directive, JobReport, MachineReport, Orders, SeatStatus
 
 _IDLE_S = 60.0
+_ANSWER_AFTER_S = 1.5 * BEAT_S  # every other beat, since a send costs more than the rest of a report
 
 log = logging.getLogger(__name__)
 _encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(MachineReport | JobReport).decode
+_decode_seats = msgspec.msgpack.Decoder(list[SeatStatus]).decode
+
+
+class _RawSeats(MachineReport, frozen=True, tag=MachineReport.__name__):
+    """Its seats are nearly all of a report, and seldom change, so they are compared before they are decoded."""
+
+    seats: msgspec.Raw  # type: ignore[assignment]
+
+
+_decode = msgspec.msgpack.Decoder(_RawSeats | JobReport).decode
 
 
 class _Line:
-    __slots__ = ("heard_at", "link", "peer", "sent_at")
+    __slots__ = ("heard_at", "link", "peer", "raw_seats", "seats", "sent_at")
 
     def __init__(self, link: Link, now: float) -> None:
         self.link = link
         self.peer: Peer | None = None
         self.heard_at = now
         self.sent_at = 0.0
+        self.raw_seats: msgspec.Raw | None = None
+        self.seats: list[SeatStatus] = []
+
+    def read(self, frame: bytes) -> MachineReport | JobReport:
+        report: _RawSeats | JobReport = _decode(frame)
+        if isinstance(report, _RawSeats):
+            if report.seats != self.raw_seats:
+                self.seats, self.raw_seats = _decode_seats(report.seats), report.seats.copy()
+            msgspec.structs.force_setattr(report, "seats", self.seats)
+        return report
 
 
 class Switchboard:
@@ -72,7 +92,7 @@ class Switchboard:
         now = line.heard_at = self._clock()
         self.reports += 1
         try:
-            report = _decode(frame)
+            report = line.read(frame)
         except msgspec.DecodeError as error:
             log.warning("%s sent a report that cannot be read: %s", line.link.name, error)
             self._drop(line)
@@ -84,7 +104,7 @@ class Switchboard:
             peer, accepted = (report.job, report.seat), self._core.job_report(now, line.link.name, report)
         if accepted and line.peer in (None, peer):
             line.peer, self._line_of[peer] = peer, line
-            if now - line.sent_at >= BEAT_S / 2:
+            if now - line.sent_at >= _ANSWER_AFTER_S:
                 self._send(line, peer, now)
         if self._core.pending:
             self._wake()
