@@ -418,16 +418,30 @@ mutant(
     (LEDGER, "if machine.token in self.launches:", "if False:"),
 )
 mutant(
-    "finished-abandoned",
-    "A finished job keeps its machines on until its result is saved",
-    SCENARIOS + "a_job_that_finishes_with_no_controller_loses_no_work",
-    (COORDINATOR, 'elif current is None and self.phase == "finishing":', "elif False:"),
+    "finished-kept",
+    "With no controller, a job that has ended keeps no machine on",
+    SCENARIOS + "with_no_controller_a_job_keeps_its_machines_while_it_iterates_and_no_longer",
+    (
+        COORDINATOR,
+        "current is None:\n            return False",
+        'current is None:\n            return self.phase == "finishing"',
+    ),
 )
 mutant(
     "unbegun-kept",
-    "A term that cannot begin without a controller keeps no machine on",
+    "Nor does a term that cannot begin",
     SCENARIOS + "a_term_that_cannot_begin_without_a_controller_keeps_no_machine",
-    (COORDINATOR, 'return self.live and self.phase != "starting"', "return self.live"),
+    (
+        COORDINATOR,
+        "current is None:\n            return False",
+        'current is None:\n            return self.phase == "starting"',
+    ),
+)
+mutant(
+    "stalled-kept",
+    "Nor one that has stalled",
+    "tests/runtime/test_recovery.py::test_a_job_that_gets_nowhere_does_not_keep_its_machines_on",
+    (WATCHDOG, "return self._round_s > max(OVERDUE_S, 3 * iteration_s)", "return False"),
 )
 mutant(
     "unled-stalls",

@@ -17,6 +17,7 @@ from tests.sim.seats import MemoryBlobs, SeatShell
 from tests.sim.tangle import Tangle
 
 LEAK_S = 120.0
+ABANDONED_S = 60.0
 HARMLESS_S = 1.2  # a seat or machine that is out of action for no longer than this excuses nothing
 LINGERS_S = 10.0  # trouble this long before a seat was placed may still be what ends it
 
@@ -46,6 +47,7 @@ class Seat:
     lost: bool = False
     started: bool = False
     in_charge: bool = False
+    has_iterated: bool = False
     broken: bool = False
     blocks: list[int] = field(default_factory=list)
     unacknowledged: set[tuple[int, int]] = field(default_factory=set)
@@ -59,6 +61,8 @@ class Term:
     computed: dict[int, tuple[int, set[int]]] = field(default_factory=dict)  # by iteration: the epoch, and the blocks
     settled: set[int] = field(default_factory=set)
     preparing: list[int] = field(default_factory=list)
+    iterated_at: float = 0.0
+    in_last_round: bool = False
 
 
 @dataclass
@@ -81,6 +85,7 @@ class Judge:
         self._tokens = set()
         self._releasing = set()
         self._cared_at = {}
+        self._unled = []  # the seconds in which no controller led
         self._keys = set()
         self._fates = {}
         self._preempted = False
@@ -138,6 +143,7 @@ class Judge:
         world, now = self.world, self.kernel.now
         leader = world.records.holder
         led = leader and leader.running
+        self._unled += [] if led else [now]
         for id in world.cloud.running_machines():
             agent, token = world.cloud.agents.get(id), world.cloud.books.machines[id].token
             known = pool.MACHINES + id in world.records.data or pool.LAUNCHES + token in world.records.data
@@ -164,10 +170,24 @@ class Judge:
         demand(self.jobs.keys() == self.world.client.jobs.keys(), "the jobs are not those submitted")
 
     def _serves(self, agent):
-        """Whether it has a seat of a term that a live coordinator is running."""
+        """Whether it has a seat of a term that iterates, or is in a first or last round, whose length is unknown."""
         terms = {(seat.order.job, seat.order.term) for seat in agent.seats}
-        orders = [seat.order for seat in self.world.seats() if (seat.order.job, seat.order.term) in terms]
-        return any(seat.in_charge and not seat.broken for seat in (self.jobs[o.job].seats[o.seat] for o in orders))
+        for order in [seat.order for seat in self.world.seats() if (seat.order.job, seat.order.term) in terms]:
+            seat, term = self.jobs[order.job].seats[order.seat], self.jobs[order.job].terms[order.term]
+            moving = self.kernel.now - term.iterated_at < 5 or not seat.has_iterated or term.in_last_round
+            if seat.in_charge and not seat.broken and moving:
+                return True
+        return False
+
+    def _powering_off(self, agent):
+        """A long want of any leader excuses the loss of the terms that have stood still meanwhile, and of no others."""
+        if sum(self.kernel.now - at < LEAK_S for at in self._unled) < ABANDONED_S:
+            return
+        orders = [seat.order for seat in agent.seats]
+        since = self.kernel.now - ABANDONED_S
+        still = [order for order in orders if self.jobs[order.job].terms[order.term].iterated_at < since]
+        for who in [agent.host] if still == orders else [(order.job, order.seat) for order in still]:
+            self.excuse(who)
 
     def _hear_seat(self, job, term, seat, source, event, facts):
         order, iteration = source.order, facts.get("iteration")
@@ -180,6 +200,9 @@ class Judge:
             case "iteration":
                 count = len(term.computed[iteration][1])
                 demand(count == len(term.epochs[0]), "iteration %d ends with %d blocks done", iteration, count)
+                term.iterated_at, seat.has_iterated = self.kernel.now, True
+            case "offer":
+                term.in_last_round = False
             case "epoch":
                 demand(facts["number"] not in term.epochs, "epoch %d is named twice", facts["number"])
                 begins = -1 if term.restore is None else term.restore
@@ -209,6 +232,7 @@ class Judge:
                 seat.unacknowledged.remove((iteration, facts["block"]))
             case "copied":
                 seat.unsaved.add(iteration)
+                term.in_last_round = iteration == self.world.client.jobs[order.job].params["iterations"]
             case "part":
                 job.seats[facts["seat"]].unsaved.remove(iteration)
             case "started":
@@ -228,8 +252,8 @@ class Judge:
                 demand(self._releasing.issuperset(facts["machines"]), "%s: terminated, and not on record", facts)
             case "requested":
                 self._cared_at[facts["machine"]] = self.kernel.now
-            case "powering off" if not self._serves(source):
-                self.excuse(source.host)
+            case "powering off":
+                self._powering_off(source)
             case "preempted":
                 self._preempted = True
             case "assignment":

@@ -51,16 +51,22 @@ def test_a_late_reply_to_a_launch_revives_no_machine():
         world.cloud.account.replies_to_lose = 0
         world.finish()
     assert [facts["machines"] for facts in world.told("launched")] == [["m-0000"]]
+    assert [facts["kind"] for facts in world.told("pool") if facts["machine"]] == ["up", "releasing", "gone"]
 
 
-def test_a_job_that_finishes_with_no_controller_loses_no_work():
-    """Its workers have nothing left to hear, but their machines must not take that for being abandoned."""
+def test_with_no_controller_a_job_keeps_its_machines_while_it_iterates_and_no_longer():
+    """It runs on for minutes and ends. Then its machines go, and a later controller recomputes what was not saved."""
     with World(0, slots=2).running() as world:
-        job = start(world, 6)
-        world.faults.lose_every_controller(300)
+        job = start(world, 4, 600)
+        world.faults.lose_every_controller(400)
+        began = world.kernel.now
+        world.until(lambda: 599 in world.judge.jobs[job].terms[1].computed)
+        assert world.kernel.now - began > 120
+        assert not world.told("powering off")
+        world.run(120)
+        assert not world.cloud.books.held
         world.finish()
-    assert record(world, job).term == 1
-    assert not world.told("powering off")
+    assert record(world, job).term == 2
 
 
 def test_a_term_that_cannot_begin_without_a_controller_keeps_no_machine():
