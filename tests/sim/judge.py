@@ -183,10 +183,10 @@ class Judge:
         """A long want of any leader excuses the loss of the terms that have stood still meanwhile, and of no others."""
         if sum(self.kernel.now - at < LEAK_S for at in self._unled) < ABANDONED_S:
             return
-        orders = [seat.order for seat in agent.seats]
-        since = self.kernel.now - ABANDONED_S
-        still = [order for order in orders if self.jobs[order.job].terms[order.term].iterated_at < since]
-        for who in [agent.host] if still == orders else [(order.job, order.seat) for order in still]:
+        here = [(name, n) for name, job in self.jobs.items() for n in job.held if job.seats[n].machine == agent.host]
+        since, jobs = self.kernel.now - ABANDONED_S, self.jobs
+        still = [(name, n) for name, n in here if jobs[name].terms[jobs[name].seats[n].term].iterated_at < since]
+        for who in [agent.host] if still == here else still:
             self.excuse(who)
 
     def _hear_seat(self, job, term, seat, source, event, facts):
