@@ -60,7 +60,7 @@ def deed(contribution: Contribution) -> str:
 
 def choose_relays(machines: Mapping[int, str]) -> dict[int, int]:
     """For each of these seats that does not speak to the coordinator itself, the seat through which it speaks."""
-    shape, _, width = os.environ.get("EBBTIDE_COLLECTIVES", "flat").partition(":")
+    shape, _, width = os.environ.get("EBBTIDE_COLLECTIVES", "machine:16").partition(":")
     relays: dict[int, int] = {}
     level = sorted(machines, key=lambda seat: (machines[seat], seat))
     if shape == "machine":
