@@ -30,7 +30,7 @@ No job was late in any. With the fixes below, the last is at 1.030 on `swings` a
 - **Wrong guess: bank slack against a lull that has not been seen yet.** Most jobs never spent it. Their mean stretch
   fell from 1.032 to 1.016, and the bill rose.
 - **The constants hardly matter.** Nine variations of the horizons and hurdles gave 1.028 to 1.030 on `swings`, and 1.015
-  to 1.018 on `mixed`. Only the hurdle for a move showed: halving it gave `thrash` 0.14 reversals for 0 and saved 0.15%.
+  to 1.018 on `mixed`. Only the hurdle for a move showed: halving it saved 0.15% on `thrash`, but took its reversals from 0 to 0.14.
   So the samples were looked at in choosing them, but there was little there to fit.
 
 ## The reserve
@@ -50,10 +50,10 @@ two iterations are far above the average, it goes by those.
 
 ## What the tests found
 
-- **Asking for too few, a boot at a time.** A job at 9 workers met a cliff and asked for 12, 16, 24 and 32, ending at a
+- **Asking for too few, a boot at a time.** A job at 9 workers met a cliff and asked for 12, 16, 24 and 32, reaching a
   stretch of 1.107. Its fixed-size share was averaged over 32 iterations, and the slack lost while waiting was not
   counted. Now two surprises running restart that average, and a larger size must have its reserve on arrival. It asks
-  for 48 at once, and ends at 1.03.
+  for 48 at once, and its stretch never passes 1.03.
 - **A price that depended on the present size.** We priced the slack *above the reserve*. A small size has a large
   reserve, so time looked dear there and cheap one size up. A steady job went 21, 24, 21, 24, every 400 s.
 - **A steady job still did not settle.** It alternated between a size that just loses slack and one that just gains it,
@@ -63,6 +63,21 @@ two iterations are far above the average, it goes by those.
   change in the work. Fifteen steady jobs, most of them mainly serial, pay 1.8% more for it; `swings` pays nothing.
 - **A job 90 s behind did not grow.** At the marginal price, the net gain of a move is of second order, and fell under
   the hurdle. Being behind now puts a floor under the price.
+
+## Young jobs in small pools
+
+Twelve fleets of ten jobs, each job about ten minutes long, showed what long jobs hide.
+
+| variant | worker time | bill |
+| --- | --- | --- |
+| as tuned on long jobs (e4cf5ac) | 1.072 | 1.292 |
+| even pace | 1.065 | 1.284 |
+| a lower hurdle for a move in the same direction as the last, and none for the size of a shrink | 1.063 | 1.276 |
+| **and growth charged a boot, spread over the job's age** | 1.062 | 1.274 |
+| and no reserve against the imbalance ending | 1.048 | 1.265 |
+
+The last line is tempting, and no workload file could make it late, since their hot spots never fade. A real solver's active
+region can spread, so we keep the reserve, and short unbalanced jobs pay for it.
 
 ## What it cannot do
 

@@ -106,6 +106,13 @@ def test_a_frozen_worker_is_not_slack_but_a_block_that_keeps_spiking_is_work():
     assert solver.gauge.load().shadow_s > before.shadow_s + 30
 
 
+def test_work_that_suddenly_gathers_in_a_few_blocks_is_soon_believed():
+    solver = Solver(noise=0.2, shape=lambda k: hot_spot(factor=30 if k >= 20 else 1)(k))
+    load = solver.run(26)
+    assert load.shadow_s == pytest.approx(solver.fixed_s, rel=0.15)
+    assert solver.last_s < 2  # 10 s with no move
+
+
 @pytest.mark.parametrize(("exponent", "sizes"), [(-0.1, (24, 16, 11)), (0.6, (40, 56, 80)), (0.5, (24, 16, 11))])
 def test_blocks_that_run_differently_at_another_size_are_corrected_for(exponent, sizes):
     solver = Solver(noise=0.03, jitter=0.005, crowding=lambda size: (size / 32) ** exponent)

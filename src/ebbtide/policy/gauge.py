@@ -50,7 +50,9 @@ class Gauge:
         self._crowded, self._crowding_error = 1.0, 0.0
         self._disturbed, self._settled = 0.0, 0
         self._part: Sample | None = None  # short iterations, until they make a sample
-        self._alert = self._look = False
+        self._alert = False  # something has surprised it, so the next lesson comes early
+        self._look = False  # the map may be worth changing
+        self._lopsided = False  # the last iteration looked like a stall
         self.limits = limits
 
     @property
@@ -126,7 +128,7 @@ class Gauge:
         if wall_s >= SAMPLE_S and self._check_machines(layout, seen, usable):
             seen = self._measure(layout, wall_s, timings)
         fixed_s = seen.fixed_s
-        if books.samples and fixed_s > STALL * books.fixed_share.mean * seen.work_s and self._first_stall(seen.times):
+        if self._stalled(seen):
             fixed_s, usable = books.fixed_share.mean * self._work_s() * self._crowded, False
         if usable:
             self._part = self._part.joined(seen) if self._part and wall_s < SAMPLE_S else seen
@@ -206,12 +208,14 @@ class Gauge:
             self._alert = self._look = True
         return changed
 
-    def _first_stall(self, times: NDArray[np.float32]) -> bool:
-        """A frozen process charges its lost time to whichever block it was in. Real work comes back to its block."""
-        block = int(times.argmax())
-        first = block not in self._books.stalled
-        self._books.stalled.add(block)
-        return first
+    def _stalled(self, seen: Sample) -> bool:
+        """A frozen process charges its lost time to whichever block it was in. Real work lasts, or comes back."""
+        books, again = self._books, self._lopsided
+        self._lopsided = books.samples > 0 and seen.fixed_s > STALL * books.fixed_share.mean * seen.work_s
+        if again or not self._lopsided or (block := int(seen.times.argmax())) in books.stalled:
+            return False
+        books.stalled.add(block)
+        return True
 
     def _sample(self, layout: Layout, seen: Sample) -> None:
         books = self._books
