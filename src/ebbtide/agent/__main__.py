@@ -10,6 +10,7 @@ ENVIRONMENT = {
     "OPENBLAS_NUM_THREADS": "1",
     "MKL_NUM_THREADS": "1",
     "BLIS_NUM_THREADS": "1",
+    "TOKIO_WORKER_THREADS": "2",  # the S3 client's; by default every seat would start one for each core
     "PYTHONHASHSEED": "0",
 }
 

@@ -36,7 +36,7 @@ class S3Blobs:
         for endpoint in spec.endpoints:
             _check_endpoint(endpoint)
         self._spec = spec
-        self._stores: dict[str, S3Store] = {}  # made on first use, since each loads the system's certificates
+        self._stores: dict[str, S3Store] = {}  # made on first use, since each may load the system's certificates
         # Shuffled, so that a job's workers spread themselves over the endpoints.
         self._failed_at = dict.fromkeys(random.SystemRandom().sample(spec.endpoints, len(spec.endpoints)), 0.0)
 
@@ -128,6 +128,8 @@ class S3Blobs:
             }
             if spec.ca_pem is not None:
                 options["root_certificate"] = spec.ca_pem
+                # Trust it alone, and spare each worker the loading. The key is object_store's; obstore's types lack it.
+                options["disable_system_certificates"] = True  # type: ignore[typeddict-unknown-key]
             self._stores[endpoint] = S3Store(
                 spec.bucket,
                 endpoint=endpoint,
