@@ -71,13 +71,15 @@ class Commands:
             raise ConflictError(f"there are {len(core.active)} unfinished jobs already, which is the limit")
         return None
 
-    def submit(self, now: float, key: str, spec: JobSpec, code_checksum: str) -> Job:
-        """The code must already lie under `code_key(job_id(key), code_checksum)`."""
+    def submit(self, now: float, key: str, spec: JobSpec, code_checksum: str, upload: str | None = None) -> Job:
+        """The code must already lie under `code_key(job_id(key), upload or code_checksum)`."""
         core = self._core
         if job := self.vet(key, spec, code_checksum):
             return job
+        if upload is not None and not core.uploads.claim(upload):
+            raise BusyError("storing the job's code took so long that it was given up")
         core.machines.reopen()
-        job = core.add_job(job_id(key), SpecRecord(key, spec, code_checksum, now))
+        job = core.add_job(job_id(key), SpecRecord(key, spec, code_checksum, now, upload))
         core.outbox.note("request", key=key, action=f"submit {spec.name}", job=job.id)
         return job
 

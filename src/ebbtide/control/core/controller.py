@@ -24,10 +24,11 @@ from ebbtide.control.core.hearing import TICK_S, Hearing
 from ebbtide.control.core.job import Job, Surroundings
 from ebbtide.control.core.keys import CLUSTER, Keys
 from ebbtide.control.core.machines import Machines
-from ebbtide.control.core.outbox import Batch, Chore, Outbox
+from ebbtide.control.core.outbox import Batch, Chore, Discard, Outbox
 from ebbtide.control.core.retention import Retention
 from ebbtide.control.core.rollcall import RollCalls
 from ebbtide.control.core.thinned import Thinned
+from ebbtide.control.core.uploads import Uploads
 from ebbtide.control.settings import PoolSettings, Tuning
 from ebbtide.net.identity import Identity
 from ebbtide.net.sockets import join_address
@@ -67,6 +68,7 @@ class Controller:
         self.machines = Machines(now, setup.pool, speed, stem, records, cluster, outbox, self.hearing)
         self.ledger = ledger = self.machines.ledger
         self.keys = Keys(outbox, tuning, loaded.folder("keys", stored.KeyRecord))
+        self.uploads = Uploads(outbox, loaded.folder("uploads", stored.UploadRecord))
         self.accounts = Accounts(
             outbox,
             tuning,
@@ -121,7 +123,9 @@ class Controller:
         self._doubt(machine)
 
     def chore_done(self, now: float, chore: Chore, error: str | None = None) -> None:
-        if job := self._retention.done(now, chore, error):
+        if isinstance(chore, Discard):
+            self.uploads.done(now, chore, error)
+        elif job := self._retention.done(now, chore, error):
             self.accounts.forget(now, job)
             del self.jobs[job.id]
             self.outbox.note("forgotten", job=job.id)
@@ -167,6 +171,7 @@ class Controller:
             if job.record.state == "suspending" and now - (job.record.suspending_at or now) > tuning.suspend_s:
                 job.resume(now, f"the suspension is called off, since nothing was saved in {tuning.suspend_s:g} s")
         self._retention.tick(now)
+        self.uploads.tick(now)
         self.keys.expire(now)
         self.machines.tick(now)
         if self.fleet_series.due(now, self.setup.speed):
@@ -366,7 +371,6 @@ class Controller:
         if id not in self._tickets:
             setup, job = self.setup, self.jobs[id]
             identity, checksum = setup.identify(f"job-{id}"), job.submitted.code_checksum
-            self._tickets[id] = Ticket(
-                job.spec, identity, setup.blobs, stored.code_key(id, checksum), checksum, setup.speed
-            )
+            code_key = stored.code_key(id, job.submitted.upload or checksum)
+            self._tickets[id] = Ticket(job.spec, identity, setup.blobs, code_key, checksum, setup.speed)
         return self._tickets[id]

@@ -29,7 +29,15 @@ class Erase(Struct, frozen=True):
     job: str
 
 
-Chore = Tidy | Erase
+class Discard(Struct, frozen=True):
+    """Delete the code bundle of a submission that was cut short."""
+
+    job: str
+    upload: str
+    key: str
+
+
+Chore = Tidy | Erase | Discard
 
 
 class Batch(Struct):

@@ -6,6 +6,7 @@ seats/<job>           its seats and assignment, and the slot time that they have
 notes/<job>           its recent decisions and the end of its log, until it is archived
 series/<job>          its thinned time series, until it is archived
 resizes/<job>/<page>  its resizes, until it is archived
+uploads/<name>        a code bundle that is being stored, until its job is recorded
 agents/<machine>      the incarnation that may be given orders
 keys/<key>            an idempotency key, and what came of its request
 bill/<period>         the bill at the start of each period
@@ -39,6 +40,12 @@ class SpecRecord(Record):
     spec: JobSpec
     code_checksum: str
     submitted_at: float
+    upload: str | None = None  # names its code in the checkpoint store; without one, the checksum does
+
+
+class UploadRecord(Record):
+    job: str
+    at: float
 
 
 class JobRecord(Record):
@@ -155,6 +162,6 @@ class Loaded:
         return decode(key, self._records[key], kind) if key in self._records else kind()
 
 
-def code_key(job: str, checksum: str) -> str:
+def code_key(job: str, name: str) -> str:
     """In the checkpoint store. Two submissions that race with one idempotency key cannot spoil each other's code."""
-    return f"jobs/{job}/code-{checksum}.zip"
+    return f"jobs/{job}/code-{name}.zip"

@@ -4,7 +4,7 @@ from itertools import islice
 
 from ebbtide.control.core.diary import Diary
 from ebbtide.control.core.job import Job
-from ebbtide.control.core.outbox import Chore, Erase, Outbox, Tidy
+from ebbtide.control.core.outbox import Erase, Outbox, Tidy
 from ebbtide.control.core.records import encode
 from ebbtide.control.settings import Tuning
 
@@ -37,7 +37,7 @@ class Retention:
             if self._may_start(now, job, 0.0 if place < excess else self._tuning.retain_s):
                 self._start(Erase(job.id))
 
-    def done(self, now: float, chore: Chore, error: str | None) -> Job | None:
+    def done(self, now: float, chore: Tidy | Erase, error: str | None) -> Job | None:
         """Returns the job, if it is now forgotten."""
         self._under_way.discard(chore.job)
         if error is not None:
@@ -59,7 +59,7 @@ class Retention:
         free = len(self._under_way) < _AT_ONCE and job.id not in self._under_way
         return free and now >= max((job.record.ended_at or now) + age_s, self._retry_at.get(job.id, 0.0))
 
-    def _start(self, chore: Chore) -> None:
+    def _start(self, chore: Tidy | Erase) -> None:
         self._under_way.add(chore.job)
         self._outbox.batch.chores.append(chore)
 

@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from ebbtide.cloud.provider import CloudError, Enlistment, Provider
 from ebbtide.control.core.controller import Controller
-from ebbtide.control.core.outbox import Batch, Chore, Tidy
+from ebbtide.control.core.outbox import Batch, Chore, Discard, Tidy
 from ebbtide.control.settings import Settings
 from ebbtide.history import History
 from ebbtide.net.authority import Authority
@@ -112,5 +112,7 @@ def _do(blobs: Blobs, chore: Chore) -> None:
         # The sweep comes first, since it makes room in a store that is full.
         shelf.sweep(chore.keep_from)
         blobs.put(chore.key, [chore.diary])
+    elif isinstance(chore, Discard):
+        blobs.delete([chore.key])
     else:
         shelf.erase()

@@ -27,10 +27,12 @@ async def submit(call: Call) -> api.JobStatus:
     if len(submission.code) > api.MAX_CODE_BYTES:
         raise TooLargeError(f"the code takes {len(submission.code)} bytes, over the limit of {api.MAX_CODE_BYTES}")
     checksum = values.checksum([submission.code])
-    if commands.vet(key, submission.spec, checksum) is None:
-        where = records.code_key(job_id(key), checksum)
-        await call.stored(lambda: call.spell.outside.blobs.put(where, [submission.code]))
-    return _status(call, commands.submit(call.now, key, submission.spec, checksum))
+    if job := commands.vet(key, submission.spec, checksum):
+        return _status(call, job)
+    upload = call.core.uploads.begin(call.now, job_id(key))
+    await call.spell.committed()
+    await call.stored(lambda: call.spell.outside.blobs.put(records.code_key(job_id(key), upload), [submission.code]))
+    return _status(call, commands.submit(call.now, key, submission.spec, checksum, upload))
 
 
 async def jobs(call: Call) -> list[api.JobSummary]:

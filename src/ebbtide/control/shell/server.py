@@ -105,5 +105,6 @@ async def _lead_once(outside: Outside, records: Records, office: Office) -> None
         if leadership is not None:
             outside.history.note("deposed", leader=leadership.number)
             with contextlib.suppress(RecordsError, DeposedError, TimeoutError):
-                await asyncio.wait_for(leadership.resign(), _RESIGN_S)
+                async with asyncio.timeout(_RESIGN_S):
+                    await leadership.resign()
     await asyncio.sleep(_AFTER_TROUBLE_S)

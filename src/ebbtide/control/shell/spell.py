@@ -83,7 +83,8 @@ class Spell:
         self._next_commit.append(future)
         self._woken.set()
         try:
-            await asyncio.wait_for(future, _COMMIT_PATIENCE_S)
+            async with asyncio.timeout(_COMMIT_PATIENCE_S):
+                await future
         except TimeoutError:
             raise BusyError("the record store is not answering") from None
 
@@ -96,7 +97,8 @@ class Spell:
             self._watchers[job].add(future)
             try:
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(future, min(left_s, every_s))
+                    async with asyncio.timeout(min(left_s, every_s)):
+                        await future
             finally:
                 self._watchers[job].discard(future)
                 if not self._watchers[job]:
@@ -107,7 +109,8 @@ class Spell:
         future: asyncio.Future[Handoff] = asyncio.get_running_loop().create_future()
         self._handoff_watchers[future] = wanted
         try:
-            return await asyncio.wait_for(future, wait_s)
+            async with asyncio.timeout(wait_s):
+                return await future
         except TimeoutError:
             return None
         finally:

@@ -1,0 +1,46 @@
+"""Code bundles that no job owns yet. Each is recorded before it is stored, so one that is abandoned can be deleted.
+
+Every attempt has a key of its own in the checkpoint store, so a late deletion can never hit the bundle of a retry.
+"""
+
+from itertools import islice
+
+from ebbtide.control.core.outbox import Discard, Outbox
+from ebbtide.control.core.records import UploadRecord, code_key
+
+ABANDONED_S = 3600.0
+_AT_ONCE = 4
+
+
+class Uploads:
+    def __init__(self, outbox: Outbox, records: dict[str, UploadRecord]) -> None:
+        self._outbox = outbox
+        self._open = dict(sorted(records.items(), key=lambda item: item[1].at))
+        self._discarding: dict[str, UploadRecord] = {}
+
+    def begin(self, now: float, job: str) -> str:
+        """Returns the upload's name. Store the bundle under `code_key(job, name)` only once this is committed."""
+        name = f"{self._outbox.leader}-{self._outbox.serial()}"
+        self._open[name] = UploadRecord(job, now)
+        self._outbox.write_last(f"uploads/{name}", self._open[name])
+        return name
+
+    def claim(self, name: str) -> bool:
+        """Call it together with adding the job. False if the upload took so long that it was given up."""
+        record = self._open.pop(name, None)
+        if record:
+            self._outbox.write(record.job, f"uploads/{name}", None)
+        return record is not None
+
+    def tick(self, now: float) -> None:
+        for name, record in list(islice(self._open.items(), _AT_ONCE - len(self._discarding))):
+            if now - record.at >= ABANDONED_S:
+                self._discarding[name] = self._open.pop(name)
+                self._outbox.batch.chores.append(Discard(record.job, name, code_key(record.job, name)))
+
+    def done(self, now: float, chore: Discard, error: str | None) -> None:
+        del self._discarding[chore.upload]
+        if error is None:
+            self._outbox.write_last(f"uploads/{chore.upload}", None)
+        else:
+            self._open[chore.upload] = UploadRecord(chore.job, now)

@@ -1,0 +1,109 @@
+"""What keeps the controller's work bounded, and what it must not lose by that."""
+
+import asyncio
+import socket
+from collections import Counter
+
+import msgspec
+import pytest
+
+from ebbtide.control.core import controller, records, uploads
+from ebbtide.control.core.commands import BusyError, job_id
+from ebbtide.control.core.outbox import Discard
+from ebbtide.control.shell.switchboard import _Line
+from ebbtide.net.acceptor import Acceptor
+from ebbtide.net.sockets import listen
+from ebbtide.protocol.control import SeatOrder
+from ebbtide.protocol.jobs import JobSpec, Limits
+from tests.control.standins import StandInAgent
+from tests.control.world import World
+
+SPEC = JobSpec("job", "job.py:Job", {}, 64, Limits(4, 1, 16), "fixed")
+
+
+def test_grants_that_do_not_fit_one_pass_follow_in_the_next(world: World, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(controller, "_SEATS_A_PASS", 1)
+    monkeypatch.setattr(controller, "_SEATS_A_JOB", 0)
+    jobs = [world.submit() for _ in range(5)]
+    world.until(lambda: world.noted("assignment"))
+    assert len(world.noted("assignment")) == 1
+    world.until(lambda: all(world.status(job).state == "running" for job in jobs), within_s=3)
+    assert [facts["job"] for facts in world.noted("assignment")] == jobs
+
+
+def test_no_recovery_waits_for_a_later_pass(world: World, monkeypatch: pytest.MonkeyPatch) -> None:
+    jobs = [world.start(1) for _ in range(3)]
+    monkeypatch.setattr(controller, "_SEATS_A_PASS", 1)
+    monkeypatch.setattr(controller, "_SEATS_A_JOB", 0)
+    for job in jobs:
+        world.kill_seat(job, *world.seats(job, "coordinator"))
+    world.until(lambda: world.noted("term"))
+    assert [facts["term"] for facts in world.noted("assignment")] == [1, 1, 1, 2, 2, 2]
+
+
+def test_jobs_do_not_all_save_their_series_at_once_after_a_takeover(world: World) -> None:
+    jobs = [world.submit(1) for _ in range(20)]
+    world.until(lambda: all(world.status(job).state == "running" for job in jobs))
+    world.take_over()
+    saved_in: Counter[int] = Counter()
+    for second in range(63):
+        before = dict(world.store)
+        world.run(1)
+        saved_in[second] = sum(world.store.get(f"series/{job}") != before.get(f"series/{job}") for job in jobs)
+    assert saved_in.total() >= len(jobs) and max(saved_in.values()) <= 4
+
+
+def test_a_report_reads_the_same_whether_or_not_its_seats_have_changed() -> None:
+    agent, line = StandInAgent("m", "t", 4), _Line(None, 0.0)  # type: ignore[arg-type]
+    for seats in ([], [1], [1], [1, 2], [1], [1]):
+        agent.seats = {("j", n): SeatOrder("j", 1, n, "worker") for n in seats}
+        report = agent.report()
+        assert msgspec.structs.astuple(line.read(msgspec.msgpack.encode(report))) == msgspec.structs.astuple(report)
+
+
+async def test_waiting_callers_are_accepted_many_a_turn() -> None:
+    listener, accepted = listen("127.0.0.1"), list[asyncio.BaseTransport]()
+
+    class Greeter(asyncio.Protocol):
+        def connection_made(self, transport: asyncio.BaseTransport) -> None:
+            accepted.append(transport)
+            transport.close()
+
+    callers = [socket.create_connection(listener.getsockname()) for _ in range(200)]
+    acceptor = Acceptor(listener, Greeter)
+    for _ in range(20):
+        await asyncio.sleep(0)
+    acceptor.close()
+    for caller in callers:
+        caller.close()
+    assert len(accepted) == 200
+
+
+def test_only_an_abandoned_bundle_is_deleted_even_after_a_takeover(
+    world: World, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(uploads, "ABANDONED_S", 10.0)
+    job = job_id("key")
+    abandoned = world.core.uploads.begin(world.now, job)
+    world.flush()
+    world.take_over()
+    retry = world.core.uploads.begin(world.now, job)
+    world.flush()
+    world.commands.submit(world.now, "key", SPEC, "sum", retry)
+    world.flush()
+    world.take_over()
+    world.chores_fail = True
+    world.run(15)
+    world.chores_fail = False
+    world.run(30)
+    assert world.chores == [Discard(job, abandoned, records.code_key(job, abandoned))] * 2
+    assert not [key for key in world.store if key.startswith("uploads/")]
+
+
+def test_a_bundle_that_was_given_up_makes_no_job(world: World, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(uploads, "ABANDONED_S", 1.0)
+    upload = world.core.uploads.begin(world.now, job_id("key"))
+    world.run(2)
+    with pytest.raises(BusyError, match="given up"):
+        world.commands.submit(world.now, "key", SPEC, "sum", upload)
+    assert not world.core.jobs

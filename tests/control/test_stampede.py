@@ -1,0 +1,13 @@
+"""`benchmarks/stampede.py` at a small size: real controllers, etcd and cloud, with stand-ins for the machines."""
+
+from pathlib import Path
+
+from benchmarks.stampede import Scene, run
+
+
+def test_a_stampede_outlasts_its_controller(tmp_path: Path) -> None:
+    """More is asked for than the pool may hold, a launch's reply is lost, and the leader is killed meanwhile."""
+    figures = run(Scene(jobs=12, speed=10), tmp_path)
+    assert figures["broken"] == []
+    assert "queued" in figures["at_the_kill"]
+    assert figures["before_any_job_ended"]["queued"] == 2
