@@ -38,8 +38,9 @@ class Integrate(Job):
         w = float(self.frequency * self.swing ** (np.sin(np.pi * block.iteration / self.period) ** 2))
         rates = np.array(self.sweep.share(block))
         integrals = np.zeros_like(rates)
+        waves = int(w / (2 * np.pi)) + 1  # over a panel of several waves, the halves can agree with it by chance
         for case, rate in enumerate(rates):
-            integrals[case], evaluations = integrate(partial(damped_wave, rate, w), self.tolerance)
+            integrals[case], evaluations = integrate(partial(damped_wave, rate, w), self.tolerance, waves)
             state["evaluations"] += evaluations
         exact = ((np.exp(1j * w - rates) - 1) / (1j * w - rates)).real
         state["error"] = max(state["error"], float(np.abs(integrals - exact).max()))
@@ -59,14 +60,14 @@ def damped_wave(rate: float, frequency: float, x: Any) -> Any:
     return np.exp(-rate * x) * np.cos(frequency * x)
 
 
-def integrate(function: Callable[[Any], Any], tolerance: float) -> tuple[float, int]:
+def integrate(function: Callable[[Any], Any], tolerance: float, panels: int) -> tuple[float, int]:
     """Halve each panel of [0, 1] until its halves agree with it. Return the integral and the evaluations made."""
 
     def gauss(starts: Any, width: float) -> Any:
         return (function(starts[:, None] + width / 2 * (NODES + 1)) * WEIGHTS).sum(axis=1) * (width / 2)
 
-    starts, width = np.zeros(1), 1.0
-    whole, total, evaluations = gauss(starts, width), 0.0, len(NODES)
+    starts, width = np.arange(panels) / panels, 1 / panels
+    whole, total, evaluations = gauss(starts, width), 0.0, panels * len(NODES)
     for _ in range(MAX_HALVINGS):
         width /= 2
         starts = np.stack([starts, starts + width])
