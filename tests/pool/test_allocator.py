@@ -314,7 +314,7 @@ def storm(seed: int) -> None:
             case 3 if job:
                 del pool.jobs[job.name]
             case 4 | 5 | 6 | 7 | 8 | 9 if job and job.size:
-                job.wants = draw.randint(4, 35)
+                job.wants, job.extra["thrifty"] = draw.randint(4, 35), second % 2 == 0
             case 10 if machine:
                 pool.kill(machine)
             case 11 if machine:
@@ -336,8 +336,8 @@ def storm(seed: int) -> None:
     for job in pool.jobs.values():
         job.extra["avoid"] = []
     pool.run(600)
-    assert all(job.size == job.wants for job in pool.jobs.values())
-    assert len(pool.cloud.running) == math.ceil(sum(job.size for job in pool.jobs.values()) / SLOTS)
+    assert all(job.size == job.wants or cause(pool, job) is Cause.NO_SAVING for job in pool.jobs.values())
+    assert len(pool.cloud.running) == math.ceil(sum(job.wants for job in pool.jobs.values()) / SLOTS)
     grants = sum(len(job.grants) for job in pool.jobs.values())
     pool.run(130)
     assert sum(len(job.grants) for job in pool.jobs.values()) == grants
@@ -380,3 +380,19 @@ def test_a_resize_brings_stragglers_home() -> None:
     pool.run(3)
     assert list(job.members.values()) == [8]
     assert len(job.grants) == 2
+
+
+def test_a_thrifty_shrink_waits_until_it_frees_a_machine_or_serves_a_job() -> None:
+    pool = Pool()
+    job = pool.start("a", 3 * SLOTS, thrifty=True)
+    job.wants = 2 * SLOTS + 1
+    pool.run(200)
+    assert (job.size, cause(pool, job)) == (3 * SLOTS, Cause.NO_SAVING)
+    job.wants = SLOTS + 4
+    assert pool.until(lambda: len(pool.cloud.running) == 2) <= 65
+    other = pool.start("b", 4)
+    job.wants = SLOTS
+    pool.run(100)
+    other.wants = SLOTS
+    assert pool.until(lambda: other.size == SLOTS) <= 6
+    assert len(pool.books.machines) == 3

@@ -166,9 +166,17 @@ class _Pass:
             self._grant(demand, workers[demand.job], f"recovers on {size} of the {demand.size} workers that it wants")
 
     def _serve(self, new: list[Demand], running: list[Demand]) -> None:
+        needs = sum(d.size for d in new) + sum(max(0, d.size - self.size[d.job]) for d in running)
+        ample = needs + self.plan.spare_slots <= self.free.total - self.gathered and self.closed.isdisjoint(self.used)
         for demand in running:
-            if self.allowed[demand.job] < self.size[demand.job] or self._stranded(demand):
-                self._reshape(demand, min(self.allowed[demand.job], self.size[demand.job]))
+            size, allowed = self.size[demand.job], self.allowed[demand.job]
+            if allowed < size and demand.thrifty and ample:
+                reason = (
+                    f"it keeps {size} workers and gains slack: giving up {size - allowed} would free no machine yet"
+                )
+                self.plan.waits.append(Wait(demand.job, Cause.NO_SAVING, demand.size, reason))
+            elif allowed < size or self._stranded(demand):
+                self._reshape(demand, min(allowed, size))
 
         promised = sum(d.limits.workers for d in self.jobs if d.size)
         starts_first = not self.short or promised <= self.supply + self.coming

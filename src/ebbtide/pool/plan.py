@@ -36,6 +36,7 @@ class Demand(Struct):
     busy: bool = False  # an assignment is in flight, or the job is starting or ending: it gets no grant
     exact: bool = False  # a person asked for `size`: it is granted whole or not at all
     anchored: bool = False  # its policy moves nothing, so it leaves a machine only if that is draining
+    thrifty: bool = False  # it shrinks only to save money, so not before that would
     slack_s: float = 0.0
     reason: str = ""  # why it wants `size`
     avoid: Sequence[str] = ()  # machines that it has found slow
@@ -61,6 +62,7 @@ class Cause(StrEnum):
 
     BOOTING = "booting"  # machines are on their way
     ADMISSION = "admission"  # the fixed sizes of older jobs fill the quota
+    NO_SAVING = "no-saving"  # its shrink would free no machine, and nobody needs the slots
     QUOTA = "quota"  # refused: the quota is used up
     CAPACITY = "capacity"  # refused: the cloud has no more machines
     BOOT_FAILURES = "boot-failures"  # refused: launches are held back because machines do not come up
@@ -75,7 +77,7 @@ class Wait(Struct, frozen=True):
 
     @property
     def refused(self) -> bool:
-        return self.cause not in (Cause.BOOTING, Cause.ADMISSION)
+        return self.cause not in (Cause.BOOTING, Cause.ADMISSION, Cause.NO_SAVING)
 
 
 class Plan(Struct):
