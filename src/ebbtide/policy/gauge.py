@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from ebbtide.policy.balance import Balancer
 from ebbtide.policy.books import Average, Books
+from ebbtide.policy.homing import Homing
 from ebbtide.policy.layout import Layout
 from ebbtide.policy.load import Load
 from ebbtide.policy.partition import first_blocks
@@ -27,7 +28,8 @@ WINDOW = 8  # samples between two lessons, unless something happens
 FIRST_WINDOW = 3
 MOST_DISTURBED = 3  # samples in a row; after that, disturbed is how this job runs
 STALL = 3.0  # times the usual share of the slowest fixed-size worker
-STEADY = 0.1  # serial time that varies less than this can vouch for a machine
+STEADY = 0.1  # serial time that varies less than this can vouch for a machine,
+SUBSTANTIAL = 0.01  # if it is this much of an iteration: a few microseconds after a reduction say nothing
 TINY_S = 1e-9
 
 
@@ -38,6 +40,8 @@ class Gauge:
         self._blocks = blocks
         self._balancer = Balancer(self._books.weights, self._books.machines)
         self._forecast = Forecast()
+        self._homing = Homing()
+        self._at_home = False  # the map is that of the fixed-size run
         self._phases = Phases()
         self._bytes = np.zeros(blocks)
         self._state_bytes = 0
@@ -74,6 +78,7 @@ class Gauge:
         if before is None or before.size != self._layout.size:
             self._settled, self._share = 0, Average(24)
             self._books.overhead_s.loosen()
+            self._homing.forget()
         self._books.machines.keep([*self._layout.names, *(self._before.names if self._before else ())])
         self._look, self._part = False, None
         self._recalibrate()
@@ -99,9 +104,14 @@ class Gauge:
 
     def rebalance(self) -> NDArray[np.int32] | None:
         """A new map for the same workers, if it would repay the move."""
-        if not self._look or self.even or self._layout is None:
+        books, layout = self._books, self._layout
+        if self.even or layout is None:
             return None
-        self._look, books, layout = False, self._books, self._layout
+        if self._homing.gives_up(books.samples):
+            return self._balancer.plan(layout, layout.machines, even=True)
+        if not self._look or (self._at_home and self._speeds is None and self._homing.stays(books.samples)):
+            return None
+        self._look = False
         better = self._balancer.improve(layout, self._best_share)
         if better is None:
             return None
@@ -140,6 +150,7 @@ class Gauge:
         # Communication grows with size, so what it costs now bounds what it could cost at fixed size.
         at_most_s = books.overhead_s.mean * max(self._fixed / layout.size, 1.0)
         self._credit_s = books.shadow.credit_s(fixed_s + seen.serial_s, at_most_s, self._limits.stretch)
+        fixed_s *= books.shadow.overlap
         books.shadow.add(layout.size, fixed_s, seen.serial_s + self._credit_s, self._crowded, self._crowding_error)
 
     def load(self) -> Load:
@@ -199,7 +210,7 @@ class Gauge:
         elif len(layout.names) > 1:
             if before or self._speeds is not None or self._share.surprised_by(seen.busiest_s / seen.work_s):
                 changed = books.machines.compare(seen.times, 1, weights, layout.hosts, layout.names)
-        elif books.serial_s.surprised_by(seen.serial_s) and books.serial_s.spread < STEADY * books.serial_s.mean:
+        elif books.serial_s.surprised_by(seen.serial_s) and self._serial_can_vouch():
             usual_work_s, usual_serial_s = map(statistics.median, zip(*books.recent, strict=True))
             ratios = (seen.serial_s + TINY_S) / (usual_serial_s + TINY_S), seen.work_s / self._crowded / usual_work_s
             changed = books.machines.compare_serial(layout.names[0], *ratios)
@@ -216,6 +227,10 @@ class Gauge:
             return False
         books.stalled.add(block)
         return True
+
+    def _serial_can_vouch(self) -> bool:
+        serial_s = self._books.serial_s
+        return serial_s.spread < STEADY * serial_s.mean and serial_s.mean > SUBSTANTIAL * self._books.iteration_s.mean
 
     def _sample(self, layout: Layout, seen: Sample) -> None:
         books = self._books
@@ -235,7 +250,10 @@ class Gauge:
         books.overhead_s.add(min(overhead_s, usual_s) if books.overhead_s.count else overhead_s)
         self._last_overhead_s = overhead_s
         if layout.size == self._fixed:
-            books.shadow.measure_overhead(overhead_s)
+            books.shadow.measure_overhead(overhead_s, self._at_home)
+            books.shadow.measure_overlap(seen.wall_s, seen.busiest_s + seen.alone_s)
+            if not self._at_home and self._speeds is None:
+                self._homing.compare(seen.wall_s, books.shadow.at_home_s(seen.fixed_s + seen.serial_s))
         if books.crowding.learn(layout.size, self._fixed, seen.work_s):
             self._recalibrate()
         books.iteration_s.add(seen.wall_s)
@@ -278,6 +296,7 @@ class Gauge:
         if books.weights.seen:
             self._forecast.update(books.weights, books.crowding, self._limits)
         if layout is not None:
+            self._at_home = np.array_equal(np.flatnonzero(np.diff(layout.owners)) + 1, self._first_blocks[1:])
             slowness = books.machines.factors(layout.names)
             self._speeds = (1 / slowness).astype(np.float32)[layout.hosts] if slowness.max() > 1 else None
             self._crowded = books.crowding.factor(layout.size, self._fixed)

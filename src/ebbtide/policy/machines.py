@@ -105,6 +105,6 @@ def _shift(surprises: Floats, standard: Floats, samples: int, weights: Weights) 
     noise = math.hypot(weights.noise / math.sqrt(samples), weights.error)
     chance = SHIFT_SIGMAS * 1.25 * noise * math.sqrt(1 / len(surprises) + 1 / len(standard))
     # Blocks are placed by their estimated weights, so the errors of those that travel together do not cancel.
-    clear = abs(shift) > max(LEAST_SHIFT, chance + 2 * weights.error)
-    alike = high - low < 2.5 * noise + abs(shift) / 4
+    clear = abs(shift) > max(LEAST_SHIFT, chance + 2 * (weights.error + weights.drift))
+    alike = high - low < 2.5 * math.hypot(noise, weights.drift) + abs(shift) / 4
     return float(shift) if clear and alike else 0.0

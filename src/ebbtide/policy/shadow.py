@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass, field
+from statistics import median_low
 
 from ebbtide.policy.crowding import Crowding
 
@@ -10,6 +11,7 @@ NOISE_SIGMAS = 3.0
 CROWDING_SIGMAS = 1.5
 INDEPENDENT_SAMPLES = 1000  # timing noise is never quite independent, so it stops averaging out
 OVERHEAD_SAMPLES = 15
+OVERLAP_SAMPLES = 100
 FREE_PART = 0.6  # of the allowed stretch: communication up to this is not allowed for
 
 
@@ -23,7 +25,10 @@ class Shadow:
     iterations: int = 0
     squares: float = 0.0  # of the iterations' times, for the error of their sum
     fixed_overheads_s: list[float] = field(default_factory=list)
+    home_overheads_s: list[float] = field(default_factory=list)  # those of them under the fixed-size run's own map
     fixed_overhead_s: float = 0.0
+    waited_s: float = 0.0  # fading sums at fixed size: of wall time, and of the slowest workers' time
+    slowest_s: float = 0.0
 
     @property
     def total_s(self) -> float:
@@ -47,10 +52,25 @@ class Shadow:
         luck_s = noise * max(math.sqrt(self.squares), self.corrected_s / math.sqrt(INDEPENDENT_SAMPLES))
         return LEAST_DOUBT * self.total_s + NOISE_SIGMAS * luck_s + CROWDING_SIGMAS * self.crowding_error_s
 
-    def measure_overhead(self, overhead_s: float) -> None:
-        """Takes one undisturbed iteration at fixed size."""
+    def measure_overhead(self, overhead_s: float, at_home: bool) -> None:
+        """Takes one undisturbed iteration at fixed size. What another map adds to communication is not allowed for."""
         self.fixed_overheads_s = [*self.fixed_overheads_s[1 - OVERHEAD_SAMPLES :], overhead_s]
-        self.fixed_overhead_s = sorted(self.fixed_overheads_s)[(len(self.fixed_overheads_s) - 1) // 2]
+        if at_home:
+            self.home_overheads_s = [*self.home_overheads_s[1 - OVERHEAD_SAMPLES :], overhead_s]
+        self.fixed_overhead_s = min(map(median_low, filter(None, (self.fixed_overheads_s, self.home_overheads_s))))
+
+    def measure_overlap(self, wall_s: float, slowest_s: float) -> None:
+        self.waited_s += wall_s - self.waited_s / OVERLAP_SAMPLES
+        self.slowest_s += slowest_s - self.slowest_s / OVERLAP_SAMPLES
+
+    @property
+    def overlap(self) -> float:
+        """Below 1 for a job with no collective: its workers run ahead, so not every slowest one is waited for."""
+        return self.waited_s / self.slowest_s if self.waited_s < self.slowest_s else 1.0
+
+    def at_home_s(self, compute_s: float) -> float:
+        """An iteration's time under the fixed-size run's map, with all of its communication."""
+        return compute_s * self.overlap + self.fixed_overhead_s
 
     def credit_s(self, compute_s: float, at_most_s: float, stretch: float) -> float:
         """How much communication to allow for in an iteration.

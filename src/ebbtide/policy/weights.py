@@ -12,6 +12,8 @@ MEMORY = 48  # iterations over which a steady block is averaged
 JUMP_SIGMAS = 3.2  # two iterations running this far out, and the block has changed
 SAME_SIGMAS = 3.5  # a block this close to the typical one, in standard errors, is taken for typical
 LEAST_NOISE = 0.02
+DRIFT_SPELL = 16  # iterations: about how long a core stays fast or slow
+DRIFT_STEP = 0.06  # one lesson, in which most blocks may really have changed, shows no more than this of new drift
 LEAST_WEIGHT = 0.01  # of the mean block's: handling a block is never free
 
 
@@ -23,6 +25,12 @@ class Weights:
     samples: Floats  # how many iterations each mean rests on
     noise: float = 0.0  # relative standard deviation of one block in one iteration
     seen: int = 0
+    unexplained: float = 0.0  # the variance of the means' misses, less what `noise` accounts for
+
+    @property
+    def drift(self) -> float:
+        """Noise that lasts: a real core runs fast or slow for many iterations, and all of its blocks with it."""
+        return math.sqrt(max(self.unexplained, 0.0))
 
     @property
     def error(self) -> float:
@@ -44,7 +52,8 @@ class Weights:
             self.mean, self.samples = np.median(parts, axis=0), np.full(blocks, count / 1.6)
             return
 
-        reach = math.exp(JUMP_SIGMAS * max(self.noise, LEAST_NOISE))
+        self._learn_drift(parts)
+        reach = math.exp(JUMP_SIGMAS * max(math.hypot(self.noise, self.drift), LEAST_NOISE))
         ceiling, floor = self.mean * reach, self.mean / reach
         jumped = np.flatnonzero((low > ceiling) | (high < floor))
         np.minimum(parts, ceiling, out=parts)  # one hiccup of the machine says nothing about the block
@@ -55,10 +64,20 @@ class Weights:
             self.mean[jumped] = (high[jumped] + low[jumped]) / 2
             self.samples[jumped] = 2
 
+    def _learn_drift(self, parts: Floats) -> None:
+        """From the middle half of the blocks, since work that moves about touches few at a time."""
+        misses = np.sort(np.log(parts.sum(axis=0) / self.mean))
+        quarter = len(misses) // 4
+        spread = float(misses[-1 - quarter] - misses[quarter]) / 1.35
+        explained = 1.3 * (self.noise**2 / len(parts) + self.error**2)
+        beyond = min(spread**2 - explained, (2 * self.drift + DRIFT_STEP) ** 2)
+        self.unexplained += (beyond - self.unexplained) * max(len(parts) / self.seen, 0.05)
+
     def settled(self) -> Floats:
         """The weights, with every difference that noise could explain taken out, so that nothing chases it."""
         middle = len(self.mean) // 2
         typical = np.partition(self.mean, middle)[middle]
-        same = np.abs(np.log(self.mean / typical)) * np.sqrt(self.samples) <= SAME_SIGMAS * self.noise
+        variances = (self.noise**2 + self.drift**2 * np.minimum(self.samples, DRIFT_SPELL)) / self.samples
+        same = np.abs(np.log(self.mean / typical)) <= SAME_SIGMAS * np.sqrt(variances)
         weights = np.where(same, self.mean[same].mean(), self.mean)
         return weights * (len(weights) / float(weights.sum()))
