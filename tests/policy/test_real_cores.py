@@ -1,0 +1,60 @@
+"""What real solvers on real cores did to the gauge, played back with made-up timings."""
+
+import numpy as np
+import pytest
+
+from ebbtide.policy.partition import even_layout
+from ebbtide.protocol.jobs import Limits
+from tests.policy.rig import Solver
+
+
+def solver_on(workers, **settings):
+    limits = Limits(workers, 1, workers)
+    return Solver(blocks=12 * workers, limits=limits, work_s=lambda _: 5.0 * workers, noise=0.03, **settings)
+
+
+def at_home(solver):
+    return np.array_equal(np.diff(solver.owners) != 0, np.diff(even_layout(solver.blocks, solver.size)) != 0)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_cores_that_stay_slow_for_a_while_are_neither_chased_nor_blamed_on_a_machine(seed):
+    solver, random = solver_on(24, serial_s=0.0, overhead_s=lambda _: 0.0, seed=seed), np.random.default_rng(seed)
+    moods, fixed_s = random.standard_normal(24), 0.0
+    for _ in range(600):
+        moods = 0.8 * moods + 0.6 * random.standard_normal(24)
+        slowness = np.exp(0.15 * moods)
+        fixed_s += 5.0 * slowness.max()
+        solver.step(spoil=lambda timings, by=slowness: np.multiply(timings, by[solver.owners], out=timings))
+    assert solver.rebalances <= 15
+    assert solver.gauge.load().shadow_s == pytest.approx(fixed_s, rel=0.04)
+
+
+def test_communication_that_a_rebalance_adds_is_not_slack():
+    solver = solver_on(8, shape=lambda _: np.where(np.arange(96) < 12, 4.0, 1.0))
+    solver.overhead_s = lambda _: 2.0 if at_home(solver) else 4.0
+    load = solver.run(100)
+    assert not at_home(solver), "it gains more than the communication costs"
+    assert load.shadow_s == pytest.approx(solver.fixed_s + 2.0 * 100, rel=0.01)
+
+
+def test_a_job_that_rebalancing_slows_goes_back_to_the_fixed_size_map_for_longer_each_time():
+    solver = solver_on(8, shape=lambda _: np.where(np.arange(96) < 12, 1.4, 1.0))
+    solver.overhead_s = lambda _: 0.0 if at_home(solver) else 3.0
+    solver.run(800)
+    assert 2 <= solver.rebalances <= 10
+    assert solver.now < 1.05 * solver.fixed_s
+
+
+def test_a_moment_s_work_after_a_reduction_does_not_vouch_for_a_machine():
+    solver = solver_on(8, serial_s=0.001)
+    solver.run(40)
+    solver.serial_s, solver.work_s = 0.002, lambda _: 80.0
+    load = solver.run(40)
+    assert load.slow_machines == []
+    assert load.shadow_s == pytest.approx(solver.fixed_s, rel=0.01)
+
+
+def test_workers_that_run_ahead_of_the_slowest_do_not_make_slack():
+    solver = solver_on(8, overhead_s=lambda _: -0.4)
+    assert solver.run(100).shadow_s == pytest.approx(solver.now, rel=0.01)
