@@ -20,6 +20,7 @@ def test_it_shrinks_in_a_lull_and_says_why():
     assert job.solver.worst_stretch <= 1.10
     _, first = job.wishes[0]
     assert first.load < first.lower
+    assert first.thrifty
     assert f"{first.size} workers keep pace" in first.reason
 
 
@@ -120,6 +121,7 @@ def test_it_undoes_growth_that_did_not_help():
     job.run(300)
     assert max(job.sizes()) > 32 == job.asked
     assert "growth did not help" in job.wishes[-1][1].reason
+    assert not job.wishes[-1][1].thrifty
 
 
 def test_no_size_is_chosen_whose_state_would_not_fit():

@@ -138,7 +138,10 @@ class Adaptive:
         size = max(situation.clamp(size), smallest_size(load, situation))
         upper, lower = (min(max(threshold, 0.0), HIGHEST_SHOWN) for threshold in (upper, min(lower, upper)))
         reason = f"load {now:.2f}, thresholds {lower:.2f} and {upper:.2f}, slack {slack_s:.0f} s: {verdict}"
-        return Wish(size, reason, now, upper, lower, slack_s, load.slow_machines, _steps(sizes, situation.size, size))
+        have, steps = sizes.index(situation.size), _steps(sizes, situation.size, size)
+        slower = size < situation.size and loads[sizes.index(size)] >= loads[have]
+        thrifty = bool(slower and sizes.allowed[have]) and not self._trial.holds(situation.elapsed_s)
+        return Wish(size, reason, now, upper, lower, slack_s, load.slow_machines, steps, thrifty=thrifty)
 
     def _reprice(self, situation: Situation, sizes: Sizes, work_s: float, slack_s: float) -> None:
         at, for_work_s = self._priced

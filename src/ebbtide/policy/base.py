@@ -37,6 +37,8 @@ class Wish(Struct, frozen=True):
     steps: list[int] = []
     # Workers beyond `size` that the job could not wait a boot for, should its load turn: a call for warm spares.
     standby: int = 0
+    # A shrink that only saves money: the job loses nothing by keeping its workers while nobody needs their slots.
+    thrifty: bool = False
 
 
 class Policy(Protocol):
