@@ -31,7 +31,8 @@ def demand_of(
         demand.size, demand.exact, demand.reason = size, True, "the size that was asked for"
     elif wish is not None:
         demand.size = min(max(wish.size, limits.min_workers), limits.max_workers)
-        demand.reason, demand.sizes, demand.standby = wish.reason, wish.steps, wish.standby
+        demand.reason, demand.sizes = wish.reason, wish.steps
+        demand.standby, demand.thrifty = wish.standby, wish.thrifty
     elif stage is Stage.RUNNING and members:
         # Nothing is known of its load yet, as after a change of controller, so it stays as it is.
         demand.size = min(max(sum(members.values()), limits.min_workers), limits.max_workers)
