@@ -260,7 +260,7 @@ class Engine:
         """Take in a letter of the current iteration."""
         if self.finished:
             raise self._unreceived(source, destination)
-        self._board.fibers[destination].post(source, payload)
+        self._board.fibers[destination].post(source, loads(payload))
 
     def take_contribution(self) -> Contribution | None:
         """This worker's part in a collective: given once, when every owned block waits in it."""

@@ -12,7 +12,7 @@ from greenlet import getcurrent, greenlet
 from ebbtide.job import collectives
 from ebbtide.job.api import Block, JobError, Op
 from ebbtide.job.collectives import ALLGATHER, BROADCAST, GATHER, REDUCTIONS, Verdict
-from ebbtide.job.values import dumps, loads
+from ebbtide.job.values import as_received, dumps
 
 LARGE_BYTES = 16 << 10
 
@@ -55,14 +55,14 @@ class Fiber(Block):
         self.greenlet = greenlet(lambda: serve(self))
         self.slot = 0  # its place among the owned blocks
         self.calls = 0
-        self.mail: defaultdict[int, deque[bytes]] = defaultdict(deque)
+        self.mail: defaultdict[int, deque[Any]] = defaultdict(deque)
         self.unread = 0
         self.missing: set[int] = set()  # the sources that its exchange still waits for
         self.sent: set[int] = set()
         self.offer: tuple[str, int] | None = None  # the collective that it waits in: call and root
 
-    def post(self, source: int, payload: bytes) -> None:
-        self.mail[source].append(payload)
+    def post(self, source: int, value: Any) -> None:
+        self.mail[source].append(value)
         self.unread += 1
         missing = self.missing
         if source in missing:
@@ -87,11 +87,11 @@ class Fiber(Block):
         for partner, value in outgoing.items():
             if type(partner) is not int or not 0 <= partner < count:
                 partner = self._peer(partner)
-            if value is not encoded or not payload:  # one value for several partners is encoded once
-                payload, encoded = dumps(value, "message"), value
             if partner in fibers:
-                fibers[partner].post(index, payload)
+                fibers[partner].post(index, as_received(value, "message"))
             else:
+                if value is not encoded or not payload:  # one value for several partners is encoded once
+                    payload, encoded = dumps(value, "message"), value
                 board.letters.append((index, partner, payload))
                 if len(payload) > LARGE_BYTES:
                     board.urgent = True
@@ -105,7 +105,7 @@ class Fiber(Block):
             heappush(board.ready, (self.calls, self.slot))
         board.hub.switch()
         self.unread -= len(wanted)
-        return {source: loads(mail[source].popleft()) for source in wanted}
+        return {source: mail[source].popleft() for source in wanted}
 
     def _collective(self, call: str, root: int, value: Any) -> Any:
         if getcurrent() is not self.greenlet:

@@ -303,6 +303,20 @@ def loads(buffer: Buffer) -> Any:
     return _build(_decode(tree), buffer, start)
 
 
+def as_received(value: Any, name: str = "value") -> Any:
+    """What `loads(dumps(value))` gives, with fewer copies for the usual messages."""
+    kind = type(value)
+    if kind is float or (kind is bytes and len(value) < _PLAIN_BYTES):
+        return value
+    if kind is np.ndarray and (value.ndim == 1 or not value.flags.fnc):
+        head = _plain_array_head(value.dtype, value.shape)
+        if head is not None:
+            copy = np.empty(value.shape, value.dtype.str)
+            copy[...] = value
+            return copy
+    return loads(dumps(value, name))
+
+
 def checksum(parts: Iterable[Buffer]) -> str:
     hasher = xxhash.xxh3_128()
     for part in parts:

@@ -1,12 +1,13 @@
-"""A worker's place in the tree along which collectives climb to the coordinator, and their verdicts come back."""
+"""Collectives reach the coordinator through one worker on each machine, and their verdicts return the same way."""
 
-import os
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import groupby
 
 from ebbtide.job import collectives
 from ebbtide.job.collectives import REDUCTIONS, Contribution, Tree, Verdict
 from ebbtide.protocol.peer import Epoch
+
+BRANCH_SEATS = 16  # a relay and those below it, all on one machine
 
 
 def spread(verdict: Verdict, seats: Sequence[int], epoch: Epoch) -> Iterator[tuple[Sequence[int], Verdict]]:
@@ -60,14 +61,8 @@ def deed(contribution: Contribution) -> str:
 
 def choose_relays(machines: Mapping[int, str]) -> dict[int, int]:
     """For each of these seats that does not speak to the coordinator itself, the seat through which it speaks."""
-    shape, _, width = os.environ.get("EBBTIDE_COLLECTIVES", "machine:16").partition(":")
     relays: dict[int, int] = {}
-    level = sorted(machines, key=lambda seat: (machines[seat], seat))
-    if shape == "machine":
-        for _, group in groupby(level, machines.__getitem__):
-            seats = list(group)
-            relays |= {seat: seats[at - at % int(width)] for at, seat in enumerate(seats) if at % int(width)}
-    while shape == "tree" and len(level) > int(width):
-        relays |= {seat: level[at - at % int(width)] for at, seat in enumerate(level) if at % int(width)}
-        level = level[:: int(width)]
+    for _, group in groupby(sorted(machines, key=lambda seat: (machines[seat], seat)), machines.__getitem__):
+        seats = list(group)  # the oldest leads, so that growth seldom changes who does
+        relays |= {seat: seats[at - at % BRANCH_SEATS] for at, seat in enumerate(seats) if at % BRANCH_SEATS}
     return relays

@@ -112,7 +112,7 @@ class Coordinator:
                 return
             case peer.Cleared():
                 self._out.append(Note("cleared", {"iteration": message.iteration, "seat": sender}))
-                self.steering.cleared(sender, message)
+                self.steering.cleared(sender, message, self._meter)
             case peer.Part():
                 self._out.append(Note("part", {"iteration": message.iteration, "seat": sender}))
                 if draft := self.saving.add(sender, message):

@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from ebbtide.policy.gauge import Gauge
 from ebbtide.protocol.jobs import JobSpec
@@ -17,11 +18,19 @@ class Meter:
         self.gauge = Gauge(spec.blocks, spec.limits, snapshot)
         self.partners: dict[int, Sequence[int]] = {}
         self.sizes = np.zeros(spec.blocks, np.int64)
-        self.costs = np.ones(spec.blocks, np.float32)  # each block's, in the last iteration
         self.iteration_s = 0.0
         self._speed = speed
+        self._timings = np.ones((1, spec.blocks), np.float32)
         self._overhead_s: float | None = None
         self._placed: Layout | None = None
+
+    @property
+    def costs(self) -> NDArray[np.float32]:
+        """Each block's time in the last iteration, less the phases that one block had to itself: they hide no move."""
+        timings = self._timings
+        shared = 2 * timings.max(axis=1) <= timings.sum(axis=1)
+        costs: NDArray[np.float32] = (timings[shared] if shared.any() else timings).sum(axis=0)
+        return costs
 
     def describe(self, done: Done) -> None:
         if done.partners is not None and done.sizes is not None:
@@ -37,7 +46,7 @@ class Meter:
             self.gauge.place(layout.owners, {seat: places[seat].machine for seat in layout.members})
         timings, busiest_s = layout.timings(current.dones)
         self.gauge.observe(wall_s * self._speed, timings * np.float32(self._speed), current.disturbed)
-        self.costs, self.iteration_s = timings.sum(axis=0), wall_s
+        self._timings, self.iteration_s = timings, wall_s
         overhead_s = wall_s - busiest_s
         usual_s = overhead_s if self._overhead_s is None else self._overhead_s
         if not current.disturbed:

@@ -117,9 +117,7 @@ class Steering:
         assert handoff.target is not None
         if (old.owners != handoff.target).any():
             hosts = {seat: split_address(self.places[seat].address)[0] for seat in {*old.members, *handoff.workers}}
-            owners, wave_s = self._roads.wave(
-                old.owners, handoff.target, meter.sizes, meter.costs, hosts, meter.iteration_s
-            )
+            owners, wave_s = self._roads.wave(old.owners, handoff.target, meter.sizes, meter.costs, hosts)
             moved = owners != old.owners
             self.unacknowledged[iteration] = set(old.owners[moved].tolist())
             self._waves[iteration] = wave_s, 0.0
@@ -138,13 +136,13 @@ class Steering:
         self.layout = Layout(epoch)
         return epoch
 
-    def cleared(self, seat: int, word: peer.Cleared) -> None:
+    def cleared(self, seat: int, word: peer.Cleared, meter: Meter) -> None:
         expected_s, longest_s = self._waves[word.iteration]
         self._waves[word.iteration] = expected_s, max(longest_s, word.seconds)
         self.unacknowledged[word.iteration].remove(seat)
         if not self.unacknowledged[word.iteration]:
             del self.unacknowledged[word.iteration]
-            self._roads.learn(*self._waves.pop(word.iteration))
+            self._roads.learn(*self._waves.pop(word.iteration), float(meter.costs.max()))
 
     def passed(self, iteration: int, extra_s: float, meter: Meter) -> None:
         """An iteration is done, with this much more overhead than usual."""

@@ -5,7 +5,6 @@ wave costs the job nothing if every road is clear again early in the iteration, 
 block is among the busiest. Small state goes in one wave.
 """
 
-import os
 from collections import defaultdict
 from collections.abc import Hashable, Mapping
 from dataclasses import dataclass
@@ -13,7 +12,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-WAVE_SHARE = 0.3  # of an iteration, for which a road may be busy
+WAVE_SHARE = 0.5  # of the busiest worker's parallel time, for which a road may be busy
 SHORTEST_WAVE_S = 0.005
 LOCAL_BYTES_PER_S = 1e9  # into or out of one worker, within a host
 REMOTE_BYTES_PER_S = 1e8  # into or out of one host
@@ -25,8 +24,10 @@ class Roads:
 
     slowness: float = 1.0
 
-    def learn(self, expected_s: float, took_s: float) -> None:
+    def learn(self, expected_s: float, took_s: float, stretch_s: float) -> None:
+        """An acknowledgement may wait for a stretch of user code at each end, which is no fault of the road."""
         if expected_s > SHORTEST_WAVE_S:
+            took_s = max(took_s - 2 * stretch_s, min(took_s, expected_s))
             self.slowness *= min(max(took_s / expected_s, 0.7), 1.5)
             self.slowness = min(max(self.slowness, 0.1), 10.0)
 
@@ -37,15 +38,12 @@ class Roads:
         sizes: NDArray[np.int64],
         costs: NDArray[np.float32],
         hosts: Mapping[int, str],
-        iteration_s: float,
     ) -> tuple[NDArray[np.int32], float]:
         """The next map on the way to `target`, and how long its busiest road should be busy."""
-        if os.environ.get("EBBTIDE_WAVES") == "one":
-            return target, 0.0
-        budget_s = max(WAVE_SHARE * iteration_s, SHORTEST_WAVE_S)
         moving = np.flatnonzero(owners != target).tolist()
         trips = {block: self._trip(int(owners[block]), int(target[block]), sizes[block], hosts) for block in moving}
         load = np.bincount(owners, costs, max(owners.max(), target.max()) + 1).astype(np.float64)
+        budget_s = max(WAVE_SHARE * load.max(), SHORTEST_WAVE_S)
         busy: defaultdict[Hashable, float] = defaultdict(float)
         for roads, seconds in trips.values():
             for road in roads:

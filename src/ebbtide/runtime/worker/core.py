@@ -66,6 +66,11 @@ class Worker:
     def runnable(self) -> bool:
         return self.state is State.COMPUTING and self._engine.runnable
 
+    @property
+    def collectives(self) -> int:
+        """How many this iteration has completed."""
+        return self._engine.collectives
+
     def take_actions(self) -> list[WorkerAction]:
         actions = self._out[:]
         self._out.clear()

@@ -1,12 +1,8 @@
 """Carries a worker's large parcels, on connections of their own."""
 
 import asyncio
-import mmap
-import os
-import tempfile
 from collections import defaultdict
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import msgspec
@@ -19,7 +15,6 @@ from ebbtide.runtime.mesh import Mesh, target_name
 from ebbtide.runtime.seat import Seat
 
 _decode_head = msgspec.msgpack.Decoder(tuple[int, Stock | Move]).decode
-SHARED_MEMORY = os.environ.get("EBBTIDE_FREIGHT") == "shm"  # right only where all machines share a host
 
 
 class Freight:
@@ -35,7 +30,6 @@ class Freight:
     ) -> None:
         self._seat, self._mesh, self._on_messages, self._on_lost = seat, mesh, on_messages, on_lost
         self._allocate = allocate
-        self._copier = ThreadPoolExecutor(1)
         self._loop = asyncio.get_running_loop()
         self._listener: BulkListener | None = None
         self._senders: dict[int, BulkSender] = {}
@@ -43,20 +37,11 @@ class Freight:
 
     def ship(self, parcel: Ship) -> None:
         if sender := self._senders.get(parcel.seat):
-            if SHARED_MEMORY:
-                self._copier.submit(self._share, sender, parcel)
-                return
             sender.send(msgspec.msgpack.encode((self._seat.order.seat, parcel.head)), parcel.parts)
             return
         if parcel.seat not in self._waiting:
             self._mesh.post([parcel.seat], BulkPort(0))
         self._waiting[parcel.seat].append(parcel)
-
-    def _share(self, sender: BulkSender, parcel: Ship) -> None:
-        fd, path = tempfile.mkstemp(dir="/dev/shm")
-        with open(fd, "wb") as file:
-            file.writelines(parcel.parts)
-        sender.send(msgspec.msgpack.encode((self._seat.order.seat, parcel.head)), [path.encode()])
 
     def on_port(self, peer: int, port: int) -> None:
         order, identity = self._seat.order, self._seat.ticket.identity
@@ -84,10 +69,6 @@ class Freight:
 
     def _arrived(self, header: bytes, body: memoryview) -> None:
         sender, head = _decode_head(header)
-        if SHARED_MEMORY:
-            with open(bytes(body), "r+b") as file:
-                os.unlink(bytes(body))
-                body = memoryview(mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE))
         parcel: list[PeerMessage] = [Parcel(head, body)]
         self._loop.call_soon_threadsafe(self._on_messages, sender, parcel)
 

@@ -19,7 +19,10 @@ from ebbtide.store.checkpoint import Extent, Piece, Shelf
 # How long blocks that can run keep the worker from its sockets. User code leaves the processor's caches cold, so a look
 # costs about 0.2 ms, and nothing that it could find is needed while there is work in hand.
 UNATTENDED_S = 0.1
-SPIN_S = float(os.environ.get("EBBTIDE_SPIN_S", 0))
+# Waking an idle core costs about as much as a whole reduction. So from an iteration's fourth collective on, a worker
+# polls for a while before it sleeps, and gives way to any other process that wants its core.
+SPIN_S = 0.002
+SPIN_AFTER_COLLECTIVES = 3
 
 
 class WorkerShell:
@@ -34,6 +37,7 @@ class WorkerShell:
         self._freight = Freight(seat, self.mesh, self._buffers.take, self._on_messages, self._on_lost)
         self._errands = Errands(seat, self._on_store_delayed, self._on_damaged)
         self._scheduled = False
+        self._spin_until = 0.0
 
     def _on_messages(self, sender: int, messages: list[peer.PeerMessage]) -> None:
         for message in messages:
@@ -78,8 +82,10 @@ class WorkerShell:
         if self._worker.runnable:
             self._worker.compute(UNATTENDED_S)
             self._act()
-            if SPIN_S:
-                self._spin(time.perf_counter() + SPIN_S)
+            if self._worker.collectives >= SPIN_AFTER_COLLECTIVES:
+                spinning, self._spin_until = self._spin_until, time.perf_counter() + SPIN_S
+                if not spinning:
+                    self._spin()
 
     def _act(self) -> None:
         while actions := self._worker.take_actions():
@@ -110,10 +116,12 @@ class WorkerShell:
             self._scheduled = True
             self._loop.call_soon(self._compute)
 
-    def _spin(self, until: float) -> None:
-        if not self._scheduled and time.perf_counter() < until:
+    def _spin(self) -> None:
+        if self._scheduled or time.perf_counter() > self._spin_until:
+            self._spin_until = 0.0
+        else:
             os.sched_yield()
-            self._loop.call_soon(self._spin, until)
+            self._loop.call_soon(self._spin)
 
     def _store(self, action: Store) -> None:
         def store(shelf: Shelf) -> None:
