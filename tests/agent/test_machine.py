@@ -182,3 +182,15 @@ def test_logs_keep_characters_whole_and_share_the_machines_rate():
     chunks = logs.take(beat=True)
     assert [chunk.text.endswith("newest") for chunk in chunks] == [True] * 32
     assert sum(len(chunk.text) for chunk in chunks) < 1.05 * MACHINE_BYTES
+
+
+def test_ports_are_reported_together_unless_the_seats_are_slow_to_start():
+    driver = Driver(slots=4)
+    driver.order(1, 2, 3, 4)
+    reported = []
+    for seat, after_s in ((1, 0.0), (2, 2 * m.GATHER_S), (3, 0.0), (4, 0.0)):
+        driver.machine.changed = False
+        driver.now += after_s
+        driver.announce(driver.seats()[seat])
+        reported.append(driver.machine.changed)
+    assert reported == [False, True, False, True]

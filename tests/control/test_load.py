@@ -107,3 +107,17 @@ def test_a_bundle_that_was_given_up_makes_no_job(world: World, monkeypatch: pyte
     with pytest.raises(BusyError, match="given up"):
         world.commands.submit(world.now, "key", SPEC, "sum", upload)
     assert not world.core.jobs
+
+
+def test_nobody_is_blamed_while_the_fleet_is_still_dialling_a_new_leader(world: World) -> None:
+    job = world.start(16)
+    coordinators = world.seats(job, "coordinator")[0].machine
+    world.silent = set(world.agents)
+    world.take_over()
+    world.silent.remove(coordinators)
+    world.run(10)
+    for machine in sorted(world.silent):
+        world.run(4)
+        world.silent.remove(machine)
+    world.run(10)
+    assert (world.status(job).term, world.status(job).workers) == (1, 16)

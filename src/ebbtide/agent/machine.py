@@ -19,6 +19,7 @@ from ebbtide.protocol.control import BEAT_S, Orders, SeatOrder, SeatStatus, Tick
 
 MAX_TRIES = 3  # one death may be bad luck; three in a row are the code's or the machine's doing
 REMEMBERED_SEATS = 4096
+GATHER_S = 0.05  # ports are reported together, since each report makes the controller restate the job's whole directive
 FROZEN_AFTER_S = 3 * BEAT_S  # a longer gap between ticks means that the agent itself was not running
 
 
@@ -122,7 +123,7 @@ class Machine:
         self._jobs: dict[str, _Job] = {}
         self._seats: dict[tuple[str, int], _Seat] = {}
         self._retired: dict[tuple[str, int], None] = {}  # oldest first
-        self._ticked_at = now
+        self._ticked_at = self._gathering_since = now
         self._off_at = now + max(timeouts.unclaimed_s - age_s, timeouts.first_contact_s)
         self._actions: list[Action] = []
         self.changed = False  # a report is due; the caller clears this
@@ -141,6 +142,7 @@ class Machine:
         if stamp == self._newest and not orders.tickets:
             return []
         self._newest, self.changed = stamp, True  # the controller takes the answer to new orders as a roll call
+        self._gathering_since = now
         for name, ticket in orders.tickets.items():
             self._jobs.setdefault(name, _Job(ticket, now))
         wanted = {(order.job, order.seat): order for order in orders.seats}
@@ -161,8 +163,11 @@ class Machine:
         process = self._processes[number]
         process.pid = pid
         if isinstance(seat := process.owner, _Seat):
-            seat.pid, seat.port, self.changed = pid, port, True
-            order = seat.order
+            seat.pid, seat.port, order = pid, port, seat.order
+            # Should the last one hang, the next beat tells of the others.
+            more = any(other.process and not other.pid and job == order.job for (job, _), other in self._seats.items())
+            if not more or now - self._gathering_since >= GATHER_S:
+                self._gathering_since, self.changed = now, True
             self._note("seat_started", job=order.job, term=order.term, seat=order.seat, role=order.role, pid=pid)
         return self._advance(now)
 

@@ -12,6 +12,8 @@ from collections.abc import Callable
 from ebbtide.net.sockets import BACKLOG
 
 ACCEPTS_A_TURN = 64
+_MORE_A_SECOND = 100  # while callers are left waiting, so that however long the turns, none waits until it gives up
+_MOST_A_TURN = 512
 _RETRY_S = 0.2
 
 log = logging.getLogger(__name__)
@@ -30,6 +32,7 @@ class Acceptor:
         self._listener, self._protocol, self._tls, self._accepts_a_turn = listener, protocol, tls, accepts_a_turn
         self._loop = asyncio.get_running_loop()
         self._adopting: set[asyncio.Task[None]] = set()
+        self._behind_since: float | None = None
         listener.setblocking(False)
         listener.listen(BACKLOG)
         self._listen()
@@ -46,7 +49,9 @@ class Acceptor:
             self._loop.add_reader(self._listener.fileno(), self._accept)
 
     def _accept(self) -> None:
-        for _ in range(self._accepts_a_turn):
+        now = self._loop.time()
+        since, self._behind_since = self._behind_since or now, None
+        for _ in range(min(self._accepts_a_turn + int((now - since) * _MORE_A_SECOND), _MOST_A_TURN)):
             try:
                 connection, _ = self._listener.accept()
             except (BlockingIOError, ConnectionAbortedError):
@@ -59,6 +64,7 @@ class Acceptor:
             task = self._loop.create_task(self._adopt(connection))
             self._adopting.add(task)
             task.add_done_callback(self._adopting.discard)
+        self._behind_since = since
 
     async def _adopt(self, connection: socket.socket) -> None:
         try:

@@ -31,10 +31,14 @@ class Hearing:
         self._cloud_at = -math.inf
         self._unlisted: list[str] = []
         self._deaf_at = now  # when this controller was last unable to hear
-        self._excused_until = now + tuning.redial_s
+        self._excused_until = self._redial_until = now + tuning.redial_s
         self._settled_at = now + _SETTLE_S
 
     def heard(self, now: float, machine: str) -> None:
+        if now < self._redial_until and self._heard_at.get(machine, now) <= self._deaf_at < now:
+            # While a large fleet is still dialling back in, those at the end of the queue are not to blame.
+            self._redial_until = max(self._redial_until, now + self._tuning.silence_s)
+            self._excused_until = max(self._excused_until, self._redial_until)
         self._heard_at[machine] = now
         self._quiet.discard(machine)
 
@@ -98,6 +102,8 @@ class Hearing:
     def _excuse(self, now: float, deaf_s: float) -> None:
         grace_s = self._tuning.redial_s if deaf_s > _LINKS_LAST_S else self._tuning.quiet_s
         self._deaf_at, self._excused_until = now, max(self._excused_until, now + grace_s)
+        if deaf_s > _LINKS_LAST_S:
+            self._redial_until = self._excused_until
 
     def _deaf_s(self, now: float, silent: dict[str, float]) -> float:
         """For how long the silence has been more likely ours than theirs; 0 if it is not."""
