@@ -1,5 +1,6 @@
 import pytest
 
+from ebbtide.runtime.coordinator import saving
 from tests.runtime.stage import Stage
 from tests.sim.tangle import Tangle
 
@@ -37,7 +38,10 @@ def test_messages_that_never_arrive_start_a_new_term():
 
 
 @pytest.mark.parametrize("victim", ["manifest", "state"])
-def test_a_damaged_checkpoint_is_never_restored(victim):
+@pytest.mark.parametrize("inline_bytes", [0, saving.INLINE_BYTES])
+def test_a_damaged_checkpoint_is_never_restored(victim, inline_bytes, monkeypatch):
+    """Whether the workers read it, or the coordinator does for them."""
+    monkeypatch.setattr(saving, "INLINE_BYTES", inline_bytes)
     stage = Stage(Tangle(iterations=200), 3)
     assert stage.run(until=lambda: len(stage.saves) == 2)
     good, bad = stage.saves

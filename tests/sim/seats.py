@@ -238,7 +238,9 @@ class CoordinatorShell(SeatShell):
             case actions.Report():
                 self.report(action.report)
             case actions.FetchManifest():
-                self.errand(lambda: self.core.on_manifest(self.kernel.now, self.shelf.manifest(action.ref)))
+                self.errand(
+                    lambda: self.core.on_manifest(self.kernel.now, *self.shelf.reopen(action.ref, action.most_bytes))
+                )
             case actions.Commit():
                 self.errand(lambda: self.core.on_committed(self.kernel.now, *self.shelf.commit(action.draft)))
             case actions.Sweep():

@@ -98,7 +98,7 @@ def test_a_term_that_waits_for_a_controller_to_begin_has_not_stalled():
 
 
 def test_a_term_that_waits_for_the_store_in_mid_restore_has_not_stalled():
-    with World(0).running() as world:
+    with World(0).running(large_parts=True) as world:
         job = start(world, 3)
         world.until(lambda: record(world, job).saved)
         world.faults.crash_seat()

@@ -63,6 +63,7 @@ class Go(_Message):
     new: Epoch | None = None  # if it begins here
     save: SaveOrder | None = None  # copy the blocks at this boundary, before any moves
     restore: list[Extent] | None = None  # where this worker's blocks are, when a term begins from a checkpoint
+    pieces: list[Piece] = []  # those very blocks, if they are small: opening the store costs more than reading them
 
 
 class Resolve(_Message):

@@ -67,9 +67,10 @@ class Report:
 
 @dataclass(slots=True)
 class FetchManifest:
-    """Answered by `on_manifest` or `on_damaged`."""
+    """Answered by `on_manifest`, with the checkpoint's pieces too if they are this small; or by `on_damaged`."""
 
     ref: CheckpointRef
+    most_bytes: int
 
 
 @dataclass(slots=True)

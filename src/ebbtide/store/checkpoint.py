@@ -131,6 +131,12 @@ class Shelf:
             raise ValueError(f"checkpoint {ref.key} has format {found}, and this Ebbtide reads format {FORMAT}")
         return msgspec.msgpack.decode(data, type=Manifest)
 
+    def reopen(self, ref: CheckpointRef, most_bytes: int) -> tuple[Manifest, list[Piece]]:
+        """A manifest; and all its pieces as well, if they come to no more than this."""
+        manifest = self.manifest(ref)
+        small = sum(extent.length for extent in manifest.extents) <= most_bytes
+        return manifest, list(self.read(manifest.extents)) if small else []
+
     def read(self, extents: Sequence[Extent]) -> Iterator[Piece]:
         for run in _runs(extents):
             start = run[0].offset

@@ -15,7 +15,7 @@ from ebbtide.policy.load import Load
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import Broken, Directive, JobReport, Phase, SeatOrder
 from ebbtide.protocol.jobs import CheckpointRef, JobSpec
-from ebbtide.runtime.actions import Commit, Connect, CoordinatorAction, FetchManifest, Note, Report, Send, Sweep
+from ebbtide.runtime.actions import Commit, Connect, CoordinatorAction, Note, Report, Send, Sweep
 from ebbtide.runtime.coordinator.handoff import Step
 from ebbtide.runtime.coordinator.meter import Meter
 from ebbtide.runtime.coordinator.rounds import Layout, Round
@@ -23,7 +23,7 @@ from ebbtide.runtime.coordinator.saving import Saving
 from ebbtide.runtime.coordinator.steering import Steering
 from ebbtide.runtime.coordinator.watchdog import Deadlock, Stall, Watchdog
 from ebbtide.runtime.relay import spread
-from ebbtide.store.checkpoint import Extent, Manifest
+from ebbtide.store.checkpoint import Manifest, Piece
 
 LOAD_AGE_S = 3.0  # policy seconds: where time is shortened, the policy cannot wait for the next beat
 LEAST_LOAD_AGE_S = 0.1
@@ -89,7 +89,7 @@ class Coordinator:
             self.phase = "starting"
             if directive.restore:
                 self.iteration = directive.restore.iteration
-                self._out.append(FetchManifest(directive.restore))
+                self._out.append(self.saving.fetch(directive.restore))
         self._obey(now)
         self._review(now)
 
@@ -147,8 +147,8 @@ class Coordinator:
             self._lose(seat, f"the coordinator lost its link to seat {seat}: {cause}", self._seat)
             self._review(now)
 
-    def on_manifest(self, now: float, manifest: Manifest) -> None:
-        self.saving.base, self.saving.trouble = manifest, None
+    def on_manifest(self, now: float, manifest: Manifest, pieces: list[Piece]) -> None:
+        self.saving.base, self.saving.fetched, self.saving.trouble = manifest, pieces, None
         self._meter = Meter(self._spec, self._speed, manifest.gauge)
         self._obey(now)
         self._review(now)
@@ -217,10 +217,7 @@ class Coordinator:
         self._out.append(Send(layout.members, peer.Prepare(0, places, [], {}, [])))
         if base:
             self._running_since = now
-            extents: dict[int, list[Extent]] = {seat: [] for seat in layout.members}
-            for extent in base.extents:
-                extents[epoch.owners[extent.block]].append(extent)
-            self._out += [Send([seat], peer.Go(first, 0, epoch, restore=own)) for seat, own in extents.items()]
+            self._out += self.saving.restore(epoch)
         else:
             self._out.append(Send(layout.members, peer.Go(first, 0, epoch)))
         self.saving.due_at = now + self.saving.interval_s

@@ -3,7 +3,8 @@
 from dataclasses import dataclass, field
 
 from ebbtide.protocol.jobs import CheckpointRef
-from ebbtide.protocol.peer import Part, SaveOrder
+from ebbtide.protocol.peer import Epoch, Go, Part, SaveOrder
+from ebbtide.runtime.actions import FetchManifest, Send
 from ebbtide.store.checkpoint import Draft, Extent, Manifest, Piece
 
 INTERVAL_S = 10.0  # policy seconds; with the boundaries on either side, a crash loses at most about 15
@@ -29,6 +30,7 @@ class Saving:
 
     def __init__(self, term: int, speed: float) -> None:
         self.base: Manifest | None = None  # the checkpoint that this run has come from, or last took
+        self.fetched: list[Piece] = []  # the pieces of a small one, until they are restored
         self.due_at = 0.0
         self.offer: CheckpointRef | None = None
         self.trouble: str | None = None
@@ -44,6 +46,20 @@ class Saving:
     def owing(self) -> set[int]:
         """Workers whose part is not stored yet, and so cannot be released."""
         return self._save.owing if self._save else set()
+
+    def fetch(self, ref: CheckpointRef) -> FetchManifest:
+        return FetchManifest(ref, INLINE_BYTES)
+
+    def restore(self, epoch: Epoch) -> list[Send]:
+        """Begins a term: tells each member where its blocks are, and hands them over if they have been read here."""
+        assert self.base
+        shares: dict[int, tuple[list[Extent], list[Piece]]] = {seat: ([], []) for seat in sorted(set(epoch.owners))}
+        for extent in self.base.extents:
+            shares[epoch.owners[extent.block]][0].append(extent)
+        for piece in self.fetched:
+            shares[epoch.owners[piece.block]][1].append(piece)
+        self.fetched = []
+        return [Send([seat], Go(epoch.first, epoch.number, epoch, None, *share)) for seat, share in shares.items()]
 
     def due(self, now: float, resizing: bool, worker_bytes: float) -> bool:
         """A large one gives way to a resize, for one interval at most: it would crowd the roads and hold leavers."""

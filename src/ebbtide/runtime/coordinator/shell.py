@@ -17,7 +17,7 @@ from ebbtide.runtime.errands import Errands
 from ebbtide.runtime.mesh import Mesh, TooLargeError, target_name
 from ebbtide.runtime.seat import Seat
 from ebbtide.store.blobs import BlobsError
-from ebbtide.store.checkpoint import Draft, Manifest, Shelf
+from ebbtide.store.checkpoint import Draft, Manifest, Piece, Shelf
 
 _now = time.monotonic
 _decode_directive = msgspec.msgpack.Decoder(Directive).decode
@@ -70,8 +70,8 @@ class CoordinatorShell:
         self._core.on_link_lost(_now(), seat, cause)
         self._act()
 
-    def _on_manifest(self, manifest: Manifest) -> None:
-        self._core.on_manifest(_now(), manifest)
+    def _on_manifest(self, manifest: Manifest, pieces: list[Piece]) -> None:
+        self._core.on_manifest(_now(), manifest, pieces)
         self._act()
 
     def _on_committed(self, ref: CheckpointRef, manifest: Manifest) -> None:
@@ -101,7 +101,7 @@ class CoordinatorShell:
                         for seat in self.mesh.connect(action.seats):
                             self._core.on_connected(seat)
                     case FetchManifest():
-                        self._fetch_manifest(action.ref)
+                        self._fetch_manifest(action)
                     case Commit():
                         self._commit(action.draft)
                     case Sweep():
@@ -111,8 +111,10 @@ class CoordinatorShell:
             except TooLargeError as error:
                 self._core.fail(_now(), str(error))
 
-    def _fetch_manifest(self, ref: CheckpointRef) -> None:
-        self._errands.start(lambda shelf: self._errands.answer(self._on_manifest, shelf.manifest(ref)))
+    def _fetch_manifest(self, order: FetchManifest) -> None:
+        self._errands.start(
+            lambda shelf: self._errands.answer(self._on_manifest, *shelf.reopen(order.ref, order.most_bytes))
+        )
 
     def _commit(self, draft: Draft) -> None:
         self._errands.start(lambda shelf: self._errands.answer(self._on_committed, *shelf.commit(draft)))

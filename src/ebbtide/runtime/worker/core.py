@@ -177,9 +177,12 @@ class Worker:
         if go.restore is not None:
             keys = sorted({extent.key for extent in go.restore if extent.kind == "state"})
             self._out.append(Note("restoring", {"iteration": go.iteration, "blocks": self._mine, "keys": keys}))
-            self._out.append(Fetch(go.restore))
+            if not go.pieces:
+                self._out.append(Fetch(go.restore))
         if self._mine:
             self._begin(Stage.SETUP if go.iteration == peer.SETUP else Stage.STEP, go.iteration)
+            for piece in sorted(go.pieces, key=lambda piece: piece.kind != "constant"):
+                self.on_fetched(piece)
         else:
             self.state = State.IDLE
             self._advance()
