@@ -215,6 +215,24 @@ def test_edges_leave_before_the_computation_that_follows():
             engine.deliver(2, 0, dumps(1))
 
 
+@pytest.mark.parametrize(
+    ("message", "sources", "started"),
+    [(1.0, None, 3), (bytes(1 << 20), None, 1), (1.0, [], 1)],
+    ids=["small", "large", "one-way"],
+)
+def test_only_small_letters_that_will_be_answered_wait_for_other_blocks(message, sources, started):
+    clock = Clock()
+
+    def step(block, state):
+        clock.now += 1
+        block.exchange({3: message}, sources)
+
+    with closing(engine_with(job_of(4, step), [0, 1, 2], clock)) as engine:
+        engine.begin(Stage.STEP, 0, [0, 1, 2])
+        engine.run(10)
+        assert len(engine.take_letters()) == started
+
+
 def test_a_late_block_starts_when_it_arrives_and_finds_its_letters():
     job = job_of(3, lambda block, state: state.update(block.exchange({}, [2])))
     with closing(engine_with(job, [0])) as engine:

@@ -81,7 +81,7 @@ class Engine:
             self._own([int(index) for index in owned])
         self._stage, self._iteration = stage, -1 if stage is Stage.SETUP else iteration
         self.finished, self.all_stop, self.collectives, self.result = not self._slots, True, 0, None
-        self._done = []
+        self._done, self._board.urgent = [], False
         self._seconds = [[0.0] * len(self._slots)]
         for fiber in self._slots:
             fiber.calls = 0
@@ -210,7 +210,7 @@ class Engine:
         """Start blocks for this long, those that are furthest behind first.
 
         It returns early when letters wait and the next block is a call ahead, so that edges leave before the
-        long computation that follows an exchange. An urgent letter waits only for `SLICE_S`.
+        long computation that follows an exchange. After an urgent letter, `for_s` is at most `SLICE_S`.
         """
         board, slots, clock = self._board, self._slots, self._clock
         ready = board.ready
@@ -229,9 +229,7 @@ class Engine:
                 started = now
                 if self._failure is not None:
                     raise self._failure
-                if not ready or now >= deadline:
-                    break
-                if board.letters and (ready[0][0] > calls or (board.urgent and now >= soon)):
+                if not ready or now >= (soon if board.urgent else deadline) or (board.letters and ready[0][0] > calls):
                     break
         finally:
             sys.unraisablehook = self._outer_hook
@@ -252,8 +250,7 @@ class Engine:
 
     def take_letters(self) -> list[tuple[int, int, bytes]]:
         """(source, destination, payload) for blocks on other workers, in the order sent."""
-        board = self._board
-        letters, board.letters, board.urgent = board.letters, [], False
+        letters, self._board.letters = self._board.letters, []
         return letters
 
     def deliver(self, source: int, destination: int, payload: bytes) -> None:

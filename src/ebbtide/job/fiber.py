@@ -26,7 +26,7 @@ class Board:
     fibers: dict[int, "Fiber"] = field(default_factory=dict)  # by block
     ready: list[tuple[int, int]] = field(default_factory=list)  # a heap of (calls made, slot)
     letters: list[tuple[int, int, bytes]] = field(default_factory=list)  # for blocks on other workers
-    urgent: bool = False  # some letter is slow to travel, or goes one way and so may feed a pipeline
+    urgent: bool = False  # a letter of this iteration is slow to travel, or goes one way and so may feed a pipeline
     offers: list[Any] = field(default_factory=list)  # by slot, what was passed to the collective under way
     offered: int = 0
     boxed: bool = False  # some offer was a numpy.float64

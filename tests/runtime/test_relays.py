@@ -1,0 +1,88 @@
+"""Collectives that pass through one worker on each machine. The stage has three seats to a machine."""
+
+import numpy as np
+import pytest
+
+import ebbtide
+from ebbtide.job.collectives import Verdict
+from ebbtide.protocol import peer
+from ebbtide.runtime.actions import Send
+from ebbtide.runtime.relay import BRANCH_SEATS, choose_relays, spread
+from tests.runtime.stage import Stage
+
+
+class Chatty(ebbtide.Job):
+    """Every kind of collective, with each block as the root in turn."""
+
+    blocks = 13
+
+    def setup(self, block):
+        return {"x": 1 / (block.index + 3)}
+
+    def step(self, block, state):
+        root, x = block.iteration % self.blocks, state["x"]
+        x += block.allreduce(np.float64(x)) + block.allreduce(np.array([x, 1e9 * x])).sum()
+        x += sum(block.gather(x, root) or ()) + block.broadcast(x, root) + block.allgather(x)[root - 1]
+        state["x"] = x % 1
+        return block.iteration == 39
+
+    def result(self, block, state):
+        return block.gather(state["x"])
+
+
+class Stray(ebbtide.Job):
+    """One block makes a call that the others do not."""
+
+    blocks = 8
+
+    def __init__(self, stray, others_call):
+        self.stray, self.others_call = stray, others_call
+
+    def setup(self, block):
+        return {}
+
+    def step(self, block, state):
+        if block.iteration == 2 and (block.index == self.stray or self.others_call):
+            block.allreduce(1.0, "max" if block.index == self.stray else "sum")
+        return block.iteration == 20
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_every_collective_gives_the_same_bits_while_the_relays_change(seed):
+    stage = Stage(Chatty(), 8, seed)
+    speakers = set()
+
+    def watch(seat, action):
+        if isinstance(action, Send) and isinstance(action.message, peer.Resolve):
+            speakers.add(seat.order.role)
+
+    stage.ground.watchers.append(watch)
+    for workers in (13, 5):
+        stage.run_to(2)
+        stage.resize(workers)
+        stage.settle()
+    stage.finish_right()
+    assert (stage.term, speakers) == (1, {"worker", "coordinator"})
+
+
+@pytest.mark.parametrize("others_call", [True, False])
+@pytest.mark.parametrize("stray", range(8))
+def test_a_stray_call_fails_the_job_wherever_its_worker_stands(stray, others_call):
+    stage = Stage(Stray(stray, others_call), 8)
+    assert stage.run(12)
+    assert f"block {stray} " in stage.report.failed and "max" in stage.report.failed
+    assert stage.term == 1
+
+
+def test_a_relay_serves_its_own_machine_and_only_so_many():
+    machines = {seat: "large" if seat % 5 else "small" for seat in range(50)}
+    relays = choose_relays(machines)
+    assert all(machines[seat] == machines[relay] and relay not in relays for seat, relay in relays.items())
+    assert np.bincount(list(relays.values())).max() == BRANCH_SEATS - 1
+    assert len(machines) - len(relays) == 4
+
+
+def test_what_one_block_gathers_goes_down_its_own_branch_alone():
+    epoch, verdict = peer.Epoch(0, 0, [1, 2, 3, 4], 0, {2: 1, 4: 3}), Verdict([b"all"], only_for=3)
+    assert list(spread(verdict, [1, 3], epoch)) == [([3], verdict), ([1], verdict.hollow())]
+    assert list(spread(verdict.hollow(), [2], epoch)) == [([2], verdict.hollow())]
