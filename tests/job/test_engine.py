@@ -135,13 +135,16 @@ def test_ctrl_c_interrupts_a_local_run_and_unwinds_the_other_blocks():
         (lambda b, s: b.broadcast(1, b.index), r"broadcast\(root=0\), but"),
         (lambda b, s: b.index != 2 and b.gather(1), r"called gather\(root=0\), but block 2 returned without"),
         (lambda b, s: b.index == 1 and b.exchange({}, [2]), "deadlock in iteration 0: block 1 waits .* for block 2"),
-        (lambda b, s: b.index == 1 and b.exchange({0: 1}, []), "block 1 sent a message that block 0 never received"),
+        (
+            lambda b, s: b.index == 1 and bool(b.exchange({0: 1}, [])),
+            "block 1 sent a message that block 0 never received",
+        ),
         (lambda b, s: b.exchange({3: 1}), "3 is not a block"),
         (lambda b, s: b.exchange({}, [-1]), "-1 is not a block"),
         (lambda b, s: b.gather(1, root="0"), "'0' is not a block"),
         (lambda b, s: b.exchange({0: [{1}]}), r"message\[0\] is a set"),
         (lambda b, s: b.allreduce(1, "mean"), "choose from sum"),
-        (lambda b, s: np.ones(2), "ambiguous"),
+        (lambda b, s: np.ones(2), "returned a value of type ndarray"),
         (lambda b, s: s.update(a=s), "block 0 cannot be moved or saved after iteration 0"),
     ],
 )
@@ -271,7 +274,7 @@ def test_timings_count_each_blocks_own_code_by_phase_and_never_its_waits(reducti
 
 
 def test_a_block_that_leaves_takes_its_memory_with_it():
-    job = job_of(2, lambda b, s: b.allreduce(1), lambda b: np.zeros(9), cache=lambda b: np.zeros(9))
+    job = job_of(2, lambda b, s: b.allreduce(1) > 0, lambda b: np.zeros(9), cache=lambda b: np.zeros(9))
     with closing(Engine(job, Clock())) as engine:
         for stage in (Stage.SETUP, Stage.STEP):
             perform(stage, 0, {engine: [0, 1]})

@@ -63,7 +63,7 @@ def test_a_bad_bundle_is_refused(tmp_path, monkeypatch, target, include, message
     ("source", "entry", "params", "message"),
     [
         (JOB, "main.py:Other", {}, r"called Other \(it has: Solver\)"),
-        (JOB, "main.py:Solver", {"size": 1}, r"(?s)Solver\(size=1\) failed.*unexpected keyword"),
+        (JOB, "main.py:Solver", {"size": 1}, "unexpected keyword argument 'size'; it takes blocks"),
         (JOB, "main.py:Solver", {"blocks": "9"}, "blocks must be an int"),
         (JOB.replace("def step", "def stop"), "main.py:Solver", {}, "abstract method.*step"),
         ("raise SystemExit(3)", "main.py:Solver", {}, "(?s)main.py failed to load.*line 1.*SystemExit"),

@@ -3,6 +3,7 @@
 import traceback
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Literal, Self
 
@@ -19,10 +20,17 @@ class JobError(Exception):
     @classmethod
     def caused_by(cls, error: BaseException, where: str, block: int | None = None) -> Self:
         """Report an exception from the job's code, without the frames that are Ebbtide's."""
+        if isinstance(error, AttributeError) and isinstance(error.obj, Block):
+            # Not in a `__getattr__`, which would slow every attribute of a block.
+            members = ", ".join(name for name in dir(Block) if name[0] != "_" and name not in ("index", "count"))
+            error.args = (f"a block has no `{error.name}`; it has index (MPI's rank), count (MPI's size), {members}",)
         report = traceback.TracebackException.from_exception(error)
         ours = (f"{Path(__file__).parent}/", "<frozen importlib")
         report.stack[:] = [frame for frame in report.stack if not frame.filename.startswith(ours)]
-        failure = cls(f"{where}:\n{''.join(report.format()).rstrip()}")
+        text = "".join(report.format()).rstrip()
+        with suppress(OSError):  # a worker runs in its copy of the job's folder, whose path means nothing to the author
+            text = text.replace(f'File "{Path.cwd()}/', 'File "')
+        failure = cls(f"{where}:\n{text}")
         failure.__cause__, failure.block = error, block
         return failure
 
@@ -92,7 +100,7 @@ class Job(ABC):
 
     @abstractmethod
     def step(self, block: Block, state: Any) -> object:
-        """Advance `state` in place. The job ends after the iteration in which every block returns true."""
+        """Advance `state` in place. The job ends after the iteration in which every block returns True."""
 
     def result(self, block: Block, state: Any) -> Any:
         """Called on every block at the end, and may communicate. What block 0 returns is the job's result."""

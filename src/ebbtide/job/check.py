@@ -9,8 +9,8 @@ import tempfile
 import time
 import zipfile
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import ExitStack, chdir, closing, contextmanager
-from io import BytesIO
+from contextlib import ExitStack, chdir, closing, contextmanager, redirect_stdout
+from io import BytesIO, StringIO
 from itertools import count
 from pathlib import Path
 from types import ModuleType, SimpleNamespace
@@ -20,9 +20,10 @@ import numpy as np
 from msgspec import Struct
 
 from ebbtide.job import loader, local, values
+from ebbtide.job.advice import advise
 from ebbtide.job.api import JobError
 from ebbtide.job.collectives import when
-from ebbtide.job.engine import Engine, Stage
+from ebbtide.job.engine import SLICE_S, Engine, Stage
 
 WORKERS = 8
 LIBRARY_COPIES = 64  # a process never unloads a compiled library, so its copies are reused after a while
@@ -40,6 +41,7 @@ class Report(Struct, frozen=True):
     iterations: int  # how many were the same in both runs
     ended: bool  # the job came to its own end, so nothing was left unchecked
     difference: Difference | None
+    advice: list[str]  # likely slips that both runs share
     summary: str  # all of the above, for a person
 
 
@@ -74,9 +76,9 @@ class _Worker(Engine):
         places = [spec.origin] if spec and spec.origin else getattr(spec, "submodule_search_locations", None)
         return any(place.startswith(f"{self._folder}/") for place in places or ())
 
-    def run(self) -> None:
+    def run(self, for_s: float = SLICE_S) -> None:
         with self._own_modules():
-            super().run()
+            super().run(for_s)
 
     def stock(self, index: int, constant: Any) -> None:
         with self._own_modules():
@@ -89,6 +91,7 @@ class _Lockstep:
         self._plain = hire()
         self._moved: dict[Engine, list[int]] = {}
         self.blocks = self._plain.blocks
+        self.advice = advise(self._plain.job)
         self.stop = False
         self._constants: dict[int, bytes] = {}  # as a checkpoint keeps them: saved once, after setup
         self._states: dict[int, bytearray] = {}
@@ -103,7 +106,7 @@ class _Lockstep:
         held = self._plain.held if stage is not Stage.RESULT else {}
         states = {index: local.encode_state(block.state, index, iteration) for index, block in held.items()}
         try:
-            with local.interruptible():
+            with local.interruptible(), redirect_stdout(StringIO()):  # the plain run has printed it all once
                 self._move(iteration)
                 stop = local.perform(stage, iteration, self._moved)
                 if stage is Stage.RESULT:
@@ -224,4 +227,5 @@ def check(
             f"{difference.detail}\nSomething outside the block's state affects it: look for a global, an attribute "
             "set on self, a cache that changes, the clock, or random numbers that do not come from the state."
         )
-    return Report(difference is None, runs.blocks, done, ended, difference, summary)
+    summary = "\n".join([summary, *(f"Warning: {line}" for line in runs.advice)])
+    return Report(difference is None, runs.blocks, done, ended, difference, runs.advice, summary)

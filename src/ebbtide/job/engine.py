@@ -51,6 +51,16 @@ class Held:
     outputs: list[Emitted]
 
 
+def _vote(stop: object) -> bool:
+    """A new state or a residual is true as well, and would end the job after one iteration with a wrong answer."""
+    if isinstance(stop, int | np.integer | np.bool_) and stop in (0, 1):
+        return bool(stop)
+    raise JobError(
+        f"`step` returned a value of type {type(stop).__name__}. Return True to stop, and False or None to go on; "
+        "change `state` in place"
+    )
+
+
 class Engine:
     def __init__(self, job: Job, clock: Callable[[], float]) -> None:
         self.job = job
@@ -156,7 +166,8 @@ class Engine:
         held = self.held[index]
         fiber.constant, fiber.cache, fiber.iteration = held.constant, held.cache, self._iteration
         if self._stage is Stage.STEP:
-            if not job.step(fiber, held.state):
+            stop = job.step(fiber, held.state)
+            if stop is None or stop is False or not _vote(stop):
                 self.all_stop = False
         elif self._stage is Stage.SETUP:
             held.state = loads(bytearray().join(dump_state(job.setup(fiber))))

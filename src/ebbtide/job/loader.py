@@ -3,6 +3,7 @@
 import ast
 import importlib
 import importlib.util
+import inspect
 import io
 import os
 import sys
@@ -114,6 +115,14 @@ def _execute(file: Path) -> ModuleType:
     return module
 
 
+def _check_params(kind: type[Job], params: Mapping[str, Any]) -> None:
+    signature = inspect.signature(kind)
+    try:
+        signature.bind(**params)
+    except TypeError as error:
+        raise JobError(f"{kind.__name__}: {error}; it takes {', '.join(signature.parameters) or 'none'}") from None
+
+
 def load(folder: str | os.PathLike[str] | None, entry: str, params: Mapping[str, Any]) -> Job:
     """Build the job that `entry` names: FILE.py:Class in `folder` (None: the current one), or package.module:Class."""
     source, name = split_target(entry)
@@ -128,6 +137,7 @@ def load(folder: str | os.PathLike[str] | None, entry: str, params: Mapping[str,
     if name not in jobs:
         others = ", ".join(key for key, item in jobs.items() if item is not Job) or "none"
         raise JobError(f"{source} has no subclass of ebbtide.Job called {name} (it has: {others})")
+    _check_params(jobs[name], params)
     try:
         job = jobs[name](**params)
     except BaseException as error:
