@@ -34,7 +34,7 @@ def test_a_retried_submission_makes_one_job_whoever_hears_it(world: World) -> No
         ({"name": ""}, "name"),
         ({"name": "a\x1b[2J"}, "name"),
         ({"blocks": 8}, "number of blocks"),
-        ({"limits": Limits(4, 5, 16)}, "min_workers <= workers"),
+        ({"limits": Limits(4, 5, 16)}, "must lie from min_workers"),
         ({"limits": Limits(4, 1, 16, 0.9)}, "stretch"),
         ({"limits": Limits(100, 1, 100), "blocks": 100}, "cannot fit in the cap"),
         ({"policy": "psychic"}, "unknown policy"),

@@ -68,7 +68,9 @@ def up(file: Path | None, replicated: bool, speed: float | None, place: Path | N
         cluster = start(config, bar.show)
     cloud = config.cloud
     shortest, longest = (seconds / config.speed for seconds in cloud.boot_s)
-    machines = f"up to {cloud.quota} machines of {output.count(cloud.slots_per_machine, 'slot')}"
+    with cluster.client() as client:
+        cap = client.pool().max_machines
+    machines = f"up to {output.count(cap, 'machine')} of {output.count(cloud.slots_per_machine, 'slot')}"
     simulated = f"simulated on this host; {machines}, which boot in {shortest:.3g} to {longest:.3g} s"
     click.echo("The cluster is up.")
     output.print_fields(
@@ -104,17 +106,21 @@ def down(erase: bool, place: Path | None) -> None:
         click.echo("No controller answered, so no job was cancelled. Unfinished ones resume at the next `ebbtide up`.")
     if outcome.terminated:
         click.echo(f"Terminated {output.count(len(outcome.terminated), 'machine')} that no controller had released.")
-    kept = "Its directory is erased." if erase else f"Its results stay in {cluster.directory}."
+    kept = "Its directory is erased." if erase else f"Its results stay in {cluster.directory}, for the next `up`."
     click.echo(f"The cluster is down, with no process or machine left. {kept}")
 
 
 @click.command()
 @click.option("--open", "open_it", is_flag=True, help="Open it in a browser too.")
+@json_option
 @with_client
-def dashboard(client: Client, open_it: bool) -> None:
+def dashboard(client: Client, open_it: bool, as_json: bool) -> None:
     """Print the address of the live page. It holds the cluster's token."""
     url = client.dashboard_url()
-    click.echo(url)
+    if as_json:
+        output.print_json({"url": url})
+    else:
+        click.echo(url)
     if open_it:
         click.launch(url)
 

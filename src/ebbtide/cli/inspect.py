@@ -133,13 +133,17 @@ def explain(client: Client, job: str, as_json: bool) -> None:
         (
             [
                 decision.kind,
-                output.age(decision.last_at)
-                + (f" (x{decision.count} over {output.age(decision.first_at)})" if decision.count > 1 else ""),
+                output.age(decision.last_at) + _repeats(decision),
                 decision.message,
             ]
             for decision in why.decisions
         ),
     )
+
+
+def _repeats(decision: api.Decision) -> str:
+    span = output.duration(decision.last_at - decision.first_at)
+    return f" (x{decision.count} over {span})" if decision.count > 1 else ""
 
 
 @click.command()

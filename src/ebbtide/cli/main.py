@@ -48,6 +48,8 @@ COMMANDS = {
         "audit": "audit:audit",
     },
 }
+# What Ray, Slurm and Docker call them.
+_ELSEWHERE = {"run": "submit", "start": "up", "stop": "cancel", "kill": "cancel", "ps": "list", "queue": "list"}
 _PLACES = {name: place for section in COMMANDS.values() for name, place in section.items()}
 
 
@@ -59,7 +61,7 @@ class LazyGroup(click.Group):
         if cmd_name not in _PLACES:
             import difflib
 
-            close = difflib.get_close_matches(cmd_name, _PLACES, n=1)
+            close = difflib.get_close_matches(_ELSEWHERE.get(cmd_name, cmd_name), _PLACES, n=1)
             ctx.fail(f"No such command {cmd_name!r}." + (f" Did you mean {close[0]!r}?" if close else ""))
         module, _, function = _PLACES[cmd_name].partition(":")
         command: click.Command = getattr(importlib.import_module(f"ebbtide.cli.{module}"), function)
@@ -91,6 +93,8 @@ def main() -> None:
 
 
 def _describe(error: Exception) -> str:
+    if isinstance(error, ExceptionGroup):
+        return _describe(error.exceptions[0])
     if isinstance(error, ClientError | ClusterError | ConfigError):
         return str(error)
     if isinstance(error, OSError) and error.filename:

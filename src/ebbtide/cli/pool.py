@@ -64,7 +64,7 @@ def drain(client: Client, machine: str, wait: bool) -> None:
 
 @click.command()
 @click.option("--max-machines", type=click.IntRange(min=0), help="Hold no more machines than this.")
-@click.option("--spare-machines", type=click.IntRange(min=0), help="Keep at least this many warm and idle.")
+@click.option("--spare-machines", type=click.IntRange(min=0), help="Keep this many machines' worth of slots free.")
 @json_option
 @with_client
 def pool(client: Client, max_machines: int | None, spare_machines: int | None, as_json: bool) -> None:
@@ -78,7 +78,7 @@ def pool(client: Client, max_machines: int | None, spare_machines: int | None, a
         [
             ("Machines", f"{fleet.machines} ({fleet.booting} booting, {fleet.spare} spare, {fleet.draining} draining)"),
             ("Cap", output.count(fleet.limits.max_machines, "machine")),
-            ("Floor", output.count(fleet.limits.spare_machines, "warm spare")),
+            ("Floor", f"as many free slots as {output.count(fleet.limits.spare_machines, 'warm spare')}"),
             ("Slots", f"{fleet.slots_used} of {fleet.slots} in use"),
             ("Jobs", f"{len(fleet.jobs)} unfinished, {len(fleet.queue)} waiting to start or grow"),
             ("Boot", output.duration(fleet.boot_s)),
@@ -126,6 +126,10 @@ def cost(client: Client, since: float | None, until: float | None, by: str | Non
     if since is not None and until is not None and since >= until:
         raise click.UsageError("--since must be earlier than --until")
     bill = client.cost(since=since, until=until, period_s=_PERIOD_S[by] if by else None)
+    if any(at % _PERIOD_S["hour"] for at in (since, until) if at is not None):
+        output.remark(
+            "Costs are recorded by whole periods (hours, by default). Each that the span touches is included."
+        )
     if as_json:
         return output.print_json(bill)
     first = 0 if by else 1

@@ -3,6 +3,7 @@
 import json
 import math
 import pprint
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -33,13 +34,23 @@ def jsonable(value: Any) -> Any:
     return str(value)
 
 
-def print_value(value: Any) -> None:
+def format_value(value: Any) -> str:
     import numpy as np
 
     with np.printoptions(legacy="1.25"):  # 0.5 rather than np.float64(0.5)
-        click.echo(
-            output.plain(value if isinstance(value, str) else pprint.pformat(value, width=100, sort_dicts=False))
-        )
+        return output.plain(value if isinstance(value, str) else pprint.pformat(value, width=100, sort_dicts=False))
+
+
+def _columns(name: str, value: Any) -> Iterator[tuple[str, Any]]:
+    """A dict gives an array for each key, and so does a list of like dicts. Nested keys are joined with dots."""
+    rows = value if isinstance(value, list) else []
+    if rows and all(isinstance(row, dict) and row.keys() == rows[0].keys() for row in rows):
+        value = {key: [row[key] for row in rows] for key in rows[0]}
+    if isinstance(value, dict):
+        for key, part in value.items():
+            yield from _columns(f"{name}.{key}" if name else str(key), part)
+    else:
+        yield name or "result", value
 
 
 def _save(value: Any, path: Path) -> None:
@@ -48,12 +59,12 @@ def _save(value: Any, path: Path) -> None:
     if path.suffix == ".json":
         path.write_text(json.dumps(jsonable(value)) + "\n")
         return
-    if path.suffix == ".npy" and isinstance(value, dict):
+    parts = list(_columns("", value))
+    if path.suffix == ".npy" and [name for name, _ in parts] != ["result"]:
         raise ClientError("this value has several parts; save it as .npz or .json")
-    parts = value if isinstance(value, dict) else {"result": value}
     try:
-        arrays: dict[str, Any] = {str(name): np.asarray(part) for name, part in parts.items()}
-        fits = not any(array.dtype.hasobject for array in arrays.values())
+        arrays: dict[str, Any] = {name: np.asarray(part) for name, part in parts}
+        fits = len(arrays) == len(parts) and not any(array.dtype.hasobject for array in arrays.values())
     except ValueError:
         fits = False
     if not fits:
@@ -93,4 +104,4 @@ def result(
     elif as_json:
         click.echo(json.dumps(jsonable(value)))
     else:
-        print_value(value)
+        click.echo(format_value(value))

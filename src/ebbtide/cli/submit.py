@@ -21,7 +21,7 @@ from ebbtide.cli.options import (
     policy_options_option,
     with_client,
 )
-from ebbtide.cli.results import print_value
+from ebbtide.cli.results import format_value
 from ebbtide.client import Client, ClientError
 from ebbtide.protocol import api
 
@@ -30,6 +30,7 @@ if TYPE_CHECKING:
 
 INTERRUPTED = 130
 LAST_LOGS_S = 2.0
+RESULT_LINES = 20
 
 include_option = click.option(
     "--include", multiple=True, metavar="PATH", help="Ship this file, folder or pattern from FILE's folder. Repeatable."
@@ -160,7 +161,11 @@ def _finish(client: Client, job: api.JobStatus, *, as_json: bool, show_result: b
         f"{output.count(job.resizes, 'change')} of workers or blocks and {output.count(job.rollbacks, 'rollback')}."
     )
     if show_result and not as_json and (value := client.result(job.id)) is not None:
-        print_value(value)
+        text = format_value(value)
+        if text.count("\n") < RESULT_LINES:
+            click.echo(text)
+        else:  # it would scroll the job's log away
+            output.remark(f"Its result is long. Print it with `ebbtide result {job.id}`, or keep it with --save FILE.")
 
 
 def _follow(client: Client, job: api.JobStatus) -> api.JobStatus:

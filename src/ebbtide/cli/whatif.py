@@ -65,7 +65,9 @@ def _run_all(
         with Bar(f"{workload.name}, {policy}") as bar:
             found.append(run(workload, policy, bar))
         if report:
-            reports.write(found[-1], report if len(policies) == 1 else report.with_stem(f"{report.stem}-{policy}"))
+            file = report if len(policies) == 1 else report.with_stem(f"{report.stem}-{policy}")
+            reports.write(found[-1], file)
+            output.remark(f"Wrote {file}")
     if as_json:
         output.print_json(found if len(found) > 1 else found[0])
     _show(workload, found, page, table=not as_json)

@@ -6,7 +6,7 @@ import secrets
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Self, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
@@ -16,6 +16,9 @@ from ebbtide.client.errors import ClientError, RefusedError
 from ebbtide.client.transport import Transport
 from ebbtide.history import History
 from ebbtide.protocol import api
+
+if TYPE_CHECKING:
+    from ebbtide.job.api import Job
 
 T = TypeVar("T")
 
@@ -50,7 +53,7 @@ class Client:
 
     def submit(
         self,
-        target: str,
+        target: "str | type[Job]",
         params: Mapping[str, Any] | None = None,
         *,
         name: str | None = None,
@@ -64,11 +67,11 @@ class Client:
         include: Sequence[str] = (),
         submission_id: str | None = None,
     ) -> api.JobStatus:
-        """Ships `target`, which is "FILE.py:Class" or "package.module:Class". One `submission_id` makes one job."""
-        from ebbtide.client.submission import JobConfig, prepare
+        """Ships `target`: a class, "FILE.py:Class" or "package.module:Class". One `submission_id` makes one job."""
+        from ebbtide.client.submission import JobConfig, as_target, prepare
 
         config = JobConfig(
-            target=target,
+            target=as_target(target),
             params=dict(params or {}),
             name=name,
             workers=workers,
@@ -253,6 +256,8 @@ class Client:
 
 
 def _job(job: str, part: str = "") -> str:
+    if not isinstance(job, str):
+        raise ClientError(f"name a job by its id or its name, as in `job.id`, not by a {type(job).__name__}")
     if not job:
         raise ClientError("a job's id or name cannot be empty")
     return f"/v1/jobs/{quote(job, safe='')}/{part}".rstrip("/")

@@ -1,17 +1,21 @@
 """The job file, and the way from it to a submission."""
 
 import importlib.util
+import inspect
 import os
+import sys
+import threading
 from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
+import numpy as np
 from msgspec import Meta, Struct, structs
 
 from ebbtide.cluster.errors import ConfigError
 from ebbtide.cluster.tomlfile import check_finite, from_table, read_toml
 from ebbtide.job import loader
-from ebbtide.job.api import count_blocks
+from ebbtide.job.api import Job, count_blocks
 from ebbtide.policy.registry import DEFAULT_POLICY
 from ebbtide.protocol import api
 from ebbtide.protocol.jobs import JobSpec, Limits
@@ -19,6 +23,9 @@ from ebbtide.protocol.jobs import JobSpec, Limits
 DEFAULT_WORKERS = 8
 
 Size = Annotated[int, Meta(ge=1)]
+
+# Loading a job changes sys.modules and sys.path, and Python 3.11 cannot parse source in two threads at once.
+_LOADING = threading.Lock()
 
 
 class JobConfig(Struct, frozen=True):
@@ -47,11 +54,30 @@ def load_job_config(target: str) -> JobConfig:
     return config
 
 
+def as_target(job: str | type[Job]) -> str:
+    """A class stands for the file that defines it."""
+    if isinstance(job, str):
+        return job
+    if not isinstance(job, type):
+        raise ConfigError("each worker builds the job itself, so submit its class and its parameters, not an instance")
+    try:
+        return f"{inspect.getfile(job)}:{job.__name__}"
+    except (OSError, TypeError):
+        raise ConfigError(f"{job.__name__} is not defined in a file, so it cannot be shipped; move it to one") from None
+
+
+def _plain(value: object) -> object:
+    """A float32 or an array would arrive as something that computes differently, so they are not converted."""
+    if isinstance(value, np.integer | np.bool_ | np.float64):
+        return value.item()
+    raise TypeError(f"not a {type(value).__name__}")
+
+
 def as_sent(params: dict[str, Any]) -> dict[str, Any]:
     """The parameters as the cluster will see them, so that a job built here is the job that runs there."""
     check_finite(params, "params")
     try:
-        return msgspec.json.decode(msgspec.json.encode(params), type=dict[str, Any])
+        return msgspec.json.decode(msgspec.json.encode(params, enc_hook=_plain), type=dict[str, Any])
     except (TypeError, msgspec.MsgspecError) as error:
         raise ConfigError(f"`params` may hold numbers, text, booleans, lists and tables: {error}") from None
 
@@ -60,8 +86,9 @@ def prepare(config: JobConfig) -> api.Submission:
     """Builds the job once in this process, which finds its mistakes before a machine is paid for."""
     config = from_table(structs.asdict(config), JobConfig)
     params = as_sent(config.params)
-    code, entry = loader.bundle(as_file(config.target), config.include)
-    blocks = count_blocks(loader.load(None, config.target, params))
+    with _LOADING:
+        code, entry = loader.bundle(as_file(config.target), config.include)
+        blocks = count_blocks(loader.load(None, config.target, params))
     if len(code) > api.MAX_CODE_BYTES:
         raise ConfigError(
             f"the job's files come to {len(code) >> 20} MiB zipped, over the limit of {api.MAX_CODE_BYTES >> 20} MiB; "
@@ -87,6 +114,8 @@ def as_file(target: str) -> str:
         module = importlib.util.find_spec(source)
     except (ImportError, ValueError):
         module = None
+    if source in sys.stdlib_module_names:
+        raise ConfigError(f"{source} is a module of Python's own; name a file of yours as {source}.py:{name}")
     if module is None or module.origin is None:
         raise ConfigError(f"there is no module called {source}; name a job as FILE.py:Class or package.module:Class")
     return f"{module.origin}:{name}"

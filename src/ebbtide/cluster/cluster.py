@@ -193,6 +193,8 @@ def configure(config: ClusterConfig) -> Cluster:
 def up(config: ClusterConfig, report: Report = _quiet) -> Cluster:
     """Starts a deployment on this host, or whichever of its services have stopped."""
     new = read_deployment(Path(config.directory).expanduser()) is None
+    if new and config.replicated and not config.spread:
+        _require_servers(config)
     tries_left = PORT_TRIES if first_port(config) is None else 1
     while True:
         cluster = configure(config)
@@ -206,6 +208,17 @@ def up(config: ClusterConfig, report: Report = _quiet) -> Cluster:
             if not tries_left or "address already in use" not in str(error).lower():
                 raise ClusterError(f"{error}. To start afresh with other settings: ebbtide down --erase") from None
             cluster.down(erase=True)
+
+
+def _require_servers(config: ClusterConfig) -> None:
+    """Before anything is written, since a deployment that was made replicated stays so."""
+    from ebbtide.store.servers.launcher import LaunchError, find_program
+
+    try:
+        for program in ("etcd",) if config.stores.s3 else ("etcd", "garage"):
+            find_program(program)
+    except LaunchError as error:
+        raise ClusterError(str(error)) from None
 
 
 def _start(cluster: Cluster, report: Report) -> Cluster:

@@ -15,6 +15,7 @@ from ebbtide.cluster.errors import ConfigError
 T = TypeVar("T")
 
 MAX_FILE_BYTES = 1 << 20
+_SYNTAX = 'write key = 1.5, key = true or key = "some/text", with straight quotes and no backslash'
 _TYPE_WORDS = {
     "int": "a whole number",
     "float": "a number",
@@ -37,7 +38,7 @@ def read_toml(path: Path, kind: type[T]) -> T:
     except UnicodeDecodeError:
         raise ConfigError(f"{path}: not UTF-8 text, which TOML requires; save it as UTF-8") from None
     except tomllib.TOMLDecodeError as error:
-        raise ConfigError(f'{path}: not valid TOML: {error}; write key = 1.5 or key = "text"') from None
+        raise ConfigError(f"{path}: not valid TOML: {error}; {_SYNTAX}") from None
     except ConfigError as error:
         raise ConfigError(f"{path}: {error}") from None
 
@@ -86,7 +87,8 @@ def _suggest(key: str, here: list[str], everywhere: list[str]) -> str:
             return f"move it under [{table}]" if table else "move it to the top of the file, above every [table]"
     if close := difflib.get_close_matches(key.lower(), here, n=1):
         return f"did you mean `{close[0]}`?"
-    return f"the keys here are {', '.join(here)}"
+    keys = f"the keys here are {', '.join(here)}"
+    return f"an argument of the job's class goes under [params], and {keys}" if "params" in here else keys
 
 
 def check_finite(value: object, key: str) -> None:

@@ -267,8 +267,8 @@ def _check_spec(spec: JobSpec) -> None:
 def _check_limits(limits: Limits, blocks: int) -> None:
     if not 1 <= limits.min_workers <= limits.workers <= limits.max_workers:
         raise InvalidError(
-            f"expected 1 <= min_workers <= workers <= max_workers, not {limits.min_workers}, {limits.workers}"
-            f" and {limits.max_workers}"
+            f"the fixed size ({limits.workers}), which sets the job's promised time, must lie from min_workers"
+            f" ({limits.min_workers}, at least 1) to max_workers ({limits.max_workers}); `scale` can pin a size"
         )
     if limits.max_workers > min(blocks, MAX_WORKERS):
         raise InvalidError(

@@ -63,7 +63,8 @@ class Diary:
         """A repeat folds into its like among the last two, so that neither a run nor an alternation floods the list."""
         decisions, message = self._notes.decisions, message[:_MESSAGE_CHARS]
         for index in range(max(0, len(decisions) - 2), len(decisions)):
-            if decisions[index].kind == kind:
+            # An operator's requests are all shown, since each explains what follows it.
+            if decisions[index].kind == kind and (kind != "request" or decisions[index].message == message):
                 like = decisions.pop(index)
                 decisions.append(Decision(kind, message, like.first_at, now, like.count + 1))
                 return

@@ -146,7 +146,8 @@ def _reason(job: Job) -> str:
     record, wish = job.record, job.sizing.wish
     if job.ended:
         lines = (record.error or "").strip().splitlines()
-        return lines[0][:300] if lines else ""
+        # A traceback begins with the place and ends with the cause.
+        return " ".join(line[:150] for line in (lines[0], lines[-1])) if len(lines) > 1 else "".join(lines)[:300]
     if obstacle := _obstacle(job):
         return obstacle
     if record.pinned:

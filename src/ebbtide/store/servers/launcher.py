@@ -39,6 +39,17 @@ class LaunchError(Exception):
     """The member cannot run until somebody acts."""
 
 
+def find_program(program: str, programs: str | None = None, base: Path = Path()) -> str:
+    folder = programs or os.environ.get("EBBTIDE_SERVERS")
+    found = shutil.which(program, path=folder and base / folder)
+    if found is None:
+        raise LaunchError(
+            f"{program} is not in {folder or 'PATH'}. Install it (scripts/install-servers in Ebbtide's source "
+            "does), and put its folder on PATH or in EBBTIDE_SERVERS"
+        )
+    return os.path.abspath(found)
+
+
 def write_certificates(folder: Path, identity: Identity) -> list[Path]:
     """Returns the files of the authority, the certificate and the key."""
     disk.make_folder(folder)
@@ -180,14 +191,7 @@ class Launcher(Generic[S]):
             tasks[0].cancel()
 
     def _find_binary(self) -> str:
-        folder = self.settings.programs or os.environ.get("EBBTIDE_SERVERS")
-        found = shutil.which(self.program, path=folder and self.folder / folder)
-        if found is None:
-            raise LaunchError(
-                f"{self.program} is not in {folder or 'PATH'}. Install it (scripts/install-servers in Ebbtide's source "
-                "does), and put its folder on PATH or in EBBTIDE_SERVERS"
-            )
-        return os.path.abspath(found)
+        return find_program(self.program, self.settings.programs, self.folder)
 
     def _lock_folder(self) -> int:
         lock = os.open(self.folder, os.O_RDONLY)
