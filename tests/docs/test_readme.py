@@ -1,0 +1,38 @@
+"""The README's first screen, as a newcomer would type it."""
+
+import subprocess
+import sys
+
+import numpy as np
+
+from tests.conftest import run_command
+from tests.docs.pages import ROOT, listings, shell
+
+
+def test_the_make_targets_exist():
+    targets = [line.split()[1] for line in listings("README.md", "sh")[0].splitlines() if line.startswith("make ")]
+    plan = shell(f"make --dry-run {' '.join(targets)}", ROOT)
+    assert "ebbtide demo" in plan and "pytest" in plan
+
+
+def test_an_installed_copy_has_every_file_and_runs(tmp_path):
+    offline = ["--no-index", "--no-deps", "--no-build-isolation", "--no-compile", "--target", tmp_path]
+    subprocess.run([sys.executable, "-m", "pip", "install", "--quiet", *offline, ROOT], check=True)
+    files = [file for file in (ROOT / "src").rglob("*") if file.is_file() and "__pycache__" not in file.parts]
+    assert [file for file in files if not (tmp_path / file.relative_to(ROOT / "src")).exists()] == []
+    assert "Same bits" in shell(
+        "bin/ebbtide check ebbtide/examples/heat.py:Heat -p size=32 -p blocks=4 --iterations 2",
+        tmp_path,
+        PYTHONPATH=".",
+    )
+
+
+def test_the_first_job(tmp_path):
+    (tmp_path / "rod.py").write_text(*listings("README.md", "python"))
+    try:
+        printed = shell(listings("README.md", "sh")[1], tmp_path)
+    finally:
+        run_command("down", "-C", tmp_path / ".ebbtide", cwd=tmp_path, status=None)
+    assert "Same bits" in printed and "/#token=" in printed and "Warning" not in printed
+    rod = np.load(tmp_path / "rod.npy")
+    assert rod.shape == (64,) and 0.9 < rod[0] < 1 and (np.diff(rod) < 0).all()
