@@ -1,6 +1,5 @@
 """The peers' stencil as an Ebbtide job, and the replayed job, each saying where its blocks ran and when."""
 
-import os
 import re
 import secrets
 import time
@@ -15,13 +14,18 @@ from ebbtide.workload.synthetic import Synthetic
 WITNESSES = 8  # blocks that note when each iteration ends
 
 
+def memory_bytes(field):
+    return int(re.search(rf"{field}:\s+(\d+)", Path("/proc/self/status").read_text())[1]) << 10
+
+
 class Watched(ebbtide.Job):
     """Emits a block's worker whenever that changes, and a few workers' own clocks at the end of every iteration."""
 
     worker = None
 
     def cache(self, block):
-        self.worker = self.worker or secrets.token_hex(6)
+        if not self.worker:
+            self.worker, self.empty_bytes = secrets.token_hex(6), memory_bytes("VmRSS")
         return {"new": True}
 
     def step(self, block, state):
@@ -66,8 +70,7 @@ class Stencil(Watched):
         strip[0], strip[-1] = edges.get(up, 0.0), edges.get(down, 0.0)
 
     def result(self, block, state):
-        peak_kib = int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{os.getpid()}/status").read_text())[1])
-        parts = block.gather((row_hashes(state["strip"][1:-1]), peak_kib << 10))
+        parts = block.gather((row_hashes(state["strip"][1:-1]), memory_bytes("VmHWM") - self.empty_bytes))
         return parts and {"answer": digest(part for part, _ in parts), "peak_bytes": max(peak for _, peak in parts)}
 
 

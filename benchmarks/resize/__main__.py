@@ -14,7 +14,7 @@ from statistics import median
 
 import numpy as np
 
-from benchmarks.peers.stencil import T
+from benchmarks.peers.stencil import SHAPES, T, initial, span
 from benchmarks.resize import mpi
 from benchmarks.resize.drive import Outcome, Trial, drive, replayed, stencil
 from ebbtide.client import Client
@@ -66,11 +66,11 @@ class Table:
 
     def checkpoints(self) -> None:
         outcome = self._steady(stencil("2G", 256, (8, 8), self.options.iterations))
-        run = outcome.iterations
+        run, (rows, cols) = outcome.iterations, SHAPES["2G"]
         usual_s = median(one.overhead_s for one in run)
         share = sum(one.overhead_s - usual_s for one in run) / sum(one.wall_s for one in run)
         assert outcome.peak_bytes
-        peak = outcome.peak_bytes / (256 << 20)
+        peak = outcome.peak_bytes / (32 * initial(*span(rows, 256, 0), cols).nbytes)
         print(f"  {outcome.checkpoints} saved; all above the median: {share:.2%} of the time; peak memory {peak:.2f}x")
 
     def idle(self) -> None:

@@ -8,7 +8,6 @@ import pytest
 from ebbtide.runtime.coordinator import waves
 from ebbtide.runtime.coordinator.saving import Saving
 from ebbtide.runtime.worker.buffers import Buffers
-from tests.conftest import eventually
 
 BLOCKS, COST_S = 64, 0.03
 FEW = np.arange(BLOCKS, dtype=np.int32) // 16 * 2
@@ -62,10 +61,11 @@ def test_only_a_large_checkpoint_gives_way_to_a_resize_and_only_for_one_interval
 def test_reserved_memory_is_handed_out_once_and_dropped_if_unused():
     buffers, size = Buffers(), 3 << 20
     buffers.reserve(5, [size, size])
-    reserved = eventually(lambda: [one] if (one := buffers.take(size + 100)).base is not None else None)[0]
-    other = buffers.take(size)
+    reserved, other = buffers.take(size + 100), buffers.take(size)
+    reserved[:] = 7
+    assert reserved.base is not None and other.base is not None and buffers.take(size).base is None
     assert (len(reserved), len(other)) == (size + 100, size)
-    assert reserved.flags.writeable and not np.shares_memory(reserved, other)
+    assert (reserved == 7).all() and not np.shares_memory(reserved, other)
     buffers.reserve(6, [size])
     buffers.reserve(8, [])
     assert buffers.take(size).base is None
