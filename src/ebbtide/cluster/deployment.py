@@ -27,7 +27,7 @@ OURS = (SERVICES, RECORDS, CHECKPOINTS, ACCESS_FILE, CA_FILE, AUTHORITY, RECORD)
 SPREAD_FIRST_PORT = 7400
 STORE_PORT_OFFSET = 20  # past the cloud's port and those of nine controllers
 # Below the range that Linux gives to outgoing connections, one of which could take a stopped service's port.
-FREE_PORTS = range(15000, 32000)
+FREE_PORTS = range(21_000, 32_000)  # the stores draw theirs from below, before any of these is bound
 
 
 class Deployment(Struct, frozen=True):

@@ -158,7 +158,7 @@ def _listen_address(host: str) -> str:
 def _free_ports() -> int:
     """Below the range that Linux lends to outgoing connections, which could take a port while its member is down."""
     count = MEMBERS * PORTS_PER_HOST
-    for first in random.SystemRandom().sample(range(10_000, 32_000, count), 100):
+    for first in random.SystemRandom().sample(range(10_000, 21_000 - count, count), 100):
         with contextlib.suppress(OSError), contextlib.ExitStack() as held:
             for port in range(first, first + count):
                 held.enter_context(socket.socket()).bind(("", port))
