@@ -44,9 +44,24 @@ commit f28154e.
 | cancel surplus boots even while jobs wait | -0.001 | +0.002 | nothing, and it risks slow starts |
 | wait 40 s before buying machines for growth beyond the fixed size (not committed) | -0.002 | -0.001 | too little |
 
-Putting off shrinks looked like the one winner: idle slots earn slack for free, and resizes fell from 13.0 to 10.6 a
-job-hour. But it was only covering for a restless policy. Once `adaptive` weighed the cost of its moves, the gain was
-0.001 on small and nothing on medium, and a job that says it wants 8 workers and keeps 12 is hard to explain. Removed.
+## Putting off shrinks: removed, and brought back
+
+Idle slots are paid for anyway, so a job might as well keep them and earn slack. With the first policy that saved 0.008
+on small. Once `adaptive` weighed the cost of its moves, the gain was 0.001, and we removed it.
+
+That was the wrong bench. On `heavy`, with two jobs, `adaptive` cost 117 minutes against 108 for `fixed`: its shrinks
+freed no machine and spent the slack, and it then bought machines to win the slack back. A pool of a job or two is
+what a new user has, so we added a bench of 60 two-job pools.
+
+| | two jobs: bill | resizes a job-hour | `heavy`, minutes |
+| --- | --- | --- | --- |
+| `fixed` | 1.794 | 0 | 108 |
+| shrink at once | 1.381 | 8.6 | 117 |
+| shrink when it frees a machine or serves a job | 1.327 | 4.5 | 109 |
+
+A shrink can also be meant to speed a job up, when communication outweighs its work, and putting that off would make it
+late. So the policy marks the shrinks that only save money. The rivals mark none: their users set thresholds, and
+expect them to act. `heavy` still costs one minute more than at fixed size.
 
 ## Keeping a job together
 

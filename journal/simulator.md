@@ -15,3 +15,14 @@ not depend on their number.
 
 **A trap.** The yardstick limits OpenBLAS to one thread only if it is imported before NumPy. A test that called its
 oracle the other way round burned 20 CPU-minutes, against 15 s without the oracle.
+
+**Where it stands.** `swings` took 146 s on 12 processes (750 CPU-seconds), on 32 cores that other work kept at a load
+of about 35. Nearly all of that is the gauge and the policy, so four cores would not make three minutes.
+
+**Against life.** `desk` under `adaptive` was replayed at real speed (commit 1536d6c, sleeping for compute), while other
+work held the host's load between 40 and 370. The bill was 310 minutes live and 306 simulated. Starts agreed within a
+second, and the median pause was 15 ms, which is what is charged. Seven of the ten jobs
+ran 0.4-1.5% longer live; we put that down to the crowded host and left the charges alone, but have not shown it.
+The other three differed by +5.1%, -3.7% and -2.8%. Two of them took other sizes, and the third the same one: a policy
+with thresholds turns a small difference into a different decision, and likely into a different moment for it. So the
+bill is within the 3% that we wanted, and single jobs' times are not.
