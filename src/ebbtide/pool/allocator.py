@@ -269,13 +269,13 @@ class _Pass:
             if count <= self.available:
                 del workers[machine]
                 self.free.take(count, workers)
-                reasons.append(f"{count} workers leave {machine}: {self._why_closed(machine)}")
+                reasons.append(f"it moves {count} of its workers off {machine}: {self._why_closed(machine)}")
             elif self._last_call(machine) and size - count + self.available >= demand.limits.min_workers:
                 moved = self.available
                 del workers[machine]
                 self.free.take(moved, workers)
                 size -= count - moved
-                reasons.append(f"{count - moved} workers are given up: {machine} is preempted, and no slot is free")
+                reasons.append(f"it gives up {count - moved} of its workers: {machine} is preempted, with no slot free")
             elif machine in self.draining:
                 self._wait(demand, size, count, gather=count, what=f"to leave {machine}")
         if reasons and self.supply >= self.wanted and not (self.gathered or demand.exact or demand.anchored):
@@ -325,7 +325,8 @@ class _Pass:
         self.queued += missing
         free = self.free.total
         numbers = f"{missing} slots {what or f'for {size} workers'}; {free} are free, {self.coming} are on their way"
-        numbers += f", and jobs ahead wait for {self.queued - missing}"
+        if ahead := self.queued - missing:
+            numbers += f", and jobs ahead wait for {ahead}"
         expected = free + self.freeing + self.coming
         if size > quota * self.slots:
             cause, reason = Cause.TOO_LARGE, f"it wants {size} slots, and the whole quota has {quota * self.slots}"
