@@ -24,7 +24,7 @@ import msgspec
 import uvloop
 from prometheus_client.parser import text_string_to_metric_families
 
-from ebbtide.control.settings import PoolSettings, Settings
+from ebbtide.control.settings import PoolSettings, Settings, Tuning
 from ebbtide.control.shell.server import serve
 from ebbtide.net.sockets import raise_file_limit
 from ebbtide.protocol import api
@@ -161,6 +161,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--times", type=float, default=1.0, help="multiplies the jobs and the machines")
     parser.add_argument("--steady", type=float, default=20.0, help="seconds")
+    parser.add_argument("--report-every", type=int, default=1, help="seconds between heartbeats")
     arguments = parser.parse_args()
     raise_file_limit()
     context = multiprocessing.get_context("fork")
@@ -169,6 +170,8 @@ def main() -> None:
         pool = PoolSettings(SLOTS, round(MACHINES * arguments.times), boot_s=90.0)
         # A second loopback address counts as another host, so the links use TLS.
         (settings,) = settings_for(Path(folder), 1, pool, link_host="127.0.0.2")
+        every_s = arguments.report_every
+        settings = msgspec.structs.replace(settings, tuning=Tuning(every_s, quiet_s=every_s + 0.75))
         processes = [context.Process(target=run_controller, args=(settings, queues))]
         processes += [context.Process(target=run_crowd, args=(settings, queues, n)) for n in range(len(queues))]
         for process in processes:

@@ -102,11 +102,13 @@ class _Caller:
         self._uplink.close()
 
     def _receive(self, frame: bytes) -> None:
-        if self._hear(_decode(frame)):
+        message = _decode(frame)
+        self._uplink.beats = message.beats
+        if self._hear(message):
             self.send()
 
     def _beat(self) -> None:
-        self._timer = asyncio.get_running_loop().call_later(BEAT_S, self._beat)
+        self._timer = asyncio.get_running_loop().call_later(BEAT_S * self._uplink.beats, self._beat)
         self.send()
 
 

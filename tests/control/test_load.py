@@ -2,11 +2,15 @@
 
 import asyncio
 import socket
+import time
 from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
 
 import msgspec
 import pytest
 
+from ebbtide.cluster import Cluster
 from ebbtide.control.core import controller, records, uploads
 from ebbtide.control.core.commands import BusyError, job_id
 from ebbtide.control.core.outbox import Discard
@@ -15,9 +19,11 @@ from ebbtide.net.acceptor import Acceptor
 from ebbtide.net.sockets import listen
 from ebbtide.protocol.control import SeatOrder
 from ebbtide.protocol.jobs import JobSpec, Limits
+from tests.conftest import eventually
 from tests.control.standins import StandInAgent
 from tests.control.world import World
 
+TALLY = f"{Path(__file__).parent.parent}/cli/tally.py:Tally"
 SPEC = JobSpec("job", "job.py:Job", {}, 64, Limits(4, 1, 16), "fixed")
 
 
@@ -121,3 +127,20 @@ def test_nobody_is_blamed_while_the_fleet_is_still_dialling_a_new_leader(world: 
         world.silent.remove(machine)
     world.run(10)
     assert (world.status(job).term, world.status(job).workers) == (1, 16)
+
+
+def test_a_slower_heartbeat_reaches_real_agents_and_coordinators(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(tuning={"report_every_s": 2, "quiet_s": 2.75})
+    with cluster.client() as client:
+
+        def reports() -> float:
+            return float(client.metrics().partition("\nebbtide_reports_total ")[2].split()[0])
+
+        job = client.submit(TALLY, {"until": str(tmp_path / "never")}, workers=2, policy="fixed").id
+        eventually(lambda: client.job(job).iteration)
+        began, before = time.monotonic(), reports()
+        time.sleep(10)
+        assert reports() - before < 1.7 * (time.monotonic() - began), "one agent and one coordinator would send 2"
+        assert client.job(job).term == 1

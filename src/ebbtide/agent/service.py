@@ -56,7 +56,7 @@ class Agent:
         self._logs = Logs()
         self._authors: dict[int, tuple[str, int]] = {}  # whose output each process's is
         self._uplink: Uplink | None = None
-        self._serial = 0
+        self._serial = self._beats = 0
         self._reported_at = 0.0
         self._report_due = False
         self._preempted = False
@@ -110,6 +110,8 @@ class Agent:
         except msgspec.DecodeError as error:  # the seats run on, and another controller may yet be understood
             log.error("cannot read the controller's orders: %s", error)
         else:
+            if self._uplink is not None:
+                self._uplink.beats = orders.beats
             self._act(self._machine.obey(orders, time.monotonic()))
 
     def _crash(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
@@ -125,7 +127,9 @@ class Agent:
         if not self._preempted and (self._directory / PREEMPTED_FILE).exists():
             self._preempted = True
             self._history.note("preempted")
-        self._report(beat=True)
+        self._beats += 1
+        if self._uplink is None or self._beats % self._uplink.beats == 0:
+            self._report(beat=True)
 
     def _act(self, actions: list[machine.Action]) -> None:
         for action in actions:

@@ -85,6 +85,7 @@ class Link(asyncio.Protocol):
             return
         self._open, self._closed = False, True
         self._queued = []
+        self.on_frame = self.on_close = _ignore  # they mostly lead back here, and a cycle would keep its TLS buffers
         self._through_cable(self._hang_up)
 
     def data_received(self, data: bytes) -> None:
@@ -182,8 +183,9 @@ class Link(asyncio.Protocol):
 
     def _fail(self, reason: str) -> None:
         if not self._closed:
+            on_close = self.on_close
             self.close()
-            self.on_close(reason)
+            on_close(reason)
 
     def _hang_up(self) -> None:
         if self._transport is not None:

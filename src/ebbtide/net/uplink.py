@@ -17,6 +17,7 @@ from ebbtide.net.sockets import split_address
 TICK_S = 0.5
 SEARCH_AFTER_TICKS = 8  # dial the others, while still listening to the one that has gone quiet
 DROP_AFTER_TICKS = 14
+_TICKS_A_FURTHER_BEAT = 5  # each lengthens the leader's longest silence by 2.5 s
 FIRST_RETRY_S = 0.05
 LAST_RETRY_S = 1.0
 MAX_BACKLOG_BYTES = 4 << 20
@@ -56,6 +57,7 @@ class Uplink:
         self._identity, self._label, self._on_frame, self._on_open = identity, label, on_frame, on_open
         self._routes = [_Route(address) for address in controllers]
         self._leader: _Route | None = None
+        self.beats = 1  # between reports, as the leader last said; it answers every other one
         self.trouble: str | None = None  # why the latest link ended
         self._loop = asyncio.get_running_loop()
         self._timer = self._loop.call_later(TICK_S, self._tick)
@@ -123,9 +125,10 @@ class Uplink:
 
     def _tick(self) -> None:
         self._timer = self._loop.call_later(TICK_S, self._tick)
+        slack = (self.beats - 1) * _TICKS_A_FURTHER_BEAT
         for route in [route for route in self._routes if route.link is not None]:
             route.quiet_ticks += 1
-            if route.quiet_ticks >= DROP_AFTER_TICKS:
+            if route.quiet_ticks >= DROP_AFTER_TICKS + slack:
                 self._lose(route, "silent")
-            elif route.quiet_ticks >= SEARCH_AFTER_TICKS and route is self._leader:
+            elif route.quiet_ticks >= SEARCH_AFTER_TICKS + slack and route is self._leader:
                 self._search()

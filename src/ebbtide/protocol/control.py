@@ -51,6 +51,7 @@ class Orders(Struct, frozen=True, tag=True):
     incarnation: str  # an agent ignores orders meant for an earlier run of itself
     seats: list[SeatOrder]
     tickets: dict[str, Ticket] = {}  # for the jobs that the agent's last report did not list
+    beats: int = 1  # with no news, report once in this many
 
 
 class SeatStatus(Struct, frozen=True, array_like=True):
@@ -109,6 +110,7 @@ class Directive(Struct, frozen=True, tag=True):
     limits: Limits
     rebalance: bool  # whether the coordinator may move blocks among its members unasked
     save_now: bool = False  # save at the next boundary, as before a suspension
+    beats: int = 1  # with no news, report once in this many
 
 
 class Change(Struct, frozen=True):

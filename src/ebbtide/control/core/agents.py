@@ -21,8 +21,9 @@ class Agent:
 
 
 class Agents:
-    def __init__(self, outbox: Outbox, records: dict[str, AgentRecord]) -> None:
+    def __init__(self, outbox: Outbox, records: dict[str, AgentRecord], beats: int) -> None:
         self._outbox = outbox
+        self._beats = beats
         self.known = {machine: Agent(record) for machine, record in records.items()}
         self.slot_memory_bytes = 0
         self._ordered: dict[str, dict[SeatKey, SeatOrder]] = {}
@@ -101,4 +102,4 @@ class Agents:
         seats = self.ordered(machine)
         lacking = sorted({order.job for order in seats}.difference(agent.tickets))
         tickets = {job: ticket_of(job) for job in lacking}
-        return Orders(self._outbox.leader, self._outbox.serial(), agent.record.incarnation, seats, tickets)
+        return Orders(self._outbox.leader, self._outbox.serial(), agent.record.incarnation, seats, tickets, self._beats)

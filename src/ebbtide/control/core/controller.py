@@ -64,7 +64,7 @@ class Controller:
         cluster = loaded.one(CLUSTER, stored.ClusterRecord)
         self.outbox = outbox = Outbox(leader)
         self.hearing = Hearing(tuning, now)
-        self.agents = Agents(outbox, loaded.folder("agents", stored.AgentRecord))
+        self.agents = Agents(outbox, loaded.folder("agents", stored.AgentRecord), tuning.beats)
         self.machines = Machines(now, setup.pool, speed, stem, records, cluster, outbox, self.hearing)
         self.ledger = ledger = self.machines.ledger
         self.keys = Keys(outbox, tuning, loaded.folder("keys", stored.KeyRecord))

@@ -25,7 +25,7 @@ from ebbtide.policy.base import Situation
 from ebbtide.pool.glue import demand_of
 from ebbtide.pool.plan import Demand, Grant, Stage
 from ebbtide.protocol.api import ENDED, JobState, Resize, Sample
-from ebbtide.protocol.control import BEAT_S, Broken, Change, Directive, JobReport, LogChunk, Phase
+from ebbtide.protocol.control import Broken, Change, Directive, JobReport, LogChunk, Phase
 from ebbtide.protocol.jobs import CheckpointRef
 
 _ERROR_CHARS = 16_000
@@ -164,6 +164,7 @@ class Job:
             limits=record.limits,
             rebalance=self.sizing.policy.rebalances,
             save_now=record.state == "suspending",
+            beats=self._around.tuning.beats,
         )
 
     def hear(self, now: float, report: JobReport) -> bool:
@@ -353,7 +354,9 @@ class Job:
         record, sizing, around = self.record, self.sizing, self._around
         idle_s = now - sizing.decided_at
         # A report between beats repeats the last load. Set against a later clock, it would understate the slack.
-        if idle_s * around.speed < DECIDE_EVERY_S or (idle_s < 1.5 * BEAT_S and report.load == sizing.load):
+        if idle_s * around.speed < DECIDE_EVERY_S or (
+            idle_s < 1.5 * around.tuning.report_every_s and report.load == sizing.load
+        ):
             return
         assert report.load is not None and record.started_at is not None
         before = self.wanted

@@ -42,8 +42,9 @@ async def serve(settings: Settings, open_cloud: Callable[[ProviderSpec, str], Pr
         link_address = split_address(settings.link)
     except ValueError as error:
         raise ServiceError(str(error)) from None
-    # Full collections scan every job and seat. The core makes next to no cycles, so they can be rare.
-    gc.set_threshold(50_000, 20, 100)
+    # Full collections scan every job and seat. The core makes next to no cycles, so they can be rare. The others
+    # come often, so that each is short.
+    gc.set_threshold(5000, 1, 5000)
     async with contextlib.AsyncExitStack() as stack:
         history = History("controller", settings.history, name=settings.name, pid=os.getpid())
         stack.callback(history.close)
@@ -74,6 +75,7 @@ async def serve(settings: Settings, open_cloud: Callable[[ProviderSpec, str], Pr
         stack.callback(Acceptor(listen(api_host, api_port), runner.server, tls).close)
         while True:
             await _lead_once(outside, records, office)
+            gc.collect()  # a spell that has ended is one large cycle
 
 
 async def _lead_once(outside: Outside, records: Records, office: Office) -> None:

@@ -8,10 +8,9 @@ import msgspec
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.outbox import Peer
 from ebbtide.net.link import Link
-from ebbtide.protocol.control import BEAT_S, Directive, JobReport, MachineReport, Orders, SeatStatus
+from ebbtide.protocol.control import Directive, JobReport, MachineReport, Orders, SeatStatus
 
 _IDLE_S = 60.0
-_ANSWER_AFTER_S = 1.5 * BEAT_S  # every other beat, since a send costs more than the rest of a report
 
 log = logging.getLogger(__name__)
 _encode = msgspec.msgpack.Encoder().encode
@@ -57,6 +56,8 @@ class Switchboard:
         self._lines: set[_Line] = set()
         self._line_of: dict[Peer, _Line] = {}
         self._frames: dict[Peer, bytes] = {}
+        # Every other report is answered, since a send costs more than all the rest of one.
+        self._answer_after_s = 1.5 * core.setup.tuning.report_every_s
         self.reports = 0
 
     def __len__(self) -> int:
@@ -104,7 +105,7 @@ class Switchboard:
             peer, accepted = (report.job, report.seat), self._core.job_report(now, line.link.name, report)
         if accepted and line.peer in (None, peer):
             line.peer, self._line_of[peer] = peer, line
-            if now - line.sent_at >= _ANSWER_AFTER_S:
+            if now - line.sent_at >= self._answer_after_s:
                 self._send(line, peer, now)
         if self._core.pending:
             self._wake()

@@ -56,7 +56,8 @@ class Coordinator:
         self._holding: set[int] = set()
         self._load: Load | None = None
         self._loaded_at = now
-        self._serial = 0
+        self._serial = self._ticks = 0
+        self._beats = 1
         self._reported: tuple[object, ...] = ()
 
     @property
@@ -83,7 +84,7 @@ class Coordinator:
         older = known is not None and (directive.leader, directive.serial) <= (known.leader, known.serial)
         if older or directive.term != self._order.term:
             return
-        self._directive = directive
+        self._directive, self._beats = directive, directive.beats
         self.steering.hear(directive)
         if self.phase == "waiting" and directive.founder == self._seat:
             self.phase = "starting"
@@ -175,9 +176,11 @@ class Coordinator:
         """Called every `BEAT_S`."""
         if self.live:
             self._watch(now)
-        if self.live and self.phase != "starting":
+        self._ticks += 1
+        beat = self._ticks % self._beats == 0
+        if beat and self.live and self.phase != "starting":
             self._load, self._loaded_at = self._meter.gauge.load(), now
-        self._review(now, beat=True)
+        self._review(now, beat)
 
     def on_uplink(self, now: float) -> None:
         self._review(now, beat=True)

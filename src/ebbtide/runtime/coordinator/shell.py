@@ -53,7 +53,9 @@ class CoordinatorShell:
         self._act()
 
     def _on_directive(self, frame: bytes) -> None:
-        self._core.on_directive(_now(), _decode_directive(frame))
+        directive = _decode_directive(frame)
+        self._uplink.beats = directive.beats
+        self._core.on_directive(_now(), directive)
         self._act()
 
     def _on_messages(self, sender: int, messages: list[peer.PeerMessage]) -> None:
