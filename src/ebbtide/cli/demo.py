@@ -88,7 +88,7 @@ def _follow(trials: "list[Trial]", show: Callable[[], None]) -> "list[Run]":
 def _print(findings: "Findings") -> None:
     click.echo()
     output.print_table(
-        ["JOB", "WORKERS", ">GREW", ">SHRANK", ">TIME", ">FIXED-SIZE", ">RATIO", "ANSWER"],
+        ["JOB", "WORKERS", ">GREW", ">SHRANK", ">TIME", ">FIXED-SIZE", ">RATIO", ">WORKER TIME", "ANSWER"],
         (
             [
                 job.name,
@@ -98,6 +98,7 @@ def _print(findings: "Findings") -> None:
                 f"{job.time_s:.1f} s",
                 f"{job.fixed_time_s:.1f} s",
                 f"{job.time_s / job.fixed_time_s:.2f}",
+                f"{job.worker_time - 1:+.0%}",
                 ("same bits" if job.same_bits else "DIFFERENT BITS")
                 + f"; {'' if job.accurate else 'WRONG: '}{job.check}",
             ]

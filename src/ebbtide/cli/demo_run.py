@@ -19,10 +19,9 @@ from ebbtide.replay.findings import bill
 SPEED = 100.0
 BLOCKS_PER_WORKER = 4
 BLOCK_SIDE = 300  # cells: enough that arithmetic, not messages, takes most of an iteration
-SWEEPS = 40
+SWEEPS = 20  # few enough that a boot lasts for many iterations, as it would at real speed
 CASES_PER_BLOCK = 6
-WAVES = 2
-SHARPNESS = 24
+SHARPNESS = 60  # one brief swell between two long lulls
 PILOT_ITERATIONS = 20
 TOLERANCE = 1e-4
 SIDE_BY_SIDE_CORES = 10
@@ -50,7 +49,7 @@ class Plan(Struct, frozen=True):
         shortest, longest = CloudConfig().boot_s
         return "\n".join(
             [
-                "Real solvers, as real processes, on machines of a simulated cloud on this host:",
+                "Real numerical work, in real processes, on machines of a simulated cloud on this host:",
                 *(f"  {solver.name:<10} {solver.about}" for solver in self.solvers),
                 f"The cloud's time is shortened {SPEED:g}-fold: a boot takes {shortest / SPEED:.1f} to "
                 f"{longest / SPEED:.1f} s, not {shortest:g} to {longest:g}, and a billed minute {60 / SPEED:g} s.",
@@ -85,6 +84,7 @@ class JobFinding(Struct, frozen=True):
     shrank: int
     time_s: float
     fixed_time_s: float
+    worker_time: float  # the slots that it held, times how long, over the same at fixed size
     same_bits: bool  # its final state, in the two runs
     accurate: bool
     check: str
@@ -100,7 +100,7 @@ def make_plan(cores: int, iterations: Mapping[str, int]) -> Plan:
     """Never more workers than cores, or the timings would be those of the scheduler."""
     together = cores >= SIDE_BY_SIDE_CORES
     workers = cores // 2 if together else cores
-    for_sweep = workers // 4 if workers >= 8 else 0
+    for_sweep = workers // 6 if workers >= 8 else 0
     solvers = [_relaxation(workers - for_sweep, iterations.get("relax", PILOT_ITERATIONS))]
     if for_sweep:
         solvers.append(_sweep(for_sweep, iterations.get("integrate", PILOT_ITERATIONS)))
@@ -118,8 +118,7 @@ def iterations_for(pilot: Run, seconds: float) -> dict[str, int]:
 def _relaxation(workers: int, moves: int) -> Solver:
     blocks = workers * BLOCKS_PER_WORKER
     size = round(BLOCK_SIDE * math.sqrt(blocks))
-    waves = WAVES if workers >= 4 else 1  # with few workers, a lull has to last for a smaller size to repay it
-    shape = {"moves": moves, "waves": waves, "sharpness": SHARPNESS, "sweeps": SWEEPS, "tolerance": TOLERANCE}
+    shape = {"moves": moves, "sharpness": SHARPNESS, "sweeps": SWEEPS, "tolerance": TOLERANCE}
     about = f"red-black relaxation on {size} x {size} cells; its active region moves, swells and shrinks"
     params = {"size": size, "blocks": blocks, **shape}
     return Solver("relax", about, "ebbtide.examples.relax:Relax", params, workers, moves, "residual")
@@ -128,8 +127,8 @@ def _relaxation(workers: int, moves: int) -> Solver:
 def _sweep(workers: int, iterations: int) -> Solver:
     blocks = workers * BLOCKS_PER_WORKER
     cases = CASES_PER_BLOCK * blocks
-    params = {"cases": cases, "blocks": blocks, "iterations": iterations, "period": iterations // WAVES, "swing": 60}
-    about = f"{cases} adaptive integrals an iteration; their work swings, but is always evenly spread"
+    params = {"cases": cases, "blocks": blocks, "iterations": iterations, "period": iterations // 2, "swing": 60}
+    about = f"{cases} adaptive integrals an iteration; always evenly spread, so it has little to gain"
     return Solver("integrate", about, "ebbtide.examples.integrate:Integrate", params, workers, iterations, "error")
 
 
@@ -206,6 +205,7 @@ def judge(elastic: Run, fixed: Run) -> Findings:
             shrank=sum(resize.to_workers < resize.from_workers for resize in ours.resizes),
             time_s=ours.time_s,
             fixed_time_s=theirs.time_s,
+            worker_time=ours.status.machine_minutes / theirs.status.machine_minutes,
             same_bits=ours.digest == theirs.digest,
             accurate=ours.error <= TOLERANCE,
             check=f"{solver.error_key} {ours.error:.0e}",
