@@ -132,6 +132,16 @@ def test_a_large_state_is_doubted_where_noise_hides_the_effect_of_size():
     assert load.shadow_s - load.doubt_s < solver.fixed_s < load.shadow_s
 
 
+def test_one_lucky_dip_after_a_shrink_does_not_become_slack():
+    solver = Solver(work_s=lambda k: 32 if k < 12 else 28)
+    solver.run(12)
+    solver.resize(26)
+    solver.run(20)
+    solver.resize(10)
+    load = solver.run(100)
+    assert load.shadow_s == pytest.approx(solver.fixed_s, rel=1e-4)
+
+
 def test_a_cliff_that_falls_on_a_resize_is_not_put_down_to_the_size():
     solver = Solver(work_s=lambda k: 20 if k < 40 else 100, jitter=0.01)
     solver.run(40)

@@ -16,6 +16,8 @@ SPAN = 4  # iterations on each side of a resize
 CACHE_BYTES = 2 << 20  # a worker whose state is far smaller than this cannot feel the cache or the bus
 USUAL_EXPONENT = 0.06  # expected of a large state before there is evidence: 7% at a third of the size
 PROOF_SIGMAS = 4.5  # evidence this strong overrules that expectation
+WITNESS_SIGMAS = 3.0  # the most that one resize can count for, in favour of more slack
+FEW = 4
 STEEPEST = 1.3  # a jump steeper than this is a change of load that happened to fall on the resize
 
 
@@ -76,9 +78,12 @@ class Crowding:
         jump = statistics.fmean(after) - statistics.fmean(before)
         # Resizes follow trends, so a trend on either side is taken as noise of the size that it would add.
         trend = max(abs(side[-1] - side[0]) for side in (before, after)) * (SPAN + 2) / (SPAN - 1)
-        variance = self.wander + trend * trend / 2 + 1e-5
+        wander = self.wander * (1 + (FEW / max(self.wander_samples, 1)) ** 2)  # a few samples may all have been calm
+        variance = wander + trend * trend / 2 + 1e-5
         if not self.wander_samples or abs(jump) > STEEPEST * (abs(below) + abs(above)) + 3 * math.sqrt(variance):
             return False
+        if jump * (below + above) < 0:  # it would add to the slack, so one resize alone must never prove it
+            variance = max(variance, (jump / WITNESS_SIGMAS) ** 2)
         low, across, high = self.precision
         self.precision = (low + below**2 / variance, across + below * above / variance, high + above**2 / variance)
         self.evidence = (self.evidence[0] + below * jump / variance, self.evidence[1] + above * jump / variance)
