@@ -72,12 +72,12 @@ _NOTES = {
     "succeeded": "succession: handing over",
     "copied": "checkpoint: copying",
     "offer": "checkpoint: offering",
+    "restoring": "checkpoint: restoring",
 }
 _ACTIONS = {
     actions.Store: "checkpoint: storing a part",
     actions.Commit: "checkpoint: storing the manifest",
     actions.Sweep: "checkpoint: sweeping",
-    actions.Fetch: "checkpoint: restoring",
 }
 _COMMITS = {
     "assignment": ("handoff: deciding an assignment", "handoff: assignment recorded"),
