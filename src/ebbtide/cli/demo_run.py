@@ -100,7 +100,7 @@ def make_plan(cores: int, iterations: Mapping[str, int]) -> Plan:
     """Never more workers than cores, or the timings would be those of the scheduler."""
     together = cores >= SIDE_BY_SIDE_CORES
     workers = cores // 2 if together else cores
-    for_sweep = workers // 6 if workers >= 8 else 0
+    for_sweep = workers // 6 if workers >= 12 else 0
     solvers = [_relaxation(workers - for_sweep, iterations.get("relax", PILOT_ITERATIONS))]
     if for_sweep:
         solvers.append(_sweep(for_sweep, iterations.get("integrate", PILOT_ITERATIONS)))
