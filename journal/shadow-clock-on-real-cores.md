@@ -1,0 +1,66 @@
+# The shadow clock on real cores
+
+## The problem
+
+The shadow clock adds up block timings, so whatever slows a block looks like slack. Every test of it had used made-up
+timings or sleep, in which noise is independent and communication is free. `benchmarks/real_solvers.py` holds it against
+real fixed-size runs of four solvers.
+
+All figures are from a rented 32-vCPU AMD EPYC virtual machine that ran nothing else, but whose host had other tenants.
+Runs lasted 13 to 31 s, with the cloud's and the policy's time shortened 90- to 120-fold.
+
+## What the first runs showed
+
+One pair each, fixed and then adaptive, at 2cefddb. A job is named solver:fixed size:largest size.
+
+| job | time over fixed | shadow error | worker-seconds | rebalances |
+| --- | --- | --- | --- | --- |
+| heat:8:16 | **1.18** | +15% | 1.16 | 26 |
+| heat:24:24 | **1.17** | +11% | 1.17 | 7 |
+| cg:8:16 | 1.05 | +1% | 1.05 | 3 |
+| cg:24:24 | 1.05 | -1% | 0.96 | 10 |
+| relax:8:16 | 1.04 | +5% | 1.26 | 14 |
+| relax:24:24 | **1.25** | +27% | 1.11 | 9 |
+| heat:6:7, beside the three other solvers | **1.45** | +26% | 1.66 | 18 |
+
+Heat's blocks all do the same work, so each of its rebalances was a mistake. Comparing the two runs iteration by
+iteration gave four faults, and a lesson about measuring.
+
+| Seen | Cause | Change (e34c519) |
+| --- | --- | --- |
+| In a fixed-size run, a worker's time strayed from the others' by 14 to 39% (one standard deviation), with a correlation of 0.4 to 0.7 from one iteration to the next. | Noise was measured between successive iterations, which misses noise that lasts. A slow spell of one core was taken for heavier blocks, or for a slow machine. | `Weights.drift` measures how far the weights miss beyond that noise, on the middle half of the blocks. Every test of significance allows for it. |
+| relax:24 communicated for about 12 ms an iteration under the fixed-size map, and 25 to 70 ms once rebalanced. The shadow clock's allowance followed it to 40 ms. | Communication "at fixed size" was measured under any map. | It is capped by what was measured under the fixed-size run's own map. If the wall clock shows a loss, the job goes back to that map (`homing.py`). |
+| relax:8, on one machine, fell to 0.77 of the true clock while its blocks ran at 0.92, and grew to 15 workers to catch up. | By all signs, the microseconds that follow a reduction were taken for a serial phase, and their wobble for a slow machine. | A serial phase vouches for a machine only if it is 1% of an iteration. |
+| At fixed size, integrate's shadow clock ran 5% ahead of its own wall clock. | With no collective, workers run an iteration ahead, so not every slowest worker is waited for. | The clock is scaled by the measured ratio, when that is under 1. |
+
+`tests/policy/test_real_cores.py` plays each back with made-up timings, and each test fails without its change. With
+24 cores that wander by 15% at a correlation of 0.8, 600 iterations had 119 rebalances and a shadow error of -13%; now
+they have 4 and -1%. The price is paid where a core stays slow for a hundred iterations: there rebalancing used to gain
+8%, and now gains 4%. On eleven simulated workloads (8 jobs or so of each, run alone) no cost moved by over 0.03%.
+
+**The lesson.** The host's own speed wandered. With no resize, cg's blocks took up to 1.47 times as long in one run as at
+the same iterations of the run before. A 10% promise cannot be judged from runs in turn on such a host, and part of the
+table above is this. So the benchmark gained `--together`, which runs each pair side by side.
+
+## Wrong guesses
+
+- **The allocator.** New workers seemed slower than old ones, and glibc returning temporaries to the kernel would explain
+  it. But workers made about 20 page faults in 1.5 s, new or old, apart from one spell in which all made 3,000 alike.
+  Raising the trim threshold was dropped.
+- **Moved blocks run slower**, from where their arrays land. Over four resizes, moved and unmoved blocks of heat both took
+  about 3 ms.
+- **Judging each rebalance afterwards would cure the chasing.** It was not built as the cure: undoing a bad map is a true
+  gain, so half the moves would pass. The weights had to stop believing the noise.
+- **The examples were right.** The benchmark's check of answers found integrate off by 2e-4 at a tolerance of 1e-8. Over
+  a panel of several waves the two halves can agree with the whole by chance (1de4297).
+
+## What is left
+
+- **A neighbour that slows all of a job's blocks alike is load**, as far as timings can tell. The promise is then kept
+  against a fixed-size run with the same neighbour, not against one alone. A fixed reference kernel, timed on each
+  worker, could tell them apart; it has not been tried.
+- **The effect of size is hard to learn on a noisy host.** At 15 workers relax:8's blocks took 1.1 to 1.4 times as long,
+  and the shadow clock took most of that for slack. A jump of that size at a resize does not stand out when the host
+  makes such jumps by itself. Growth past the fixed size is the dangerous direction; shrinking errs the safe way.
+- **Communication is taken as constant.** Relax waits for its neighbours in proportion to its work, so in a swell the
+  shadow clock fell up to 17% short. That costs savings, not the promise.
