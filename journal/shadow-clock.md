@@ -26,7 +26,13 @@ Blocks run slower when a worker's share outgrows its cache, or more workers shar
 
 A fit to noise would cost as much as the effect, so it starts from what physics allows: nothing where a worker's state is
 far under 2 MiB, and about 7% at a third of the size where it is larger. That much is doubted until evidence narrows it.
-Evidence of 4.5 standard errors overrules either. In 400 simulated jobs with no such effect, none was found.
+Evidence of 4.5 standard errors overrules either.
+
+**That made a job late.** In 400 simulated jobs with no such effect none was found, and we took it for safe. Then one of the
+800 in `swings` ended at a stretch of 1.32. Its noise dipped just after its first shrink, when the noise had been sampled
+only twice, both calm. The fit "proved" an exponent of -0.55, the shadow clock ran fast, and the job shrank to spend it.
+Now a young estimate of the noise is widened, and one resize counts for at most 3 standard errors in favour of more slack,
+so three must agree. Evidence for *less* slack is still believed at once. Only the whole workload showed this; no sample did.
 
 ## Slow machines
 

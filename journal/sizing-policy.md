@@ -79,6 +79,16 @@ Twelve fleets of ten jobs, each job about ten minutes long, showed what long job
 The last line is tempting, and no workload file could make it late, since their hot spots never fade. A real solver's active
 region can spread, so we keep the reserve, and short unbalanced jobs pay for it.
 
+On `heavy`, a fleet of two jobs, the policy at first billed 117 against `fixed`'s 108: it paid for resizes that freed no
+machine. A wish now says whether a shrink only saves money, and the pool puts those off. That gives 109.
+
+## The rivals
+
+The grid search (64 jobs of `swings`, alone) shows one trade and no way round it. `static` with `upper` 0.95 costs 1.200
+with `lower` 0.2 and no late job, 1.156 with 0.3 and 3 late, 1.087 with 0.4 and 15 late, and 1.014 with 0.5 and 25 late.
+`hpa` at its defaults costs 1.006, with 26 of the 64 late. Settings that had no late job among 64 did not always keep that
+among 800: both finalists of `live-thresholds` and one of `hpa` had 3 to 11.
+
 ## What it cannot do
 
 A miss that nothing foretold costs a boot. In a test where communication leaps as soon as the job is below its fixed size,
