@@ -137,7 +137,9 @@ class Adaptive:
                 verdict = f"{size} workers keep pace, at load {loads[sizes.index(size)]:.2f}, and cost less"
         size = max(situation.clamp(size), smallest_size(load, situation))
         upper, lower = (min(max(threshold, 0.0), HIGHEST_SHOWN) for threshold in (upper, min(lower, upper)))
-        reason = f"load {now:.2f}, thresholds {lower:.2f} and {upper:.2f}, slack {slack_s:.0f} s: {verdict}"
+        # A standing reason is repeated beside a fresher slack, so only a change of size records the slack of its time.
+        then = f", slack {slack_s:.0f} s" if size != situation.asked else ""
+        reason = f"load {now:.2f}, thresholds {lower:.2f} and {upper:.2f}{then}: {verdict}"
         have, steps = sizes.index(situation.size), _steps(sizes, situation.size, size)
         slower = size < situation.size and loads[sizes.index(size)] >= loads[have]
         thrifty = bool(slower and sizes.allowed[have]) and not self._trial.holds(situation.elapsed_s)
