@@ -74,3 +74,6 @@ seed 354, so CI's few hundred seeds are not enough to stand for the mutation run
 | --- | --- | --- | --- |
 | before `bf5d4b5` | 12,000 | 2 | 4010 and 9306. |
 | `f467908` | over 30,000 | 1 | 28252. Stopped, because collectives then moved to relays and the rule for leaks changed. |
+| `2011004` | 100,000 (from 0) | 0 | 432,692 faults and 1,430 virtual hours, in 773 s on 10 processes (0.064 CPU-s a seed). All 204 aims were hit, the rarest 243 times. |
+
+The reaper had to act only 52 times in that run, so it is the part that the seeds try least.
