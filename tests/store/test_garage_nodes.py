@@ -142,3 +142,22 @@ def test_wrong_credentials_and_strange_servers_are_errors_not_absences(garage):
 def test_plain_http_may_not_leave_the_host():
     with pytest.raises(ValueError, match="https://"):
         open_blobs(S3Spec(["http://store.invalid:3900"], "bucket", "key", "secret"))
+
+
+def test_a_nearly_full_disk_refuses_new_objects_and_still_serves_and_deletes(tmp_path):
+    filling = f"""
+import os, shutil
+usage = shutil.disk_usage
+shutil.disk_usage = lambda path: usage(path)._replace(free=1 << 20 if os.path.exists("{tmp_path}/full") else 1 << 40)
+"""
+    with running(tmp_path, "garage", without=filling) as rig:
+        blobs = through(rig, 0)
+        blobs.put("a/old", [b"x"])
+        (tmp_path / "full").touch()
+        with pytest.raises(BlobsError, match="store is full"):
+            blobs.put("a/new", [b"y"])
+        assert bytes(blobs.get("a/old")) == b"x"
+        blobs.delete(["a/old"])
+        (tmp_path / "full").unlink()
+        blobs.put("a/new", [b"y"])
+        assert blobs.keys("a/") == ["a/new"]

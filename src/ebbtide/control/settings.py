@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from ebbtide.cloud.spec import ProviderSpec
-from ebbtide.protocol.control import BEAT_S
+from ebbtide.protocol.control import BEAT_S, SAVE_EVERY_S
 from ebbtide.store.blobs import BlobsSpec
 from ebbtide.store.records import RecordsSpec
 
@@ -20,6 +20,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     coordinator_s: float = 15.0  # a job with no word from a coordinator in charge for this long starts a new term
     start_s: float = 300.0  # the same for a new term, whose coordinator must first load the job's code
     suspend_s: float = 300.0  # how long a suspension waits for its checkpoint before it is called off
+    save_every_s: float = SAVE_EVERY_S  # the least time between a job's checkpoints; `speed` shortens this one
     max_rollbacks: int = 10  # in a row without progress, and the job fails
     retain_s: float = 7 * 86400.0  # how long ended jobs, their results and idempotency keys are kept
     max_ended_jobs: int = 10_000  # beyond this the oldest go early

@@ -21,6 +21,7 @@ from ebbtide.protocol.jobs import CheckpointRef, JobSpec, Limits
 from ebbtide.store.blobs import BlobsSpec
 
 BEAT_S = 1.0
+SAVE_EVERY_S = 10.0  # policy seconds; with the boundaries on either side, a crash loses at most about 15
 
 Role = Literal["worker", "coordinator"]
 
@@ -109,6 +110,7 @@ class Directive(Struct, frozen=True, tag=True):
     keep_from: int  # checkpoints of strictly earlier iterations may be deleted
     limits: Limits
     rebalance: bool  # whether the coordinator may move blocks among its members unasked
+    save_every_s: float = SAVE_EVERY_S
     save_now: bool = False  # save at the next boundary, as before a suspension
     beats: int = 1  # with no news, report once in this many
 

@@ -163,6 +163,7 @@ class Job:
             keep_from=record.checkpoints[0].iteration if record.checkpoints else 0,
             limits=record.limits,
             rebalance=self.sizing.policy.rebalances,
+            save_every_s=self._around.tuning.save_every_s,
             save_now=record.state == "suspending",
             beats=self._around.tuning.beats,
         )

@@ -192,6 +192,7 @@ class Coordinator:
         if directive is None:
             return
         self._meter.gauge.limits, self._meter.gauge.even = directive.limits, not directive.rebalance
+        self.saving.interval_s = directive.save_every_s / self._speed
         for seat in directive.lost:
             self._lose(seat, f"the process or machine of seat {seat} is gone", seat)
         if self.saving.recorded(directive.saved):

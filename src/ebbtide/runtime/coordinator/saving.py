@@ -2,12 +2,12 @@
 
 from dataclasses import dataclass, field
 
+from ebbtide.protocol.control import SAVE_EVERY_S
 from ebbtide.protocol.jobs import CheckpointRef
 from ebbtide.protocol.peer import Epoch, Go, Part, SaveOrder
 from ebbtide.runtime.actions import FetchManifest, Send
 from ebbtide.store.checkpoint import Draft, Extent, Manifest, Piece
 
-INTERVAL_S = 10.0  # policy seconds; with the boundaries on either side, a crash loses at most about 15
 COPY_SHARE = 0.005  # of the job's time, that copying may take
 STORE_SHARE = 1 / 3  # of the time, for which a job may keep the store busy
 INLINE_BYTES = 16 << 20  # the most that passes through the coordinator
@@ -34,7 +34,7 @@ class Saving:
         self.due_at = 0.0
         self.offer: CheckpointRef | None = None
         self.trouble: str | None = None
-        self.interval_s = INTERVAL_S / speed
+        self.interval_s = SAVE_EVERY_S / speed
         self._term = term
         self._save: _Save | None = None
 

@@ -21,6 +21,8 @@ class Nodes(Protocol):
 
     def check_answering(self) -> None: ...
 
+    def check_room(self) -> None: ...
+
     async def sight(self) -> Mapping[str, Sighting]: ...
 
     async def flush_all(self) -> None: ...
@@ -44,6 +46,8 @@ class Front:
     async def _handle(self, request: web.Request) -> web.StreamResponse:
         try:
             self._nodes.check_answering()
+            if request.method == "PUT":
+                self._nodes.check_room()
             if request.method not in ("GET", "HEAD"):
                 return await self._write(request)
             if "/" in request.path.strip("/"):  # an object; anything else is a listing

@@ -6,6 +6,7 @@ import functools
 import itertools
 import os
 import secrets
+import shutil
 import sys
 import time
 from collections.abc import Awaitable, Callable, Mapping
@@ -29,6 +30,7 @@ FLUSH_GRACE_S = 1.0
 FLUSH_S = 20.0
 PUSH_S = 3600.0
 ABANDONED_UPLOAD_S = 3600
+RESERVE_BYTES = 1 << 30
 
 
 class GarageNode(Launcher[GarageSettings]):
@@ -94,6 +96,11 @@ class GarageNode(Launcher[GarageSettings]):
             print(line, file=sys.stderr)
 
     # What the front needs.
+
+    def check_room(self) -> None:
+        """On a full disk Garage cannot even delete, and an etcd member beside it dies."""
+        if (free := shutil.disk_usage(self.folder).free) < RESERVE_BYTES:
+            raise GarageError(f"the checkpoint store is full: {self.folder} has only {free >> 20} MiB free")
 
     def check_answering(self) -> None:
         if self._asked_at is not None and time.monotonic() - self._asked_at > SILENT_S:
