@@ -23,14 +23,14 @@ def test_row_08_a_silent_machine_does_not_hold_up_its_peers(fault, stage):
 
 
 def test_row_09_a_signal_to_one_worker_neither_ends_nor_fails_the_job(stage):
-    """One worker is interrupted, terminated and killed in turn. Each costs a rollback, and no machine or other job."""
+    """One worker is interrupted, terminated and killed in turn. Each costs one rollback, and no machine."""
     scene = stage()
     machines = set(scene.status.machines)
     for rollbacks, number in enumerate((signal.SIGINT, signal.SIGTERM, signal.SIGKILL), 1):
         os.kill(scene.members()[rollbacks].pid, number)
         scene.recovers(rollbacks)
         assert (scene.status.state, set(scene.status.machines)) == ("running", machines)
-    assert len(scene.recorded("controller", "lost")) == 3
+    assert scene.recorded("cloud", "ended") == []
     scene.ends_right(rollbacks=3)
 
 
