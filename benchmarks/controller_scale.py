@@ -6,6 +6,8 @@ start at 40 workers, all ask for 120 in the same moment, and then run on: 48,000
 
 import argparse
 import asyncio
+import contextlib
+import functools
 import json
 import multiprocessing
 import os
@@ -15,9 +17,10 @@ import tempfile
 import threading
 import time
 import zlib
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
@@ -35,6 +38,8 @@ JOBS, MACHINES, SLOTS, USUAL, MOST = 400, 1000, 48, 40, 120
 BOOT_S = (3.0, 9.0)  # a tenth of real boots, so machines arrive ten times as fast
 SAVE_EVERY = 15
 PATIENCE_S = 300.0
+
+T = TypeVar("T")
 
 
 def poster(queues: list[Any]) -> Post:
@@ -60,9 +65,8 @@ def run_crowd(settings: Settings, queues: list[Any], index: int) -> None:
 
 
 class Driver:
-    def __init__(self, session: aiohttp.ClientSession, jobs: int) -> None:
+    def __init__(self, session: aiohttp.ClientSession) -> None:
         self._session = session
-        self._names = [f"job-{n}" for n in range(jobs)]
 
     async def ask(self, path: str, body: object = None, key: str = "") -> bytes:
         method, data = ("GET", None) if body is None else ("POST", msgspec.json.encode(body))
@@ -77,7 +81,7 @@ class Driver:
         families = text_string_to_metric_families((await self.ask("/metrics")).decode())
         return {sample.name: sample.value for family in families for sample in family.samples}
 
-    async def start(self) -> list[str]:
+    async def start(self, jobs: int) -> list[str]:
         async def submit(name: str) -> str:
             spec = JobSpec(name, "job.py:Job", {}, 960, Limits(USUAL, USUAL, MOST), "adaptive")
             job = json.loads(await self.ask("/v1/jobs", api.Submission(spec, b"zip"), name))["id"]
@@ -86,7 +90,7 @@ class Driver:
 
         while not await self._leading():
             await asyncio.sleep(0.1)
-        ids = await asyncio.gather(*map(submit, self._names))
+        ids = await asyncio.gather(*(submit(f"job-{n}") for n in range(jobs)))
         await self.all_at(USUAL)
         return ids
 
@@ -145,16 +149,30 @@ async def measure(name: str, driver: Driver, ids: list[str], phase: Callable[[],
     print(json.dumps(figures), flush=True)
 
 
+@contextlib.asynccontextmanager
+async def driving(settings: Settings, at_once: int) -> AsyncIterator[Driver]:
+    """As with the real client, each request makes a connection of its own."""
+    connector, headers = aiohttp.TCPConnector(limit=at_once, force_close=True), {"Authorization": f"Bearer {TOKEN}"}
+    async with aiohttp.ClientSession(f"http://{settings.api}", connector=connector, headers=headers) as session:
+        yield Driver(session)
+
+
+def run_users(settings: Settings, act: Callable[..., Awaitable[T]], *arguments: object) -> T:
+    async def users() -> T:
+        async with driving(settings, JOBS) as driver:
+            return await act(driver, *arguments)
+
+    return uvloop.run(users())
+
+
 async def drive(settings: Settings, jobs: int, steady_s: float) -> None:
-    options: dict[str, Any] = {"base_url": f"http://{settings.api}", "headers": {"Authorization": f"Bearer {TOKEN}"}}
-    # As with the real client, each request makes a connection of its own.
-    busy = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=JOBS, force_close=True), **options)
-    watching = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, force_close=True), **options)
-    async with busy, watching:
-        driver, watcher = Driver(busy, jobs), Driver(watching, jobs)
-        ids = await driver.start()
-        await measure("stampede", watcher, ids, lambda: driver.stampede(ids))
-        await measure("steady", watcher, ids, lambda: asyncio.sleep(steady_s))
+    # The users have a process of their own, so that the watcher never waits behind them on the clients' side.
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as users:
+        apart = functools.partial(asyncio.get_running_loop().run_in_executor, users, run_users, settings)
+        async with driving(settings, 0) as watcher:
+            ids = await apart(Driver.start, jobs)
+            await measure("stampede", watcher, ids, lambda: apart(Driver.stampede, ids))
+            await measure("steady", watcher, ids, lambda: asyncio.sleep(steady_s))
 
 
 def main() -> None:
