@@ -73,7 +73,8 @@ def drive(client: Client, trial: Trial, quiet: int) -> Outcome:
     """Asks for the other size whenever the job has been left alone for `quiet` iterations."""
     size, other = trial.sizes
     limits = {"workers": size, "min_workers": min(trial.sizes), "max_workers": max(trial.sizes)}
-    job = client.submit(f"{JOBS}:{trial.entry}", trial.params, policy="fixed", **limits).id
+    # This policy deals blocks as the default one does, and leaves the size to us.
+    job = client.submit(f"{JOBS}:{trial.entry}", trial.params, policy="balanced", **limits).id
     asked_at, saves, due = [], set(), quiet + 2
     try:
         while (status := client.job(job, POLL_S)).state not in ENDED:

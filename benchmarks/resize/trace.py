@@ -69,6 +69,8 @@ def pauses(run: list[Iteration], asked_at: Sequence[float]) -> list[Pause]:
             continue
         last = moves[-1]
         usual = [one.overhead_s for one in run[max(quiet_from, first - USUAL_OVER) : first]]
+        # A checkpoint's copy among the usual iterations would raise their mean above any pause.
+        usual = [overhead_s for overhead_s in usual if overhead_s <= 2 * abs(median(usual))]
         total_s = sum(one.overhead_s - fmean(usual) for one in run[first : last + 2])
         longest_s = max(one.overhead_s for one in run[moves[0] - 1 : last + 3]) - median(one.overhead_s for one in run)
         sizes = run[first - 1].workers, run[last].workers
