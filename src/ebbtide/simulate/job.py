@@ -14,32 +14,37 @@ from numpy.typing import NDArray
 
 from ebbtide.policy.base import Policy, Situation, Wish
 from ebbtide.policy.gauge import Gauge
+from ebbtide.protocol.control import SAVE_EVERY_S
+from ebbtide.runtime.coordinator.saving import COPY_SHARE
 from ebbtide.workload.costs import Costs
 from ebbtide.workload.format import Job
 from ebbtide.workload.report import Resize
+from ebbtide.workload.synthetic import EXCHANGES, partners_of
+
+LEAD_ITERATIONS = 2  # the coordinator has named the iteration after the one under way, so a change comes after that
 
 
 @dataclass(frozen=True)
 class Charges:
-    """What the live runtime costs a job."""
+    """What the live runtime costs a job. `benchmarks/charges.py` measures these, and docs/workloads.md says on what."""
 
-    iteration_s: float = 0.002  # overhead of an iteration, with the next two
-    worker_s: float = 0.00004  # for each worker
-    block_s: float = 0.00003  # for each block of the mean worker
-    pause_s: float = 0.015  # of a change, plus the time to copy the most that one worker sends or receives
+    iteration_s: float = 0.0031  # overhead of an iteration, with the next three
+    worker_s: float = 0.0001  # for each worker
+    block_s: float = 0.00012  # for each block of the mean worker
+    exchange_s: float = 0.00005  # for each exchange of each of those blocks
+    pause_s: float = 0.008  # of a change, plus the most that one worker sends or receives at the next rate
+    move_bytes_per_s: float = 4e9
+    checkpoint_s: float = 0.005  # plus a worker's state at the next rate
     copy_bytes_per_s: float = 4e9
-    lead_iterations: int = 3  # from a decision to the first iteration under it
-    checkpoint_every_s: float = 15.0  # unless that would take more than the next
-    checkpoint_part: float = 0.01
-    restore_s: float = 0.4
-    restore_bytes_per_s: float = 5e8  # for each worker
+    restore_s: float = 0.48  # from the grant to the first iteration, plus a worker's state at the next rate
+    restore_bytes_per_s: float = 5e8
 
 
 @dataclass
 class _Change:
     workers: dict[int, str]
     owners: NDArray[np.int32]
-    iteration: int
+    iteration: int  # the first under the new map
 
 
 class VirtualJob:
@@ -55,16 +60,20 @@ class VirtualJob:
         self.policy, self._unused_policy = policy, copy.deepcopy(policy)
         self._limits = job.limits
         self._costs = Costs(job, seed)
+        self._partners = dict(enumerate(partners_of(job, seed)))
         self._saved: tuple[int, bytes | None] = (0, None)
         self._slow: dict[str, float] = {}
         self._change: _Change | None = None
+        self._settled_at = 0  # the controller hears that its assignment is carried out once this many are done
+        self._save_named = False  # a checkpoint, too, is ordered an iteration ahead
         self._ends_s = math.inf  # when the iteration under way does
         self._begun_s = self._save_at_s = 0.0
         self._restore()
 
     @property
     def changing(self) -> bool:
-        return self._change is not None and self._change.workers is not self.members
+        """Whether the controller still waits for its last assignment."""
+        return self.iteration < self._settled_at
 
     @property
     def holding(self) -> dict[int, str]:
@@ -76,24 +85,23 @@ class VirtualJob:
         """When the iteration under way ends; infinity if there is none."""
         return self._ends_s
 
-    def assign(self, now: float, workers: Mapping[int, str]) -> None:
+    def assign(self, now: float, workers: Mapping[int, str], new_coordinator: bool = False) -> None:
         """Starts or restarts the job on these seats, or has it move to them a few iterations on."""
         if self.finished_s is not None:
             return
-        owners = self.gauge.plan(workers)
         if self.members:
-            moves = workers != self.members
-            self._change = (
-                _Change(dict(workers), owners, self.iteration + self.charges.lead_iterations) if moves else None
-            )
+            first, moves = self.iteration + LEAD_ITERATIONS, workers != self.members
+            self._change = _Change(dict(workers), self.gauge.plan(workers), first) if moves else None
+            # Blocks move in the course of that iteration, and a new coordinator takes over at the boundary after.
+            self._settled_at = first + moves + (moves and new_coordinator) if moves or new_coordinator else 0
             return
-        self._place(dict(workers), owners)
+        self._place(dict(workers), self.gauge.plan(workers))
         restore_s = 0.0
         if self.started_s is None:
             self.started_s = now
         else:
             restore_s = self.charges.restore_s + self._bytes_a_worker() / self.charges.restore_bytes_per_s
-        self._save_at_s = now + self.charges.checkpoint_every_s
+        self._save_at_s = now + restore_s + SAVE_EVERY_S
         self._begin(now + restore_s, 0.0, disturbed=True)
 
     def advance(self, until: float) -> None:
@@ -105,10 +113,11 @@ class VirtualJob:
             if self.iteration == self.job.iterations:
                 self.finished_s, self._ends_s, self._change = now, math.inf, None
                 return
-            extra_s = self._save(now) if now >= self._save_at_s else 0.0
+            extra_s = self._save(now) if self._save_named else 0.0
+            self._save_named = now >= self._save_at_s
             if self._change is None:
-                if (owners := self.gauge.rebalance()) is not None:
-                    self._change = _Change(self.members, owners, self.iteration + self.charges.lead_iterations - 1)
+                if not self.changing and (owners := self.gauge.rebalance()) is not None:
+                    self._change = _Change(self.members, owners, self.iteration + LEAD_ITERATIONS)
             elif self.iteration >= self._change.iteration:
                 extra_s += self._switch(now, self._change)
             self._begin(now, extra_s, disturbed=extra_s > 0)
@@ -140,9 +149,10 @@ class VirtualJob:
 
     def _restore(self) -> None:
         self.iteration, saved = self._saved
+        self._settled_at, self._save_named = 0, False
         self.gauge = Gauge(self.job.blocks, self._limits, saved)
         self.gauge.even = not self.policy.rebalances
-        self.gauge.describe({}, dict.fromkeys(range(self.job.blocks), self.job.block_bytes))
+        self.gauge.describe(self._partners, dict.fromkeys(range(self.job.blocks), self.job.block_bytes))
 
     def _bytes_a_worker(self) -> float:
         return self.job.blocks * self.job.block_bytes / len(self.members)
@@ -150,13 +160,13 @@ class VirtualJob:
     def _save(self, now: float) -> float:
         cost_s = self._bytes_a_worker() / self.charges.copy_bytes_per_s
         self._saved = (self.iteration, self.gauge.snapshot())
-        self._save_at_s = now + max(self.charges.checkpoint_every_s, cost_s / self.charges.checkpoint_part)
-        return cost_s
+        self._save_at_s = now + max(SAVE_EVERY_S, cost_s / COPY_SHARE)
+        return self.charges.checkpoint_s + cost_s
 
     def _switch(self, now: float, change: _Change) -> float:
         moved = change.owners != self._owners
         most = np.unique(np.concatenate([self._owners[moved], change.owners[moved]]), return_counts=True)[1]
-        pause_s = self.charges.pause_s + int(most.max(initial=0)) * self.job.block_bytes / self.charges.copy_bytes_per_s
+        pause_s = self.charges.pause_s + int(most.max(initial=0)) * self.job.block_bytes / self.charges.move_bytes_per_s
         self.resizes.append(Resize(now, self.iteration, len(self.members), len(change.workers), pause_s))
         self._change = None
         self._place(change.workers, change.owners)
@@ -167,7 +177,8 @@ class VirtualJob:
         charges, size = self.charges, len(workers)
         self.members, self._owners = workers, owners
         self._ranks = np.unique(owners, return_inverse=True)[1]
-        self._overhead_s = charges.iteration_s + charges.worker_s * size + charges.block_s * self.job.blocks / size
+        block_s = charges.block_s + charges.exchange_s * EXCHANGES[self.job.kind]
+        self._overhead_s = charges.iteration_s + charges.worker_s * size + block_s * self.job.blocks / size
         self._find_slow_blocks()
         self.gauge.place(owners, workers)
 

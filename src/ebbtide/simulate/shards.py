@@ -20,6 +20,7 @@ REFRESH_S = 10.0  # a job that wants nothing new is heard this often, for its sl
 class Assign(Struct, tag=True, array_like=True):
     job: int
     workers: dict[int, str]
+    new_coordinator: bool
 
 
 class Crash(Struct, tag=True, array_like=True):
@@ -107,14 +108,14 @@ class Shard:
         match order:
             case Assign(index) | Crash(index) | Stall(index) if index in self._ended:
                 pass  # the order crossed the news of its end
-            case Assign(index, workers):
+            case Assign(index, workers, new_coordinator):
                 if index not in self._jobs:
                     spec, policy = self._workload.jobs[index], make_policy(self._policy, self._options)
                     job = VirtualJob(spec, self._workload.seed, policy, self._charges)
                     self._jobs[index] = _Tracked(job, spec.workers)
                     for machine, factor in self._slow.items():
                         job.slow(machine, factor)
-                self._jobs[index].job.assign(now, workers)
+                self._jobs[index].job.assign(now, workers, new_coordinator)
                 self._jobs[index].told = ()
             case Crash(index):
                 self._jobs[index].job.crash(now)

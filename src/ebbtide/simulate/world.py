@@ -178,7 +178,7 @@ class World:
         run = self.runs[grant.job]
         running = run.stage is Stage.RUNNING
         seats, run.next_seat = reseat(run.members if running else {}, grant.workers, run.next_seat)
-        if running and grant.coordinator != run.coordinator:
+        if new_coordinator := running and grant.coordinator != run.coordinator:
             run.old_coordinator = run.coordinator
             self.counts["coordinator_moves"] += 1
         if running and len(seats) == len(run.members):
@@ -187,7 +187,7 @@ class World:
             run.members = seats
         run.stage, run.target, run.coordinator, run.demand = Stage.RUNNING, seats, grant.coordinator, None
         run.granted_at = self.now
-        self.orders.append(Assign(run.index, seats))
+        self.orders.append(Assign(run.index, seats, new_coordinator))
         self._say(grant.job, grant.reason)
 
     def _hear(self, news: News) -> None:

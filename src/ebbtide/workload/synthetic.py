@@ -47,6 +47,14 @@ def neighbours(kind: Kind, blocks: int, seed: int) -> list[list[int]]:
     return partners
 
 
+def _key(job: Job, seed: int) -> int:
+    return xxh3_64_intdigest(f"{seed}/{job.name}".encode())
+
+
+def partners_of(job: Job, seed: int) -> list[list[int]]:
+    return neighbours(job.kind, job.blocks, _key(job, seed))
+
+
 class Pacer:
     """Makes one process's time in the job's code add up to the stated costs.
 
@@ -75,8 +83,8 @@ class Synthetic(ebbtide.Job):
         self.blocks = spec.blocks
         self._iterations, self._serial_s, self._exchanges = spec.iterations, spec.serial_s, EXCHANGES[spec.kind]
         self._width = max(1, math.ceil(spec.block_bytes / ROWS / 8))
-        self._key = xxh3_64_intdigest(f"{seed}/{spec.name}".encode())
-        self._partners = neighbours(spec.kind, spec.blocks, self._key)
+        self._key = _key(spec, seed)
+        self._partners = partners_of(spec, seed)
         self._costs = Costs(spec, seed)
         self._pacer = Pacer(speed) if speed else None
 
