@@ -274,7 +274,8 @@ def dumps(value: Any, name: str = "value") -> bytes:
     if kind is np.ndarray and (value.ndim == 1 or not value.flags.fnc):
         head = _plain_array_head(value.dtype, value.shape)
         if head is not None:
-            return head + value.tobytes()
+            body: bytes = value.tobytes()
+            return head + body
     elif kind is float or (kind is bytes and len(value) < _PLAIN_BYTES):
         return _head(value, _TREE)
     return b"".join(dump_parts(value, name))

@@ -45,7 +45,7 @@ class SaveOrder(Struct, frozen=True, array_like=True):
 # Coordinator to worker.
 
 
-class Prepare(_Message):
+class Prepare(_Message, frozen=True):
     """Get ready, while iterating, for a new map. A higher `plan` cancels a lower."""
 
     plan: int
@@ -55,7 +55,7 @@ class Prepare(_Message):
     takes: list[int]
 
 
-class Go(_Message):
+class Go(_Message, frozen=True):
     """Names an iteration's epoch, to its members and to those of the iteration before."""
 
     iteration: int
@@ -66,27 +66,27 @@ class Go(_Message):
     pieces: list[Piece] = []  # those very blocks, if they are small: opening the store costs more than reading them
 
 
-class Resolve(_Message):
+class Resolve(_Message, frozen=True):
     """Relays pass it on, as they do `Contribute` the other way."""
 
     iteration: int
     verdict: Verdict
 
 
-class Proceed(_Message):
+class Proceed(_Message, frozen=True):
     """To a worker whose blocks all voted to stop after `iteration`: another block did not."""
 
     iteration: int
 
 
-class Finish(_Message):
+class Finish(_Message, frozen=True):
     """Every block voted to stop, after `iteration` whole iterations. Work out the result and save."""
 
     iteration: int
     save: SaveOrder
 
 
-class Probe(_Message):
+class Probe(_Message, frozen=True):
     wave: int
     iteration: int
     serving: bool  # the iteration is not yet overdue, so the worker's machine should stay on even with no controller
@@ -95,16 +95,16 @@ class Probe(_Message):
 # Worker to coordinator.
 
 
-class Ready(_Message):
+class Ready(_Message, frozen=True):
     plan: int
 
 
-class Contribute(_Message):
+class Contribute(_Message, frozen=True):
     iteration: int
     contribution: Contribution
 
 
-class Done(_Message):
+class Done(_Message, frozen=True):
     iteration: int
     epoch: int
     stop: bool
@@ -115,7 +115,7 @@ class Done(_Message):
     sizes: dict[int, int] | None = None  # bytes of state
 
 
-class Blocked(_Message):
+class Blocked(_Message, frozen=True):
     """Answers a probe, if none of this worker's blocks can run."""
 
     wave: int
@@ -124,14 +124,14 @@ class Blocked(_Message):
     waits: list[str]
 
 
-class Cleared(_Message):
+class Cleared(_Message, frozen=True):
     """Every block given away at this boundary has been acknowledged."""
 
     iteration: int
     seconds: float
 
 
-class Part(_Message):
+class Part(_Message, frozen=True):
     """A worker's part of a checkpoint: stored already, or small enough to hand over."""
 
     iteration: int
@@ -140,33 +140,33 @@ class Part(_Message):
     copy_s: float
 
 
-class SaveDelayed(_Message):
+class SaveDelayed(_Message, frozen=True):
     cause: str
 
 
-class Lost(_Message):
+class Lost(_Message, frozen=True):
     seat: int
     cause: str
 
 
-class Damaged(_Message):
+class Damaged(_Message, frozen=True):
     cause: str
 
 
-class Failed(_Message):
+class Failed(_Message, frozen=True):
     cause: str
 
 
 # Worker to worker.
 
 
-class Letters(_Message):
+class Letters(_Message, frozen=True):
     iteration: int
     epoch: int
     letters: list[tuple[int, int, bytes]]  # source block, destination block, value
 
 
-class Stock(_Message):
+class Stock(_Message, frozen=True):
     """Heads a parcel: the constant data of a block that the receiver will own."""
 
     plan: int
@@ -174,7 +174,7 @@ class Stock(_Message):
     state_bytes: int = 0
 
 
-class Move(_Message):
+class Move(_Message, frozen=True):
     """Heads a parcel: a block's state, to compute `iteration` from. Its output that is not yet saved comes along."""
 
     iteration: int
@@ -182,19 +182,19 @@ class Move(_Message):
     outputs: list[Emitted]
 
 
-class Parcel(_Message):
+class Parcel(_Message, frozen=True):
     """A parcel that is small enough for an ordinary link."""
 
     head: Stock | Move
     body: memoryview
 
 
-class Acknowledge(_Message):
+class Acknowledge(_Message, frozen=True):
     iteration: int
     block: int
 
 
-class BulkPort(_Message):
+class BulkPort(_Message, frozen=True):
     """Asks where to send large parcels (port 0), or answers."""
 
     port: int
@@ -203,7 +203,7 @@ class BulkPort(_Message):
 # Coordinator to its successor.
 
 
-class Succeed(_Message):
+class Succeed(_Message, frozen=True):
     """Take charge from `epoch.first`, which is named already. Every earlier iteration is done."""
 
     epoch: Epoch
