@@ -4,7 +4,7 @@ import os
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -20,6 +20,28 @@ T = TypeVar("T")
 os.environ["PATH"] = f"{Path(__file__).parent.parent / '.tools' / 'bin'}{os.pathsep}{os.environ['PATH']}"
 # No test may reach a developer's own cluster.
 os.environ.pop("EBBTIDE_CLUSTER", None)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    """A test may skip for want of a program on a developer's machine. In CI that would hide it for good."""
+    report = yield
+    if report.skipped and os.environ.get("CI"):
+        report.outcome, report.longrepr = "failed", f"CI must skip nothing: {report.longrepr}"
+    return report
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _own_ports() -> None:
+    """A service that a test has killed needs its port back, so parallel tests draw from separate ranges."""
+    from ebbtide.cluster import deployment
+    from ebbtide.store.servers import plan
+
+    index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+    for module in deployment, plan:
+        share = len(module.FREE_PORTS) // count
+        module.FREE_PORTS = module.FREE_PORTS[index % count * share :][:share]
 
 
 def quick_cluster(folder: Path, **settings: Any) -> "Cluster":

@@ -94,7 +94,7 @@ def _check_same_shape(old: ClusterConfig, new: ClusterConfig) -> None:
 
 def _free_ports(count: int) -> list[int]:
     ports: list[int] = []
-    for port in random.SystemRandom().sample(FREE_PORTS, 1000):
+    for port in random.SystemRandom().sample(FREE_PORTS, len(FREE_PORTS)):
         with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
             ports.append(port)
         if len(ports) == count:

@@ -26,6 +26,8 @@ from ebbtide.store.servers.settings import MEMBERS, EtcdSettings, GarageSettings
 
 PORTS_PER_HOST = 6
 LOOPBACK = ("127.0.0.1",) * MEMBERS
+# Below the range that Linux lends to outgoing connections, which could take a port while its member is down.
+FREE_PORTS = range(10_000, 21_000)
 
 
 @dataclass(frozen=True)
@@ -156,9 +158,9 @@ def _listen_address(host: str) -> str:
 
 
 def _free_ports() -> int:
-    """Below the range that Linux lends to outgoing connections, which could take a port while its member is down."""
     count = MEMBERS * PORTS_PER_HOST
-    for first in random.SystemRandom().sample(range(10_000, 21_000 - count, count), 100):
+    firsts = FREE_PORTS[:-count:count]
+    for first in random.SystemRandom().sample(firsts, len(firsts)):
         with contextlib.suppress(OSError), contextlib.ExitStack() as held:
             for port in range(first, first + count):
                 held.enter_context(socket.socket()).bind(("", port))
