@@ -396,3 +396,20 @@ def test_a_thrifty_shrink_waits_until_it_frees_a_machine_or_serves_a_job() -> No
     other.wants = SLOTS
     assert pool.until(lambda: other.size == SLOTS) <= 6
     assert len(pool.books.machines) == 3
+
+
+@pytest.mark.parametrize(
+    ("wants", "enough", "size", "machines"),
+    [(17, 14, 16, 2), (17, 17, 17, 3), (17, None, 17, 3), (23, 14, 23, 3), (25, 14, 24, 3), (17, 12, 16, 2)],
+)
+def test_no_machine_is_bought_for_the_last_slots_of_a_growth_that_can_do_without(
+    wants: int, enough: int | None, size: int, machines: int
+) -> None:
+    pool = Pool()
+    job = pool.start("a", 12, enough=enough, sizes=[24, 16, 14])
+    job.wants = wants
+    pool.run(200)
+    assert (job.size, len(pool.books.machines)) == (size, machines)
+    assert cause(pool, job) is (Cause.NO_SAVING if size < wants else None)
+    job.extra["enough"] = None
+    pool.until(lambda: job.size == wants, within_s=100)

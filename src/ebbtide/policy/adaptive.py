@@ -142,8 +142,10 @@ class Adaptive:
         reason = f"load {now:.2f}, thresholds {lower:.2f} and {upper:.2f}{then}: {verdict}"
         have, steps = sizes.index(situation.size), _steps(sizes, situation.size, size)
         slower = size < situation.size and loads[sizes.index(size)] >= loads[have]
-        thrifty = bool(slower and sizes.allowed[have]) and not self._trial.holds(situation.elapsed_s)
-        return Wish(size, reason, now, upper, lower, slack_s, load.slow_machines, steps, thrifty=thrifty)
+        free = not self._trial.holds(situation.elapsed_s)
+        thrifty = bool(free and slower and sizes.allowed[have])
+        enough = sizes.safe_from(size) if free and size > situation.size and slack_s > MARGIN_S else None
+        return Wish(size, reason, now, upper, lower, slack_s, load.slow_machines, steps, thrifty=thrifty, enough=enough)
 
     def _reprice(self, situation: Situation, sizes: Sizes, work_s: float, slack_s: float) -> None:
         at, for_work_s = self._priced

@@ -39,6 +39,8 @@ class Wish(Struct, frozen=True):
     standby: int = 0
     # A shrink that only saves money: the job loses nothing by keeping its workers while nobody needs their slots.
     thrifty: bool = False
+    # Of a growth: from this size on the job loses no slack whatever its load does, so the rest is only worth its price.
+    enough: int | None = None
 
 
 class Policy(Protocol):

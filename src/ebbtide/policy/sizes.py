@@ -35,6 +35,12 @@ class Sizes:
     def index(self, size: int) -> int:
         return min(int(self.workers.searchsorted(size)), len(self.workers) - 1)
 
+    def safe_from(self, size: int) -> int:
+        """The smallest size such that none from it up to `size` needs a reserve; `size` if that one does."""
+        at = self.index(size)
+        unsafe = np.flatnonzero((self.reserves_s[: at + 1] > 0) | ~self.allowed[: at + 1])
+        return min(int(self.workers[min(unsafe[-1] + 1 if len(unsafe) else 0, at)]), size)
+
     def times_s(self, work_s: float | Floats) -> Floats:
         """An iteration's predicted time."""
         return self.overheads_s + self._load.serial_s + work_s * self.shares

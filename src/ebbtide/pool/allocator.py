@@ -10,7 +10,9 @@ import functools
 import math
 from collections.abc import Sequence
 
-from ebbtide.pool.fleet import Departures, Handoffs, SlowMachines, spare_slots
+import msgspec
+
+from ebbtide.pool.fleet import LEAST_STEP, Departures, Handoffs, SlowMachines, spare_slots, spares_a_machine
 from ebbtide.pool.ledger import Ledger
 from ebbtide.pool.machines import State
 from ebbtide.pool.placement import FreeSlots, give_up
@@ -19,7 +21,7 @@ from ebbtide.pool.shares import admit, within_capacity, within_quota
 
 START_LEAD_S = 8.0  # a new job counts on machines launched up to this long after its submission
 STUCK_S = 60.0  # slots that a handoff has not freed in this long are no longer counted on
-LEAST_STEP = 0.15  # part of a growth is worth a move of its own if it adds this much to the job's size
+WORTH_A_MACHINE = 0.75  # growth that a job can do without must fill more than this part of a new machine
 LAST_CALL_S = 30.0  # before a preemption, workers that have nowhere to go are given up
 SOON_PART = 0.15  # of the machines old enough to be up, about this part comes within a few seconds
 
@@ -65,6 +67,9 @@ class _Pass:
         for machine, replace in self.slow.items():
             self.supply -= self.up[machine].slots - (0 if replace else self.used.get(machine, 0))
         self.wanted = sum(allowed) + self.stuck
+        self.trimmed: list[Wait] = []
+        if not self.obstacle:
+            self._spare_a_machine()
         surplus = self.supply - self.wanted - self.plan.spare_slots
         memory.departures.update(now, ledger, surplus // self.slots, self.used, self.jobs, memory.handoffs)
         self.closed = {*self.draining, *self.slow, *memory.departures.chosen}
@@ -102,6 +107,18 @@ class _Pass:
             else:
                 self.stuck += max(0, sum(count for m, count in demand.held.items() if m in self.up) - demand.size)
 
+    def _spare_a_machine(self) -> None:
+        """Trims a growth whose last few slots would take a machine of their own."""
+        odd = max(self._missing(), 0) % self.slots
+        if 0 < odd <= WORTH_A_MACHINE * self.slots and (found := spares_a_machine(self.jobs, self.size, odd)):
+            demand, size = found
+            if self.allowed[demand.job] == demand.size:
+                self.jobs[self.jobs.index(demand)] = msgspec.structs.replace(demand, size=size)
+                self.allowed[demand.job] = size
+                self.wanted -= demand.size - size
+                reason = f"{size} workers keep it on time; {demand.size} would take a machine for {odd} of its slots"
+                self.trimmed = [Wait(demand.job, Cause.NO_SAVING, demand.size, reason)]
+
     def run(self) -> Plan:
         ready = [d for d in self.jobs if not d.busy and d.size]
         recovering = [d for d in ready if d.stage is Stage.RECOVERING]
@@ -118,6 +135,7 @@ class _Pass:
         if new or running:
             self.free = self._free_slots(closed)
             self._serve(new, sorted(running, key=_by_slack))
+        self.plan.waits += self.trimmed
         self._release()
         self._launch()
         return self.plan
@@ -366,12 +384,17 @@ class _Pass:
                 release[booting.id] = f"still booting, and no longer needed: {surplus} slots would be idle"
                 surplus -= self.slots
 
+    @property
+    def _spare_to_buy(self) -> int:
+        """Half a machine is bought for nobody's sake but the operator's floor."""
+        return max(self.settings.min_spare_slots, self.plan.spare_slots - self.slots // 2)
+
+    def _missing(self) -> int:
+        return self.wanted + self._spare_to_buy - self.supply - self.coming
+
     def _launch(self) -> None:
-        spare = self.plan.spare_slots
-        # Half a machine is bought for nobody's sake but the operator's floor.
-        spare = max(self.settings.min_spare_slots, spare - self.slots // 2)
-        missing = self.wanted + spare - self.supply - self.coming
-        if missing > 0:
+        spare = self._spare_to_buy
+        if (missing := self._missing()) > 0:
             self.plan.launch = min(math.ceil(missing / self.slots), self.ledger.room(self.now))
             self.plan.launch_reason = (
                 f"jobs want {self.wanted} slots and {spare} spare; {self.supply} are up and {self.coming} on their way"

@@ -9,13 +9,14 @@ from collections.abc import Mapping, Sequence
 
 from ebbtide.pool.ledger import Ledger
 from ebbtide.pool.machines import Machine, State
-from ebbtide.pool.plan import Demand
+from ebbtide.pool.plan import Demand, Stage
 from ebbtide.pool.settings import PoolSettings
 
 EMPTYING_S = 20.0  # a machine is chosen at most this long before its release: workers leave only at boundaries
 QUICKEST_EMPTYING_S = 4.0
 WORKER_MOVE_SLOT_S = 8.0  # what moving one worker is taken to cost, in slot-seconds
 KEPT_PART = 0.004  # of a large pool stays though idle: its demand wavers by this much from second to second
+LEAST_STEP = 0.15  # part of a growth is worth a move of its own if it adds this much to the job's size
 SLOW_MEMORY_S = 120.0  # a machine is shunned for this long after the last complaint
 SLOW_PATIENCE_S = 30.0  # and replaced once complaints have lasted this long
 MOST_SHUNNED_PART = 0.1  # when more machines than this look slow, the fault is not theirs
@@ -27,6 +28,18 @@ def spare_slots(demands: Sequence[Demand], settings: PoolSettings) -> int:
     if settings.max_spare_slots is not None:
         spare = min(spare, settings.max_spare_slots)
     return max(spare, settings.min_spare_slots)
+
+
+def spares_a_machine(demands: Sequence[Demand], sizes: Mapping[str, int], odd: int) -> tuple[Demand, int] | None:
+    """The job that can best do with `odd` slots fewer than it wants to grow by, and the size that it then gets."""
+    growing = [(d, d.enough) for d in demands if d.enough is not None and d.stage is Stage.RUNNING]
+    for demand, enough in sorted(growing, key=lambda pair: -pair[0].slack_s):
+        size = sizes[demand.job]
+        least = size * (1 + LEAST_STEP) if size >= enough else enough
+        parts = [size, *(part for part in demand.sizes if part >= least)]
+        if fitting := [part for part in parts if enough <= part <= demand.size - odd]:
+            return demand, max(fitting)
+    return None
 
 
 class SlowMachines:

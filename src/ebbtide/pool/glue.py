@@ -32,7 +32,7 @@ def demand_of(
     elif wish is not None:
         demand.size = min(max(wish.size, limits.min_workers), limits.max_workers)
         demand.reason, demand.sizes = wish.reason, wish.steps
-        demand.standby, demand.thrifty = wish.standby, wish.thrifty
+        demand.standby, demand.thrifty, demand.enough = wish.standby, wish.thrifty, wish.enough
     elif stage is Stage.RUNNING and members:
         # Nothing is known of its load yet, as after a change of controller, so it stays as it is.
         demand.size = min(max(sum(members.values()), limits.min_workers), limits.max_workers)

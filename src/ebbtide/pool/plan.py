@@ -41,6 +41,7 @@ class Demand(Struct):
     reason: str = ""  # why it wants `size`
     avoid: Sequence[str] = ()  # machines that it has found slow
     sizes: Sequence[int] = ()  # smaller sizes worth growing to if `size` cannot be had yet; empty means any
+    enough: int | None = None  # a growth may stop here, if the rest would leave most of a new machine idle
     standby: int = 0  # further workers that it could need sooner than a machine boots
 
 
@@ -62,7 +63,7 @@ class Cause(StrEnum):
 
     BOOTING = "booting"  # machines are on their way
     ADMISSION = "admission"  # the fixed sizes of older jobs fill the quota
-    NO_SAVING = "no-saving"  # its shrink would free no machine, and nobody needs the slots
+    NO_SAVING = "no-saving"  # its shrink would free no machine, or its growth would leave most of a new one idle
     QUOTA = "quota"  # refused: the quota is used up
     CAPACITY = "capacity"  # refused: the cloud has no more machines
     BOOT_FAILURES = "boot-failures"  # refused: launches are held back because machines do not come up

@@ -97,7 +97,7 @@ class Shard:
             if tick.boot_s is not None and job.iteration != tracked.decided_iteration:
                 wish = job.decide(tick.until, tracked.asked, tick.boot_s)
                 tracked.asked, tracked.decided_iteration = wish.size, job.iteration
-                told = (job.changing, wish.size, wish.standby, wish.thrifty, wish.avoid)
+                told = (job.changing, wish.size, wish.standby, wish.thrifty, wish.enough, wish.avoid)
             waiting = tracked.asked > len(job.members)
             if told != tracked.told or (wish and (waiting or tick.until - tracked.told_at >= REFRESH_S)):
                 tracked.told, tracked.told_at = told, tick.until
