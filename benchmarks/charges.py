@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
 """Measures what the live runtime costs a job, for the price list `Charges` of `ebbtide simulate`.
 
-    ebbtide replay workloads/desk-faults.json --report faults.json --directory faults
-    charges.py faults [MORE DIRECTORIES]
+    ebbtide replay workloads/desk-faults.json --replicated --directory faults
+    ebbtide replay benchmarks/large-state.json --directory large
+    charges.py faults
+    charges.py large
 
 It reads the histories of replays that ran at real speed. An iteration's overhead is its wall time less what the
 workload states for its busiest worker and its serial phase.
@@ -37,7 +39,7 @@ class Measures:
     def __init__(self) -> None:
         self.plain: list[tuple[list[float], float]] = []  # the terms of an iteration's overhead, and the overhead
         self.sized: defaultdict[str, list[tuple[float, float]]] = defaultdict(list)  # bytes a worker, and seconds
-        self.plainly: defaultdict[str, list[float]] = defaultdict(list)
+        self.others: defaultdict[str, list[float]] = defaultdict(list)
 
     def read(self, history: Path) -> None:
         requests = {e["key"]: e["body"] for e in events(history, "client") if e["e"] == "request"}
@@ -92,26 +94,25 @@ class Measures:
             most = np.bincount(np.concatenate([before[moved], after[moved]]), minlength=1).max()
             pause_s = sum(map(extra_s, range(change["began"], change["last"] + 1)))
             self.sized["move"].append((most * job.block_bytes, pause_s))
-            self.plainly["iterations from a change's beginning to its new map"].append(
+            self.others["iterations from a change's beginning to its new map"].append(
                 change["iteration"] - change["began"]
             )
         ends = [term.iterations[number]["t"] for number in sorted(saved & overheads.keys())]
-        self.plainly["seconds between checkpoints"] += np.diff(ends).tolist()
+        self.others["seconds between checkpoints"] += np.diff(ends).tolist()
 
     def show(self) -> None:
         terms, seconds = map(np.array, zip(*self.plain, strict=True))
         prices, miss = nnls(terms, seconds)
         names = ("iteration_s", "worker_s", "block_s", "exchange_s")
         print(", ".join(f"{name} {price:.6f}" for name, price in zip(names, prices, strict=True)))
-        print(
-            f"  from {len(seconds)} plain iterations: mean {seconds.mean():.4f} s, miss {miss / len(seconds) ** 0.5:.4f}"
-        )
+        miss /= len(seconds) ** 0.5
+        print(f"  from {len(seconds)} plain iterations: mean {seconds.mean():.4f} s, typical miss {miss:.4f} s")
         for name, found in sorted(self.sized.items()):
             for large in (False, True):
                 if part := [(size, cost_s) for size, cost_s in found if (size > MEGABYTE) == large]:
                     sizes, costs_s = zip(*part, strict=True)
                     print(f"{name}, {statistics.fmean(sizes) / MEGABYTE:.1f} MB a worker, seconds: {spread(costs_s)}")
-        for name, values in sorted(self.plainly.items()):
+        for name, values in sorted(self.others.items()):
             print(f"{name}: {spread(values)}")
 
 

@@ -150,3 +150,15 @@ def test_a_growth_offers_smaller_sizes_that_are_worth_having():
     assert growth.steps == sorted(growth.steps, reverse=True)
     assert 32 in growth.steps
     assert growth.steps[0] < growth.size
+
+
+def test_a_job_that_is_given_only_what_it_calls_enough_loses_no_slack():
+    job = Steered(lull(work_s=lambda k: 4.0 if k < 2500 else 140.0))
+    while job.solver.iteration < 2500 or job.wish.size <= job.solver.size or job.wish.enough is None:
+        job.step()
+    solver, enough = job.solver, job.wish.enough
+    assert solver.size < enough <= min(job.wish.size, 32)
+    solver.resize(enough)
+    before_s, fixed_before_s = solver.now, solver.fixed_s
+    solver.run(100)
+    assert solver.now - before_s <= 1.10 * (solver.fixed_s - fixed_before_s)

@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 
 from benchmarks import yardstick
+from ebbtide.policy.registry import make_policy
+from ebbtide.simulate.job import VirtualJob
 from ebbtide.simulate.run import simulate
 from ebbtide.workload.format import Cloud, Fault, Job, Workload, load
 from ebbtide.workload.report import Report
@@ -92,3 +94,14 @@ def test_adaptive_costs_less_than_fixed_on_the_desk_with_nothing_broken() -> Non
 def test_a_bad_policy_is_refused_before_anything_runs() -> None:
     with pytest.raises(ValueError, match="unknown policy 'best'"):
         simulate(steady(), "best")
+
+
+def test_a_change_comes_two_iterations_after_its_grant_and_settles_when_they_have_run() -> None:
+    job = VirtualJob(steady().jobs[0], 1, make_policy("balanced", {}))
+    job.assign(0.0, dict.fromkeys(range(16), "a"))
+    job.advance(10.5)
+    job.assign(10.5, dict.fromkeys(range(8), "b"), new_coordinator=True)
+    while job.changing:
+        job.advance(job.next_s)
+    assert [(resize.iteration, resize.to_workers) for resize in job.resizes] == [(12, 8)]
+    assert job.iteration == 14

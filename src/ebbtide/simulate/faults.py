@@ -91,7 +91,9 @@ class Faults:
             if killed:
                 world.cloud.end(world.now, machine, "killed")
             for run in hit:
-                if killed or fault.for_s > patience_s:
+                if killed and machine != (run.old_coordinator or run.coordinator):
+                    world.break_term(run, Tuning().roll_call_s)  # its coordinator sees the links break
+                elif killed or fault.for_s > patience_s:
                     world.break_term(run, patience_s)
                 else:
                     world.orders.append(Stall(run.index, fault.for_s))
