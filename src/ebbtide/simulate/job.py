@@ -33,7 +33,7 @@ class Charges:
     block_s: float = 0.00012  # for each block of the mean worker
     exchange_s: float = 0.00005  # for each exchange of each of those blocks
     pause_s: float = 0.008  # of a change, plus the most that one worker sends or receives at the next rate
-    move_bytes_per_s: float = 6e9
+    move_bytes_per_s: float = 4e9
     checkpoint_s: float = 0.005  # plus a worker's state at the next rate
     copy_bytes_per_s: float = 2e9
     restore_s: float = 0.48  # from the grant to the first iteration, plus a worker's state at the next rate
