@@ -217,7 +217,7 @@ def stampede(cluster: Cluster, scene: Scene, jobs: list[str], threads: ThreadPoo
         return all(future.done() for future in growing)
 
     time.sleep(3)
-    until("every job to be served", end_a_served_job)
+    until("every job to be served", end_a_served_job, 200 / max(scene.jobs, 400))
     for future in growing:
         future.result()
     return seen

@@ -1,10 +1,10 @@
-"""A host of the simulated cloud whose machines are stand-ins, and what those machines witness."""
+"""Hosts of the simulated cloud whose machines are stand-ins, and what those machines witness."""
 
 import asyncio
+import math
 import time
 from multiprocessing.connection import Connection
 
-import aiohttp
 import msgspec
 import uvloop
 from msgspec import Struct
@@ -18,6 +18,7 @@ from tests.control.crowd import Crowd
 
 LOOK_EVERY_S = 0.25
 SAVE_EVERY = 10
+MACHINES_A_HOST = 100  # the cloud restates all of a host's machines whenever one boots
 
 
 class Witness(Struct):
@@ -55,29 +56,30 @@ def run_host(cloud: SimulatedSpec, controllers: list[str], slots: int, room: int
 
     async def host() -> None:
         crowd, witness = Crowd(controllers, slots, save_every=SAVE_EVERY), Witness()
-        async with open_session(cloud) as session, session.ws_connect("/link", max_msg_size=0) as link:
-            await link.send_bytes(msgspec.msgpack.encode(m.SignUp("stand-ins", "only", room)))
-            following = asyncio.create_task(_follow(link, crowd))
-            while not following.done():
+        async with asyncio.TaskGroup() as group:
+            for number in range(math.ceil(room / MACHINES_A_HOST)):
+                group.create_task(_follow(cloud, f"stand-ins-{number}", crowd))
+            while True:
                 await asyncio.sleep(LOOK_EVERY_S)
                 witness.look(crowd)
                 if pipe.poll():
                     pipe.recv()
                     pipe.send(witness)
-            following.result()
 
     raise_file_limit()
     uvloop.run(host())
 
 
-async def _follow(link: aiohttp.ClientWebSocketResponse, crowd: Crowd) -> None:
+async def _follow(cloud: SimulatedSpec, name: str, crowd: Crowd) -> None:
     running: set[str] = set()
-    async for frame in link:
-        wanted = {boot.id: boot for boot in msgspec.msgpack.decode(frame.data, type=m.Wanted).machines}
-        for id in running - wanted.keys():
-            crowd.stop(id)
-        for id in wanted.keys() - running:
-            identity = wanted[id].enlistment.identity
-            crowd.boot(Instance(id, identity.name.removeprefix("launch-"), wanted[id].launched_at), identity, 0.0)
-        running = set(wanted)
-        await link.send_bytes(msgspec.msgpack.encode(m.Running(list(wanted), list(wanted), {})))
+    async with open_session(cloud) as session, session.ws_connect("/link") as link:
+        await link.send_bytes(msgspec.msgpack.encode(m.SignUp(name, "only", MACHINES_A_HOST)))
+        async for frame in link:
+            wanted = {boot.id: boot for boot in msgspec.msgpack.decode(frame.data, type=m.Wanted).machines}
+            for id in running - wanted.keys():
+                crowd.stop(id)
+            for id in wanted.keys() - running:
+                identity = wanted[id].enlistment.identity
+                crowd.boot(Instance(id, identity.name.removeprefix("launch-"), wanted[id].launched_at), identity, 0.0)
+            running = set(wanted)
+            await link.send_bytes(msgspec.msgpack.encode(m.Running(list(wanted), list(wanted), {})))
