@@ -407,9 +407,9 @@ mutant(
 )
 mutant(
     "seats-on-booting",
-    "A machine that is released as still booting loses its seats too",
-    SCENARIOS + "a_machine_released_as_still_booting_takes_its_seats_along",
-    (CONTROLLER, "[*actions.lost, *actions.terminate]", "actions.lost"),
+    "A machine with seats on record is not taken for still booting",
+    SCENARIOS + "a_machine_with_seats_is_never_taken_for_still_booting",
+    (CONTROLLER, "self.ledger.were_up(now * self.setup.speed, seated)", "pass"),
 )
 mutant(
     "machine-revived",

@@ -3,6 +3,8 @@
 What a seed means shifts with every change to the code, so each bug that a seed has found is pinned here instead.
 """
 
+import pytest
+
 from tests.sim.world import World
 
 
@@ -29,16 +31,22 @@ def test_a_commit_cut_short_never_leaves_a_slot_with_two_holders():
     assert len(world.told("assignment")[-1]["workers"]) == 6
 
 
-def test_a_machine_released_as_still_booting_takes_its_seats_along():
+@pytest.mark.parametrize("then", ["it is drained", "it is gone"])
+def test_a_machine_with_seats_is_never_taken_for_still_booting(then):
     """A job's seats are recorded, and the controller dies before recording that their machine is up."""
     with World(0).running(small_commits=True) as world:
-        job = world.client.submit(6, 10, 2)
+        job = world.client.submit(6, 30, 2)
         world.until(lambda: world.judge.jobs[job].held)
         world.faults.lose_every_controller(20)
-        world.faults.crash_machine()
+        if then == "it is gone":
+            world.faults.crash_machine()
+        else:
+            world.until(lambda: world.records.number == 2)
+            spell = world.records.holder
+            spell.commands.drain(spell.now(), "key", "m-0000")
         world.finish()
     assert world.told("leading")[1]["states"] == {"m-0000": "booting"}
-    assert "did not come up" in world.told("lost")[0]["why"]
+    assert record(world, job).term == (2 if then == "it is gone" else 1)
 
 
 def test_a_late_reply_to_a_launch_revives_no_machine():

@@ -12,7 +12,15 @@ from tests.sim.faults import KINDS
 from tests.sim.storm import play
 
 MOST_TRIES = 30
-FOUND_BUGS = (1870, 2461, 2840, 2870, 4010, 9306)  # as the code then stood; test_scenarios.py holds what they found
+FOUND_BUGS = (
+    1870,
+    2461,
+    2840,
+    2870,
+    4010,
+    9306,
+    184470,
+)  # as the code then stood; test_scenarios.py holds what they found
 
 
 def marks_of(seed):

@@ -146,8 +146,15 @@ class Ledger:
             known.preempted, known.since = True, now
             self._dirty[MACHINES + machine] = known
             self._move(now, known, State.DRAINING, "the cloud gave notice of preemption")
+        known.slots = min(known.slots, slots)  # `were_up` had to guess
         self.reachable.add(machine)
         return True
+
+    def were_up(self, now: float, machines: Iterable[str]) -> None:
+        """Other records show that these had come up. They get no new work until they are heard."""
+        for machine in machines:
+            if known := self.by_state[State.BOOTING].get(machine):
+                self._came_up(now, known, known.slots)
 
     def quiet(self, machine: str) -> None:
         """Until it is heard again it gets no new work, and is not released for being idle."""

@@ -189,8 +189,7 @@ class Controller:
         if self._ticked or self.machines.stirred:
             with self.outbox.containing("the ledger"):
                 actions = self.ledger.step(now * self.setup.speed)
-        # After a commit that was cut short, a machine may hold seats while the ledger has it as still booting.
-        for machine in dict.fromkeys([*actions.lost, *actions.terminate]):
+        for machine in actions.lost:
             self._lose_machine(now, machine)
         for note in actions.notes:
             self.outbox.note("pool", machine=note.machine, kind=note.kind, text=note.text)
@@ -247,6 +246,8 @@ class Controller:
                 self.hearing.expect_job(job.id, now + (tuning.start_s if starting else tuning.coordinator_s))
                 job.check_coordinator()
         seated = [machine for job in self.active.values() for machine in job.seating.machines()]
+        # A commit that was cut short may have recorded seats on a machine, and not that it had come up.
+        self.ledger.were_up(now * self.setup.speed, seated)
         for machine in dict.fromkeys([*self.machines.serving(), *self.agents.known, *seated]):
             known = self.ledger.machines.get(machine)
             if known is None or known.state in (State.RELEASING, State.GONE):
