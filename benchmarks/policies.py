@@ -31,7 +31,7 @@ from ebbtide.workload.format import Job, Workload, load
 from ebbtide.workload.generate import FAMILIES, generate
 
 WORKLOADS = Path(__file__).parent.parent / "workloads"
-SAMPLES = ("swings", "stampede", "drought", "thrash", "desk")
+SAMPLES = ("swings", "stampede", "drought", "thrash", "desk", "fleet")
 TARGETS = {
     "swings": {"over_oracle": 1.06},
     "stampede": {"over_oracle": 1.12},
