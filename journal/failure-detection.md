@@ -39,6 +39,9 @@ machines look absent and the job came back at half its size. The time now starts
 We first meant to stop a "listening clock" while deaf, and keep machines in a queue ordered by it. A plain scan four
 times a second is far simpler, and all of `tick` was 2% of the controller's time at 1,000 machines.
 
+A new leader of a large fleet spends seconds on handshakes. So the 15 s are extended, 5 s at a time, for as long as
+machines keep coming back: those at the end of the queue are not to blame.
+
 ## A coordinator that dies while its successor waits
 
 We first gave the successor 2 s to say that it had taken charge, hoping to save a rollback. An audit of a 1,000-fault run
@@ -64,3 +67,20 @@ average of about 40. Times run from the signal until `status` shows the new term
 | a machine frozen, twice | 5.2, 5.2 | 1 each |
 | two machines killed together | 4.3 | 1 |
 | one killed and one frozen together | 4.7 | 1 |
+
+## Where a silent machine's 8 s go
+
+A replay of `desk-faults` at speed 3 showed outages of 7.9 to 8.5 s, against a target of 8 s. We suspected detection. The
+history says otherwise. Seconds after the fault, for the four outages of that replay, and of a later one with 32 workers:
+
+| | the first replay, on an overloaded host | the later one, at a load average of 29 |
+| --- | --- | --- |
+| the new term is recorded and placed | 4.6 to 4.9 | 4.9 to 5.2 |
+| its last seat has started | 5.1 to 5.6 | 5.0 to 5.2 |
+| its first iteration has ended | 7.5 to 8.5 | 5.6 to 5.8 |
+
+The excess was the restore from S3: 2.2 s in the term that we traced. Every worker's first call to the store cost 57 to
+88 ms of CPU, against 2 ms for later ones, and started a thread for each of the host's 32 cores. It now starts two threads
+and loads no system certificates, which leaves 41 ms. That is the TLS library gathering CPU jitter for its seed. We found
+no way to do it once before the fork, since the first request also starts the threads. The two replays differ in their
+jobs and in the host's load too, so they do not show how much of the gain is this change. `silence_s` stays at 5.

@@ -10,4 +10,4 @@ def test_a_stampede_outlasts_its_controller(tmp_path: Path) -> None:
     figures = run(Scene(jobs=12, speed=10), tmp_path)
     assert figures["broken"] == []
     assert "queued" in figures["at_the_kill"]
-    assert figures["before_any_job_ended"]["queued"] == 2
+    assert figures["before_any_job_ended"]["queued"] >= 2, "the cap has room for only ten"

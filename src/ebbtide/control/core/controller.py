@@ -41,7 +41,7 @@ from ebbtide.store.blobs import BlobsSpec
 
 _FASTEST_TICK_S = 0.05
 _PULSE = "pulse"
-_SEATS_A_PASS = 4000  # recording and announcing this many takes some 20 ms, in which no request is answered
+_SEATS_A_PASS = 4000  # no request is answered while they are recorded and announced
 _SEATS_A_JOB = 4  # with many jobs a pass is dear in itself, and must get more done
 
 
