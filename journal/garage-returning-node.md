@@ -51,6 +51,18 @@ a GET 20 s. We set 5 s. Less would risk failing healthy, overloaded nodes; at 5 
 succeeded (223 MiB/s, load 54). The real cure is to carry Garage's connections through the launchers, which could cut them
 after a few seconds of silence, at the price of copying all replication through Python. Not built.
 
+## A block that nobody has
+
+After one blackout in the short fault campaign, no node ever called itself ready, so `ebbtide up` timed out on a store
+that had lost nothing. All three logged the same missing block for five minutes. Their databases showed why: it belonged
+to an object still marked as uploading, and existed only as one temporary file. Garage lists a block while it writes it,
+and the crash fell between the two. The launcher waited for every listed block, and the sweep of abandoned uploads runs
+only once a node serves.
+
+The launcher now waits only for blocks that a whole object lists. Aborting all uploads at start would have cured it too,
+but would fail the healthy uploads that go through the other two nodes. `test_garage_uploads.py` repeats the crash, which
+kept all three nodes waiting under the old rule. A block of a whole object that is lost from all three disks still does.
+
 ## Wrong guesses
 
 - That the layout is a function of its inputs, so an emptied first node could simply make it again. Garage logged

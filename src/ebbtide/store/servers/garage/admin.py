@@ -50,6 +50,20 @@ class _Key(Struct):
     buckets: list[Bucket]
 
 
+class _Block(Struct):
+    hash: str
+
+
+class _Version(Struct):
+    uploading: bool
+    aborted: bool
+    blocks: list[_Block] = []
+
+
+class _Object(Struct):
+    versions: list[_Version]
+
+
 class _ByNode(Struct):
     success: dict[str, msgspec.Raw]
     error: dict[str, str]
@@ -117,9 +131,12 @@ class Admin:
     async def retry_blocks(self) -> None:
         await self._here("RetryBlockResync", {"all": True})
 
-    async def unfetched_blocks(self) -> int:
-        errors = msgspec.json.decode(await self._here("ListBlockErrors", None))
-        return sum(error["refcount"] > 0 for error in errors)
+    async def lacks_blocks(self) -> bool:
+        """Of whole objects. An upload that a crash cut short may list a block that no node ever wrote."""
+        for error in msgspec.json.decode(await self._here("ListBlockErrors", None)):
+            if error["refcount"] > 0 and await self._in_whole_object(error["blockHash"]):
+                return True
+        return False
 
     async def named_buckets(self) -> list[Bucket]:
         buckets = msgspec.json.decode(await self.call("ListBuckets"), type=list[Bucket])
@@ -128,6 +145,18 @@ class Admin:
     async def buckets(self, access_key: str) -> list[Bucket]:
         """Those that the key may use. Raises `LookupError` if there is no such key."""
         return msgspec.json.decode(await self.call("GetKeyInfo", id=access_key), type=_Key).buckets
+
+    async def _in_whole_object(self, block: str) -> bool:
+        uses = msgspec.json.decode(await self._here("GetBlockInfo", {"blockHash": block}))["versions"]
+        for owner in (owner for use in uses for owner in (use["backlink"] or {}).values() if owner["key"]):
+            try:
+                found = await self.call("InspectObject", bucketId=owner["bucketId"], key=owner["key"])
+            except LookupError:  # deleted
+                continue
+            for version in msgspec.json.decode(found, type=_Object).versions:
+                if not (version.uploading or version.aborted) and _Block(block) in version.blocks:
+                    return True
+        return False
 
     async def _here(self, name: str, body: object) -> msgspec.Raw:
         reply = msgspec.json.decode(await self.call(name, body, node="self"), type=_ByNode)

@@ -280,4 +280,4 @@ class GarageNode(Launcher[GarageSettings]):
             await asyncio.sleep(POLL_S)
             workers = [w for w in await self._admin.workers() if w.name.startswith(("Block repair", "Block resync"))]
             quiet_polls = quiet_polls + 1 if all(worker.state in ("idle", "done") for worker in workers) else 0
-        return not await self._admin.unfetched_blocks()
+        return not await self._admin.lacks_blocks()
