@@ -43,7 +43,11 @@ CASES = [
     "heat:6:7+cg:6:7+relax:6:7+integrate:6:7",
     "relax:8:12+heat@late:16:16",
 ]
-CASES_TOGETHER = [f"{solver}:{sizes}" for solver in ("heat", "cg", "relax", "integrate") for sizes in ("6:12", "14:14")]
+CASES_TOGETHER = [
+    *(f"{solver}:{sizes}" for solver in ("heat", "cg", "relax", "integrate") for sizes in ("6:12", "14:14")),
+    "cg-small:14:14",
+    "relax-lull:14:14",
+]
 
 
 class Solver(Struct, frozen=True):
@@ -79,6 +83,26 @@ SOLVERS = {
             "moves": n,
             "waves": 2,
             "sharpness": 3,
+            "tolerance": 1e-3,
+        },
+        "residual",
+        1e-3,
+    ),
+    # These two have more workers than they can use, so there is room to shrink.
+    "cg-small": Solver(
+        "ebbtide.examples.cg:ConjugateGradients",
+        lambda workers, n: {"size": 400, "blocks": 3 * workers, "inner": 20, "iterations": n, "tolerance": 1e-100},
+        "residual",
+        1e-2,
+    ),
+    "relax-lull": Solver(
+        "ebbtide.examples.relax:Relax",
+        lambda workers, n: {
+            "size": _side(4e5, workers),
+            "blocks": 4 * workers,
+            "sweeps": 16,
+            "moves": n,
+            "sharpness": 60,
             "tolerance": 1e-3,
         },
         "residual",
