@@ -33,5 +33,17 @@ Answers had the same bits in every run that finished. The last row breaks the pr
 runnable processes than cores, a job's share of the processor falls with its number of workers, and each of its 80
 exchanges an iteration waits for the scheduler. That has not been confirmed on a quiet host.
 
+On a 32-vCPU machine that ran nothing else, in its default form (24 cores, side by side), one run each:
+
+| Relaxation | Sizes | Time over fixed size | Whole bill over fixed size |
+| --- | --- | --- | --- |
+| 40 sweeps, two swells, 9 of the 12 workers | 5 to 9 | 1.07 | 0.98 |
+| 20 sweeps, one briefer swell, 10 of the 12 workers | 6 to 10 | 1.07 | 0.90 |
+
+Both came after the changes in shadow-clock-on-real-cores.md. In the first, an iteration of the swell stood for about 40 s
+of the cloud's time, so the four iterations that a resize takes outlasted a boot. The job was about 15% behind after the
+first swell, and spent most of the next lull at full size. The second form is the one kept. A model with made-up
+timings had predicted 26% and 33% less worker time for such jobs; the kept one measured 15%.
+
 The answer is checked against the fixed-size run's digest and the solver's own residual or exact value. A run in one
 process would take as long as both runs on all their workers together; the tests make that comparison instead.

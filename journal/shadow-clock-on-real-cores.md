@@ -42,6 +42,14 @@ they have 4 and -1%. The price is paid where a core stays slow for a hundred ite
 the same iterations of the run before. A 10% promise cannot be judged from runs in turn on such a host, and part of the
 table above is this. So the benchmark gained `--together`, which runs each pair side by side.
 
+## After the changes
+
+Side by side, the four solvers at 6 and 14 workers took 0.93 to 1.08 of their fixed-size runs' time in 24 pairs, with a
+shadow error of -8% to +6% (docs/policies.md has the table). That is weak evidence for the clock at other sizes, since only
+one of those runs resized. In eight earlier pairs three did: cg went from 6 to 5 and from 14 to 12 and 13, and relax from
+6 to 5 and back. They took 1.03, 1.06 and 0.99, with errors of -3%, 0% and -5%, and saved 3%, 1% and 7%. Sizes and method
+both differ from the first table's, so the two are not a clean before and after. Heat still rebalances about 4 times a run.
+
 ## Wrong guesses
 
 - **The allocator.** New workers seemed slower than old ones, and glibc returning temporaries to the kernel would explain
