@@ -68,6 +68,7 @@ class Adaptive:
     _price: float = field(default=0.0, init=False)
     _priced: tuple[float, float] = field(default=(-math.inf, 1.0), init=False)  # when, and for what work
     _moved_s: float | None = field(default=None, init=False)
+    _stood: tuple[int, float] | None = field(default=None, init=False)  # the size that it has, and since when
     _shrank_for_s: float = field(default=0.0, init=False)  # the work at the last shrink, until the work changes
     _grew: bool = field(default=False, init=False)
     _given_up: int = field(default=0, init=False)
@@ -94,6 +95,8 @@ class Adaptive:
             self._shrank_for_s, self._given_up = 0.0, 0
         if self._moved_s is None:
             self._moved_s = situation.elapsed_s - YOUTH_S
+        if self._stood is None or self._stood[0] != situation.size:
+            self._stood = (situation.size, situation.elapsed_s if self._stood else self._moved_s)
         self._wish = wish = self._think(load, situation, sizes, slack_s, situation.elapsed_s - self._moved_s)
         if wish.size != situation.asked:
             self._moved_s, self._grew = situation.elapsed_s, wish.size > situation.asked
@@ -200,11 +203,14 @@ class Adaptive:
         """What a move to each size must gain, in parts of the bill."""
         turning = workers < size if self._grew else workers > size
         moves_s = np.where(turning, TURN_S, ONWARD_S) + 2 * load.pause_s
+        # The pool may grant a wish long after it was made, and a turn is judged by how long the size itself has stood.
+        stood_s = situation.elapsed_s - self._stood[1] if self._stood else still_s
+        stills_s = np.maximum(np.where(turning, min(still_s, stood_s), still_s), 1)
         # A new worker may need a machine, whose boot is billed. A young job may well end before that is repaid.
         boot_part = CHURN + situation.boot_s / (situation.elapsed_s + YOUTH_S)
         second_thoughts = SECOND_THOUGHTS if self._shrank_for_s else 0.0
         growth = np.where(workers > size, boot_part * (1 - size / workers) + second_thoughts, 0.0)
-        hurdles: Floats = LEAST_GAIN + moves_s / max(still_s, 1) + growth
+        hurdles: Floats = LEAST_GAIN + moves_s / stills_s + growth
         return hurdles
 
 
