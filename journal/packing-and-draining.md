@@ -63,6 +63,25 @@ A shrink can also be meant to speed a job up, when communication outweighs its w
 late. So the policy marks the shrinks that only save money. The rivals mark none: their users set thresholds, and
 expect them to act. `heavy` still costs one minute more than at fixed size.
 
+## The last machine of a growth: rejected, and brought back
+
+A live run of `desk` held a machine for five minutes, 1.6% of its bill, to take one job from 94 workers to 96. We had
+rejected a cure, above, because the pool would overrule the policy by guessing which growth is needed. But the policy
+knows: a size whose reserve is zero can lose no slack. So a wish now names the smallest such size, and the pool trims a
+growth to no less than that when the rest would take a machine that is mostly idle.
+
+| the last machine is bought if it is | two jobs | small | `desk`, minutes: mean and range |
+| --- | --- | --- | --- |
+| needed at all | 1.3347 | 1.2775 | 304.6 (302-308) |
+| over half full | 1.3330 | 1.2768 | 303.3 (300-308) |
+| **over three quarters full** | 1.3316 | 1.2768 | 302.6 (300-306) |
+| full | 1.3322 | 1.2765 | 302.6 (300-306) |
+
+`desk` was run 16 times, with overheads from 0.4 to 1.6 times those measured. The gain on the generated pools, 0.05-0.2%,
+is no larger than the first time, and `desk` gains more than they do: it was the case that made us look. We keep it because
+no job was late and it made no more resizes. What remains in small pools is boots (12 points) and the half machine
+and last half minutes that are paid for anyway (7).
+
 ## Keeping a job together
 
 Filling holes scatters jobs. On large, a job that could fit on about 2 machines spanned 5.3, and each of those is a

@@ -26,3 +26,35 @@ ran 0.4-1.5% longer live; we put that down to the crowded host and left the char
 The other three differed by +5.1%, -3.7% and -2.8%. Two of them took other sizes, and the third the same one: a policy
 with thresholds turns a small difference into a different decision, and likely into a different moment for it. So the
 bill is within the 3% that we wanted, and single jobs' times are not.
+
+## Measuring the charges
+
+The price list had been guessed. `benchmarks/charges.py` now reads it from replays' histories, and the guesses were off
+in a way that we had put down to a crowded host: an iteration's overhead is 12 ms, and we charged about 5. That is 1% of a job's
+time, but a tenth of its slack, and slack decides when it shrinks. Reading the same histories found four errors of form:
+
+- A change took effect three iterations after its grant. Live it is two (median of 87), and the controller hears one later.
+- Checkpoints came every 15 s. Live they are due after 10 and come after 12, and the constants are now shared.
+- The partitioner had no neighbour graph. It now gets the replayed job's own.
+- A killed machine was noticed by its silence, after 5 s. A coordinator that survives it sees its links break at once.
+
+Boot draws were already the same, and starts agreed within 1.2 s. Against a live `desk` at commit 2011004, with that
+commit's policy and pool in the simulator:
+
+| | bill (live: 305) | worst job | jobs within 0.3% |
+| --- | --- | --- | --- |
+| guessed charges | 303 | 1.7% | 3 |
+| measured, and those errors mended | 305 | 1.4% | 9 |
+
+That run is one of the two that the charges came from. `desk-faults`, the other, billed 275 in both, and its worst job was
+2.9% off, though the faults found other victims.
+
+**A job's time cannot be pinned down further.** It may end anywhere below its allowed stretch, and where depends on
+thresholds. Putting off shrinks couples the jobs, too: when one is granted depends on the whole pool. We simulated `desk`
+16 times with overheads from 0.4 to 1.6 times those measured. The bill stayed within 302-305 and seven jobs within 1.7%,
+but the other three ranged over 2.3%, 4.0% and 7.1%. In a quarter of the pairs of runs, some job differed by over 3%. Two
+live runs should differ in the same way.
+
+**Speed, again.** A profile is flat: the gauge is 40% of it, the policy and its input 20%, and block costs 6%. We found
+nothing easy, and changed nothing. The processes are about half idle, since each second waits for whichever of them had a
+partition to make.

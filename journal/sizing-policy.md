@@ -63,6 +63,10 @@ two iterations are far above the average, it goes by those.
   change in the work. Fifteen steady jobs, most of them mainly serial, pay 1.8% more for it; `swings` pays nothing.
 - **A job 90 s behind did not grow.** At the marginal price, the net gain of a move is of second order, and fell under
   the hurdle. Being behind now puts a floor under the price.
+- **A wish is not a resize.** The hurdle for turning round fell with the time since the last *wish*, but the pool may
+  grant one minutes later. With live overheads charged, `thrash` had 0.04, 0.04, 0.07 and 0.11 reversals a job-hour (at
+  0.5, 0.8, 1 and 1.2 times those overheads), and four of the five that we read followed a late grant of growth.
+  Counting from the change of size gives 0.04 in all four, at the same bill. One reversal is 0.04, so the evidence is thin.
 
 ## Young jobs in small pools
 
