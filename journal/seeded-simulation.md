@@ -16,7 +16,7 @@ The goal was 100,000 runs, so a run could cost about 0.1 CPU-second.
   minutes: a shell's duty (when to tell the agent that a seat serves) changed, and its model had to be edited to match.
   The switchboard needs no loop, so the real one is used.
 - **Small jobs, and lowered limits.** Waves need megabytes of state, and a batch is split only above 100 writes. Rather
-  than pay for that, some seeds lower those limits. Two of the bugs below need a split batch.
+  than pay for that, some seeds lower those limits. Three of the bugs below need a split batch.
 - **Every fault heals by itself,** in place of one moment at which all is healed. So an aimed crash can wait for a
   machine's release, long after the random faults are over.
 - **Scenarios, not seeds, as regression tests.** Any change to a message shifts every later random draw. Seed 23 passed
@@ -37,7 +37,8 @@ most of the 204 aims point, and none did. They lay in commits cut short, and in 
 | seed | what happened | cause and fix |
 | --- | --- | --- |
 | 1870 | A machine had 4 workers on record for 3 slots. | A batch too large to be atomic is written job by job, in the order of first writes. One job's grant could land before another's freeing of the slot. The outbox is now sealed before any grant (`f3e4e79`). |
-| 2840 | A machine was released with live seats on record. | A crash between a job's write and the ledger's left seats on a machine that was still `booting`. Only machines that had been `up` lost their seats on release. Now all do (`f3e4e79`). |
+| 2840 | A machine was released with live seats on record. | A crash between a job's write and the ledger's left seats on a machine that was still `booting`. Only machines that had been `up` lost their seats on release. We made all do so (`f3e4e79`), which treated the symptom. |
+| 184470 | Draining a machine ended it under its job. | The same half-written state as 2840: a drain releases a booting machine at once. A new leader now takes any machine with seats on record to have come up (`0ea8763`). |
 | 2870 | A terminated machine came back as `booting`. | Every reply to its launch had been lost. It served, ended and was forgotten, and then a repeat of the launch was answered. A machine is now remembered while its launch is open (`f3e4e79`). |
 | 2461 | With no controller, a finished job's machines powered off, and it lost its unsaved work. | We kept them on (`7e7dfc0`), **which was wrong**: they were then billed for ever. The two minutes are the promise, so `79a6492` went the other way. |
 | 4010 | A term that never began lost its machine. | That was right, and the judge was wrong to count a waiting coordinator as live. Correcting it showed a real leak: a coordinator that waited for addresses kept its machine on for `stall_s` (`bf5d4b5`). |
@@ -75,5 +76,7 @@ seed 354, so CI's few hundred seeds are not enough to stand for the mutation run
 | before `bf5d4b5` | 12,000 | 2 | 4010 and 9306. |
 | `f467908` | over 30,000 | 1 | 28252. Stopped, because collectives then moved to relays and the rule for leaks changed. |
 | `2011004` | 100,000 (from 0) | 0 | 432,692 faults and 1,430 virtual hours, in 773 s on 10 processes (0.064 CPU-s a seed). All 204 aims were hit, the rarest 243 times. |
+| `b6f23db` | 100,000 (from 100,000) | 1 | 184470. Run because small checkpoints had since come to be restored through the coordinator. 610 s. |
+| `0ea8763` | 30,000 (from 160,000) | 0 | After the fix for 184470. All 65 mutants were caught again. |
 
-The reaper had to act only 52 times in that run, so it is the part that the seeds try least.
+The reaper had to act only 52 times in the run at `2011004`, so it is the part that the seeds try least.
