@@ -27,6 +27,10 @@ Only the first and the last were run; without the roll call, the test of a doubl
 the 0.5 s when the call was opened. But the orders leave only after their batch's commit, so a slow disk made healthy
 machines look absent and the job came back at half its size. The time now starts once they have left.
 
+A dying process closes its links a moment before its agent reaps it, so the agent's answer may not yet say how it died.
+On two cores that once left a job that aborted every time with no "SIGABRT" in its error. So the roll call before a job is
+given up lasts its whole 0.5 s. Earlier ones do not wait, since that would slow a recovery only to word a remark.
+
 ## Silence that the controller could not have heard
 
 - **Its own pause** shows as a gap between ticks. A short one excuses a beat; one long enough for peers to have hung up

@@ -159,6 +159,18 @@ def test_rollbacks_without_progress_are_counted_across_leaders_and_end_the_job()
     assert "4 rollbacks without progress; the last: a segmentation fault" in world.status(job).error
 
 
+def test_a_job_that_is_given_up_names_a_death_of_which_the_broken_link_told_first() -> None:
+    world = World(max_rollbacks=1)
+    job = world.start()
+    victim = world.seats(job)[0]
+    world.coordinator(job).broken = Broken("a link was closed")
+    world.run(0.3)
+    assert world.status(job).state == "running"
+    world.kill_seat(job, victim)
+    assert world.until(lambda: world.status(job).state == "failed") < 1.5
+    assert f"a link was closed; seat {victim.seat} on {victim.machine}: killed by signal 9" in world.status(job).error
+
+
 def test_progress_forgives_rollbacks() -> None:
     world = World(max_rollbacks=2)
     job = world.start()

@@ -144,7 +144,7 @@ class Controller:
         job.stirred = False
         self.keys.review(now, job)
         if job.broken is not None:
-            self._calls.open(job.id, job.seating.machines())
+            self._calls.open(job.id, job.seating.machines(), lingers=job.on_last_chance)
         elif not job.seating.seats:
             self._calls.cancel(job.id)
         if job.ended and job.id in self.active:

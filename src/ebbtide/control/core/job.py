@@ -84,6 +84,13 @@ class Job:
         size = self.record.pinned or (wish.size if wish else self.size or limits.workers)
         return min(max(size, limits.min_workers), limits.max_workers)
 
+    @property
+    def on_last_chance(self) -> bool:
+        """If this term breaks the job is given up, so there is no hurry, and its error should say all it can."""
+        record = self.record
+        fruitless = 0 if record.iteration > record.furthest else record.fruitless
+        return fruitless + 1 >= self._around.tuning.max_rollbacks
+
     def save(self) -> None:
         self._outbox.write(self.id, f"jobs/{self.id}", self.record)
         self._outbox.stale_jobs[self.id] = None

@@ -15,6 +15,7 @@ from ebbtide.control.core.outbox import Outbox
 @dataclass
 class _Call:
     called: list[str]
+    lingers: bool
     batched: bool = False
     deadline: float = math.inf
 
@@ -28,11 +29,12 @@ class RollCalls:
         self._awaited: set[str] = set()
         self.pending = False  # a call may be ready to close
 
-    def open(self, job: str, machines: list[str]) -> None:
+    def open(self, job: str, machines: list[str], lingers: bool) -> None:
+        """A call that lingers lasts its whole time, since a link can close before the agent knows how a seat died."""
         if job in self._calls:
             return
         called = [machine for machine in machines if self._hearing.trusts(machine)]
-        self._calls[job] = _Call(called)
+        self._calls[job] = _Call(called, lingers)
         self._awaited.update(called)
         self._outbox.stale_machines.update(dict.fromkeys(called))
         self.pending = True
@@ -51,8 +53,9 @@ class RollCalls:
         self.pending = False
         jobs, absent = [], []
         for job, call in list(self._calls.items()):
-            missing = [machine for machine in call.called if machine in self._awaited]
-            if not missing or now >= call.deadline:
+            # One that has answered is not held to this deadline when another job's call asks it again.
+            missing = call.called = [machine for machine in call.called if machine in self._awaited]
+            if not (missing or call.lingers) or now >= call.deadline:
                 del self._calls[job]
                 jobs.append(job)
                 absent += missing
