@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
-# Many tests run a whole cluster, so each gets about three cores.
-JOBS ?= $(shell $(PYTHON) -c "import os; print(max(2, len(os.sched_getaffinity(0)) // 3))")
+# Tests of whole clusters mostly wait, so even two cores carry four of them. Past twelve, the longest test sets the time.
+JOBS ?= $(shell $(PYTHON) -c "import os; print(min(12, max(4, len(os.sched_getaffinity(0)) // 3)))")
 
 .PHONY: demo test lint
 
