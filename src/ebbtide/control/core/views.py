@@ -170,8 +170,8 @@ def _obstacle(job: Job) -> str | None:
         return f"term {record.term} is starting on {job.size} workers"
     if job.phase is None:
         return "its coordinator has not yet reported to this controller"
-    if seating.in_flight and (assignment := seating.record.assignment):
-        return f"changing from {job.size} to {len(assignment.workers)} workers: {seating.record.reason}"
+    if seating.in_flight:
+        return f"changing: {seating.record.reason}"
     if sizing.declined is not None and job.wanted != job.size:
         return f"its last change was declined, and will be asked again: {sizing.declined}"
     return None
