@@ -30,7 +30,7 @@ bill is within the 3% that we wanted, and single jobs' times are not.
 ## Measuring the charges
 
 The price list had been guessed. `benchmarks/charges.py` now reads it from replays' histories, and the guesses were off
-in a way that we had put down to a crowded host: an iteration's overhead is 12 ms, and we charged about 5. That is 1% of a job's
+in a way that we had put down to a crowded host: an iteration's overhead is 12 ms, and we charged about 4. That is 1% of a job's
 time, but a tenth of its slack, and slack decides when it shrinks. Reading the same histories found four errors of form:
 
 - A change took effect three iterations after its grant. Live it is two (median of 87), and the controller hears one later.

@@ -145,7 +145,7 @@ def test_new_limits_take_effect_at_once():
 
 
 def test_a_growth_offers_smaller_sizes_that_are_worth_having():
-    job = Steered(lull(work_s=lambda k: 4.0 if k < 1500 else 140.0)).run(1300)
+    job = Steered(lull(work_s=lambda k: 4.0 if k < 2200 else 140.0)).run(1800)
     growth = max((wish for _, wish in job.wishes), key=lambda wish: len(wish.steps))
     assert growth.steps == sorted(growth.steps, reverse=True)
     assert 32 in growth.steps
@@ -162,3 +162,8 @@ def test_a_job_that_is_given_only_what_it_calls_enough_loses_no_slack():
     before_s, fixed_before_s = solver.now, solver.fixed_s
     solver.run(100)
     assert solver.now - before_s <= 1.10 * (solver.fixed_s - fixed_before_s)
+
+
+def test_a_young_job_does_not_outgrow_its_fixed_size_for_slack_that_it_may_never_spend():
+    job = Steered(lull(work_s=lambda k: 4.0 if k < 900 else 140.0)).run(1150)
+    assert max(job.sizes()) == 32

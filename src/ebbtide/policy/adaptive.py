@@ -27,6 +27,7 @@ from ebbtide.policy.trial import Trial
 
 FIRST_SAMPLES = 8  # at fixed size, before anything is decided
 SPEND_S = 600.0  # spare slack is spent over this long at least
+GROWN_UP_S = 2 * SPEND_S  # a younger job outgrows its fixed size only to catch up: it may not live to spend the slack
 PRICE_HORIZON_S = 200.0  # the price aims to spend all slack in this long,
 PRICE_HORIZON_AGE = 0.2  # plus this part of the job's age, since an old job is likely to run on
 CATCH_UP_S = 300.0
@@ -183,6 +184,8 @@ class Adaptive:
             np.minimum(paces, loads[have] * 1.005, out=paces)
         if now <= danger:
             paces[here:] = np.maximum(paces[here:], now)
+        if slack_s >= 0 and situation.elapsed_s < GROWN_UP_S:
+            paces[max(here, sizes.fixed) + 1 :] = 0
         paces *= sizes.allowed
 
         # Costs are in parts of the present bill. A move is worth making if `savings` exceed `worth` * `slower` * load.
