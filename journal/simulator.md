@@ -49,12 +49,23 @@ commit's policy and pool in the simulator:
 That run is one of the two that the charges came from. `desk-faults`, the other, billed 275 in both, and its worst job was
 2.9% off, though the faults found other victims.
 
-**A job's time cannot be pinned down further.** It may end anywhere below its allowed stretch, and where depends on
-thresholds. Putting off shrinks couples the jobs, too: when one is granted depends on the whole pool. We simulated `desk`
-16 times with overheads from 0.4 to 1.6 times those measured. The bill stayed within 302-305 and seven jobs within 1.7%,
-but the other three ranged over 2.3%, 4.0% and 7.1%. In a quarter of the pairs of runs, some job differed by over 3%. Two
-live runs should differ in the same way.
+**The next live run missed.** At commit 7819a5a the bill was 302 live and 301 simulated, and eight jobs were within 1.4%,
+but two were 3.3% and 3.5% off. A job may end anywhere below its allowed stretch, and where depends on thresholds. To
+tell that from a wrong price, we simulated `desk` with overheads from 0.4 to 1.6 times those measured, and compared the runs:
+
+| | bill | range of the worst job's time | pairs of runs with every job within 3% |
+| --- | --- | --- | --- |
+| as it was (16 runs) | 302-305 | 7.1% | 75% |
+| shrinks are never put off among over 4 jobs (16) | 302-307 | 5.4% | 72% |
+| **young jobs keep to their fixed size** (32) | 300-305 | 4.7% | 90% |
+| both (32) | 301-309 | 2.7% | 100% |
+
+The two jobs that had missed were the two with the widest ranges. One tipped into outgrowing its fixed size, which was a poor
+decision anyway. The other's shrink is put off until the whole pool can free a machine, which ties it to every other job.
+Granting it at once would make the simulator agree, but costs 2 minutes on `desk` and 0.3% on generated small pools. We
+kept the lower bill, so now and then one job will be over 3% off, as it would be between two live runs.
 
 **Speed, again.** A profile is flat: the gauge is 40% of it, the policy and its input 20%, and block costs 6%. We found
-nothing easy, and changed nothing. The processes are about half idle, since each second waits for whichever of them had a
+nothing easy, and changed nothing. On a quiet host `swings` takes 79 s on 9 processes (470 CPU-seconds), so the 750 were
+partly the crowd's; with a load of 30 it took 162 s. The processes are about half idle, since each second waits for whichever of them had a
 partition to make.

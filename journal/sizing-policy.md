@@ -83,6 +83,13 @@ Twelve fleets of ten jobs, each job about ten minutes long, showed what long job
 The last line is tempting, and no workload file could make it late, since their hot spots never fade. A real solver's active
 region can spread, so we keep the reserve, and short unbalanced jobs pay for it.
 
+**Young jobs no longer outgrow their fixed size.** In a live `desk` (commit 7819a5a), a job seven minutes old bought a machine
+to go to 120 workers from a fixed size of 96, and ended with 71 s of slack unspent. The price on time assumes a future
+like the past, and spare slack is spent over ten minutes at least. Now only a job twice that old, or one that is behind, may do it.
+We tried that one age. Small pools went from 1.2768 to 1.2743 and two-job pools from 1.3319 to 1.3280; `stampede` from
+1.100 to 1.097, with its reversals down from 0.27 to 0.12 (both with the change above); `swings` stayed at 1.046. The table's
+"even pace" line had hinted at this, and the hurdle for a boot had not been enough.
+
 On `heavy`, a fleet of two jobs, the policy at first billed 117 against `fixed`'s 108: it paid for resizes that freed no
 machine. A wish now says whether a shrink only saves money, and the pool puts those off. That gives 109.
 
