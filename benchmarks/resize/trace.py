@@ -68,7 +68,8 @@ def pauses(run: list[Iteration], asked_at: Sequence[float]) -> list[Pause]:
         if not moves or moves[-1] + 2 > len(run):
             continue
         last = moves[-1]
-        usual = [one.overhead_s for one in run[max(quiet_from, first - USUAL_OVER) : first]]
+        since = min(max(quiet_from, first - USUAL_OVER), first - 1)  # a rebalance may have only just ended
+        usual = [one.overhead_s for one in run[since:first]]
         # A checkpoint's copy among the usual iterations would raise their mean above any pause.
         usual = [overhead_s for overhead_s in usual if overhead_s <= 2 * abs(median(usual))]
         total_s = sum(one.overhead_s - fmean(usual) for one in run[first : last + 2])
