@@ -46,3 +46,7 @@ that is down for a fault may find it taken when it returns.
 
 With no controller alive, `down` cannot cancel jobs, and they resume at the next `up`. Starting a controller just to cancel
 them would make `down` depend on the stores, which may be the very reason that it is dead.
+
+**Conda's Python has no `os.pidfd_open`, nor `os.memfd_create`.** It is built for old systems, and on it no job could
+start: the first run of the suite there failed in every test that needs a cluster. `linux.py` now makes those calls
+through the C library, on every Python, so there is still one path to test.

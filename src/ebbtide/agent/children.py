@@ -14,6 +14,7 @@ from typing import Protocol
 
 import msgspec
 
+from ebbtide import linux
 from ebbtide.agent import channel, templates
 from ebbtide.agent.channel import Announce, Brief, Crashed, Fork, News, Preload
 from ebbtide.protocol.control import SeatOrder
@@ -100,7 +101,7 @@ class Children:
             channel.tell(ours, Preload(seat_entry))
 
     def start_template(self, number: int, base: int, brief: Brief) -> None:
-        with open(os.memfd_create("brief"), "w+b") as file:
+        with open(linux.memfd_create("brief"), "w+b") as file:
             file.write(msgspec.msgpack.encode(brief))
             file.seek(0)
             self._fork(number, base, Fork(), [file.fileno()])

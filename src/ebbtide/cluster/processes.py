@@ -9,6 +9,8 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from ebbtide import linux
+
 MARK_VARIABLE = "EBBTIDE_DEPLOYMENT"
 
 
@@ -34,7 +36,7 @@ class Process(Struct, frozen=True):
         """Does nothing if the process has gone."""
         with self._pinned() as descriptor, contextlib.suppress(ProcessLookupError):
             if descriptor is not None:
-                signal.pidfd_send_signal(descriptor, number)
+                linux.pidfd_send_signal(descriptor, number)
 
     def wait(self, timeout_s: float) -> bool:
         """Whether it has ended in time, and so has let go of its ports and locks."""
@@ -56,7 +58,7 @@ class Process(Struct, frozen=True):
     def _pinned(self) -> Iterator[int | None]:
         """A descriptor stays with its process, so checking after opening it leaves no gap for the pid to be reused."""
         try:
-            descriptor = os.pidfd_open(self.pid)
+            descriptor = linux.pidfd_open(self.pid)
         except OSError:  # gone, or the number now names a thread
             yield None
             return

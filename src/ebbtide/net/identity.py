@@ -2,11 +2,12 @@
 
 import functools
 import hashlib
-import os
 import re
 import ssl
 
 from msgspec import Struct
+
+from ebbtide import linux
 
 CONTROLLER = "controller"
 
@@ -63,7 +64,7 @@ def _context(side: int) -> ssl.SSLContext:
 
 def _present(context: ssl.SSLContext, identity: Identity) -> None:
     # The ssl module reads keys only from files. One in memory keeps the key off the disk.
-    with open(os.memfd_create("identity"), "w") as file:
+    with open(linux.memfd_create("identity"), "w") as file:
         file.write(identity.cert_pem + identity.key_pem)
         file.flush()
         context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
