@@ -76,7 +76,7 @@ def test_an_error_names_its_key(path: tuple[Any, ...], value: Any, complaint: st
 
 @pytest.mark.parametrize(
     ("data", "complaint"),
-    [(b"", "line 1"), (b'{"seed": 1,\n}', "line 2"), (b'{"seed": 1, "seed": 2}', "`seed` is given twice")],
+    [(b"", "line 1"), (b'{"seed": 1,\n?', "line 2"), (b'{"seed": 1, "seed": 2}', "`seed` is given twice")],
 )
 def test_a_broken_file_is_named(data: bytes, complaint: str, tmp_path: Path) -> None:
     (tmp_path / "w.json").write_bytes(data)
