@@ -27,6 +27,18 @@ overhead of several percent of an iteration on the crowded hosts, and both had s
 had about 11 s of slack, when by the yardstick it ended 2.5 s late. The yardstick's fixed-size run has no overhead at
 all, while the shadow clock takes a worker's wait for a core to be the cost of its blocks.
 
+We first blamed only that wait. But the simulator, which has no such wait, also gave a late job once each iteration was
+charged 30 ms: in a lull the overhead passes 6% of an iteration, the shadow clock starts to allow for it, and the job
+spends that allowance. So the doubt in the shadow clock now grows with any overhead above 2% of an iteration, by at most
+3% of it. That leaves a job at its fixed size some slack, whatever its overhead.
+
+| `fleet`, simulated | bill | late jobs | worst stretch, less the faults' allowance |
+| --- | --- | --- | --- |
+| measured overheads, before | 9,500 | 0 | 1.092 |
+| measured overheads, after | 9,497 | 0 | 1.092 |
+| 30 ms an iteration, before | 9,748 | 1 | 1.101 |
+| 30 ms an iteration, after | 9,796 | 0 | 1.087 |
+
 **One core for 16 workers is worse.** Four of the fleet's jobs, cut to 110 iterations, ran on 11 hosts of one core each.
 All were right, one ended at a stretch of 1.103, and the worst pause was 0.57 s.
 

@@ -223,3 +223,19 @@ def test_idle_blocks_and_changing_phases_do_no_harm(blocks, wall_s):
             gauge.rebalance()
     assert 0 <= gauge.load().shadow_s <= 600 * wall_s * 1.001
     assert len(set(gauge.plan(workers).tolist())) == len(workers)
+
+
+def test_high_overhead_widens_the_doubt_but_leaves_a_fixed_size_job_some_slack():
+    def doubt_part(overhead_s):
+        gauge = Gauge(32, Limits(8, 1, 16))
+        gauge.place(gauge.plan(dict.fromkeys(range(8), "m")), dict.fromkeys(range(8), "m"))
+        for _ in range(100):
+            gauge.observe(1.0 + overhead_s, np.full((1, 32), 0.25, np.float32), False)
+        load = gauge.load()
+        assert 1.1 * (load.shadow_s - load.doubt_s) > load.wall_s
+        return load.doubt_s / load.shadow_s
+
+    assert doubt_part(0.01) < 0.005
+    assert doubt_part(0.05) > 0.025
+    assert doubt_part(0.06) > 0.025
+    assert doubt_part(0.5) < 0.04

@@ -150,6 +150,7 @@ class Gauge:
         # Communication grows with size, so what it costs now bounds what it could cost at fixed size.
         at_most_s = books.overhead_s.mean * max(self._fixed / layout.size, 1.0)
         self._credit_s = books.shadow.credit_s(fixed_s + seen.serial_s, at_most_s, self._limits.stretch)
+        books.shadow.distrust(fixed_s + seen.serial_s, books.overhead_s.mean, self._limits.stretch)
         fixed_s *= books.shadow.overlap
         books.shadow.add(layout.size, fixed_s, seen.serial_s + self._credit_s, self._crowded, self._crowding_error)
 

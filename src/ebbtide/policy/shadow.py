@@ -13,6 +13,8 @@ INDEPENDENT_SAMPLES = 1000  # timing noise is never quite independent, so it sto
 OVERHEAD_SAMPLES = 15
 OVERLAP_SAMPLES = 100
 FREE_PART = 0.6  # of the allowed stretch: communication up to this is not allowed for
+QUIET_PART = 0.2  # of the allowed stretch: an overhead up to this is no sign of a crowded machine
+MOST_UNSURE_PART = 0.3  # of the allowed stretch, so that a job at its fixed size still gains slack
 
 
 @dataclass
@@ -29,6 +31,7 @@ class Shadow:
     fixed_overhead_s: float = 0.0
     waited_s: float = 0.0  # fading sums at fixed size: of wall time, and of the slowest workers' time
     slowest_s: float = 0.0
+    unsure_s: float = 0.0
 
     @property
     def total_s(self) -> float:
@@ -50,7 +53,13 @@ class Shadow:
     def doubt_s(self, noise: float) -> float:
         """A bound on the error. Another fixed-size run would draw its slowest workers anew, with relative `noise`."""
         luck_s = noise * max(math.sqrt(self.squares), self.corrected_s / math.sqrt(INDEPENDENT_SAMPLES))
-        return LEAST_DOUBT * self.total_s + NOISE_SIGMAS * luck_s + CROWDING_SIGMAS * self.crowding_error_s
+        errors_s = NOISE_SIGMAS * luck_s + CROWDING_SIGMAS * self.crowding_error_s
+        return LEAST_DOUBT * self.total_s + errors_s + self.unsure_s
+
+    def distrust(self, compute_s: float, overhead_s: float, stretch: float) -> None:
+        """Where overhead is high, workers also wait for a core inside their blocks, and that is timed as work."""
+        allowed_s = (stretch - 1) * compute_s
+        self.unsure_s += min(max(overhead_s - QUIET_PART * allowed_s, 0.0), MOST_UNSURE_PART * allowed_s)
 
     def measure_overhead(self, overhead_s: float, at_home: bool) -> None:
         """Takes one undisturbed iteration at fixed size. What another map adds to communication is not allowed for."""
