@@ -142,8 +142,8 @@ class Judge:
         """Called every second."""
         world, now = self.world, self.kernel.now
         leader = world.records.holder
-        led = leader and leader.running
-        self._unled += [] if led else [now]
+        led = leader and leader.running and (leader.host, "cloud") not in self.kernel.cuts
+        self._unled += [] if leader and leader.running else [now]
         for id in world.cloud.running_machines():
             agent, token = world.cloud.agents.get(id), world.cloud.books.machines[id].token
             known = pool.MACHINES + id in world.records.data or pool.LAUNCHES + token in world.records.data
