@@ -30,6 +30,7 @@ def test_row_09_a_signal_to_one_worker_neither_ends_nor_fails_the_job(stage):
         os.kill(scene.members()[rollbacks].pid, number)
         scene.recovers(rollbacks)
         assert (scene.status.state, set(scene.status.machines)) == ("running", machines)
+    assert len(scene.recorded("controller", "lost")) <= 3  # fewer if the coordinator's word came before the agent's
     assert scene.recorded("cloud", "ended") == []
     scene.ends_right(rollbacks=3)
 
