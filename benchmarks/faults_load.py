@@ -14,6 +14,7 @@ import ebbtide
 from benchmarks import faults_jobs
 from ebbtide.client import Client, ClientError, RefusedError
 from ebbtide.history import History
+from ebbtide.job import values
 from ebbtide.protocol.api import ENDED
 
 JOBS = Path(faults_jobs.__file__)
@@ -66,7 +67,7 @@ def draw_order(draw: random.Random, iterations: int) -> Order:
 
 
 def differences(client: Client, job: str, expected) -> list[str]:
-    """Between all that a completed job has published and a run in one process."""
+    """Between all that a completed job has published and a run in one process, by their encoded bytes."""
     answer = client.answer(job)
     pairs = {
         "digest": (answer.digest, expected.digest),
@@ -74,7 +75,7 @@ def differences(client: Client, job: str, expected) -> list[str]:
         "result": (client.result(job), expected.result),
         "output": (client.outputs(job), [(one.iteration, one.block, one.value) for one in expected.outputs]),
     }
-    return [name for name, (given, right) in pairs.items() if repr(given) != repr(right)]
+    return [name for name, (given, right) in pairs.items() if values.dumps(given) != values.dumps(right)]
 
 
 class Load:
