@@ -51,6 +51,22 @@ a GET 20 s. We set 5 s. Less would risk failing healthy, overloaded nodes; at 5 
 succeeded (223 MiB/s, load 54). The real cure is to carry Garage's connections through the launchers, which could cut them
 after a few seconds of silence, at the price of copying all replication through Python. Not built.
 
+For those 70 s no absence or listing was passed on at all, since the paused node was connected and could not vouch for
+itself. `test_the_store_works_without_one_node` failed on that, and 35afb34 cut the test down to one small write and read,
+without saying so. That was wrong. The test is back as it was, and the system is fixed.
+
+A connection cannot outlast the process at its far end, and a node that has caught up stays so for that life. So a launcher
+now remembers a node's report for as long as its own Garage has opened no new connection to that node, and asks no more.
+Garage's API cannot tell one connection from the next, and polling could miss a quick restart, so this too follows the
+log, where each connection is told of before it is used. With no such line, nothing is remembered. A node has all three
+take a look before it calls itself ready.
+
+With one node paused, a listing took 0.2 s through one survivor and 5.2 s through the other, and an absence 0.2 s and
+10.2 s (load about 60, single runs). The restored test passed its five runs with a paused node, in 7 to 49 s (load 74). Writes
+are no quicker: one of 9 MiB took 21 s. `test_a_node_that_forgot_is_not_vouched_for_by_its_earlier_life` fails if the memory
+outlives its connection. Two more soaks spoilt 16 disks, and none of 681 objects was lost or reported missing. A node
+that falls silent before it has caught up still holds back absences until Garage drops it, as it must.
+
 ## A block that nobody has
 
 After one blackout in the short fault campaign, no node ever called itself ready, so `ebbtide up` timed out on a store

@@ -112,15 +112,32 @@ disk.sync = noting
 
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])
 def test_the_store_works_without_one_node(garage, fault):
-    blobs, key, data = through(garage, 0, 1, 2), f"job/{fault.name}", os.urandom(100_000)
+    blobs = through(garage, 0, 1, 2)
     garage.signal(1, fault)
     try:
-        blobs.put(key, [data])
-        assert bytes(blobs.get(key, 0, len(data))) == data
+        for turn in range(3):
+            through(garage, 0, 1, 2).put(f"{fault.name}/{turn}", [OBJECTS["job/blocks"]])
+        eventually(lambda: answer(blobs, f"{fault.name}/0") == "found", "the object is read")
+        eventually(lambda: answer(blobs, f"{fault.name}/9") == "missing", "an absence is confirmed")
+        assert len(blobs.keys(f"{fault.name}/")) == 3
     finally:
         garage.kill(1)
         garage.start(1)
         garage.ready()
+
+
+def test_a_node_that_forgot_is_not_vouched_for_by_its_earlier_life(tmp_path):
+    """Node 2 runs throughout, and knew 1 as up to date. Then 1 returns empty, and only its launcher falls silent."""
+    with running(tmp_path, "garage") as rig:
+        rig.kill(0, 1)
+        rig.empty_disk(1)
+        rig.start(1)
+        blobs = through(rig, 2)
+        eventually(lambda: writes(blobs), "the two nodes form a quorum")
+        os.kill(rig.processes[1].pid, signal.SIGSTOP)
+        assert "503" in answer(blobs, "job/never")
+        with pytest.raises(BlobsError, match="garage-1 has not been shown to be up to date"):
+            blobs.keys("job/")
 
 
 def test_a_damaged_database_is_set_aside_and_rebuilt(garage):

@@ -18,6 +18,7 @@ TABLES = frozenset({"object", "version", "block_ref", "bucket_v2", "key"})
 _BEGUN = re.compile(r"(\w+): Adding full sync for")
 _FAILED = re.compile(r"\((\w+)\) Sync error with")
 _COMPLETED = re.compile(r"(\w+): Completed full sync for")
+_CONNECTED = re.compile(r"Connection established to ([0-9a-f]{16})")
 
 
 class Report(Struct, frozen=True):
@@ -28,7 +29,7 @@ class Report(Struct, frozen=True):
 
 @dataclass(frozen=True)
 class Sighting:
-    report: Report | None  # None if the node's launcher did not answer
+    report: Report | None  # None if the node's launcher did not answer, and nothing is remembered
     connected: bool  # to the Garage that takes the request
 
 
@@ -41,6 +42,35 @@ def doubt(before: Mapping[str, Sighting], after: Mapping[str, Sighting]) -> str 
         if not vouched and not away:
             return f"{name} has not been shown to be up to date, so what seems missing may exist"
     return None
+
+
+@dataclass
+class Connection:
+    """From our Garage to another. It carries all that node's answers, and cannot outlast the process at its far end.
+
+    So a report that was asked for after it opened holds for whatever comes over it, even once that node falls silent.
+    """
+
+    vouched: Report | None = None
+
+    def hear(self, report: Report | None) -> None:
+        if report is not None and report.current:
+            self.vouched = report
+
+
+@dataclass
+class Connections:
+    """Follows Garage's log, which tells of each connection before it is used. Its API cannot tell one from the next."""
+
+    _newest: dict[str, Connection] = field(default_factory=dict)
+
+    def observe(self, line: str) -> None:
+        if found := _CONNECTED.search(line):
+            self._newest[found[1]] = Connection()
+
+    def to(self, node_id: str) -> Connection:
+        """One that the log has not told of remembers nothing."""
+        return self._newest.get(node_id[:16], Connection())
 
 
 @dataclass

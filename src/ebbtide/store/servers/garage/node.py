@@ -19,7 +19,7 @@ from ebbtide.net.identity import server_context
 from ebbtide.store import disk
 from ebbtide.store.servers.garage import admin
 from ebbtide.store.servers.garage.admin import Admin, GarageError
-from ebbtide.store.servers.garage.evidence import TABLES, Push, Report, Sighting
+from ebbtide.store.servers.garage.evidence import TABLES, Connections, Push, Report, Sighting
 from ebbtide.store.servers.garage.front import Front
 from ebbtide.store.servers.launcher import Launcher
 from ebbtide.store.servers.settings import GarageSettings, Peer
@@ -48,6 +48,7 @@ class GarageNode(Launcher[GarageSettings]):
         self._report = Report()
         self._asked_at: float | None = None  # when Garage was asked a question that it has yet to answer
         self._push = Push()
+        self._connections = Connections()
         self._unreadable = asyncio.Event()
         self._pushing = asyncio.Lock()
         self._lagging: set[Peer] = set()
@@ -57,7 +58,13 @@ class GarageNode(Launcher[GarageSettings]):
         async def report() -> Report:
             return self._report
 
-        return {"report": report, "push": self._push_tables, "flush": self._flush, "layout": self._layout}
+        return {
+            "report": report,
+            "look": self._look,
+            "push": self._push_tables,
+            "flush": self._flush,
+            "layout": self._layout,
+        }
 
     async def run(self) -> None:
         front = self.serving(self._front.app, self.settings.me.client_port, server_context(self.settings.identity))
@@ -77,22 +84,23 @@ class GarageNode(Launcher[GarageSettings]):
         disk.replace(self.folder / "garage.toml", admin.configuration(settings, str(self.data), self._token).encode())
         self._report = Report(secrets.token_hex(8), self.accept_loss)
         self._unreadable.clear()
-        environment = {"RUST_LOG": "warn,garage_table::sync=debug", "NO_COLOR": "1"}
+        environment = {"RUST_LOG": "warn,garage_table::sync=debug,garage_net::netapp=info", "NO_COLOR": "1"}
         try:
             await self.supervise(
                 ["-c", "garage.toml", "server"], environment, self._on_line, self._tend, self._unreadable.wait
             )
         finally:
-            self._report, self._push.failed = Report(), True
+            self._report, self._push.failed, self._connections = Report(), True, Connections()
 
     async def _reports(self) -> list[Report | None]:
         return await asyncio.gather(*(self.ask(peer, "report", Report, SILENT_S) for peer in self.settings.others))
 
     def _on_line(self, line: str) -> None:
         self._push.observe(line)
+        self._connections.observe(line)
         if "ERROR r2d2: file is not a database" in line:  # Garage would go on trying it for half a minute
             self._unreadable.set()
-        if "garage_table::sync" not in line:  # hundreds of lines for each sync
+        if "garage_table::sync" not in line and "INFO garage_net" not in line:  # hundreds, for each sync or redial
             print(line, file=sys.stderr)
 
     # What the front needs.
@@ -112,9 +120,14 @@ class GarageNode(Launcher[GarageSettings]):
         async def sight(peer: Peer) -> Sighting:
             if peer == self.settings.me:
                 return Sighting(self._report, True)
-            if not cluster.connected(self._ids[peer]):  # not worth a wait
+            connection, connected = self._connections.to(self._ids[peer]), cluster.connected(self._ids[peer])
+            if connection.vouched:
+                return Sighting(connection.vouched, connected)
+            if not connected:  # not worth a wait
                 return Sighting(await self.ask(peer, "report", Report, 2 * POLL_S), False)
-            return Sighting(await self.ask(peer, "report", Report, SILENT_S), True)
+            report = await self.ask(peer, "report", Report, SILENT_S)
+            connection.hear(report)
+            return Sighting(report, True)
 
         peers = self.settings.peers
         return dict(zip([peer.name for peer in peers], await asyncio.gather(*map(sight, peers)), strict=True))
@@ -146,6 +159,11 @@ class GarageNode(Launcher[GarageSettings]):
                 self._lagging.add(tasks[task])
 
     # What the other launchers ask for.
+
+    async def _look(self) -> None:
+        """Learn which nodes are up to date while they can still say so."""
+        with contextlib.suppress(GarageError):
+            await self.sight()
 
     async def _layout(self) -> bytes:
         path = self.data / admin.LAYOUT
@@ -186,6 +204,7 @@ class GarageNode(Launcher[GarageSettings]):
     async def _tend(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._keep_connected())
+            group.create_task(self._keep_looking())
             await self._until(self._lay_out, "waiting for all three nodes, to learn or make the layout")
             if not self.accept_loss:
                 for peer in self.settings.others:
@@ -196,6 +215,8 @@ class GarageNode(Launcher[GarageSettings]):
                 self._report = Report(self._report.life, True)
             await self._until(self._make_bucket, "waiting for the bucket")
             await self._until(self._fetch_blocks, "fetching the data that this disk lacks")
+            # So that once all three are ready, any one of them may fall silent.
+            await asyncio.gather(*(self.ask(peer, "look", type(None), SILENT_S) for peer in self.settings.peers))
             self.tell("serving", ready=True)
             while True:
                 await asyncio.sleep(ABANDONED_UPLOAD_S / 6)
@@ -233,6 +254,11 @@ class GarageNode(Launcher[GarageSettings]):
                         if not cluster.connected(self._ids[peer]) and (peer not in dialling or dialling[peer].done()):
                             dialling[peer] = group.create_task(dial(peer))
                 await asyncio.sleep(1.0 if self.standing.ready else 2 * POLL_S)
+
+    async def _keep_looking(self) -> None:
+        while True:
+            await asyncio.sleep(1.0)
+            await self._look()
 
     async def _lay_out(self) -> bool:
         """Made only if no node has one: made twice, it comes out differently, and Garage cannot merge the two."""
