@@ -42,7 +42,8 @@ spends that allowance. So the doubt in the shadow clock now grows with any overh
 **One core for 16 workers is worse.** Four of the fleet's jobs, cut to 110 iterations, ran on 11 hosts of one core each.
 All were right, one ended at a stretch of 1.103, and the worst pause was 0.57 s.
 
-**The 1,000 hosts could not be had** when we asked for them.
+**The 1,000 hosts could not be had** when we asked for them, nor later 130 or 28. So the wider doubt has not run on the
+live fleet.
 
 ## Real partitions and power loss
 
