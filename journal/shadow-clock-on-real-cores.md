@@ -7,7 +7,7 @@ timings or sleep, in which noise is independent and communication is free. `benc
 real fixed-size runs of four solvers.
 
 All figures are from a rented 32-vCPU AMD EPYC virtual machine that ran nothing else, but whose host had other tenants.
-Runs lasted 13 to 31 s, with the cloud's and the policy's time shortened 90- to 120-fold.
+Runs lasted 9 to 31 s, with the cloud's and the policy's time shortened 90- to 138-fold.
 
 ## What the first runs showed
 
@@ -50,6 +50,50 @@ one of those runs resized. In eight earlier pairs three did: cg went from 6 to 5
 6 to 5 and back. They took 1.03, 1.06 and 0.99, with errors of -3%, 0% and -5%, and saved 3%, 1% and 7%. Sizes and method
 both differ from the first table's, so the two are not a clean before and after. Heat still rebalances about 4 times a run.
 
+## The late cases again
+
+At 7911a60, three pairs each, in turn with `--seconds 13`; the last two side by side with `--together --seconds 15`.
+Every answer was right, in the same bits. The later doubt about overhead (f1516f3) has not been measured on these.
+
+| job | time at first (one pair) | time now | shadow error | worker-seconds | rebalances |
+| --- | --- | --- | --- | --- | --- |
+| heat:8:16 | **1.18** | 1.05 (1.05 to 1.09) | +1% (0 to +5) | 1.05 | 5, 0, 3 |
+| heat:24:24 | **1.17** | 1.04 (0.96 to 1.07) | 0% (-8 to +1) | 1.04 | 0, 0, 3 |
+| relax:24:24 | **1.25** | 1.05 (0.99 to 1.09) | -2% (-5 to +13) | 1.05 | 8, 9, 3 |
+| heat:6:7, beside the next three | **1.45** | **1.16 (1.13 to 1.84)** | -3% (-3 to +63) | 1.19 | 8, 11, 10 |
+| cg:6:7 | | 1.02 (1.00 to 1.03) | -4% (-7 to -4) | 1.08 | 10, 11, 5 |
+| relax:6:7 | | 0.98 (0.93 to 1.02) | -2% (-10 to +1) | 1.02 | 8, 2, 6 |
+| integrate:6:7 | | 1.02 (0.91 to 1.06) | +2% (-9 to +4) | 1.02 | 4, 0, 4 |
+| relax:8:12, joined midway by heat:16:16 | | 1.07 (1.07 to **1.13**) | +1% (0 to +6) | 1.07 | 7, 8, 8 |
+| cg-small:14:14 | | 1.00 (0.99 to 1.03) | -4% (-4 to 0) | 1.00 | 0, 0, 0 |
+| relax-lull:14:14 | | 1.03 (0.98 to 1.03) | +4% (0 to +4) | 0.93 | 17, 14, 14 |
+
+The three that run alone are now on time. **Heat among neighbours is still a miss.** Its runs, in order:
+
+| fixed: wall, shadow | adaptive: wall, shadow | adaptive's sizes |
+| --- | --- | --- |
+| 15.17 s, 14.26 s | 18.13 s, 15.46 s | 6, 7 |
+| 15.98 s, 15.14 s | 29.46 s, 26.05 s | 6, 7 |
+| 16.04 s, 15.23 s | 18.52 s, 15.58 s | 6, 7, 6 |
+
+Only totals were kept, so this narrows the cause without finding it.
+
+- **It never shrank below its fixed size, and it was late by its own clock too.** Wall over shadow was 1.13 to 1.19,
+  against 1.05 to 1.06 under `fixed`. In the first and third runs the clock was within 3% of the fixed-size runs, and over
+  2 s went elsewhere. A seventh worker, all that it was allowed, did not win that back.
+- **Its blocks are even, yet it rebalanced 8 to 11 times.** Alone, 5 rebalances added about 1% to wall over shadow, so
+  the pauses are unlikely to be all of it. The suspects are maps fitted to the neighbours' passing demand for memory, and
+  a seventh worker that adds to that demand. Running heat:6:6 in the same company would tell the two apart.
+- **The run of 29 s is something else.** Its blocks themselves were timed as slower, and the clock took that for work.
+  The three other jobs took their usual 12 to 16 s, so the whole host was not slow then, and heat ran its last 13 s alone.
+  Either growth slowed its blocks, as in "What is left", or the host slowed later.
+
+The one late run of relax:8:12 was the one that went to 7 workers and back, with its clock 6% long. Its other two runs
+never resized and still took 1.07, so rebalancing gained it nothing. Nor did it gain relax:24:24 anything.
+
+Of the cases with room to shrink, relax-lull went to 8 workers in two runs of three, and saved 7% in each. cg-small never
+left 14.
+
 ## Wrong guesses
 
 - **The allocator.** New workers seemed slower than old ones, and glibc returning temporaries to the kernel would explain
@@ -64,6 +108,7 @@ both differ from the first table's, so the two are not a clean before and after.
 
 ## What is left
 
+- **A memory-bound job among busy neighbours is late**, as above.
 - **A neighbour that slows all of a job's blocks alike is load**, as far as timings can tell. The promise is then kept
   against a fixed-size run with the same neighbour, not against one alone. A fixed reference kernel, timed on each
   worker, could tell them apart; it has not been tried.
