@@ -87,7 +87,43 @@ handoff lasts some tenths of a second.
 Among so many kills a needless rollback cannot be told from a needed one. So one run dealt 44 faults to controllers,
 stores and the cloud, and only two brief ones to machines: 61 jobs, and no rollback.
 
+## A second look
+
+At the end the checks were themselves checked: the history of every fault test was read for loosening, and the promises
+were read against what holds them.
+
+| change to a test | finding | outcome |
+| --- | --- | --- |
+| 35afb34 cut the test of a missing Garage node to one small write and read | Loosened. The old test failed with a paused node: no absence was confirmed in time. | The system was fixed and the test restored, in bb52385. |
+| da8923a let a leader that is cut off from the cloud count as caring for machines | Loosened, and needlessly. | Restored in 1573923. |
+| 71ca604 stopped demanding exactly three recorded losses in row 9 | Three was wrong as a lower bound, but the upper bound went too. | That is back, in fe6bc20. |
+| 56cb61e and 12a94d7 made the judge follow "machines stay on only while iterations end" | Stricter on leaks. One excuse is new, as the rule demands: a term that stood still for a minute with no leader. Any other power-off lost its excuse. | Kept. |
+| 7359adc let a simulated job fail after `max_rollbacks`, as it added fiercer storms | That is the product's rule, and each such rollback still needs a fault. It was used once in 120,000 seeds. | Kept, and now documented. |
+
+The campaign had two blind spots. It compared results by `repr`, which rounds and abbreviates arrays; states were exact by
+their digest, but a slightly wrong gather would have passed. It now compares bytes (2dc67f4). And its blocks are smaller
+than the 1 MiB at which workers reserve memory, so we ran it once with only `Churn` jobs of 160,000 and 400,000 words.
+
+| run, each with a fresh seed and made once | commit | faults | in mid-handoff | jobs, all right | finished changes; of those, in waves |
+| --- | --- | --- | --- | --- | --- |
+| blocks of 1.3 and 3.2 MB, `--seed 7741 --faults 150 --jobs 3 --gap 1.5` | a2c6c33 | 151 | 100 | 17 | 182; 33 |
+| `--seed 58213` | e42158c | 1,000 | 658 | 65 | 798; 5 |
+| `--seed 90417` | bb52385 | 1,000 | 648 | 72 | 826; 3 |
+
+No check was broken. The short run still counts as failed by the campaign's own rule, since `keeps-running` found nothing
+to examine in it. The second full run was made because the rule for Garage's absences had changed. A soak of 100 s on that
+commit spoilt 11 Garage disks and kept all 757 confirmed writes.
+
+A throwaway script that shares no code with the audit read the three raw histories too. It recomputed `Churn` in plain
+loops with no engine, and the solvers in one process, and matched the bytes of every result that a client was given. It
+found one map for each of 32,299 iterations, a taker for each of 19,069 acknowledgements, and none of 1,563 terms beginning
+before a save that a client had been told of.
+
+In the two full runs, some job went 10 and 12 terms in a row without a save. So they say nothing of whether the default
+`max_rollbacks` of 10 would have let every job finish.
+
 ## Not covered
 
 The campaign runs on one host. It cannot cut a controller off from some parties and not from others; pausing two etcd
-members stands in for losing the store. Killing a process does not drop its unsynced writes.
+members stands in for losing the store. Killing a process does not drop its unsynced writes. It damages no stored object, and
+strikes a store member only about 40 times in 1,000 faults.
