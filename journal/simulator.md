@@ -65,6 +65,10 @@ decision anyway. The other's shrink is put off until the whole pool can free a m
 Granting it at once would make the simulator agree, but costs 2 minutes on `desk` and 0.3% on generated small pools. We
 kept the lower bill, so now and then one job will be over 3% off, as it would be between two live runs.
 
+Two more live runs followed, with nothing recalibrated. At 7911a60 the bill was 300 against 302 simulated, and the worst
+job was 2.1% off: three put-off shrinks were granted at 464 s, not at about 615. At f1516f3 both bills were 302, every job
+took the same sizes but one (which dipped to 80 workers for 40 s), and the worst was 0.7% off.
+
 **Speed, again.** A profile is flat: the gauge is 40% of it, the policy and its input 20%, and block costs 6%. We found
 nothing easy, and changed nothing. On a quiet host `swings` takes 79 s on 9 processes (470 CPU-seconds), so the 750 were
 partly the crowd's; with a load of 30 it took 162 s. The processes are about half idle, since each second waits for whichever of them had a
