@@ -9,6 +9,7 @@ import pytest
 
 from ebbtide.store.blobs import Blobs, MissingBlobError, open_blobs
 from ebbtide.store.directory import found
+from tests.conftest import eventually
 
 
 @pytest.fixture(params=["directory", "s3"])
@@ -21,6 +22,16 @@ def blobs(request: pytest.FixtureRequest, tmp_path: Path) -> Blobs:
 @pytest.fixture
 def top() -> str:
     return f"jobs/{uuid.uuid4().hex}/"
+
+
+def assert_left_after_deleting(blobs, top, left):
+    """A replica that has yet to hear of a deletion may list the key, but never serves it, and soon stops."""
+    listed = blobs.keys(top)
+    assert [key for key in listed if key in left] == left
+    for key in set(listed) - set(left):
+        with pytest.raises(MissingBlobError):
+            blobs.get(key)
+    eventually(lambda: blobs.keys(top) == left, 10)
 
 
 def test_parts_are_stored_end_to_end(blobs, top):
@@ -61,7 +72,7 @@ def test_listing_and_deleting(blobs, top):
     blobs.delete([f"{top}a/never", f"{top}a/1", f"{top}a/deep/2"])
     blobs.delete([f"{top}a/1"])
     blobs.delete([])
-    assert blobs.keys(top) == [f"{top}ab/3"]
+    assert_left_after_deleting(blobs, top, [f"{top}ab/3"])
     with pytest.raises(MissingBlobError):
         blobs.get(f"{top}a/1")
 
@@ -87,7 +98,9 @@ def test_threads_write_and_delete_in_one_folder(blobs, top):
             blobs.put(key, [key.encode()])
             assert bytes(blobs.get(key)) == key.encode()
             blobs.delete([key])
+            with pytest.raises(MissingBlobError):
+                blobs.get(key)
 
     with ThreadPoolExecutor(6) as threads:
         list(threads.map(churn, range(6)))
-    assert blobs.keys(top) == []
+    assert_left_after_deleting(blobs, top, [])

@@ -25,7 +25,7 @@ class Blobs(Protocol):
     def get(self, key: str, offset: int = 0, length: int | None = None) -> Buffer: ...
 
     def keys(self, prefix: str) -> list[str]:
-        """Every key under a prefix that ends in a slash."""
+        """Every key under a prefix that ends in a slash. One that was just deleted may linger for a moment."""
 
     def delete(self, keys: Sequence[str]) -> None:
         """Missing keys are no error."""
