@@ -23,7 +23,6 @@ class Stage:
         self.report = None
         self.term = 0
         self.recording = True
-        self.new_terms = True
         self._numbers, self._serials = itertools.count(1), itertools.count(1)
         self._first_named = {}
         self._begin_term(workers)
@@ -116,7 +115,7 @@ class Stage:
     def _hear(self, report):
         if report.term != self.term or report.seat not in self._first_named or self.ended:
             return
-        if report.broken and self.new_terms:
+        if report.broken:
             if report.broken.damaged:
                 self.saves.pop()
             self._begin_term(len(self.assignment.workers))

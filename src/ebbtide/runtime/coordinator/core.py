@@ -10,7 +10,7 @@ nothing more.
 """
 
 from ebbtide.job.api import JobError
-from ebbtide.job.collectives import Collector
+from ebbtide.job.collectives import Collector, when
 from ebbtide.policy.load import Load
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import Broken, Directive, JobReport, Phase, SeatOrder
@@ -392,8 +392,9 @@ class Coordinator:
             self._watchdog.next_round()  # waiting for a store, or for a controller, is no reason to begin again
         verdict = self._watchdog.tick(now, current, self._meter.iteration_s)
         if isinstance(verdict, Deadlock):
-            when = "setup" if self.iteration == peer.SETUP else f"iteration {self.iteration}"
-            self.failed = f"deadlock in {when}: the blocks' calls do not match\n  " + "\n  ".join(verdict.waits)
+            self.failed = f"deadlock in {when(self.iteration)}: the blocks' calls do not match\n  " + "\n  ".join(
+                verdict.waits
+            )
         elif isinstance(verdict, Stall):
             self.broken = Broken(verdict.cause)
         elif verdict and current:

@@ -26,7 +26,7 @@ SPIN_AFTER_COLLECTIVES = 3
 
 
 class WorkerShell:
-    """User code runs on the event loop, a stretch at a time, and the sockets are polled between stretches."""
+    """User code runs on the event loop, which gets back to the sockets between two stretches of it."""
 
     def __init__(self, seat: Seat, job: Job, history: History) -> None:
         self._seat, self._history = seat, history
