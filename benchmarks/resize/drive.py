@@ -43,6 +43,7 @@ class Outcome:
     pauses: list[trace.Pause]
     checkpoints: int
     peak_bytes: int | None
+    saved_at: dict[int, float]  # when each checkpoint's iteration was first seen to be saved
 
 
 def stencil(
@@ -75,10 +76,11 @@ def drive(client: Client, trial: Trial, quiet: int) -> Outcome:
     limits = {"workers": size, "min_workers": min(trial.sizes), "max_workers": max(trial.sizes)}
     # This policy deals blocks as the default one does, and leaves the size to us.
     job = client.submit(f"{JOBS}:{trial.entry}", trial.params, policy="balanced", **limits).id
-    asked_at, saves, due = [], set(), quiet + 2
+    asked_at, saves, due = [], {}, quiet + 2
     try:
         while (status := client.job(job, POLL_S)).state not in ENDED:
-            saves.add(status.saved)
+            if status.saved is not None:
+                saves.setdefault(status.saved, time.time())
             if size != other and due <= status.iteration < trial.iterations - LAST_REQUEST:
                 size, other = other, size
                 asked_at.append(time.time())
@@ -94,4 +96,4 @@ def drive(client: Client, trial: Trial, quiet: int) -> Outcome:
         raise SystemExit(f"job {job} gave a wrong answer")
     run = trace.iterations(client.outputs(job), trial.blocks, trial.costs, trial.serial_s)
     pauses = [pause for pause in trace.pauses(run, asked_at) if sorted(pause.sizes) == sorted(trial.sizes)]
-    return Outcome(run, pauses, len(saves - {None}), result.get("peak_bytes"))
+    return Outcome(run, pauses, len(saves), result.get("peak_bytes"), saves)
