@@ -87,3 +87,4 @@ class Sweep:
 
 WorkerAction = Send | Connect | Note | Ship | Store | Fetch
 CoordinatorAction = Send | Connect | Note | Report | FetchManifest | Commit | Sweep
+Action = WorkerAction | CoordinatorAction

@@ -1,6 +1,5 @@
 """Runs a coordinator's state machine on sockets."""
 
-import asyncio
 import contextlib
 import time
 
@@ -11,11 +10,12 @@ from ebbtide.net.uplink import Uplink
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import BEAT_S, Directive
 from ebbtide.protocol.jobs import CheckpointRef
-from ebbtide.runtime.actions import Commit, Connect, FetchManifest, Note, Report, Send, Sweep
+from ebbtide.runtime.actions import Action, Commit, FetchManifest, Report, Sweep
 from ebbtide.runtime.coordinator.core import Coordinator
 from ebbtide.runtime.errands import Errands
-from ebbtide.runtime.mesh import Mesh, TooLargeError, target_name
+from ebbtide.runtime.mesh import target_name
 from ebbtide.runtime.seat import Seat
+from ebbtide.runtime.shell import Shell
 from ebbtide.store.blobs import BlobsError
 from ebbtide.store.checkpoint import Draft, Manifest, Piece, Shelf
 
@@ -23,23 +23,21 @@ _now = time.monotonic
 _decode_directive = msgspec.msgpack.Decoder(Directive).decode
 
 
-class CoordinatorShell:
+class CoordinatorShell(Shell):
+    _core: Coordinator
+
     def __init__(self, seat: Seat, history: History) -> None:
-        self._seat, self._history = seat, history
-        self._loop = asyncio.get_running_loop()
+        super().__init__(seat, history)
         order, ticket = seat.order, seat.ticket
         self._core = Coordinator(order, ticket.spec, ticket.speed, _now())
-        self.mesh = Mesh(seat, self._on_messages, self._on_connected, self._on_lost)
         self._errands = Errands(seat, self._on_store_delayed, self._on_damaged)
         label = target_name(order.term, order.seat)
         self._uplink = Uplink(seat.controllers, ticket.identity, label, self._on_directive, self._on_uplink)
         self._loop.call_later(BEAT_S, self._tick)
         if isinstance(seat.job, str):
-            self._core.fail(_now(), seat.job)
+            self._fail(seat.job)
         elif seat.job.blocks != ticket.spec.blocks:
-            self._core.fail(
-                _now(), f"the job has {seat.job.blocks} blocks, but was submitted with {ticket.spec.blocks}"
-            )
+            self._fail(f"the job has {seat.job.blocks} blocks, but was submitted with {ticket.spec.blocks}")
 
     def _tick(self) -> None:
         self._loop.call_later(BEAT_S, self._tick)
@@ -64,10 +62,6 @@ class CoordinatorShell:
             self._core.on_message(now, sender, message)
         self._act()
 
-    def _on_connected(self, seat: int) -> None:
-        self._core.on_connected(seat)
-        self._act()
-
     def _on_lost(self, seat: int, cause: str) -> None:
         self._core.on_link_lost(_now(), seat, cause)
         self._act()
@@ -88,30 +82,19 @@ class CoordinatorShell:
         self._core.on_damaged(_now(), cause)
         self._act()
 
-    def _act(self) -> None:
-        while actions := self._core.take_actions():
-            for action in actions:
-                match action:
-                    case Send():
-                        self.mesh.post(action.seats, action.message)
-                    case Note():
-                        self._history.note(action.event, **action.facts)
-                    case Report():
-                        self._uplink.send(msgspec.msgpack.encode(action.report))
-                    case Connect():
-                        self.mesh.places |= action.places
-                        for seat in self.mesh.connect(action.seats):
-                            self._core.on_connected(seat)
-                    case FetchManifest():
-                        self._fetch_manifest(action)
-                    case Commit():
-                        self._commit(action.draft)
-                    case Sweep():
-                        self._sweep(action.keep_from)
-            try:
-                self.mesh.flush()
-            except TooLargeError as error:
-                self._core.fail(_now(), str(error))
+    def _fail(self, cause: str) -> None:
+        self._core.fail(_now(), cause)
+
+    def _perform(self, action: Action) -> None:
+        match action:
+            case Report():
+                self._uplink.send(msgspec.msgpack.encode(action.report))
+            case FetchManifest():
+                self._fetch_manifest(action)
+            case Commit():
+                self._commit(action.draft)
+            case Sweep():
+                self._sweep(action.keep_from)
 
     def _fetch_manifest(self, order: FetchManifest) -> None:
         self._errands.start(

@@ -1,16 +1,16 @@
 """Runs a worker's state machine on sockets."""
 
-import asyncio
+import contextlib
 import os
 import time
 
 from ebbtide.history import History
 from ebbtide.job.api import Job
 from ebbtide.protocol import peer
-from ebbtide.runtime.actions import Connect, Fetch, Note, Send, Ship, Store
+from ebbtide.runtime.actions import Action, Fetch, Ship, Store
 from ebbtide.runtime.errands import Errands
-from ebbtide.runtime.mesh import Mesh, TooLargeError
 from ebbtide.runtime.seat import Seat
+from ebbtide.runtime.shell import Shell
 from ebbtide.runtime.worker.buffers import Buffers
 from ebbtide.runtime.worker.core import Worker
 from ebbtide.runtime.worker.freight import Freight
@@ -25,15 +25,18 @@ SPIN_S = 0.002
 SPIN_AFTER_COLLECTIVES = 3
 
 
-class WorkerShell:
+class WorkerShell(Shell):
     """User code runs on the event loop, which gets back to the sockets between two stretches of it."""
 
+    _core: Worker
+
     def __init__(self, seat: Seat, job: Job, history: History) -> None:
-        self._seat, self._history = seat, history
-        self._loop = asyncio.get_running_loop()
+        super().__init__(seat, history)
+        # On a shared core, a woken worker would otherwise interrupt the relay or coordinator that has others to wake.
+        with contextlib.suppress(OSError):  # a container may forbid it
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         self._buffers = Buffers()
-        self._worker = Worker(job, seat.order.seat, time.perf_counter, self._buffers.take)
-        self.mesh = Mesh(seat, self._on_messages, self._on_connected, self._on_lost)
+        self._core = Worker(job, seat.order.seat, time.perf_counter, self._buffers.take)
         self._freight = Freight(seat, self.mesh, self._buffers.take, self._on_messages, self._on_lost)
         self._errands = Errands(seat, self._on_store_delayed, self._on_damaged)
         self._scheduled = False
@@ -46,73 +49,60 @@ class WorkerShell:
                 continue
             if type(message) is peer.Go:
                 self._seat.serving()
-                self._buffers.reserve(message.iteration, self._worker.memory_for(message))
+                self._buffers.reserve(message.iteration, self._core.memory_for(message))
             elif type(message) is peer.Probe and message.serving:
                 self._seat.serving()
-            self._worker.on_message(sender, message)
-        self._act()
-
-    def _on_connected(self, seat: int) -> None:
-        self._worker.on_connected(seat)
+            self._core.on_message(sender, message)
         self._act()
 
     def _on_lost(self, seat: int, cause: str) -> None:
         self._freight.forget(seat)
-        self._worker.on_link_lost(seat, cause)
+        self._core.on_link_lost(seat, cause)
         self._act()
 
     def _on_stored(self, iteration: int, extents: list[Extent]) -> None:
-        self._worker.on_stored(iteration, extents)
+        self._core.on_stored(iteration, extents)
         self._act()
 
     def _on_store_delayed(self, cause: str) -> None:
-        self._worker.on_store_delayed(cause)
+        self._core.on_store_delayed(cause)
         self._act()
 
     def _on_fetched(self, piece: Piece) -> None:
-        self._worker.on_fetched(piece)
+        self._core.on_fetched(piece)
         self._act()
 
     def _on_damaged(self, cause: str) -> None:
-        self._worker.on_damaged(cause)
+        self._core.on_damaged(cause)
         self._act()
 
     def _compute(self) -> None:
         self._scheduled = False
-        if self._worker.runnable:
-            self._worker.compute(UNATTENDED_S)
+        if self._core.runnable:
+            self._core.compute(UNATTENDED_S)
             self._act()
-            if self._worker.collectives >= SPIN_AFTER_COLLECTIVES:
+            if self._core.collectives >= SPIN_AFTER_COLLECTIVES:
                 spinning, self._spin_until = self._spin_until, time.perf_counter() + SPIN_S
                 if not spinning:
                     self._spin()
 
+    def _fail(self, cause: str) -> None:
+        self._core.fail(cause)
+
+    def _perform(self, action: Action) -> None:
+        match action:
+            case Ship(bulk=True):
+                self._freight.ship(action)
+            case Ship():
+                self.mesh.post([action.seat], peer.Parcel(action.head, memoryview(b"".join(action.parts))))
+            case Store():
+                self._store(action)
+            case Fetch():
+                self._fetch(action.extents)
+
     def _act(self) -> None:
-        while actions := self._worker.take_actions():
-            for action in actions:
-                match action:
-                    case Send():
-                        self.mesh.post(action.seats, action.message)
-                    case Note():
-                        self._history.note(action.event, **action.facts)
-                    case Ship(bulk=True):
-                        self._freight.ship(action)
-                    case Ship():
-                        self.mesh.post([action.seat], peer.Parcel(action.head, memoryview(b"".join(action.parts))))
-                    case Connect():
-                        self.mesh.places |= action.places
-                        for seat in self.mesh.connect(action.seats):
-                            self._worker.on_connected(seat)
-                    case Store():
-                        self._store(action)
-                    case Fetch():
-                        self._fetch(action.extents)
-        try:
-            self.mesh.flush()
-        except TooLargeError as error:
-            self._worker.fail(str(error))
-            self._act()
-        if self._worker.runnable and not self._scheduled:
+        super()._act()
+        if self._core.runnable and not self._scheduled:
             self._scheduled = True
             self._loop.call_soon(self._compute)
 
