@@ -54,6 +54,7 @@ class Watchdog:
     def tick(self, now: float, current: Round | None, iteration_s: float) -> Deadlock | Stall | bool:
         """A verdict, or else whether to send a probe numbered `wave`."""
         passed_s, self._ticked = min(now - self._ticked, LONGEST_TICK_S), now
+        young = not self._round_s  # the round began since the last tick, perhaps only just
         self._round_s += passed_s
         self._quiet_s += passed_s
         answers, self._answers = self._answers, {}
@@ -78,4 +79,4 @@ class Watchdog:
         elif counts:  # a wave with a late answer proves nothing either way
             self._before, self._still_s = counts, 0.0
         self.wave += 1
-        return self._quiet_s >= min(max(2 * iteration_s, QUIET_S[0]), QUIET_S[1])
+        return not young and self._quiet_s >= min(max(2 * iteration_s, QUIET_S[0]), QUIET_S[1])

@@ -1,0 +1,14 @@
+from ebbtide.job.collectives import Collector
+from ebbtide.protocol.peer import Epoch
+from ebbtide.runtime.coordinator.rounds import Layout, Round
+from ebbtide.runtime.coordinator.watchdog import Watchdog
+
+
+def test_short_iterations_are_not_probed_until_one_goes_quiet():
+    current = Round(Layout(Epoch(0, 0, [0, 1], 9)), Collector(2))
+    watchdog = Watchdog(0.0, stall_s=600)
+    for now in range(1, 5):
+        watchdog.stir()
+        watchdog.next_round()
+        assert watchdog.tick(now, current, iteration_s=0.1) is False
+    assert watchdog.tick(5, current, iteration_s=0.1) is True
