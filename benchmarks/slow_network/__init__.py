@@ -1,0 +1,1 @@
+"""Resizes and checkpoints across machines whose links are slow."""
