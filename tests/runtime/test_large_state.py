@@ -35,11 +35,12 @@ def test_a_newcomer_is_not_the_busiest_while_it_waits_for_its_first_blocks():
     assert (counts[1::2] * COST_S + travel_s).max() <= counts.max() * COST_S
 
 
-def test_a_slow_road_is_never_busy_for_long():
+def test_a_link_carries_several_blocks_a_wave_and_leaves_time_for_each_and_a_neighbour():
     maps = [FEW, *course(FEW, MANY, 8 << 20, {seat: f"host{seat % 2}" for seat in range(8)})]
     for before, after in pairwise(maps):
         busy_s = (before != after).sum() * (8 << 20) / waves.REMOTE_BYTES_PER_S
-        assert busy_s <= waves.WAVE_SHARE * np.bincount(before).max() * COST_S
+        assert busy_s + 2 * COST_S <= np.bincount(after).max() * COST_S
+    assert len(maps) - 1 < (FEW != MANY).sum() / 2
 
 
 def test_workers_that_are_slow_to_answer_do_not_make_a_road_slow():

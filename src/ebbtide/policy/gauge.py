@@ -18,7 +18,7 @@ from ebbtide.policy.books import Average, Books
 from ebbtide.policy.homing import Homing
 from ebbtide.policy.layout import Layout
 from ebbtide.policy.load import Load
-from ebbtide.policy.partition import first_blocks
+from ebbtide.policy.partition import Neighbours, first_blocks
 from ebbtide.policy.phases import Phases, Sample
 from ebbtide.policy.scaling import Forecast
 from ebbtide.protocol.jobs import Limits
@@ -101,6 +101,12 @@ class Gauge:
     def plan(self, workers: Mapping[int, str]) -> NDArray[np.int32]:
         """Owners for these seats, each of which gets at least one block."""
         return self._balancer.plan(self._layout, workers, self.even)
+
+    def chart(self, target: NDArray[np.int32]) -> tuple[NDArray[np.float64], Neighbours] | None:
+        """The blocks' weights and neighbours, for whoever would rearrange this plan. None if it must stay as it is."""
+        if self.even or not self._books.weights.seen or self._is_home(target):
+            return None
+        return self._books.weights.settled(), self._balancer.neighbours
 
     def rebalance(self) -> NDArray[np.int32] | None:
         """A new map for the same workers, if it would repay the move."""
@@ -297,12 +303,15 @@ class Gauge:
         if books.weights.seen:
             self._forecast.update(books.weights, books.crowding, self._limits)
         if layout is not None:
-            self._at_home = np.array_equal(np.flatnonzero(np.diff(layout.owners)) + 1, self._first_blocks[1:])
+            self._at_home = self._is_home(layout.owners)
             slowness = books.machines.factors(layout.names)
             self._speeds = (1 / slowness).astype(np.float32)[layout.hosts] if slowness.max() > 1 else None
             self._crowded = books.crowding.factor(layout.size, self._fixed)
             self._crowding_error = books.crowding.error(layout.size, self._fixed)
             self._best_share = self._forecast.share(layout.size)
+
+    def _is_home(self, owners: NDArray[np.int32]) -> bool:
+        return np.array_equal(np.flatnonzero(np.diff(owners)) + 1, self._first_blocks[1:])
 
     def _work_s(self) -> float:
         last = self._books.recent[-2:]

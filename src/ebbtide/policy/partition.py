@@ -60,6 +60,12 @@ class Neighbours:
             self._edges = sources, np.array([b for others in self.of for b in others], dtype=np.int64)
         return self._edges
 
+    def among(self, blocks: NDArray[np.int64]) -> "Neighbours":
+        """Of these blocks alone, numbered from 0."""
+        numbers, part = {block: at for at, block in enumerate(blocks.tolist())}, Neighbours(0)
+        part.of = [[numbers[other] for other in self.of[block] if other in numbers] for block in numbers]
+        return part
+
     def attachment(self, owners: Owners) -> NDArray[np.int64]:
         """How many of each block's neighbours share its worker."""
         sources, targets = self.edges()

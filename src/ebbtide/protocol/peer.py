@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from ebbtide.job.collectives import Contribution, Verdict
 from ebbtide.job.engine import Emitted
+from ebbtide.net.pace import Urgency
 from ebbtide.protocol.control import Change
 from ebbtide.store.checkpoint import Extent, Manifest, Piece
 
@@ -86,6 +87,12 @@ class Finish(_Message, frozen=True):
     save: SaveOrder
 
 
+class Urge(_Message, frozen=True):
+    """How much of the network the worker's part of a large checkpoint may take, from now on."""
+
+    urgency: Urgency
+
+
 class Probe(_Message, frozen=True):
     wave: int
     iteration: int
@@ -113,6 +120,7 @@ class Done(_Message, frozen=True):
     received: int
     partners: dict[int, list[int]] | None = None  # now and then
     sizes: dict[int, int] | None = None  # bytes of state
+    edge_bytes: int = 0  # with `partners`: what one block sent to one partner on another worker, on average
 
 
 class Blocked(_Message, frozen=True):
@@ -223,6 +231,7 @@ PeerMessage = (
     | Resolve
     | Proceed
     | Finish
+    | Urge
     | Probe
     | Ready
     | Contribute

@@ -1,6 +1,7 @@
 """Runs a seat's calls to the checkpoint store in the background."""
 
 import asyncio
+import contextlib
 import functools
 import threading
 import time
@@ -8,8 +9,10 @@ from collections.abc import Callable
 from typing import ParamSpec
 
 from ebbtide.net import cable
+from ebbtide.net.pace import Pace
+from ebbtide.net.throttle import throttled
 from ebbtide.runtime.seat import Seat
-from ebbtide.store.blobs import BlobsError, open_blobs
+from ebbtide.store.blobs import BlobsError, S3Spec, open_blobs
 from ebbtide.store.checkpoint import DamagedError, Shelf
 
 RETRY_S = 0.2, 5.0
@@ -23,9 +26,20 @@ class Errands:
     def __init__(self, seat: Seat, on_delayed: Callable[[str], None], on_damaged: Callable[[str], None]) -> None:
         self._seat, self._on_delayed, self._on_damaged = seat, on_delayed, on_damaged
         self._loop = asyncio.get_running_loop()
+        self.pace = Pace()
 
     def start(self, errand: Callable[[Shelf], None]) -> None:
         threading.Thread(target=self._run, args=(errand,), name="store", daemon=True).start()
+
+    def upload(self, errand: Callable[[Shelf], None]) -> None:
+        """As `start`, but at `pace` if the store is across a network."""
+        spec = self._seat.ticket.blobs
+
+        def paced(shelf: Shelf) -> None:
+            with throttled(spec.ports, self.pace) if isinstance(spec, S3Spec) else contextlib.nullcontext():
+                errand(shelf)
+
+        self.start(paced)
 
     def answer(self, callback: Callable[P, None], *args: P.args, **kwargs: P.kwargs) -> None:
         self._loop.call_soon_threadsafe(functools.partial(callback, *args, **kwargs))

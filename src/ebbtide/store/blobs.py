@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from typing import Protocol
+from urllib.parse import urlsplit
 
 from msgspec import Struct
 
@@ -43,6 +44,10 @@ class S3Spec(Struct, frozen=True, tag="s3", tag_field="kind"):
     region: str = "garage"
     ca_pem: str | None = None
     timeout_s: float = 30.0  # for one request, which carries 8 MiB at most
+
+    @property
+    def ports(self) -> set[int]:
+        return {url.port or (443 if url.scheme == "https" else 80) for url in map(urlsplit, self.endpoints)}
 
 
 BlobsSpec = DirectorySpec | S3Spec

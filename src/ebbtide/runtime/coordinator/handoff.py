@@ -30,6 +30,7 @@ class Handoff:
     from_workers: int
     deadline: float  # for being ready
     target: NDArray[np.int32] | None = None
+    order: list[int] = field(default_factory=list)  # blocks that should change host in this order
     step: Step = Step.ASKED
     unready: set[int] = field(default_factory=set)
     began: int = 0  # the first iteration in which any work was done for it

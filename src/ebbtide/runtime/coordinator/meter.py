@@ -18,6 +18,7 @@ class Meter:
         self.gauge = Gauge(spec.blocks, spec.limits, snapshot)
         self.partners: dict[int, Sequence[int]] = {}
         self.sizes = np.zeros(spec.blocks, np.int64)
+        self.edge_bytes = np.zeros(spec.blocks)
         self.iteration_s = 0.0
         self._speed = speed
         self._timings = np.ones((1, spec.blocks), np.float32)
@@ -36,6 +37,7 @@ class Meter:
         if done.partners is not None and done.sizes is not None:
             self.partners.update(done.partners)
             self.sizes[list(done.sizes)] = list(done.sizes.values())
+            self.edge_bytes[list(done.sizes)] = done.edge_bytes
             self.gauge.describe(done.partners, done.sizes)
 
     def observe(self, current: Round, wall_s: float, places: Mapping[int, Place]) -> float:

@@ -2,9 +2,10 @@
 
 from dataclasses import dataclass, field
 
+from ebbtide.net.pace import Urgency
 from ebbtide.protocol.control import SAVE_EVERY_S
 from ebbtide.protocol.jobs import CheckpointRef
-from ebbtide.protocol.peer import Epoch, Go, Part, SaveOrder
+from ebbtide.protocol.peer import Epoch, Go, Part, SaveOrder, Urge
 from ebbtide.runtime.actions import FetchManifest, Send
 from ebbtide.store.checkpoint import Draft, Extent, Manifest, Piece
 
@@ -21,6 +22,7 @@ class _Save:
     gauge: bytes = b""
     began: float = 0.0
     copy_s: float = 0.0
+    urgency: Urgency | None = None  # as last told
     pieces: list[Piece] = field(default_factory=list)
     extents: list[Extent] = field(default_factory=list)
 
@@ -35,6 +37,7 @@ class Saving:
         self.offer: CheckpointRef | None = None
         self.trouble: str | None = None
         self.interval_s = SAVE_EVERY_S / speed
+        self._gap_s = 0.0  # from the last one to `due_at`
         self._term = term
         self._save: _Save | None = None
 
@@ -63,11 +66,20 @@ class Saving:
 
     def due(self, now: float, resizing: bool, worker_bytes: float) -> bool:
         """A large one gives way to a resize, for one interval at most: it would crowd the roads and hold leavers."""
-        return now >= self.due_at + (self.interval_s if resizing and worker_bytes > INLINE_BYTES else 0.0)
+        gives_way = resizing and worker_bytes > INLINE_BYTES
+        return now >= self.due_at + (max(self.interval_s, self._gap_s) if gives_way else 0.0)
 
     def order(self, iteration: int, members: list[int], final: bool = False) -> SaveOrder:
         self._save = _Save(iteration, final, set(members))
         return SaveOrder(self.base is None, INLINE_BYTES // len(members))
+
+    def urge(self, awaited: bool, moving: bool, job_bytes: float) -> list[Send]:
+        """A large upload yields to the job's messages, and all but stops for its moves, unless the job waits for it."""
+        save, urgency = self._save, _urgency(awaited, moving)
+        if save is None or save.urgency == urgency or job_bytes <= INLINE_BYTES:
+            return []
+        save.urgency = urgency
+        return [Send(sorted(save.owing), Urge(urgency))]
 
     def awaits(self, iteration: int) -> bool:
         return self._save is not None and self._save.iteration == iteration
@@ -99,7 +111,8 @@ class Saving:
         assert save
         # After an outage the store's time says nothing about its load, and much is unsaved.
         store_s = 0.0 if self.trouble else now - save.began
-        self.due_at = save.began + max(self.interval_s, save.copy_s / COPY_SHARE, store_s / STORE_SHARE)
+        self._gap_s = max(self.interval_s, save.copy_s / COPY_SHARE, store_s / STORE_SHARE)
+        self.due_at = save.began + self._gap_s
         self.offer, self.base, self.trouble = ref, manifest, None
 
     def recorded(self, saved: CheckpointRef | None) -> bool:
@@ -108,3 +121,7 @@ class Saving:
             return False
         self._save = self.offer = None
         return True
+
+
+def _urgency(awaited: bool, moving: bool) -> Urgency:
+    return "hurry" if awaited else "crawl" if moving else "yield"

@@ -13,7 +13,7 @@ from ebbtide.runtime.actions import Connect, CoordinatorAction, Note, Send
 from ebbtide.runtime.coordinator.handoff import Handoff, Step
 from ebbtide.runtime.coordinator.meter import Meter
 from ebbtide.runtime.coordinator.rounds import Layout
-from ebbtide.runtime.coordinator.waves import Roads
+from ebbtide.runtime.coordinator.waves import SHORTEST_WAVE_S, Roads
 from ebbtide.runtime.relay import choose_relays
 
 PREPARE_S = 20.0  # plus a few iterations; doubled after each miss, since constant data and caches may take long
@@ -49,6 +49,11 @@ class Steering:
     def resizing(self, iteration: int) -> bool:
         """From the request until the gauge has had two undisturbed iterations in which to time the new size."""
         return self.pending is not None or iteration <= self._resized_at + 2
+
+    @property
+    def needs_roads(self) -> bool:
+        """A wave that takes a while is named, or under way."""
+        return any(expected_s > SHORTEST_WAVE_S for expected_s, _ in self._waves.values())
 
     def committed_seats(self) -> set[int]:
         """Those that the handoff cannot do without."""
@@ -116,8 +121,10 @@ class Steering:
             return None
         assert handoff.target is not None
         if (old.owners != handoff.target).any():
-            hosts = {seat: split_address(self.places[seat].address)[0] for seat in {*old.members, *handoff.workers}}
-            owners, wave_s = self._roads.wave(old.owners, handoff.target, meter.sizes, meter.costs, hosts)
+            hosts = self._hosts(handoff)
+            owners, wave_s = self._roads.wave(
+                old.owners, handoff.target, meter.sizes, meter.costs, hosts, handoff.order
+            )
             moved = owners != old.owners
             self.unacknowledged[iteration] = set(old.owners[moved].tolist())
             self._waves[iteration] = wave_s, 0.0
@@ -183,6 +190,7 @@ class Steering:
     def _prepare(self, iteration: int, target: NDArray[np.int32], meter: Meter) -> None:
         handoff = self.handoff
         assert handoff
+        target, handoff.order = self._roads.shorten(self.layout.owners, target, self._hosts(handoff), meter)
         handoff.target, handoff.step, handoff.began = target, Step.PREPARING, iteration
         orders = handoff.orders(self.layout, meter.partners, self.places)
         if not orders:
@@ -193,6 +201,9 @@ class Steering:
         self._out.append(Note("prepare", {"iteration": iteration, "assignment": number, "seats": list(orders)}))
         self._out.append(Connect({seat: self.places[seat] for seat in orders}, []))
         self._out += [Send([seat], order) for seat, order in orders.items()]
+
+    def _hosts(self, handoff: Handoff) -> dict[int, str]:
+        return {seat: split_address(self.places[seat].address)[0] for seat in {*self.layout.members, *handoff.workers}}
 
     def _settle(self, declined: str | None) -> None:
         assert self.handoff

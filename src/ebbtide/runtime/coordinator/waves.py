@@ -6,13 +6,18 @@ block is among the busiest. Small state goes in one wave.
 """
 
 from collections import defaultdict
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-WAVE_SHARE = 0.5  # of the busiest worker's parallel time, for which a road may be busy
+from ebbtide.policy.layout import ranks
+from ebbtide.policy.regions import regroup
+from ebbtide.runtime.coordinator.meter import Meter
+
+WAVE_SHARE = 0.5  # of the busiest worker's parallel time, for which a road within a host may be busy
+LINK_SHARE = 0.9  # of the time within which a block from another host must be in
 SHORTEST_WAVE_S = 0.005
 LOCAL_BYTES_PER_S = 1e9  # into or out of one worker, within a host
 REMOTE_BYTES_PER_S = 1e8  # into or out of one host
@@ -31,6 +36,19 @@ class Roads:
             self.slowness *= min(max(took_s / expected_s, 0.7), 1.5)
             self.slowness = min(max(self.slowness, 0.1), 10.0)
 
+    def shorten(
+        self, owners: NDArray[np.int32], target: NDArray[np.int32], hosts: Mapping[int, str], meter: Meter
+    ) -> tuple[NDArray[np.int32], list[int]]:
+        """`target`, or a map that sends far less between hosts; and the order in which blocks should change host."""
+        seats = sorted(hosts)
+        names, numbers = np.unique([hosts[seat] for seat in seats], return_inverse=True)
+        if len(names) > 1 and (chart := meter.gauge.chart(target)):
+            weights, neighbours = chart
+            costs, edge_s = weights * float(meter.costs.mean()), self.slowness * meter.edge_bytes / REMOTE_BYTES_PER_S
+            if found := regroup(ranks(owners, seats), ranks(target, seats), numbers, costs, edge_s, neighbours):
+                return np.array(seats, np.int32)[found[0]], found[1]
+        return target, []
+
     def wave(
         self,
         owners: NDArray[np.int32],
@@ -38,6 +56,7 @@ class Roads:
         sizes: NDArray[np.int64],
         costs: NDArray[np.float32],
         hosts: Mapping[int, str],
+        order: Sequence[int] = (),
     ) -> tuple[NDArray[np.int32], float]:
         """The next map on the way to `target`, and how long its busiest road should be busy."""
         moving = np.flatnonzero(owners != target).tolist()
@@ -57,15 +76,23 @@ class Roads:
         at_end = np.bincount(target, costs).max() * 1.02
         most = max(load.max() * 1.02, at_end)
         step, in_hand = owners.copy(), load.copy()
+        stretch_s = float(costs.max())
+        turns = list(dict.fromkeys([*(block for block in order if block in trips), *_in_turn(moving, owners, load)]))
         busy.clear()
         for careful in (True, False):
-            for block in _in_turn(moving, owners, load):
+            for block in turns:
                 giver, taker, (roads, seconds) = owners[block], target[block], trips[block]
-                if any(busy[road] and busy[road] + seconds > budget_s for road in roads):
+                clear_by_s, done_by_s = budget_s, at_end
+                if hosts[giver] != hosts[taker]:
+                    # A link is slow, so it is used for as long as can be: the block must be in while there is time
+                    # to compute it, and then a neighbour that waits for it.
+                    done_by_s = max(load.max() - costs[block], at_end)
+                    clear_by_s = LINK_SHARE * (done_by_s - 2 * stretch_s)
+                if any(busy[road] and busy[road] + seconds > clear_by_s for road in roads):
                     continue
                 # A taker that runs out of blocks before the new ones are in starts on them late.
                 idle_s = max(busy[road] for road in roads) + seconds - in_hand[taker] - SHORTEST_WAVE_S
-                if careful and load[taker] + costs[block] > (at_end - idle_s if idle_s > 0 else most):
+                if careful and load[taker] + costs[block] > (done_by_s - idle_s if idle_s > 0 else most):
                     continue
                 step[block] = taker
                 in_hand[giver] -= costs[block]

@@ -57,7 +57,7 @@ class Worker:
         self._named: dict[int, peer.Go] = {}
         self._early: defaultdict[int, list[peer.Letters | peer.Contribute]] = defaultdict(list)
         self._sent = self._received = 0
-        self._describe_at = 0
+        self._describe_at = self._posted_bytes = 0
         self._restoring: dict[int, object] = {}  # constants that wait for their block's state
         self._final: tuple[peer.SaveOrder, list[Piece]] | None = None
         self._copy_s = 0.0
@@ -203,7 +203,7 @@ class Worker:
 
     def _begin(self, stage: Stage, iteration: int) -> None:
         self.state, self.iteration = State.COMPUTING, iteration
-        self._sent = self._received = 0
+        self._sent = self._received = self._posted_bytes = 0
         self._engine.begin(stage, iteration, self._mine)
         self._cargo.unpack(iteration)
         for message in self._early.pop(iteration, ()):
@@ -263,6 +263,8 @@ class Worker:
             for seat, batch in by_seat.items():
                 self._out.append(Send([seat], peer.Letters(self.iteration, self.epoch.number, batch)))
             self._sent += len(by_seat)
+            if self.iteration >= self._describe_at:
+                self._posted_bytes += sum(len(payload) for *_, payload in letters)
 
     def _finish_round(self) -> None:
         assert self.epoch
@@ -277,16 +279,17 @@ class Worker:
             self._tell(peer.Done(self.iteration, self.epoch.number, True, b"", self._sent, self._received))
             self._hand_in(self.iteration, order, pieces + copies.take_outputs(engine.held))
             return
-        partners = sizes = None
+        partners, sizes, edge_bytes = None, None, 0
         if self.iteration >= self._describe_at:
             partners, sizes = engine.partners(), self._cargo.measure(self._mine)
+            edges = sum(self._owners[other] != self.seat for others in partners.values() for other in others)
+            edge_bytes = self._posted_bytes // max(edges, 1)
             self._describe_at = self.iteration + DESCRIBE_EVERY
         stop = self.iteration != peer.SETUP and engine.all_stop
         timings = engine.timings().T.tobytes()
         self._out.append(Note("computed", {"iteration": self.iteration, "epoch": self.epoch.number}))
-        self._tell(
-            peer.Done(self.iteration, self.epoch.number, stop, timings, self._sent, self._received, partners, sizes)
-        )
+        counts = self._sent, self._received
+        self._tell(peer.Done(self.iteration, self.epoch.number, stop, timings, *counts, partners, sizes, edge_bytes))
         # One block that goes on proves that the job does, so only a worker with none has to ask.
         self.state = State.ASKING if stop else State.BETWEEN
         self._advance()

@@ -50,6 +50,8 @@ class WorkerShell(Shell):
             if type(message) is peer.Go:
                 self._seat.serving()
                 self._buffers.reserve(message.iteration, self._core.memory_for(message))
+            elif type(message) is peer.Urge:
+                self._errands.pace.urgency = message.urgency
             elif type(message) is peer.Probe and message.serving:
                 self._seat.serving()
             self._core.on_message(sender, message)
@@ -118,7 +120,7 @@ class WorkerShell(Shell):
             extents = shelf.store(action.iteration, self._seat.order.term, action.pieces)
             self._errands.answer(self._on_stored, action.iteration, extents)
 
-        self._errands.start(store)
+        self._errands.upload(store)
 
     def _fetch(self, extents: list[Extent]) -> None:
         unread = {(extent.kind, extent.block): extent for extent in extents}
