@@ -34,6 +34,7 @@ def mutant(name, rule, caught_by, *edits):
 CONTROLLER, JOB, SEATING = "control/core/controller.py", "control/core/job.py", "control/core/seating.py"
 HEARING, COMMANDS, AGENTS = "control/core/hearing.py", "control/core/commands.py", "control/core/agents.py"
 COORDINATOR, STEERING = "runtime/coordinator/core.py", "runtime/coordinator/steering.py"
+SUCCESSION = "runtime/coordinator/succession.py"
 WORKER, WATCHDOG = "runtime/worker/core.py", "runtime/coordinator/watchdog.py"
 LEDGER, ALLOCATOR, AGENT, SHELF = "pool/ledger.py", "pool/allocator.py", "agent/machine.py", "store/checkpoint.py"
 SCENARIOS = "tests/sim/test_scenarios.py::test_"
@@ -117,7 +118,7 @@ mutant(
     "succession-forgets",
     "A successor inherits the applied assignment's number",
     SEEDS,
-    (COORDINATOR, "steering.settled, steering.plan = word.assignment, word.plan", "steering.plan = word.plan"),
+    (SUCCESSION, "steering.settled, steering.plan = word.assignment, word.plan", "steering.plan = word.plan"),
 )
 mutant(
     "predecessor-resumes",
@@ -147,7 +148,7 @@ mutant(
     "final-unsaved",
     "The final state is saved before any worker goes",
     SEEDS,
-    (COORDINATOR, "holding |= self._holding", "holding = {self._seat}"),
+    (COORDINATOR, "holding |= self._reporter.holding", "holding = {self._seat}"),
     (SEATING, "needed = {*report.holding, *report.members, report.seat}", "needed = {*report.holding, report.seat}"),
 )
 mutant(

@@ -11,35 +11,31 @@ nothing more.
 
 from ebbtide.job.api import JobError
 from ebbtide.job.collectives import Collector, when
-from ebbtide.policy.load import Load
 from ebbtide.protocol import peer
-from ebbtide.protocol.control import Broken, Directive, JobReport, Phase, SeatOrder
+from ebbtide.protocol.control import Broken, Directive, SeatOrder
 from ebbtide.protocol.jobs import CheckpointRef, JobSpec
-from ebbtide.runtime.actions import Commit, Connect, CoordinatorAction, Note, Report, Send, Sweep
-from ebbtide.runtime.coordinator.handoff import Step
+from ebbtide.runtime.actions import Commit, Connect, CoordinatorAction, Note, Send, Sweep
 from ebbtide.runtime.coordinator.meter import Meter
+from ebbtide.runtime.coordinator.reporting import Reporter, Standing
 from ebbtide.runtime.coordinator.rounds import Layout, Round
 from ebbtide.runtime.coordinator.saving import Saving
 from ebbtide.runtime.coordinator.steering import Steering
+from ebbtide.runtime.coordinator.succession import Succession
 from ebbtide.runtime.coordinator.watchdog import Deadlock, Stall, Watchdog
-from ebbtide.runtime.relay import spread
 from ebbtide.store.checkpoint import Manifest, Piece
 
-LOAD_AGE_S = 3.0  # policy seconds: where time is shortened, the policy cannot wait for the next beat
-LEAST_LOAD_AGE_S = 0.1
 UNLED_S = 5.0  # with no directive for this long, the controller is taken to be away
 
 
-class Coordinator:
+class Coordinator(Standing):
     def __init__(self, order: SeatOrder, spec: JobSpec, speed: float, now: float) -> None:
-        self.phase: Phase = "waiting"
-        self.iteration = 0  # the oldest round that is not done
-        self.broken: Broken | None = None
-        self.failed: str | None = None
+        super().__init__()
         self._order, self._seat, self._spec, self._speed = order, order.seat, spec, speed
         self._out: list[CoordinatorAction] = []
         self.steering = Steering(order.seat, self._out)
         self.saving = Saving(order.term, speed)
+        self._reporter = Reporter(order, self.steering, self.saving, self._out, now)
+        self._succession = Succession(self.steering, self.saving, self._out)
         self._meter = Meter(spec, speed, None)
         self._watchdog = Watchdog(now, spec.stall_s)
         self._directive: Directive | None = None
@@ -47,23 +43,9 @@ class Coordinator:
         self._rounds: dict[int, Round] = {}
         self._first = 0  # our first round: until it is done, the workers may not hold their blocks
         self._round_began = now
-        self._running_since: float | None = None
-        self._ended_at: float | None = None
         self._result_ordered = False
         self._predecessor: int | None = None  # held until every worker has turned to us
-        self._warming: tuple[int, int, set[int]] | None = None  # as a successor: who asked, the plan, links not open
-        self._early: list[tuple[int, peer.PeerMessage]] = []
-        self._holding: set[int] = set()
-        self._load: Load | None = None
-        self._loaded_at = now
-        self._serial = self._ticks = 0
-        self._beats = 1
-        self._reported: tuple[object, ...] = ()
-
-    @property
-    def live(self) -> bool:
-        """In charge of a term that can go on."""
-        return self.phase not in ("waiting", "succeeded") and not (self.broken or self.failed)
+        self._ticks, self._beats = 0, 1
 
     @property
     def serving(self) -> bool:
@@ -134,16 +116,11 @@ class Coordinator:
         self._review(now)
 
     def on_connected(self, seat: int) -> None:
-        if self._warming:
-            asker, plan, unconnected = self._warming
-            unconnected.discard(seat)
-            if not unconnected:
-                self._warming = None
-                self._out.append(Send([asker], peer.Ready(plan)))
+        self._succession.connected(seat)
 
     def on_link_lost(self, now: float, seat: int, cause: str) -> None:
         if self.phase == "waiting":
-            self._early.append((self._seat, peer.Lost(seat, cause)))
+            self._succession.hear(self._seat, peer.Lost(seat, cause))
         else:
             self._lose(seat, f"the coordinator lost its link to seat {seat}: {cause}", self._seat)
             self._review(now)
@@ -179,7 +156,7 @@ class Coordinator:
         self._ticks += 1
         beat = self._ticks % self._beats == 0
         if beat and self.live and self.phase != "starting":
-            self._load, self._loaded_at = self._meter.gauge.load(), now
+            self._reporter.read_load(now, self._meter.gauge)
         self._review(now, beat)
 
     def on_uplink(self, now: float) -> None:
@@ -220,7 +197,7 @@ class Coordinator:
         self._out.append(Connect(places, []))
         self._out.append(Send(layout.members, peer.Prepare(0, places, [], {}, [])))
         if base:
-            self._running_since = now
+            self._reporter.running_since = now
             self._out += self.saving.restore(epoch)
         else:
             self._out.append(Send(layout.members, peer.Go(first, 0, epoch)))
@@ -241,49 +218,26 @@ class Coordinator:
             self._out.append(Send([self.steering.layout.epoch.coordinator], message))
         elif self.phase != "waiting":
             return
-        elif isinstance(message, peer.Prepare):
-            self.steering.places |= message.places
-            self._warming = sender, message.plan, set(message.peers)
-            self._out.append(Connect(message.places, message.peers))
         elif isinstance(message, peer.Succeed):
             self._succeed(now, sender, message)
         else:
-            self._early.append((sender, message))
+            self._succession.hear(sender, message)
 
     def _succeed(self, now: float, predecessor: int, word: peer.Succeed) -> None:
-        steering = self.steering
-        steering.settled, steering.plan = word.assignment, word.plan
-        steering.gone |= dict.fromkeys([*word.retired, predecessor], "has been let go")
-        steering.changes += word.changes
-        self._predecessor, self._running_since = predecessor, now - word.running_s
+        early = self._succession.inherit(now, predecessor, word)
+        self._predecessor, self._reporter.running_since = predecessor, now - word.running_s
         self._meter = Meter(self._spec, self._speed, word.gauge)
-        self.saving.base, self.saving.due_at = word.base, now + word.save_in_s
-        self._out.append(Note("settled", {"assignment": word.assignment, "declined": None}))
         self._take_charge(now, word.epoch)
         self._name(now, word.epoch.first + 1)
         self._obey(now)
-        early, self._early = self._early, []
         for sender, message in early:
             self.on_message(now, sender, message)
         self._review(now)
 
     def _give_up_charge(self, now: float) -> None:
-        steering = self.steering
-        assert steering.handoff and steering.handoff.assignment and self._running_since is not None
+        assert self._reporter.running_since is not None
         self.phase = "succeeded"
-        word = peer.Succeed(
-            epoch=steering.layout.epoch,
-            assignment=steering.handoff.assignment.number,
-            plan=steering.plan,
-            retired=sorted(steering.gone),
-            changes=list(steering.changes),
-            running_s=now - self._running_since,
-            gauge=self._meter.gauge.snapshot(),
-            base=self.saving.base,
-            save_in_s=self.saving.due_at - now,
-        )
-        self._out.append(Note("succeeded", {"by": word.epoch.coordinator, "iteration": word.epoch.first}))
-        self._out.append(Send([word.epoch.coordinator], word))
+        self._succession.bequeath(now, self._reporter.running_since, self._meter.gauge.snapshot())
 
     # The iterations.
 
@@ -306,32 +260,16 @@ class Coordinator:
 
     def _on_contribute(self, now: float, message: peer.Contribute) -> None:
         self._watchdog.stir()
-        current = self._rounds[message.iteration]
         try:
-            verdict = current.collector.add(message.contribution)
+            self._out += self._rounds[message.iteration].contribute(message)
         except JobError as error:
             self.fail(now, str(error))
-            return
-        if verdict is None:
-            return
-        layout = current.layout
-        for seats, word in spread(verdict, layout.members if current.final else layout.speakers, layout.epoch):
-            self._out.append(Send(seats, peer.Resolve(message.iteration, word)))
 
     def _on_done(self, now: float, sender: int, done: peer.Done) -> bool:
         """Returns whether that ended a round."""
         self._watchdog.stir()
-        current = self._rounds[done.iteration]
-        assert done.epoch == current.layout.epoch.number, "an iteration has one epoch"
-        current.dones[sender] = done
+        self._out += self._rounds[done.iteration].finish(sender, done)
         self._meter.describe(done)
-        if done.stop:
-            current.asking.append(sender)
-        else:
-            current.goes_on = True
-        if current.goes_on and current.asking:
-            self._out.append(Send(current.asking, peer.Proceed(done.iteration)))
-            current.asking = []
         before = len(self._rounds), self.iteration
         while self.iteration in self._rounds and self._rounds[self.iteration].complete:
             self._end_round(now, self._rounds.pop(self.iteration))
@@ -345,17 +283,17 @@ class Coordinator:
         wall_s, self._round_began, self._predecessor = now - self._round_began, now, None
         self.iteration += 1
         if iteration == peer.SETUP:
-            self._running_since = now
+            self._reporter.running_since = now
         else:
             self._out.append(
                 Note("iteration", {"iteration": iteration, "epoch": ended.layout.epoch.number, "wall_s": wall_s})
             )
             steering.passed(iteration, self._meter.observe(ended, wall_s, steering.places), self._meter)
-            if not ended.goes_on or now - self._loaded_at > max(LOAD_AGE_S / self._speed, LEAST_LOAD_AGE_S):
-                self._load, self._loaded_at = self._meter.gauge.load(), now
+            if not ended.goes_on or self._reporter.load_is_stale(now, self._speed):
+                self._reporter.read_load(now, self._meter.gauge)
 
         if not ended.goes_on:
-            self.phase, self._ended_at = "finishing", now
+            self.phase, self._reporter.ended_at = "finishing", now
             self._rounds.clear()
             steering.stop(self.iteration, ended.layout)
             if self.saving.awaits(self.iteration):
@@ -435,48 +373,9 @@ class Coordinator:
                 self._order_result(now)
             holding = self._needed() | (steering.wanted_seats() - steering.gone.keys())
             if self.phase == "finishing":
-                holding |= self._holding
-            if released := self._holding - holding:
+                holding |= self._reporter.holding
+            if released := self._reporter.holding - holding:
                 steering.gone = dict.fromkeys(released, "has been let go") | steering.gone
                 self._out.append(Note("released", {"seats": sorted(released)}))
-            self._holding = holding
-
-        phase = self.phase
-        if phase == "running" and steering.handoff:
-            phase = "switching" if steering.handoff.step is Step.SWITCHING else "preparing"
-        seen = max(steering.assignment.number if steering.assignment else 0, steering.settled)
-        saving = self.saving
-        trouble = saving.trouble, self.broken, self.failed
-        news = phase, self._running_since, seen, steering.settled, self._holding, saving.offer, trouble, self._loaded_at
-        if self.broken and news != self._reported:
-            self._out.append(Note("broken", {"cause": self.broken.cause}))
-        if beat or news != self._reported:
-            self._reported = news
-            self._report(now, phase, seen)
-
-    def _report(self, now: float, phase: Phase, seen: int) -> None:
-        steering, since = self.steering, self._running_since
-        oldest = self._rounds.get(self.iteration)
-        begun = phase not in ("waiting", "starting")
-        self._serial += 1
-        report = JobReport(
-            job=self._order.job,
-            term=self._order.term,
-            seat=self._seat,
-            serial=self._serial,
-            phase=phase,
-            seen=seen if self.live else 0,  # `holding` is kept up only while the term lives
-            settled=steering.settled,
-            declined=steering.declined,
-            members=(oldest.layout if oldest else steering.layout).members if begun else [],
-            holding=sorted(self._holding),
-            iteration=max(self.iteration, 0),
-            running_s=None if since is None else (now if self._ended_at is None else self._ended_at) - since,
-            load=self._load,
-            changes=list(steering.changes),
-            offer=self.saving.offer,
-            save_trouble=self.saving.trouble,
-            broken=self.broken,
-            failed=self.failed,
-        )
-        self._out.append(Report(report))
+            self._reporter.holding = holding
+        self._reporter.review(now, self, self._rounds.get(self.iteration), beat)

@@ -6,7 +6,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.job.collectives import Collector
-from ebbtide.protocol.peer import Done, Epoch
+from ebbtide.protocol.peer import Contribute, Done, Epoch, Proceed, Resolve
+from ebbtide.runtime.actions import Send
+from ebbtide.runtime.relay import spread
 
 
 class Layout:
@@ -18,9 +20,7 @@ class Layout:
         self._by_seat = np.argsort(self.owners, kind="stable")
         seats, self._starts = np.unique(self.owners[self._by_seat], return_index=True)
         self.members: list[int] = seats.tolist()
-        self.speakers = [
-            seat for seat in self.members if seat not in epoch.relays
-        ]  # to the coordinator, in collectives
+        self.speakers = [seat for seat in self.members if seat not in epoch.relays]  # in collectives
 
     def timings(self, dones: dict[int, Done]) -> tuple[NDArray[np.float32], float]:
         """Seconds by phase and block; and the sum, over the phases, of the busiest worker's."""
@@ -44,3 +44,24 @@ class Round:
     @property
     def complete(self) -> bool:
         return len(self.dones) == len(self.layout.members)
+
+    def contribute(self, message: Contribute) -> list[Send]:
+        """Returns the answers, once the collective is whole. Raises JobError if the blocks' calls do not match."""
+        verdict, layout = self.collector.add(message.contribution), self.layout
+        if verdict is None:
+            return []
+        words = spread(verdict, layout.members if self.final else layout.speakers, layout.epoch)
+        return [Send(seats, Resolve(message.iteration, word)) for seats, word in words]
+
+    def finish(self, sender: int, done: Done) -> list[Send]:
+        """Returns the answer to those that voted to stop, once it is known that the job goes on."""
+        assert done.epoch == self.layout.epoch.number, "an iteration has one epoch"
+        self.dones[sender] = done
+        if done.stop:
+            self.asking.append(sender)
+        else:
+            self.goes_on = True
+        if not (self.goes_on and self.asking):
+            return []
+        asking, self.asking = self.asking, []
+        return [Send(asking, Proceed(done.iteration))]
