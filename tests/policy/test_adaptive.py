@@ -114,6 +114,18 @@ def test_it_goes_back_to_fixed_size_when_its_prediction_misses():
     assert sum(size < 32 for size in job.sizes()) <= 4
 
 
+@pytest.mark.parametrize("overhead_s", [0.1, 0.15, 0.2])
+def test_a_few_more_workers_make_up_for_modest_communication(overhead_s):
+    job = Steered(Solver(overhead_s=lambda size: overhead_s, noise=0.02)).run(600)
+    assert job.solver.now <= 1.10 * job.solver.fixed_s
+    assert job.solver.worker_s <= 1.07 * 32 * (job.solver.fixed_s + overhead_s * job.solver.iteration)
+
+
+def test_heavy_communication_is_not_chased_with_more_workers():
+    job = Steered(Solver(overhead_s=lambda size: 0.6, noise=0.02)).run(600)
+    assert max(job.sizes(), default=32) <= 32
+
+
 def test_it_undoes_growth_that_did_not_help():
     solver = Solver(work_s=lambda k: 64.0, noise=0.02, overhead_s=lambda size: 0.002 if size <= 32 else 2 - 64 / size)
     job = Steered(solver).run(100)

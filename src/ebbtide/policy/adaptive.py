@@ -179,13 +179,14 @@ class Adaptive:
         spare_s[have + 1 :] -= losing * situation.boot_s
         spare_s[workers <= self._given_up] -= RETRY_SLACK_S
         paces = np.where(spare_s > 0, 1 + spare_s / SPEND_S, 0.0)
-        paces[sizes.fixed :] = np.maximum(paces[sizes.fixed :], loads[sizes.fixed] * (1 + 1e-9))  # always a way home
+        home = sizes.home(loads)
+        paces[home:] = np.maximum(paces[home:], loads[home] * (1 + 1e-9))  # always a way home
         if slack_s < 0:  # a job that is behind is not slowed further
             np.minimum(paces, loads[have] * 1.005, out=paces)
         if now <= danger:
             paces[here:] = np.maximum(paces[here:], now)
         if slack_s >= 0 and situation.elapsed_s < GROWN_UP_S:
-            paces[max(here, sizes.fixed) + 1 :] = 0
+            paces[max(here, home) + 1 :] = 0
         paces *= sizes.allowed
 
         # Costs are in parts of the present bill. A move is worth making if `savings` exceed `worth` * `slower` * load.

@@ -12,7 +12,7 @@ CROWDING_SIGMAS = 1.5
 INDEPENDENT_SAMPLES = 1000  # timing noise is never quite independent, so it stops averaging out
 OVERHEAD_SAMPLES = 15
 OVERLAP_SAMPLES = 100
-FREE_PART = 0.6  # of the allowed stretch: communication up to this is not allowed for
+MADE_UP, ALLOWED_FOR = 2.0, 4.0  # times the allowed stretch: from none to all of the communication is allowed for
 QUIET_PART = 0.2  # of the allowed stretch: an overhead up to this is no sign of a crowded machine
 MOST_UNSURE_PART = 0.3  # of the allowed stretch, so that a job at its fixed size still gains slack
 
@@ -84,9 +84,11 @@ class Shadow:
     def credit_s(self, compute_s: float, at_most_s: float, stretch: float) -> float:
         """How much communication to allow for in an iteration.
 
-        Where it is small it is paid out of the allowed stretch, so the job is on time even beside an ideal fixed-size
-        run with no overhead. Where it is larger than the whole stretch, no run could be, and all of it counts.
+        Where it is modest, the allowed stretch and a few more workers make up for it, so the job is on time even beside
+        an ideal fixed-size run with no overhead. Where that would take many more workers, all of it counts.
         """
         overhead_s = min(self.fixed_overhead_s, at_most_s)
-        beyond_s = overhead_s - FREE_PART * (stretch - 1) * compute_s
-        return min(beyond_s / (1 - FREE_PART), overhead_s) if beyond_s > 0 else 0.0
+        allowed_s = (stretch - 1) * compute_s
+        if overhead_s >= ALLOWED_FOR * allowed_s:
+            return overhead_s
+        return overhead_s * max(overhead_s / allowed_s - MADE_UP, 0.0) / (ALLOWED_FOR - MADE_UP)

@@ -11,6 +11,7 @@ Floats = NDArray[np.float64]
 NOTICE_S = 5.0  # for a report to reach the policy, and its wish the cloud
 LEAD_ITERATIONS = 4  # one to see a cliff, and three from a grant to the first iteration under it
 LONG_ITERATION_S = 5.0  # a cliff is taken to make a fixed-size iteration this long, if none has been longer
+HOME_LOAD = 0.97  # under 1 by the most doubt that overhead adds to the shadow clock
 PEAK_MEMORY = 2.2  # times the state, while it is copied for a checkpoint
 
 
@@ -34,6 +35,11 @@ class Sizes:
 
     def index(self, size: int) -> int:
         return min(int(self.workers.searchsorted(size)), len(self.workers) - 1)
+
+    def home(self, loads: Floats) -> int:
+        """The index to fall back on: the fixed size's, or the first above it that makes up for its communication."""
+        keeps_pace = np.flatnonzero((loads[self.fixed :] <= HOME_LOAD) & self.allowed[self.fixed :])
+        return self.fixed + int(keeps_pace[0] if len(keeps_pace) else 0)
 
     def safe_from(self, size: int) -> int:
         """The smallest size such that none from it up to `size` needs a reserve; `size` if that one does."""
