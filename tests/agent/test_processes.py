@@ -7,6 +7,7 @@ import random
 import re
 import signal
 import socket
+import textwrap
 from pathlib import Path
 
 import msgspec
@@ -48,6 +49,21 @@ async def test_seats_start_listen_and_leave_with_their_orders(rig):
 
     (rig.folder / "machine" / PREEMPTED_FILE).touch()
     await rig.until(lambda: rig.report.preempted)
+
+
+async def test_a_fresh_seat_keeps_the_pages_of_its_temporaries(rig):
+    act = """
+        import numpy, resource
+        for _ in range(3):
+            before = resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
+            sum([numpy.ones(400_000) for _ in range(30)])
+        print("faults", resource.getrusage(resource.RUSAGE_THREAD).ru_minflt - before, flush=True)
+    """
+    rig.add_job(act=textwrap.dedent(act))
+    await rig.start()
+    rig.order(1)
+    await rig.until(lambda: rig.logs.get(1, "").endswith("\n"))
+    assert int(rig.logs[1].removeprefix("faults")) < 100, "the arrays fill 23,000 pages"
 
 
 async def test_row_09_a_signal_ends_only_the_worker_that_gets_it(rig):
