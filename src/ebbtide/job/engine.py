@@ -23,7 +23,7 @@ from ebbtide.job.api import Job, JobError, count_blocks
 from ebbtide.job.collectives import Contribution, Verdict
 from ebbtide.job.fiber import Alone, Board, Fiber
 from ebbtide.job.frozen import freeze
-from ebbtide.job.values import dump_parts, dump_state, dumps, loads
+from ebbtide.job.values import dump_parts, dump_state, dumps, loads, reloaded
 
 SLICE_S = 0.001
 MAX_PHASES = 64
@@ -161,7 +161,7 @@ class Engine:
         if self._stage is Stage.SETUP:
             # Constant and state pass through the codec, so that they start out as they would be after any move.
             parts = dump_parts(job.constant(Alone(index, self.blocks, None)), "constant")
-            self.held[index] = self._furnish(index, loads(bytearray().join(parts)))
+            self.held[index] = self._furnish(index, reloaded(parts))
             del parts
         held = self.held[index]
         fiber.constant, fiber.cache, fiber.iteration = held.constant, held.cache, self._iteration
@@ -170,7 +170,7 @@ class Engine:
             if stop is None or stop is False or not _vote(stop):
                 self.all_stop = False
         elif self._stage is Stage.SETUP:
-            held.state = loads(bytearray().join(dump_state(job.setup(fiber))))
+            held.state = reloaded(dump_state(job.setup(fiber)))
         else:
             result = job.result(fiber, held.state)
             if index == 0:

@@ -291,6 +291,11 @@ def dump_state(state: Any) -> Parts:
     return _StateWriter().parts(state)
 
 
+def reloaded(parts: Parts) -> Any:
+    """Decode a copy of the parts. It lies in NumPy's memory, which unlike Python's has huge pages where it is large."""
+    return loads(np.concatenate([np.frombuffer(part, np.uint8) for part in parts]).data)
+
+
 def loads(buffer: Buffer) -> Any:
     """Decode a value. Its arrays are writable and aligned, and live in the buffer if that is writable."""
     version, form, length = _PREFIX.unpack_from(buffer)
