@@ -1,13 +1,19 @@
 """What hides the moving and the copying of large state."""
 
+import queue
+from functools import partial
 from itertools import pairwise
 
 import numpy as np
 import pytest
 
+from ebbtide.protocol.peer import Go
+from ebbtide.runtime.actions import Send
 from ebbtide.runtime.coordinator import waves
 from ebbtide.runtime.coordinator.saving import Saving
 from ebbtide.runtime.worker.buffers import Buffers
+from tests.runtime.stage import Stage
+from tests.sim.tangle import Tangle
 
 BLOCKS, COST_S = 64, 0.03
 FEW = np.arange(BLOCKS, dtype=np.int32) // 16 * 2
@@ -59,14 +65,55 @@ def test_only_a_large_checkpoint_gives_way_to_a_resize_and_only_for_one_interval
     assert saving.due(saving.interval_s, resizing=True, worker_bytes=1 << 28)
 
 
+def test_a_checkpoint_that_has_given_way_is_announced_once_the_resize_is_over():
+    saving, large = Saving(1, 1.0), 1 << 28
+    assert not saving.due(1, True, large) and not saving.near(1)
+    assert not saving.due(2, False, large) and saving.near(2)
+    assert saving.due(5, False, large)
+
+
 def test_reserved_memory_is_handed_out_once_and_dropped_if_unused():
     buffers, size = Buffers(), 3 << 20
-    buffers.reserve(5, [size, size])
+    buffers.reserve([size, size])
     reserved, other = buffers.take(size + 100), buffers.take(size)
     reserved[:] = 7
     assert reserved.base is not None and other.base is not None and buffers.take(size).base is None
     assert (len(reserved), len(other)) == (size + 100, size)
     assert (reserved == 7).all() and not np.shares_memory(reserved, other)
-    buffers.reserve(6, [size])
-    buffers.reserve(8, [])
+    buffers.reserve([size])
+    buffers.reserve([])
     assert buffers.take(size).base is None
+
+
+def test_a_reservation_is_answered_even_if_it_is_repeated_or_replaced():
+    buffers, answers = Buffers(), queue.SimpleQueue()
+    for number, sizes in enumerate([[64 << 20], [64 << 20], [2 << 20]]):
+        buffers.reserve(sizes, partial(answers.put, number))
+    assert {answers.get(timeout=60) for _ in range(3)} == {0, 1, 2}
+
+
+def test_no_block_moves_until_its_new_owner_has_memory_for_it():
+    stage = Stage(Tangle(padding=2 << 20, iterations=60), 2)
+    stage.run_to(1)
+    (newcomer,) = stage.resize(3)
+    answer, plans = newcomer.core.on_reserved, []
+    newcomer.core.on_reserved = plans.append
+    stage.run_to(15)
+    assert len(plans) == 1 and not stage.notes("gave")
+    newcomer.after(0, answer, *plans)
+    stage.settle()
+    assert len(stage.report.members) == 3
+    stage.finish_right()
+
+
+def test_workers_are_told_ahead_of_a_copy_and_when_a_handoff_is_over():
+    stage, named = Stage(Tangle(iterations=200), 2), []
+    stage.ground.watchers.append(
+        lambda _, action: isinstance(action, Send) and isinstance(action.message, Go) and named.append(action.message)
+    )
+    stage.run_to(2)
+    stage.resize(3)
+    stage.finish_right()
+    saves = [at for at, go in enumerate(named) if go.save]
+    assert saves and all(named[at - 2].save_soon and not named[at].save_soon for at in saves)
+    assert all(go.moving for go in named[1:] if go.new) and not named[-1].moving

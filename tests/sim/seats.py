@@ -192,6 +192,8 @@ class WorkerShell(SeatShell):
             case actions.Ship():
                 parcel = peer.Parcel(action.head, memoryview(b"".join(action.parts)))
                 self.send(action.seat, parcel, lane=self.kernel.random.randrange(2))
+            case actions.Reserve():
+                self.after(self.STRETCH_S / self.speed, lambda: self.core.on_reserved(action.plan))
             case actions.Store():
                 at, term = action.iteration, self.order.term
                 self.errand(lambda: self.core.on_stored(at, self.shelf.store(at, term, action.pieces)))

@@ -65,6 +65,8 @@ class Go(_Message, frozen=True):
     save: SaveOrder | None = None  # copy the blocks at this boundary, before any moves
     restore: list[Extent] | None = None  # where this worker's blocks are, when a term begins from a checkpoint
     pieces: list[Piece] = []  # those very blocks, if they are small: opening the store costs more than reading them
+    moving: bool = False  # a handoff is under way, so memory that is ready for arriving blocks is still wanted
+    save_soon: bool = False  # have memory ready for a copy
 
 
 class Resolve(_Message, frozen=True):

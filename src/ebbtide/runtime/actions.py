@@ -46,6 +46,14 @@ class Ship:
 
 
 @dataclass(slots=True)
+class Reserve:
+    """Get memory ready for arriving blocks of these sizes. Answered by `on_reserved`."""
+
+    plan: int
+    sizes: list[int]
+
+
+@dataclass(slots=True)
 class Store:
     """Answered by `on_stored`, after any number of `on_store_delayed`."""
 
@@ -85,6 +93,6 @@ class Sweep:
     keep_from: int
 
 
-WorkerAction = Send | Connect | Note | Ship | Store | Fetch
+WorkerAction = Send | Connect | Note | Ship | Reserve | Store | Fetch
 CoordinatorAction = Send | Connect | Note | Report | FetchManifest | Commit | Sweep
 Action = WorkerAction | CoordinatorAction

@@ -256,7 +256,9 @@ class Coordinator(Standing):
         if epoch:
             self._note_epoch(layout)
         seats = sorted({*old.members, *layout.members}) if epoch else old.members
-        self._out.append(Send(seats, peer.Go(iteration, layout.epoch.number, epoch, save)))
+        moving, save_soon = self.steering.handoff is not None, self.saving.near(now)
+        go = peer.Go(iteration, layout.epoch.number, epoch, save, moving=moving, save_soon=save_soon)
+        self._out.append(Send(seats, go))
 
     def _on_contribute(self, now: float, message: peer.Contribute) -> None:
         self._watchdog.stir()

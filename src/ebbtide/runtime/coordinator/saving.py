@@ -1,5 +1,6 @@
 """When to take a checkpoint, and the one that is under way."""
 
+import math
 from dataclasses import dataclass, field
 
 from ebbtide.net.pace import Urgency
@@ -11,6 +12,7 @@ from ebbtide.store.checkpoint import Draft, Extent, Manifest, Piece
 
 COPY_SHARE = 0.005  # of the job's time, that copying may take
 STORE_SHARE = 1 / 3  # of the time, for which a job may keep the store busy
+NOTICE_SHARE = 0.4  # of the interval, that workers have to get memory for their copies
 INLINE_BYTES = 16 << 20  # the most that passes through the coordinator
 
 
@@ -38,6 +40,7 @@ class Saving:
         self.trouble: str | None = None
         self.interval_s = SAVE_EVERY_S / speed
         self._gap_s = 0.0  # from the last one to `due_at`
+        self._gave_way_at = -math.inf
         self._term = term
         self._save: _Save | None = None
 
@@ -66,8 +69,17 @@ class Saving:
 
     def due(self, now: float, resizing: bool, worker_bytes: float) -> bool:
         """A large one gives way to a resize, for one interval at most: it would crowd the roads and hold leavers."""
-        gives_way = resizing and worker_bytes > INLINE_BYTES
-        return now >= self.due_at + (max(self.interval_s, self._gap_s) if gives_way else 0.0)
+        if resizing and worker_bytes > INLINE_BYTES:
+            self._gave_way_at = now
+        return now >= self._falls_at()
+
+    def near(self, now: float) -> bool:
+        """Whether workers should get memory ready. One that has given way leaves them time for that."""
+        return self.idle and now + NOTICE_SHARE * self.interval_s > self._falls_at()
+
+    def _falls_at(self) -> float:
+        wanted_at = max(self.due_at, self._gave_way_at + NOTICE_SHARE * self.interval_s)
+        return min(wanted_at, self.due_at + max(self.interval_s, self._gap_s))
 
     def order(self, iteration: int, members: list[int], final: bool = False) -> SaveOrder:
         self._save = _Save(iteration, final, set(members))

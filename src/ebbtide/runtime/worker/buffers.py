@@ -1,9 +1,9 @@
-"""Memory that is made ready an iteration before it is needed."""
+"""Memory that is made ready before it is needed."""
 
 import ctypes
 import mmap
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,7 +12,10 @@ from ebbtide.net.bulk import fresh_bytes
 
 LEAST_BYTES = 1 << 20
 MARGIN_BYTES = 4096  # for a parcel's header, and for a state whose small values vary in length
+STEP_BYTES = 4 << 20  # populated at a time: meanwhile no thread of the process can map or unmap memory
 MADV_POPULATE_WRITE = 23
+
+Bytes = NDArray[np.uint8]
 
 # Not mmap's own method, which keeps the GIL. Advice that a kernel does not know only leaves the work for later.
 _madvise = ctypes.CDLL(None).madvise
@@ -20,43 +23,50 @@ _madvise.argtypes = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
 
 
 class Buffers:
-    """Getting fresh pages can cost more than filling them, so a thread does it while the iteration before computes.
+    """Getting fresh pages can cost many times as much as filling them, so a thread does it while the job iterates.
 
     That changes no byte, so a buffer can be used before the thread has reached it.
     """
 
     def __init__(self) -> None:
-        self._reserved: dict[int, list[NDArray[np.uint8]]] = {}  # by the iteration at whose start they are needed
+        self._sizes: list[int] = []
+        self._reserved: list[Bytes] = []
         self._lock = threading.Lock()
 
-    def reserve(self, iteration: int, sizes: Sequence[int]) -> None:
-        """Also drops what went unused. Blocks may still be arriving for the iteration before this one."""
-        fresh = [_mapped(size + MARGIN_BYTES) for size in sizes if size >= LEAST_BYTES]
-        if fresh or self._reserved:
-            with self._lock:
-                self._reserved = {at: kept for at, kept in self._reserved.items() if at == iteration - 1}
-                if fresh:
-                    self._reserved[iteration] = fresh[:]
-                    threading.Thread(target=_populate, args=(fresh,), name="buffers", daemon=True).start()
+    def reserve(self, sizes: Sequence[int], on_ready: Callable[[], object] | None = None) -> None:
+        """Replaces the last reservation, reusing what fits. `on_ready` is called in another thread."""
+        sizes = [size for size in sizes if size >= LEAST_BYTES]
+        if sizes == self._sizes and not on_ready:
+            return
+        with self._lock:
+            self._sizes = sizes
+            wanted = [_mapped(size + MARGIN_BYTES) if (kept := self._pop(size)) is None else kept for size in sizes]
+            self._reserved = wanted[:]
+        threading.Thread(target=self._populate, args=(sizes, wanted, on_ready), name="buffers", daemon=True).start()
 
-    def take(self, size: int) -> NDArray[np.uint8]:
+    def take(self, size: int) -> Bytes:
         """Uninitialised, and the caller's to keep. Any thread may call this."""
-        if size >= LEAST_BYTES:
-            with self._lock:
-                for reserved in self._reserved.values():
-                    for at, buffer in enumerate(reserved):
-                        if 0 <= len(buffer) - size <= 2 * MARGIN_BYTES:
-                            return reserved.pop(at)[:size]
-        return fresh_bytes(size)
+        with self._lock:
+            buffer = self._pop(size)
+        return fresh_bytes(size) if buffer is None else buffer[:size]
+
+    def _pop(self, size: int) -> Bytes | None:
+        for at, buffer in enumerate(self._reserved):
+            if 0 <= len(buffer) - size <= 2 * MARGIN_BYTES:
+                return self._reserved.pop(at)
+        return None
+
+    def _populate(self, sizes: list[int], buffers: list[Bytes], on_ready: Callable[[], object] | None) -> None:
+        for buffer in buffers:
+            for start in range(0, len(buffer), STEP_BYTES):
+                if self._sizes is sizes:
+                    _madvise(buffer.ctypes.data + start, min(STEP_BYTES, len(buffer) - start), MADV_POPULATE_WRITE)
+        if on_ready:
+            on_ready()
 
 
-def _mapped(size: int) -> NDArray[np.uint8]:
+def _mapped(size: int) -> Bytes:
     # Not malloc, which would keep the memory after the block has moved on or the copy is stored.
-    return np.frombuffer(mmap.mmap(-1, size, mmap.MAP_PRIVATE), np.uint8)
-
-
-def _populate(buffers: list[NDArray[np.uint8]]) -> None:
-    for buffer in buffers:
-        _madvise(buffer.ctypes.data, len(buffer), mmap.MADV_HUGEPAGE)
-    for buffer in buffers:
-        _madvise(buffer.ctypes.data, len(buffer), MADV_POPULATE_WRITE)
+    buffer = np.frombuffer(mmap.mmap(-1, size, mmap.MAP_PRIVATE), np.uint8)
+    _madvise(buffer.ctypes.data, size, mmap.MADV_HUGEPAGE)
+    return buffer

@@ -5,15 +5,16 @@ from collections.abc import Callable, Iterable
 
 from ebbtide.job import values
 from ebbtide.job.engine import Engine, Held
-from ebbtide.protocol.peer import Acknowledge, Cleared, Epoch, Move, Prepare, Ready, Stock
-from ebbtide.runtime.actions import Connect, Note, Send, Ship, WorkerAction
+from ebbtide.protocol.peer import Acknowledge, Cleared, Move, Prepare, Ready, Stock
+from ebbtide.runtime.actions import Connect, Note, Reserve, Send, Ship, WorkerAction
+from ebbtide.runtime.worker.buffers import LEAST_BYTES
 from ebbtide.runtime.worker.copies import dump_block, size_of
 
 BULK_BYTES = 64 << 10
 
 
 class Cargo:
-    """The worker's side of a handoff: constant data goes ahead, and state goes at the boundary."""
+    """The worker's side of a handoff: constant data and memory are ready beforehand, and state goes at the boundary."""
 
     def __init__(self, engine: Engine, out: list[WorkerAction], clock: Callable[[], float]) -> None:
         self._engine = engine
@@ -22,7 +23,8 @@ class Cargo:
         self.sizes: dict[int, int] = {}
         self._plan = 0
         self._stocked: set[int] = set()
-        self._coming: dict[int, int] = {}  # the size of each stocked block for which no epoch is named yet
+        self._coming: dict[int, int] = {}  # the size of each stocked block
+        self._reserved: bool | None = None  # whether there is memory ready for them; None until it is asked for
         self._preparing: tuple[int, Prepare] | None = None  # who asked, until it is answered
         self._unconnected: set[int] = set()
         self._arrived: defaultdict[int, list[tuple[Move, memoryview]]] = defaultdict(list)
@@ -59,9 +61,14 @@ class Cargo:
             self._coming[head.block] = head.state_bytes
             self._answer_if_ready()
 
-    def arriving(self, epoch: Epoch, seat: int) -> list[int]:
-        """The sizes of the blocks that this epoch brings."""
-        return [self._coming.pop(block) for block in list(self._coming) if epoch.owners[block] == seat]
+    def reserved(self, plan: int) -> None:
+        if plan == self._plan:
+            self._reserved = True
+            self._answer_if_ready()
+
+    def size(self, block: int) -> int:
+        """Of the state of a block that is here or on its way, as last measured."""
+        return self.sizes.get(block) or self._coming.get(block, 0)
 
     def give(self, iteration: int, owners: dict[int, int]) -> None:
         """Sends each block to its new owner."""
@@ -102,14 +109,20 @@ class Cargo:
 
     def _turn_to(self, plan: int) -> None:
         if plan > self._plan:
-            self._plan, self._preparing = plan, None
+            self._plan, self._preparing, self._reserved = plan, None, None
             self._stocked.clear()
             self._coming.clear()
             self._engine.unstock()
 
     def _answer_if_ready(self) -> None:
-        if self._preparing and not self._unconnected:
-            coordinator, order = self._preparing
-            if self._stocked.issuperset(order.takes):
-                self._preparing = None
-                self._out.append(Send([coordinator], Ready(order.plan)))
+        if not self._preparing or not self._stocked.issuperset(self._preparing[1].takes):
+            return
+        coordinator, order = self._preparing
+        if self._reserved is None:
+            large = [size for size in self._coming.values() if size >= LEAST_BYTES]
+            self._reserved = not large
+            if large:
+                self._out.append(Reserve(order.plan, large))
+        if self._reserved and not self._unconnected:
+            self._preparing = None
+            self._out.append(Send([coordinator], Ready(order.plan)))

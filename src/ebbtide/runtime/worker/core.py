@@ -124,10 +124,12 @@ class Worker:
         except JobError as error:
             self.fail(str(error))
 
-    def memory_for(self, go: peer.Go) -> list[int]:
-        """The sizes of the copies and of the arriving blocks that this boundary will bring, where known."""
-        copied = [self._cargo.sizes.get(block, 0) for block in self._mine] if go.save else []
-        return copied + self._cargo.arriving(go.new, self.seat) if go.new else copied
+    def state_sizes(self) -> list[int]:
+        """What a checkpoint would copy."""
+        return [self._cargo.size(block) for block in self._mine]
+
+    def on_reserved(self, plan: int) -> None:
+        self._cargo.reserved(plan)
 
     def on_connected(self, seat: int) -> None:
         self._cargo.connected(seat)

@@ -3,11 +3,12 @@
 import contextlib
 import os
 import time
+from functools import partial
 
 from ebbtide.history import History
 from ebbtide.job.api import Job
 from ebbtide.protocol import peer
-from ebbtide.runtime.actions import Action, Fetch, Ship, Store
+from ebbtide.runtime.actions import Action, Fetch, Reserve, Ship, Store
 from ebbtide.runtime.errands import Errands
 from ebbtide.runtime.seat import Seat
 from ebbtide.runtime.shell import Shell
@@ -35,9 +36,9 @@ class WorkerShell(Shell):
         # On a shared core, a woken worker would otherwise interrupt the relay or coordinator that has others to wake.
         with contextlib.suppress(OSError):  # a container may forbid it
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-        self._buffers = Buffers()
-        self._core = Worker(job, seat.order.seat, time.perf_counter, self._buffers.take)
-        self._freight = Freight(seat, self.mesh, self._buffers.take, self._on_messages, self._on_lost)
+        self._for_copies, self._for_arrivals = Buffers(), Buffers()
+        self._core = Worker(job, seat.order.seat, time.perf_counter, self._for_copies.take)
+        self._freight = Freight(seat, self.mesh, self._for_arrivals.take, self._on_messages, self._on_lost)
         self._errands = Errands(seat, self._on_store_delayed, self._on_damaged)
         self._scheduled = False
         self._spin_until = 0.0
@@ -48,13 +49,22 @@ class WorkerShell(Shell):
                 self._freight.on_port(sender, message.port)
                 continue
             if type(message) is peer.Go:
-                self._seat.serving()
-                self._buffers.reserve(message.iteration, self._core.memory_for(message))
+                self._on_go(message)
             elif type(message) is peer.Urge:
                 self._errands.pace.urgency = message.urgency
             elif type(message) is peer.Probe and message.serving:
                 self._seat.serving()
             self._core.on_message(sender, message)
+        self._act()
+
+    def _on_go(self, go: peer.Go) -> None:
+        self._seat.serving()
+        self._for_copies.reserve(self._core.state_sizes() if go.save or go.save_soon else ())
+        if not go.moving:
+            self._for_arrivals.reserve(())
+
+    def _on_reserved(self, plan: int) -> None:
+        self._core.on_reserved(plan)
         self._act()
 
     def _on_lost(self, seat: int, cause: str) -> None:
@@ -97,6 +107,8 @@ class WorkerShell(Shell):
                 self._freight.ship(action)
             case Ship():
                 self.mesh.post([action.seat], peer.Parcel(action.head, memoryview(b"".join(action.parts))))
+            case Reserve():
+                self._for_arrivals.reserve(action.sizes, partial(self._errands.answer, self._on_reserved, action.plan))
             case Store():
                 self._store(action)
             case Fetch():
