@@ -94,6 +94,8 @@ class Table:
                 show(f"{name}, longest", [pause.longest_s for pause in pauses], f"; {course}")
                 iteration_s = median(pause.iteration_s for pause in pauses)
                 show(f"{name}, total", [pause.total_s for pause in pauses], f"; iterations of {iteration_s:.2f} s")
+                if any(pause.copied for pause in pauses):
+                    show(f"{name}, total, with no checkpoint's copy", [one.total_s for one in pauses if not one.copied])
 
     def _run(self, trial: Trial) -> Outcome:
         with self._client(trial) as client:

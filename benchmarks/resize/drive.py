@@ -95,5 +95,5 @@ def drive(client: Client, trial: Trial, quiet: int) -> Outcome:
     if result["answer"] != trial.answer():
         raise SystemExit(f"job {job} gave a wrong answer")
     run = trace.iterations(client.outputs(job), trial.blocks, trial.costs, trial.serial_s)
-    pauses = [pause for pause in trace.pauses(run, asked_at) if sorted(pause.sizes) == sorted(trial.sizes)]
+    pauses = [pause for pause in trace.pauses(run, asked_at, saves) if sorted(pause.sizes) == sorted(trial.sizes)]
     return Outcome(run, pauses, len(saves), result.get("peak_bytes"), saves)

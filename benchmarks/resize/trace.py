@@ -1,7 +1,7 @@
 """Works out overheads and pauses from what a watched job emitted. Nothing here is Ebbtide's own estimate."""
 
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 from statistics import fmean, median
 from typing import Any
@@ -30,6 +30,7 @@ class Pause:
     boundaries: int
     took_s: float  # from the request until the last block computes on its new owner
     iteration_s: float  # the shorter of the two sizes'
+    copied: bool = False  # a checkpoint's copy fell among the iterations that either measure looks at
 
 
 def iterations(
@@ -59,7 +60,7 @@ def iterations(
     return found
 
 
-def pauses(run: list[Iteration], asked_at: Sequence[float]) -> list[Pause]:
+def pauses(run: list[Iteration], asked_at: Sequence[float], saved: Collection[int] = ()) -> list[Pause]:
     """One for each request. Its iterations run from the request to one past its last move, for the leavers' exits."""
     starts = [sum(one.ended_at < moment for one in run) for moment in asked_at]
     found, quiet_from = [], 1
@@ -76,6 +77,7 @@ def pauses(run: list[Iteration], asked_at: Sequence[float]) -> list[Pause]:
         longest_s = max(one.overhead_s for one in run[moves[0] - 1 : last + 3]) - median(one.overhead_s for one in run)
         sizes = run[first - 1].workers, run[last].workers
         iteration_s = min(run[first - 1].wall_s, run[last + 1].wall_s)
-        found.append(Pause(sizes, longest_s, total_s, len(moves), run[last].ended_at - asked, iteration_s))
+        copied = any(at + 1 in saved for at in range(min(first, moves[0] - 1), last + 3))
+        found.append(Pause(sizes, longest_s, total_s, len(moves), run[last].ended_at - asked, iteration_s, copied))
         quiet_from = last + 2
     return found
