@@ -1,6 +1,5 @@
 """Runs a worker's state machine on sockets."""
 
-import contextlib
 import os
 import time
 from functools import partial
@@ -24,6 +23,7 @@ UNATTENDED_S = 0.1
 # polls for a while before it sleeps, and gives way to any other process that wants its core.
 SPIN_S = 0.002
 SPIN_AFTER_COLLECTIVES = 3
+RINGS = os.environ.get("EBBTIDE_MESSAGES") == "shm"
 
 
 class WorkerShell(Shell):
@@ -33,15 +33,13 @@ class WorkerShell(Shell):
 
     def __init__(self, seat: Seat, job: Job, history: History) -> None:
         super().__init__(seat, history)
-        # On a shared core, a woken worker would otherwise interrupt the relay or coordinator that has others to wake.
-        with contextlib.suppress(OSError):  # a container may forbid it
-            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         self._for_copies, self._for_arrivals = Buffers(), Buffers()
         self._core = Worker(job, seat.order.seat, time.perf_counter, self._for_copies.take)
         self._freight = Freight(seat, self.mesh, self._for_arrivals.take, self._on_messages, self._on_lost)
         self._errands = Errands(seat, self._on_store_delayed, self._on_damaged)
         self._scheduled = False
         self._spin_until = 0.0
+        self._awake = False
 
     def _on_messages(self, sender: int, messages: list[peer.PeerMessage]) -> None:
         for message in messages:
@@ -97,6 +95,8 @@ class WorkerShell(Shell):
                 spinning, self._spin_until = self._spin_until, time.perf_counter() + SPIN_S
                 if not spinning:
                     self._spin()
+            elif self._awake:
+                self._sleep()
 
     def _fail(self, cause: str) -> None:
         self._core.fail(cause)
@@ -120,9 +120,21 @@ class WorkerShell(Shell):
             self._scheduled = True
             self._loop.call_soon(self._compute)
 
+    def _sleep(self) -> None:
+        self._awake = False
+        self.mesh.wake(False)
+        self.mesh.poll()
+
     def _spin(self) -> None:
+        if RINGS:
+            if not self._awake:
+                self._awake = True
+                self.mesh.wake(True)
+            self.mesh.poll()
         if self._scheduled or time.perf_counter() > self._spin_until:
             self._spin_until = 0.0
+            if self._awake and not self._scheduled:
+                self._sleep()
         else:
             os.sched_yield()
             self._loop.call_soon(self._spin)
