@@ -6,10 +6,12 @@ It needs `unshare`, `ip` and `tc`, and a kernel with veth and tbf. It touches no
 import argparse
 import json
 from dataclasses import asdict
+from itertools import groupby
 from statistics import fmean, median
 
 from benchmarks.resize.__main__ import ROOT, show
 from benchmarks.resize.drive import Outcome, Trial, drive, replayed, stencil
+from benchmarks.resize.trace import Iteration
 from benchmarks.slow_network import rig
 from ebbtide.client import Client
 from ebbtide.workload.format import load
@@ -29,6 +31,17 @@ ROWS = {
 }
 
 
+def beyond_larger_s(run: list[Iteration], sizes: tuple[int, int]) -> list[float]:
+    """A resize's iterations all run on the larger size's machines. This is what they lose beyond its usual overhead."""
+    usual_s = median(one.overhead_s for one in run if one.workers == max(sizes) and not one.moved)
+    found = []
+    for moving, group in groupby(range(1, len(run) - 1), lambda at: run[at].moved > 0):
+        first, *_, last = [*group] * 2
+        if moving and not run[last + 1].moved and (run[first - 1].workers, run[last].workers) == sizes:
+            found.append(sum(one.overhead_s - usual_s for one in run[first : last + 2]))
+    return found
+
+
 def show_resizes(outcome: Outcome, trial: Trial) -> None:
     for sizes in (trial.sizes, trial.sizes[::-1]):
         if pauses := [pause for pause in outcome.pauses if pause.sizes == sizes]:
@@ -37,6 +50,7 @@ def show_resizes(outcome: Outcome, trial: Trial) -> None:
             show(f"{name}, longest", [one.longest_s for one in pauses], f"; {course}")
             took_s = median(one.took_s for one in pauses)
             show(f"{name}, total", [one.total_s for one in pauses], f"; {took_s:.1f} s from request to end")
+            show(f"{name}, beyond the larger size", beyond_larger_s(outcome.iterations, sizes))
     for size in trial.sizes:
         if still := [one for one in outcome.iterations if one.workers == size and not one.moved]:
             wall_s = median(one.wall_s for one in still)
@@ -53,7 +67,7 @@ def show_saves(outcome: Outcome) -> None:
     beside = {k - 1 for first, at in saves for k in range(first, len(run) + 1) if run[k - 2].ended_at < at}
     cycles = range(saves[0][0] - 1, saves[-1][0] - 1)
     copies = [first - 1 for first, _ in saves]
-    quiet = [run[at].overhead_s for at in cycles if at not in beside]
+    quiet = [run[at].overhead_s for at in cycles if at not in beside and at + 1 not in copies]
     show("overhead, quiet", quiet, f"; mean {fmean(quiet) * 1e3:.1f}")
     uploading = [run[at].overhead_s for at in sorted(beside) if at not in copies]
     show("overhead, uploading", uploading, f"; mean {fmean(uploading) * 1e3:.1f}")

@@ -41,8 +41,9 @@ def test_a_newcomer_is_not_the_busiest_while_it_waits_for_its_first_blocks():
     assert (counts[1::2] * COST_S + travel_s).max() <= counts.max() * COST_S
 
 
-def test_a_link_carries_several_blocks_a_wave_and_leaves_time_for_each_and_a_neighbour():
-    maps = [FEW, *course(FEW, MANY, 8 << 20, {seat: f"host{seat % 2}" for seat in range(8)})]
+@pytest.mark.parametrize(("owners", "target"), [(FEW, MANY), (MANY, FEW)])
+def test_a_link_carries_several_blocks_a_wave_and_leaves_time_for_each_and_a_neighbour(owners, target):
+    maps = [owners, *course(owners, target, 8 << 20, {seat: f"host{seat % 2}" for seat in range(8)})]
     for before, after in pairwise(maps):
         busy_s = (before != after).sum() * (8 << 20) / waves.REMOTE_BYTES_PER_S
         assert busy_s + 2 * COST_S <= np.bincount(after).max() * COST_S

@@ -6,7 +6,7 @@ After a JobError the engine is good only for `close`.
 """
 
 import sys
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum
@@ -83,8 +83,8 @@ class Engine:
         self._outer_hook = sys.unraisablehook
         self._failure: JobError | None = None
 
-    def begin(self, stage: Stage, iteration: int, owned: Sequence[int]) -> None:
-        """Start a stage. SETUP creates the blocks; otherwise those not yet held start when they are adopted."""
+    def begin(self, stage: Stage, iteration: int, owned: Sequence[int], first: Container[int] = ()) -> None:
+        """Start a stage, `first` ahead of the rest. SETUP creates blocks; others not yet held start when adopted."""
         if not self.finished:
             raise RuntimeError(f"{collectives.when(self._iteration)} has not finished")
         if list(owned) != self._owned:
@@ -97,7 +97,7 @@ class Engine:
             fiber.calls = 0
             fiber.sent.clear()
             if stage is Stage.SETUP or fiber.index in self.held:
-                self._board.ready.append((0, fiber.slot))
+                heappush(self._board.ready, (-(fiber.index in first), fiber.slot))
             else:
                 self._absent.add(fiber.index)
 
@@ -202,7 +202,7 @@ class Engine:
         held.state, held.outputs = state, list(outputs)
         if index in self._absent:
             self._absent.remove(index)
-            heappush(self._board.ready, (0, self._board.fibers[index].slot))
+            heappush(self._board.ready, (-1, self._board.fibers[index].slot))  # its neighbours have been waiting
 
     def remove(self, index: int) -> Held:
         """Give up a block, between iterations."""

@@ -25,6 +25,8 @@ class _Save:
     began: float = 0.0
     copy_s: float = 0.0
     urgency: Urgency | None = None  # as last told
+    urged_at: float = 0.0
+    crawled_s: float = 0.0
     pieces: list[Piece] = field(default_factory=list)
     extents: list[Extent] = field(default_factory=list)
 
@@ -85,12 +87,14 @@ class Saving:
         self._save = _Save(iteration, final, set(members))
         return SaveOrder(self.base is None, INLINE_BYTES // len(members))
 
-    def urge(self, awaited: bool, moving: bool, job_bytes: float) -> list[Send]:
+    def urge(self, now: float, awaited: bool, moving: bool, job_bytes: float) -> list[Send]:
         """A large upload yields to the job's messages, and all but stops for its moves, unless the job waits for it."""
         save, urgency = self._save, _urgency(awaited, moving)
         if save is None or save.urgency == urgency or job_bytes <= INLINE_BYTES:
             return []
-        save.urgency = urgency
+        if save.urgency == "crawl" and save.began:
+            save.crawled_s += now - max(save.urged_at, save.began)
+        save.urgency, save.urged_at = urgency, now
         return [Send(sorted(save.owing), Urge(urgency))]
 
     def awaits(self, iteration: int) -> bool:
@@ -122,7 +126,7 @@ class Saving:
         save = self._save
         assert save
         # After an outage the store's time says nothing about its load, and much is unsaved.
-        store_s = 0.0 if self.trouble else now - save.began
+        store_s = 0.0 if self.trouble else now - save.began - save.crawled_s
         self._gap_s = max(self.interval_s, save.copy_s / COPY_SHARE, store_s / STORE_SHARE)
         self.due_at = save.began + self._gap_s
         self.offer, self.base, self.trouble = ref, manifest, None

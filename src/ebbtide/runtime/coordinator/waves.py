@@ -86,7 +86,7 @@ class Roads:
                 if hosts[giver] != hosts[taker]:
                     # A link is slow, so it is used for as long as can be: the block must be in while there is time
                     # to compute it, and then a neighbour that waits for it.
-                    done_by_s = max(load.max() - costs[block], at_end)
+                    done_by_s = max(load.max() - costs[block], min(load.max(), at_end))
                     clear_by_s = LINK_SHARE * (done_by_s - 2 * stretch_s)
                 if any(busy[road] and busy[road] + seconds > clear_by_s for road in roads):
                     continue

@@ -20,6 +20,7 @@ from ebbtide.job import collectives, values
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.collectives import Contribution
 from ebbtide.job.engine import SLICE_S, Engine, Stage
+from ebbtide.job.fiber import LARGE_BYTES
 from ebbtide.net.bulk import Allocate, fresh_bytes
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Fetch, Note, Send, Store, WorkerAction
@@ -53,6 +54,9 @@ class Worker:
         self._above: int | None = None  # the relay of this worker's collectives
         self._relay = Relay(job.blocks, [])
         self._owners: list[int] = []
+        self._places: dict[int, peer.Place] = {}
+        # Blocks that send large letters to another machine. They go first, so that those travel while the rest compute.
+        self._outposts: set[int] = set()
         self._mine: list[int] = []
         self._named: dict[int, peer.Go] = {}
         self._early: defaultdict[int, list[peer.Letters | peer.Contribute]] = defaultdict(list)
@@ -114,6 +118,7 @@ class Worker:
                 case peer.Prepare():
                     if self.epoch is None:
                         self._coordinator = sender
+                    self._places |= message.places
                     self._cargo.prepare(sender, message)
                 case peer.Finish():
                     self._final = message.save, self._copy(message.iteration, message.save)
@@ -206,7 +211,8 @@ class Worker:
     def _begin(self, stage: Stage, iteration: int) -> None:
         self.state, self.iteration = State.COMPUTING, iteration
         self._sent = self._received = self._posted_bytes = 0
-        self._engine.begin(stage, iteration, self._mine)
+        self._engine.begin(stage, iteration, self._mine, first=self._outposts)
+        self._outposts = set()
         self._cargo.unpack(iteration)
         for message in self._early.pop(iteration, ()):
             self._on_traffic(message)
@@ -264,6 +270,8 @@ class Worker:
                 by_seat[self._owners[letter[1]]].append(letter)
             for seat, batch in by_seat.items():
                 self._out.append(Send([seat], peer.Letters(self.iteration, self.epoch.number, batch)))
+                if self._places[seat].machine != self._places[self.seat].machine:
+                    self._outposts.update(source for source, _, payload in batch if len(payload) > LARGE_BYTES)
             self._sent += len(by_seat)
             if self.iteration >= self._describe_at:
                 self._posted_bytes += sum(len(payload) for *_, payload in letters)
