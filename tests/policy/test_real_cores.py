@@ -58,3 +58,13 @@ def test_a_moment_s_work_after_a_reduction_does_not_vouch_for_a_machine():
 def test_workers_that_run_ahead_of_the_slowest_do_not_make_slack():
     solver = solver_on(8, overhead_s=lambda _: -0.4)
     assert solver.run(100).shadow_s == pytest.approx(solver.now, rel=0.01)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("exponent", [0.0, 0.3])
+def test_growth_onto_a_busy_memory_bus_makes_no_slack_where_noise_hides_it(exponent, seed):
+    solver = Solver(jitter=0.2, crowding=lambda size: (size / 32) ** exponent, block_bytes=1 << 20, seed=seed)
+    solver.run(60)
+    solver.resize(48)
+    load = solver.run(300)
+    assert 0.85 * solver.fixed_s < load.shadow_s - load.doubt_s < solver.fixed_s

@@ -15,6 +15,7 @@ import numpy as np
 SPAN = 4  # iterations on each side of a resize
 CACHE_BYTES = 2 << 20  # a worker whose state is far smaller than this cannot feel the cache or the bus
 USUAL_EXPONENT = 0.06  # expected of a large state before there is evidence: 7% at a third of the size
+BUS_FACTOR = 5.0  # times that, above the fixed size: on a full memory bus, more workers gain nothing at all
 PROOF_SIGMAS = 4.5  # evidence this strong overrules that expectation
 WITNESS_SIGMAS = 3.0  # the most that one resize can count for, in favour of more slack
 FEW = 4
@@ -99,5 +100,6 @@ class Crowding:
             return (covariance @ self.evidence).tolist(), np.sqrt(covariance.diagonal()).tolist()
 
         proven = [abs(mean) > PROOF_SIGMAS * error for mean, error in zip(*posterior([1.0, 1.0]), strict=True)]
-        means, errors = posterior([1.0 if sure else self.usual for sure in proven])
-        self.exponents, self.errors = (means[0], means[1]), (errors[0], errors[1])
+        (below, above), errors = posterior(np.where(proven, 1.0, [self.usual, BUS_FACTOR * self.usual]).tolist())
+        # So wide an expectation would let a lucky dip pass for blocks that growth has sped up.
+        self.exponents, self.errors = (below, above if proven[1] else max(above, 0.0)), (errors[0], errors[1])
