@@ -1,6 +1,6 @@
 """Real solvers on real cores: does `adaptive` keep its promise against measured fixed-size runs?
 
-    python benchmarks/real_solvers.py [CASE ...] [--runs 3] [--seconds 60] [--together] [--json OUT.json]
+    python benchmarks/real_solvers.py [CASE ...] [--runs 3] [--seconds 60] [--together] [--policy NAME] [--json FILE]
 
 A case is SOLVER:WORKERS:MAX_WORKERS, or several joined by "+", which then run at once and share machines. A solver
 followed by "@late" is only a neighbour: it runs at fixed size beside the others, in the middle half of their run.
@@ -11,6 +11,7 @@ the cluster's `speed`. Moves and checkpoints are not, so they weigh that much mo
 
 On a rented host, whose speed wanders by more than the promise allows, use --together: the two policies then run at the
 same time, on two clusters, and each adaptive run is held against the fixed-size run beside it. That takes more cores.
+`--policy fixed` holds fixed-size runs against each other, which shows how much of a ratio is the host's noise.
 
 It exits with 1 if a job is late by the medians, and stops if an answer is wrong or differs between runs.
 """
@@ -47,6 +48,7 @@ CASES_TOGETHER = [
     *(f"{solver}:{sizes}" for solver in ("heat", "cg", "relax", "integrate") for sizes in ("6:12", "14:14")),
     "cg-small:14:14",
     "relax-lull:14:14",
+    "heat:3:4+cg:3:4+relax:3:4",
 ]
 
 
@@ -132,7 +134,6 @@ class Job(Struct):
 class Run(Struct, frozen=True):
     """One job's run. Times are real seconds."""
 
-    policy: str
     time_s: float
     shadow_s: float
     worker_s: float
@@ -146,19 +147,17 @@ class Row(Struct, frozen=True):
     case: str
     job: Job
     together: bool
-    runs: list[Run]
-
-    def of(self, policy: str, field: str) -> list[Any]:
-        return [getattr(run, field) for run in self.runs if run.policy == policy]
+    fixed: list[Run]
+    judged: list[Run]
 
     def over_fixed(self, field: str, fixed_field: str) -> list[float]:
-        fixed = self.of("fixed", fixed_field)
+        fixed = [getattr(run, fixed_field) for run in self.fixed]
         standards = fixed if self.together else [statistics.median(fixed)] * len(fixed)
-        return [value / standard for value, standard in zip(self.of("adaptive", field), standards, strict=True)]
+        return [getattr(run, field) / standard for run, standard in zip(self.judged, standards, strict=True)]
 
     @property
     def late(self) -> bool:
-        return statistics.median(self.over_fixed("time_s", "time_s")) > self.runs[0].stretch
+        return statistics.median(self.over_fixed("time_s", "time_s")) > self.judged[0].stretch
 
 
 def parse_case(case: str, together: bool) -> list[Job]:
@@ -190,7 +189,6 @@ def finish(client: Client, job_id: str, speed: float) -> Run:
     sizes = [status.limits.workers, *(resize.to_workers for resize in resizes)]
     times = [status.started_at, *(min(resize.at, status.finished_at) for resize in resizes), status.finished_at]
     return Run(
-        policy=status.policy,
         time_s=status.finished_at - status.started_at,
         shadow_s=status.shadow_s / speed,
         worker_s=sum(size * (end - start) for size, start, end in zip(sizes, times[:-1], times[1:], strict=True)),
@@ -229,16 +227,20 @@ def set_lengths(jobs: list[Job], seconds: float) -> None:
         job.iterations = round(PROBE_ITERATIONS * seconds / run.time_s / (2 if job.neighbour else 1))
 
 
-def measure(case: str, jobs: list[Job], runs: int, seconds: float, together: bool) -> list[Row]:
+def measure(case: str, jobs: list[Job], runs: int, seconds: float, together: bool, policy: str) -> list[Row]:
     set_lengths(jobs, seconds)
-    rows = [Row(case, job, together, []) for job in jobs if not job.neighbour]
+    rows = [Row(case, job, together, [], []) for job in jobs if not job.neighbour]
     with ThreadPoolExecutor(2 if together else 1) as turns:
         for _ in range(runs):
-            for outcome in turns.map(lambda policy: run_once(jobs, policy, seconds), ["fixed", "adaptive"]):
-                for row, run in zip(rows, outcome, strict=True):
-                    row.runs.append(run)
-                    assert run.digest == row.runs[0].digest, f"{row.job.label} ended in other bits under {run.policy}"
-                    print(f"{row.job.label} {run.policy}: {run.time_s:.2f} s, shadow {run.shadow_s:.2f} s, {run.sizes}")
+            outcomes = turns.map(lambda name: run_once(jobs, name, seconds), ["fixed", policy])
+            for row, fixed, judged in zip(rows, *outcomes, strict=True):
+                row.fixed.append(fixed)
+                row.judged.append(judged)
+                assert fixed.digest == judged.digest == row.fixed[0].digest, f"{row.job.label} ended in other bits"
+                print(
+                    f"{row.job.label} fixed: {fixed.time_s:.2f} s; "
+                    f"{policy}: {judged.time_s:.2f} s, shadow {judged.shadow_s:.2f} s, {judged.sizes}"
+                )
     return rows
 
 
@@ -252,19 +254,19 @@ def print_table(rows: list[Row]) -> None:
     print("| --- " * 9 + "|")
     for row in rows:
         errors = [ratio - 1 for ratio in row.over_fixed("shadow_s", "time_s")]
-        own_errors = [run.shadow_s / run.time_s - 1 for run in row.runs if run.policy == "fixed"]
-        sizes = row.of("adaptive", "sizes")
+        own_errors = [run.shadow_s / run.time_s - 1 for run in row.fixed]
+        sizes, fixed_s = [run.sizes for run in row.judged], [run.time_s for run in row.fixed]
         resizes = statistics.median(len(run) - 1 for run in sizes)
         cells = [
             row.job.label + (", shared" if "+" in row.case else ""),
-            f"{statistics.median(row.of('fixed', 'time_s')) / row.job.iterations * 1e3:.0f}",
-            spread(row.of("fixed", "time_s"), ".1f"),
+            f"{statistics.median(fixed_s) / row.job.iterations * 1e3:.0f}",
+            spread(fixed_s, ".1f"),
             spread(row.over_fixed("time_s", "time_s"), ".2f") + (" LATE" if row.late else ""),
             spread(errors, "+.0%"),
             f"{statistics.median(own_errors):+.0%}",
             spread(row.over_fixed("worker_s", "worker_s"), ".2f"),
             f"{min(map(min, sizes))}-{max(map(max, sizes))}",
-            f"{resizes:g} + {statistics.median(row.of('adaptive', 'rebalances')):g}",
+            f"{resizes:g} + {statistics.median(run.rebalances for run in row.judged):g}",
         ]
         print(f"| {' | '.join(cells)} |")
 
@@ -275,6 +277,7 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3, help="under each policy")
     parser.add_argument("--seconds", type=float, default=60, help="about how long a fixed-size run takes")
     parser.add_argument("--together", action="store_true", help=f"default cases: {' '.join(CASES_TOGETHER)}")
+    parser.add_argument("--policy", default="adaptive", help="the one that is held against `fixed`")
     parser.add_argument("--json", type=Path, help="a file for every run's figures")
     options = parser.parse_args()
     if options.runs < 1 or options.seconds < 10:
@@ -282,7 +285,7 @@ def main() -> None:
     runs, seconds, together = options.runs, options.seconds, options.together
     cases = {case: parse_case(case, together) for case in options.cases or (CASES_TOGETHER if together else CASES)}
     print(f"The cloud's and the policy's time is shortened {POLICY_RUN_S / options.seconds:g}-fold.")
-    rows = [row for case, jobs in cases.items() for row in measure(case, jobs, runs, seconds, together)]
+    rows = [row for case, jobs in cases.items() for row in measure(case, jobs, runs, seconds, together, options.policy)]
     if options.json:
         options.json.write_bytes(msgspec.json.encode(rows))
     print_table(rows)
