@@ -91,7 +91,7 @@ class Adaptive:
 
         sizes = Sizes(load, situation)
         self._outlook.update(load, situation.boot_s)
-        self._trial.update(load, sizes, self._outlook.work_s, situation.elapsed_s, limits.workers)
+        self._trial.update(load, sizes, self._outlook.work_s, situation.elapsed_s, limits)
         if not 1 / CLIFF < self._shrank_for_s / self._outlook.work_s < CLIFF:
             self._shrank_for_s, self._given_up = 0.0, 0
         if self._moved_s is None:

@@ -7,6 +7,7 @@ from typing import Self
 import msgspec
 import numpy as np
 
+from ebbtide.policy.allowance import Allowance
 from ebbtide.policy.balance import Pauses
 from ebbtide.policy.crowding import Crowding
 from ebbtide.policy.machines import Machines
@@ -63,6 +64,7 @@ class Books:
 
     weights: Weights
     shadow: Shadow = field(default_factory=Shadow)
+    allowance: Allowance = field(default_factory=Allowance)
     crowding: Crowding = field(default_factory=Crowding)
     machines: Machines = field(default_factory=Machines)
     pauses: Pauses = field(default_factory=Pauses)

@@ -21,6 +21,7 @@ from ebbtide.policy.load import Load
 from ebbtide.policy.partition import Neighbours, first_blocks
 from ebbtide.policy.phases import Phases, Sample
 from ebbtide.policy.scaling import Forecast
+from ebbtide.policy.shadow import CROWDING_SIGMAS
 from ebbtide.protocol.jobs import Limits
 
 SAMPLE_S = 0.25  # shorter iterations are learned from in batches: the scheduler's whims outlast each one
@@ -30,6 +31,7 @@ MOST_DISTURBED = 3  # samples in a row; after that, disturbed is how this job ru
 STALL = 3.0  # times the usual share of the slowest fixed-size worker
 STEADY = 0.1  # serial time that varies less than this can vouch for a machine,
 SUBSTANTIAL = 0.01  # if it is this much of an iteration: a few microseconds after a reduction say nothing
+PATIENCE = 24  # samples for which a job that is behind and cannot grow still tries to make up for communication
 TINY_S = 1e-9
 
 
@@ -153,12 +155,7 @@ class Gauge:
                 if wall_s >= SAMPLE_S or not self._check_machines(layout, sample, True):
                     self._sample(layout, sample)
 
-        # Communication grows with size, so what it costs now bounds what it could cost at fixed size.
-        at_most_s = books.overhead_s.mean * max(self._fixed / layout.size, 1.0)
-        self._credit_s = books.shadow.credit_s(fixed_s + seen.serial_s, at_most_s, self._limits.stretch)
-        books.shadow.distrust(fixed_s + seen.serial_s, books.overhead_s.mean, self._limits.stretch)
-        fixed_s *= books.shadow.overlap
-        books.shadow.add(layout.size, fixed_s, seen.serial_s + self._credit_s, self._crowded, self._crowding_error)
+        self._tick(layout.size, wall_s, fixed_s, seen.serial_s)
 
     def load(self) -> Load:
         books, layout = self._books, self._layout
@@ -187,11 +184,27 @@ class Gauge:
             pause_s=self._pause_s(self._blocks / 4, size or self._fixed),
             state_bytes=self._state_bytes,
             slow_machines=books.machines.worth_leaving(layout.names) if layout else [],
+            lenient=books.allowance.given_up,
         )
 
     def snapshot(self) -> bytes:
         """To be saved with each checkpoint, or a rollback would count work twice."""
         return self._books.encode()
+
+    def _tick(self, size: int, wall_s: float, fixed_s: float, serial_s: float) -> None:
+        """Advances the shadow clock by one iteration."""
+        books, stretch = self._books, self._limits.stretch
+        shadow, allowance = books.shadow, books.allowance
+        # Communication grows with size, so what it costs now bounds what it could cost at fixed size.
+        overhead_s = min(shadow.fixed_overhead_s, books.overhead_s.mean * max(self._fixed / size, 1.0))
+        self._credit_s = allowance.credit_s(fixed_s + serial_s, overhead_s, stretch)
+        shadow.distrust(fixed_s + serial_s, books.overhead_s.mean, stretch)
+        shadow.add(size, fixed_s * shadow.overlap, serial_s + self._credit_s, self._crowded, self._crowding_error)
+        cautious_s = fixed_s / self._crowded / (1 + CROWDING_SIGMAS * self._crowding_error)
+        allowance.extra_s += wall_s * size / self._fixed - shadow.at_home_s(cautious_s + serial_s)
+        capped = (self.even or size >= self._limits.max_workers) and self._settled > PATIENCE
+        stuck = capped and books.wall_s > stretch * shadow.total_s
+        shadow.other_s += allowance.reconsider(shadow.total_s, size > self._fixed, stuck)
 
     def _measure(self, layout: Layout, wall_s: float, timings: NDArray[np.float32]) -> Sample:
         split = self._phases.split

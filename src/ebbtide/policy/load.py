@@ -41,3 +41,4 @@ class Load(Struct, frozen=True):
     pause_s: float = 0.0  # what a resize is expected to cost
     state_bytes: int = 0
     slow_machines: list[str] = []
+    lenient: bool = False  # it no longer tries to make up for its communication with more workers

@@ -12,7 +12,6 @@ CROWDING_SIGMAS = 1.5
 INDEPENDENT_SAMPLES = 1000  # timing noise is never quite independent, so it stops averaging out
 OVERHEAD_SAMPLES = 15
 OVERLAP_SAMPLES = 100
-MADE_UP, ALLOWED_FOR = 2.0, 4.0  # times the allowed stretch: from none to all of the communication is allowed for
 QUIET_PART = 0.2  # of the allowed stretch: an overhead up to this is no sign of a crowded machine
 MOST_UNSURE_PART = 0.3  # of the allowed stretch, so that a job at its fixed size still gains slack
 
@@ -80,15 +79,3 @@ class Shadow:
     def at_home_s(self, compute_s: float) -> float:
         """An iteration's time under the fixed-size run's map, with all of its communication."""
         return compute_s * self.overlap + self.fixed_overhead_s
-
-    def credit_s(self, compute_s: float, at_most_s: float, stretch: float) -> float:
-        """How much communication to allow for in an iteration.
-
-        Where it is modest, the allowed stretch and a few more workers make up for it, so the job is on time even beside
-        an ideal fixed-size run with no overhead. Where that would take many more workers, all of it counts.
-        """
-        overhead_s = min(self.fixed_overhead_s, at_most_s)
-        allowed_s = (stretch - 1) * compute_s
-        if overhead_s >= ALLOWED_FOR * allowed_s:
-            return overhead_s
-        return overhead_s * max(overhead_s / allowed_s - MADE_UP, 0.0) / (ALLOWED_FOR - MADE_UP)

@@ -2,6 +2,7 @@
 
 from ebbtide.policy.load import Load
 from ebbtide.policy.sizes import Sizes
+from ebbtide.protocol.jobs import Limits
 
 FIRST_SAMPLES, LAST_SAMPLES = 6, 24  # after a resize, between which it is on trial
 MISS = 1.15  # an iteration this much longer than predicted, beyond its noise
@@ -16,6 +17,7 @@ class Trial:
         self.size = 0  # where the job is held, after a failure
         self.reason = ""
         self._until_s = 0.0
+        self._lenient = False
         self._hold_s = FIRST_HOLD_S
         self._latest: tuple[int, Sizes] | None = None
         self._before: tuple[int, Sizes] | None = None  # the size before the resize on trial, and its predictions
@@ -23,7 +25,12 @@ class Trial:
     def holds(self, elapsed_s: float) -> bool:
         return elapsed_s < self._until_s
 
-    def update(self, load: Load, sizes: Sizes, work_s: float, elapsed_s: float, fixed: int) -> None:
+    def update(self, load: Load, sizes: Sizes, work_s: float, elapsed_s: float, limits: Limits) -> None:
+        fixed = limits.workers
+        if load.lenient and not self._lenient and elapsed_s <= limits.stretch * load.shadow_s:
+            self._lenient = True
+            if load.size > fixed:
+                self._hold(fixed, "back to fixed size: making up for its communication cost too much", elapsed_s)
         if self._latest and self._latest[0] != load.size:
             self._before = self._before or self._latest  # a second resize does not end the trial of the first
         self._latest = (load.size, sizes)

@@ -1,0 +1,57 @@
+"""Making up for communication with more workers, and giving that up."""
+
+import msgspec
+import pytest
+
+from ebbtide.policy.gauge import Gauge
+from ebbtide.protocol.jobs import Limits
+from tests.policy.rig import Solver, Steered
+
+
+def real_fixed_s(solver):
+    return solver.fixed_s + solver.overhead_s(solver.limits.workers) * solver.iteration
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("bus", [0.0, 1.0])
+def test_growth_that_only_adds_communication_is_given_up(bus, seed):
+    solver = Solver(
+        blocks=96,
+        limits=Limits(8, 1, 16),
+        work_s=lambda _: 8.0,
+        serial_s=0.0,
+        noise=0.1,
+        jitter=0.1,
+        crowding=lambda size: max(size / 8, 1) ** bus,
+        overhead_s=lambda size: 0.25 * max(size / 8, 1),
+        block_bytes=1 << 20,
+        seed=seed,
+    )
+    job = Steered(solver).run(1800)
+    assert max(job.sizes()) > 8 >= solver.size
+    assert solver.worker_s < 1.05 * 8 * real_fixed_s(solver)
+    assert solver.now < 1.1 * real_fixed_s(solver)
+
+
+@pytest.mark.parametrize(("largest", "policy"), [(32, "adaptive"), (96, "fixed")])
+def test_a_job_that_cannot_grow_is_not_called_late_for_its_communication(largest, policy):
+    solver = Solver(limits=Limits(32, 4, largest), overhead_s=lambda _: 0.2, noise=0.02)
+    solver.gauge.even = policy == "fixed"
+    job = Steered(solver, policy).run(600)
+    assert job.wish.slack_s > 0
+    assert solver.gauge.load().shadow_s == pytest.approx(0.965 * real_fixed_s(solver), rel=0.01)
+
+
+def test_a_job_that_communicates_little_never_gives_up_however_dear_its_growth():
+    solver = Solver(serial_s=2.0)
+    solver.run(20)
+    solver.resize(96)
+    assert not solver.run(100).lenient
+
+
+def test_a_gauge_saved_with_no_allowance_is_read():
+    solver = Solver()
+    load = solver.run(20)
+    saved = msgspec.msgpack.decode(solver.gauge.snapshot())
+    del saved["allowance"]
+    assert Gauge(solver.blocks, solver.limits, msgspec.msgpack.encode(saved)).load().shadow_s == load.shadow_s
