@@ -12,8 +12,8 @@ from tests.sim.seats import CoordinatorShell, Ground, WorkerShell
 
 
 class Stage:
-    def __init__(self, job, workers, seed=0, stall_s=600.0):
-        self.job = job
+    def __init__(self, job, workers, seed=0, stall_s=600.0, rebalance=False):
+        self.job, self._rebalance = job, rebalance
         self.kernel = Kernel(seed)
         self.ground = Ground(self.kernel)
         self.shelf = Shelf(self.ground.blobs, "j")
@@ -103,7 +103,7 @@ class Stage:
             saved=self.saved,
             keep_from=self.saves[-2].iteration if len(self.saves) > 1 else 0,
             limits=self.spec.limits,
-            rebalance=False,
+            rebalance=self._rebalance,
         )
         for seat in seats.values():
             if seat.order.role == "coordinator":
