@@ -33,6 +33,7 @@ def mutant(name, rule, caught_by, *edits):
 
 CONTROLLER, JOB, SEATING = "control/core/controller.py", "control/core/job.py", "control/core/seating.py"
 HEARING, COMMANDS, AGENTS = "control/core/hearing.py", "control/core/commands.py", "control/core/agents.py"
+REPORTS = "control/core/reports.py"
 COORDINATOR, STEERING = "runtime/coordinator/core.py", "runtime/coordinator/steering.py"
 SUCCESSION = "runtime/coordinator/succession.py"
 WORKER, WATCHDOG = "runtime/worker/core.py", "runtime/coordinator/watchdog.py"
@@ -99,13 +100,13 @@ mutant(
     "old-term-saves",
     "Only the current term saves",
     TERMS + "offers_that_are_late_or_of_an_older_term_are_refused",
-    (JOB, "if offer.term != record.term or not own:", "if not own:"),
+    (REPORTS, "if offer.term != record.term or not own:", "if not own:"),
 )
 mutant(
     "late-manifest",
     "A late manifest does not wind the job back",
     TERMS + "offers_that_are_late_or_of_an_older_term_are_refused",
-    (JOB, "if newest and (offer.iteration, offer.term, offer.final) <= (", "if False and (0,) <= ("),
+    (REPORTS, "if newest and (offer.iteration, offer.term, offer.final) <= (", "if False and (0,) <= ("),
 )
 mutant("sweep-kept", "Only strictly older checkpoints are deleted", SEEDS, (SHELF, "< keep_from]", "<= keep_from]"))
 mutant(
@@ -124,7 +125,7 @@ mutant(
     "predecessor-resumes",
     "A coordinator that has handed over has no more say",
     TERMS + "a_predecessors_late_report_frees_nothing_and_does_not_put_it_back_in_charge",
-    (JOB, " and report.seat >= self.seating.record.in_charge:", ":"),
+    (REPORTS, " and report.seat >= job.seating.record.in_charge:", ":"),
 )
 mutant(
     "predecessor-dropped",

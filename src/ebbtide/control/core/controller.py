@@ -17,6 +17,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 from ebbtide.control.core import records as stored
+from ebbtide.control.core import reports
 from ebbtide.control.core.accounts import Accounts
 from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.diary import Diary
@@ -114,7 +115,7 @@ class Controller:
             return False
         accepted = True
         with self.outbox.containing(f"job {job.id}"):
-            accepted = job.hear(now, report)
+            accepted = reports.hear(job, now, report)
         self.review(now, job)
         return accepted
 

@@ -1,0 +1,151 @@
+"""What a coordinator's report does to its job."""
+
+from msgspec import structs
+
+from ebbtide.control.core.diary import RESIZES_A_PAGE
+from ebbtide.control.core.job import Job
+from ebbtide.control.core.sizing import DECIDE_EVERY_S
+from ebbtide.policy.base import Situation
+from ebbtide.protocol.api import Resize
+from ebbtide.protocol.control import Change, JobReport
+from ebbtide.protocol.jobs import CheckpointRef
+
+_REF_CHARS = 1000
+
+
+def hear(job: Job, now: float, report: JobReport) -> bool:
+    """False if the sender is no coordinator of this term, and so has no say."""
+    seat = job.seating.seats.get(report.seat)
+    if report.term != job.record.term or seat is None or seat.role != "coordinator":
+        return False
+    if report.serial <= job.serials.get(report.seat, -1):
+        return True
+    job.serials[report.seat] = report.serial
+    # Successors have higher numbers, so a lower one is a predecessor's report that was late.
+    if report.phase not in ("waiting", "succeeded") and report.seat >= job.seating.record.in_charge:
+        _hear_in_charge(job, now, report)
+    if report.broken and job.record.term == report.term and not job.ended:
+        job.break_term(report.broken)
+    return True
+
+
+def _hear_in_charge(job: Job, now: float, report: JobReport) -> None:
+    record, seating = job.record, job.seating
+    was_in_flight = seating.in_flight
+    job.stirred |= seating.take_word(now, report)
+    job.around.hearing.expect_job(job.id, now + job.around.tuning.coordinator_s)
+    if was_in_flight and not seating.in_flight:
+        _settle(job, now, report)
+    if report.phase != job.phase:
+        job.phase = report.phase
+        job.stirred |= report.phase == "running" and job.wanted != job.size
+    if (report.seen, report.phase) != job.handoff:
+        job.handoff = (report.seen, report.phase)
+        if report.phase in ("preparing", "switching"):
+            job.around.outbox.batch.handoffs.append(job.id)
+    if report.save_trouble != job.save_trouble:
+        job.save_trouble = report.save_trouble
+        news = f"saving is delayed: {job.save_trouble}" if job.save_trouble else "saving works again"
+        job.diary.remark(now, "saving", news)
+    record.iteration = max(record.iteration, report.iteration)
+    if report.running_s is not None and record.term_began_at is None:
+        _begin(job, now - report.running_s)
+    for change in report.changes[-RESIZES_A_PAGE:]:
+        if (report.term, change.epoch) > record.last_change:
+            _resized(job, now, change)
+    if report.load is not None:
+        record.shadow_s = report.load.shadow_s
+    if report.failed is not None:
+        job.end(now, "failed", report.failed)
+        return
+    if report.offer is not None:
+        _consider(job, now, report.offer, report.running_s)
+    if report.load and record.state == "running" and seating.members:
+        _weigh(job, now, report)
+
+
+def _settle(job: Job, now: float, report: JobReport) -> None:
+    job.sizing.settle(now, report.declined)
+    job.stirred = True
+    job.around.outbox.note(
+        "settled", job=job.id, number=report.settled, declined=report.declined, workers=len(report.members)
+    )
+    if report.declined is not None:
+        job.diary.decide(now, "declined", f"assignment {report.settled} was declined: {report.declined}")
+
+
+def _begin(job: Job, at: float) -> None:
+    record = job.record
+    record.term_began_at, record.state, job.stirred = at, "running", True
+    if record.started_at is None:
+        record.started_at = at
+    elif record.suspended_at is not None:
+        record.suspended_s += max(0.0, at - record.suspended_at)
+    record.suspended_at = None
+    job.save()
+
+
+def _resized(job: Job, now: float, change: Change) -> None:
+    record = job.record
+    reason = "to even out the load" if change.assignment is None else job.seating.record.reason
+    sizes = (change.from_workers, change.to_workers)
+    resize = Resize(
+        now, record.term, change.epoch, change.iteration, *sizes, change.moved_blocks, change.pause_s, reason
+    )
+    job.diary.resized(record.resizes, resize)
+    blocks = "1 block" if change.moved_blocks == 1 else f"{change.moved_blocks} blocks"
+    what = f"{sizes[0]} -> {sizes[1]} workers at iteration {change.iteration}, moving {blocks}"
+    job.diary.decide(now, "move" if sizes[0] == sizes[1] else "resize", f"{what} in {change.pause_s * 1e3:.0f} ms")
+    record.resizes += 1
+    record.last_change = (record.term, change.epoch)
+    job.save()
+
+
+def _consider(job: Job, now: float, offer: CheckpointRef, running_s: float | None) -> None:
+    record = job.record
+    newest = record.checkpoints[-1] if record.checkpoints else None
+    # A job runs its user's code, so it may neither point at another's data nor swell its record.
+    own = offer.key.startswith(f"jobs/{job.id}/") and len(offer.key + offer.checksum) <= _REF_CHARS
+    if offer.term != record.term or not own:
+        return
+    if newest and (offer.iteration, offer.term, offer.final) <= (newest.iteration, newest.term, newest.final):
+        return
+    record.checkpoints = [*(ref for ref in record.checkpoints if ref.iteration < offer.iteration), offer][-2:]
+    # After a damaged checkpoint the job saves iterations again that it had saved before.
+    again = record.saved is not None and offer.iteration < record.saved
+    if record.saved is None or offer.iteration > record.saved:
+        record.saved, record.fruitless = offer.iteration, 0
+    record.iteration = max(record.iteration, offer.iteration)
+    job.around.outbox.note("resaved" if again else "saved", job=job.id, **structs.asdict(offer))
+    job.save()
+    if offer.final:
+        if record.term_began_at is not None and running_s is not None:
+            record.finished_at = min(now, record.term_began_at + running_s)
+        job.end(now, "completed")
+    elif record.state == "suspending" and offer.iteration >= record.suspend_from:
+        job.stop(now, "suspended")
+
+
+def _weigh(job: Job, now: float, report: JobReport) -> None:
+    record, sizing, around = job.record, job.sizing, job.around
+    idle_s = now - sizing.decided_at
+    # A report between beats repeats the last load. Set against a later clock, it would understate the slack.
+    if idle_s * around.speed < DECIDE_EVERY_S or (
+        idle_s < 1.5 * around.tuning.report_every_s and report.load == sizing.load
+    ):
+        return
+    assert report.load is not None and record.started_at is not None
+    before = job.wanted
+    situation = Situation(
+        now=now * around.speed,
+        elapsed_s=(now - record.started_at - record.suspended_s) * around.speed,
+        limits=record.limits,
+        size=job.size,
+        asked=before,
+        boot_s=around.boot_s(),
+        slot_memory_bytes=around.agents.slot_memory_bytes,
+    )
+    sizing.decide(now, report.load, situation, None if record.pinned else job.diary)
+    job.stirred |= job.wanted != before
+    if report.load.iterations and job.diary.sample_due(now, around.speed, report.load.work_s):
+        job.sample(now)
