@@ -12,6 +12,7 @@ import json
 import multiprocessing
 import os
 import random
+import signal
 import statistics
 import tempfile
 import threading
@@ -27,7 +28,7 @@ import msgspec
 import uvloop
 from prometheus_client.parser import text_string_to_metric_families
 
-from ebbtide.control.settings import PoolSettings, Settings, Tuning
+from ebbtide.control.settings import PoolSettings, Settings
 from ebbtide.control.shell.server import serve
 from ebbtide.net.sockets import raise_file_limit
 from ebbtide.protocol import api
@@ -38,6 +39,7 @@ JOBS, MACHINES, SLOTS, USUAL, MOST = 400, 1000, 48, 40, 120
 BOOT_S = (3.0, 9.0)  # a tenth of real boots, so machines arrive ten times as fast
 SAVE_EVERY = 15
 PATIENCE_S = 300.0
+VERDICTS_S = 20.0  # by then a new leader has blamed whoever it is going to
 
 T = TypeVar("T")
 
@@ -47,7 +49,16 @@ def poster(queues: list[Any]) -> Post:
 
 
 def run_controller(settings: Settings, queues: list[Any]) -> None:
-    uvloop.run(serve(settings, lambda *_: CrowdProvider(poster(queues), BOOT_S)))
+    async def lead() -> None:
+        """SIGUSR1 ends it, and starts another from the records. The stand-in cloud lives on."""
+        provider = CrowdProvider(poster(queues), BOOT_S)
+        while True:
+            serving = asyncio.create_task(serve(settings, lambda *_: provider))
+            asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, serving.cancel)
+            with contextlib.suppress(asyncio.CancelledError):
+                await serving
+
+    uvloop.run(lead())
 
 
 def run_crowd(settings: Settings, queues: list[Any], index: int) -> None:
@@ -88,7 +99,7 @@ class Driver:
             await self.ask(f"/v1/jobs/{job}/scale", api.Scale(USUAL), f"pin-{name}")
             return str(job)
 
-        while not await self._leading():
+        while await self._leader() is None:
             await asyncio.sleep(0.1)
         ids = await asyncio.gather(*(submit(f"job-{n}") for n in range(jobs)))
         await self.all_at(USUAL)
@@ -98,19 +109,34 @@ class Driver:
         await asyncio.gather(*(self.ask(f"/v1/jobs/{job}/scale", api.Scale(MOST), f"grow-{job}") for job in ids))
         await self.all_at(MOST)
 
-    async def all_at(self, workers: int) -> None:
+    async def all_at(self, workers: int, also: Callable[[api.JobSummary], bool] = lambda job: True) -> None:
         async with asyncio.timeout(PATIENCE_S):
             while True:
                 jobs = msgspec.json.decode(await self.ask("/v1/jobs"), type=list[api.JobSummary])
-                if all(job.workers == workers for job in jobs):
+                if all(job.workers == workers and also(job) for job in jobs):
                     return
                 await asyncio.sleep(2)
 
-    async def _leading(self) -> bool:
+    async def take_over(self, pid: int) -> None:
+        before, began = await self._leader(), time.monotonic()
+        os.kill(pid, signal.SIGUSR1)
+        async with asyncio.timeout(PATIENCE_S):
+            while await self._leader() in (None, before):
+                await asyncio.sleep(0.1)
+        led_s = time.monotonic() - began
+        await self.all_at(MOST, lambda job: job.load is not None)
+        heard_s = time.monotonic() - began
+        await asyncio.sleep(VERDICTS_S)
+        after = await self.metrics()
+        figures = {"phase": "takeover", "leads_s": round(led_s, 1), "all_jobs_heard_s": round(heard_s, 1)}
+        counts = {name: int(after[f"ebbtide_{name}"]) for name in ("rollbacks", "machines_launched_total")}
+        print(json.dumps(figures | counts), flush=True)
+
+    async def _leader(self) -> object:
         try:
-            return bool(json.loads(await self.ask("/health"))["leading"])
+            return json.loads(await self.ask("/health"))["leader"]
         except aiohttp.ClientError:
-            return False
+            return None
 
 
 async def measure(name: str, driver: Driver, ids: list[str], phase: Callable[[], Awaitable[object]]) -> None:
@@ -165,7 +191,7 @@ def run_users(settings: Settings, act: Callable[..., Awaitable[T]], *arguments: 
     return uvloop.run(users())
 
 
-async def drive(settings: Settings, jobs: int, steady_s: float) -> None:
+async def drive(settings: Settings, jobs: int, steady_s: float, to_replace: int | None) -> None:
     # The users have a process of their own, so that the watcher never waits behind them on the clients' side.
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as users:
         apart = functools.partial(asyncio.get_running_loop().run_in_executor, users, run_users, settings)
@@ -173,13 +199,15 @@ async def drive(settings: Settings, jobs: int, steady_s: float) -> None:
             ids = await apart(Driver.start, jobs)
             await measure("stampede", watcher, ids, lambda: apart(Driver.stampede, ids))
             await measure("steady", watcher, ids, lambda: asyncio.sleep(steady_s))
+            if to_replace is not None:
+                await watcher.take_over(to_replace)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--times", type=float, default=1.0, help="multiplies the jobs and the machines")
     parser.add_argument("--steady", type=float, default=20.0, help="seconds")
-    parser.add_argument("--report-every", type=int, default=1, help="seconds between heartbeats")
+    parser.add_argument("--takeover", action="store_true", help="at the end, a new leader starts from the records")
     arguments = parser.parse_args()
     raise_file_limit()
     context = multiprocessing.get_context("fork")
@@ -188,14 +216,13 @@ def main() -> None:
         pool = PoolSettings(SLOTS, round(MACHINES * arguments.times), boot_s=90.0)
         # A second loopback address counts as another host, so the links use TLS.
         (settings,) = settings_for(Path(folder), 1, pool, link_host="127.0.0.2")
-        every_s = arguments.report_every
-        settings = msgspec.structs.replace(settings, tuning=Tuning(every_s, quiet_s=every_s + 0.75))
         processes = [context.Process(target=run_controller, args=(settings, queues))]
         processes += [context.Process(target=run_crowd, args=(settings, queues, n)) for n in range(len(queues))]
         for process in processes:
             process.start()
         try:
-            uvloop.run(drive(settings, round(JOBS * arguments.times), arguments.steady))
+            to_replace = processes[0].pid if arguments.takeover else None
+            uvloop.run(drive(settings, round(JOBS * arguments.times), arguments.steady, to_replace))
         finally:
             for process in processes:
                 process.kill()

@@ -63,7 +63,7 @@ class CrowdProvider:
         repeated = token in self.cloud.by_token
         instances = self.cloud.launch(time.time(), token, count)
         for instance in [] if repeated else instances:
-            self._post(instance.id, "boot", instance, enlistment.identity, random.uniform(*self._boot_s))
+            asyncio.get_running_loop().call_later(random.uniform(*self._boot_s), self._boot, instance, enlistment)
         return instances
 
     async def instances(self) -> list[Instance]:
@@ -78,6 +78,11 @@ class CrowdProvider:
 
     async def close(self) -> None:
         pass
+
+    def _boot(self, instance: Instance, enlistment: Enlistment) -> None:
+        """Not at the launch: posting thousands at once would hold up the controller, whose process this shares."""
+        if instance.id in self.cloud.live:
+            self._post(instance.id, "boot", instance, enlistment.identity, 0.0)
 
     async def _answer(self) -> None:
         while self.hangs:

@@ -13,6 +13,7 @@ from ebbtide.control.core.thinned import SAMPLES
 from ebbtide.protocol.api import LimitsChange, PoolChange
 from ebbtide.protocol.control import LogChunk
 from ebbtide.protocol.jobs import JobSpec, Limits
+from ebbtide.work import finish
 from tests.control.world import World
 
 SPEC = JobSpec("job", "job.py:Job", {}, 64, Limits(4, 1, 16), "fixed")
@@ -131,7 +132,7 @@ def test_the_cap_and_the_floor_are_durable(world: World) -> None:
     world.flush()
     world.take_over()
     world.run(130)
-    assert views.fleet(world.core, world.now).spare == len(world.cloud.ever) == 2
+    assert finish(views.fleet(world.core, world.now)).spare == len(world.cloud.ever) == 2
     world.start(8)
     world.run(20)
     assert len(world.cloud.live) == 3

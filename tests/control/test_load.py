@@ -11,7 +11,7 @@ import msgspec
 import pytest
 
 from ebbtide.cluster import Cluster
-from ebbtide.control.core import controller, records, uploads
+from ebbtide.control.core import planning, records, uploads
 from ebbtide.control.core.commands import BusyError, job_id
 from ebbtide.control.core.outbox import Discard
 from ebbtide.control.shell.switchboard import _Line
@@ -28,8 +28,8 @@ SPEC = JobSpec("job", "job.py:Job", {}, 64, Limits(4, 1, 16), "fixed")
 
 
 def test_grants_that_do_not_fit_one_pass_follow_in_the_next(world: World, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(controller, "_SEATS_A_PASS", 1)
-    monkeypatch.setattr(controller, "_SEATS_A_JOB", 0)
+    monkeypatch.setattr(planning, "_SEATS_A_PASS", 1)
+    monkeypatch.setattr(planning, "_SEATS_A_JOB", 0)
     jobs = [world.submit() for _ in range(5)]
     world.until(lambda: world.noted("assignment"))
     assert len(world.noted("assignment")) == 1
@@ -39,8 +39,8 @@ def test_grants_that_do_not_fit_one_pass_follow_in_the_next(world: World, monkey
 
 def test_no_recovery_waits_for_a_later_pass(world: World, monkeypatch: pytest.MonkeyPatch) -> None:
     jobs = [world.start(1) for _ in range(3)]
-    monkeypatch.setattr(controller, "_SEATS_A_PASS", 1)
-    monkeypatch.setattr(controller, "_SEATS_A_JOB", 0)
+    monkeypatch.setattr(planning, "_SEATS_A_PASS", 1)
+    monkeypatch.setattr(planning, "_SEATS_A_JOB", 0)
     for job in jobs:
         world.kill_seat(job, *world.seats(job, "coordinator"))
     world.until(lambda: world.noted("term"))

@@ -253,7 +253,7 @@ mutant(
     (
         "control/shell/spell.py",
         "            if batch.steps:\n",
-        "            self._release(batch, [])\n            if batch.steps:\n",
+        "            await in_slices(self._release(batch, []))\n            if batch.steps:\n",
     ),
 )
 mutant(
@@ -405,7 +405,7 @@ mutant(
     "grant-before-freeing",
     "A slot's freeing is recorded no later than its next holder",
     SCENARIOS + "a_commit_cut_short_never_leaves_a_slot_with_two_holders",
-    (CONTROLLER, "self.outbox.seal()", "pass"),
+    ("control/core/planning.py", "self._outbox.seal()", "pass"),
 )
 mutant(
     "seats-on-booting",

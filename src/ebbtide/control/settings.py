@@ -11,7 +11,7 @@ from ebbtide.store.records import RecordsSpec
 class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     """The controller's patience, in real seconds."""
 
-    report_every_s: int = 1  # of an agent or coordinator with no news; 2 halves the load of a very large fleet
+    report_every_s: int = 1  # of an agent or coordinator with no news; a large fleet goes to 2 by itself
     quiet_s: float = 1.75  # a machine that has been silent for this long gets no new seats
     silence_s: float = 5.0  # a machine that has been silent for this long is lost
     roll_call_s: float = 0.5  # how long a broken term's machines have to show that they are alive
@@ -35,8 +35,12 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
                 raise ValueError(f"{name} must be above 0, not {getattr(self, name)}")
         if not self.report_every_s < self.quiet_s <= self.silence_s:
             raise ValueError(f"quiet_s must be above report_every_s ({self.report_every_s}), and at most silence_s")
-        if self.beats > 1 and 7 * self.report_every_s > min(self.redial_s, self.coordinator_s):
+        if self.beats > 1 and not self.bears(self.beats):
             raise ValueError("redial_s and coordinator_s must be at least 7 times report_every_s")
+
+    def bears(self, beats: int) -> bool:
+        """Whether peers that report so seldom would still find a new leader before they are blamed."""
+        return 7 * beats * BEAT_S <= min(self.redial_s, self.coordinator_s)
 
     @property
     def beats(self) -> int:

@@ -12,9 +12,8 @@ from collections.abc import Callable
 from ebbtide.net.sockets import BACKLOG
 
 ACCEPTS_A_TURN = 64
-_MORE_A_SECOND = 100  # while callers are left waiting, so that however long the turns, none waits until it gives up
-_MOST_A_TURN = 512
 _RETRY_S = 0.2
+_FULL_S = 0.005
 
 log = logging.getLogger(__name__)
 
@@ -27,12 +26,12 @@ class Acceptor:
         listener: socket.socket,
         protocol: Callable[[], asyncio.BaseProtocol],
         tls: ssl.SSLContext | None = None,
-        accepts_a_turn: int = ACCEPTS_A_TURN,
+        room: Callable[[], int] | None = None,
     ) -> None:
-        self._listener, self._protocol, self._tls, self._accepts_a_turn = listener, protocol, tls, accepts_a_turn
+        """`room` says how many may be taken in this turn. The others wait in the kernel, at no cost."""
+        self._listener, self._protocol, self._tls, self._room = listener, protocol, tls, room
         self._loop = asyncio.get_running_loop()
         self._adopting: set[asyncio.Task[None]] = set()
-        self._behind_since: float | None = None
         listener.setblocking(False)
         listener.listen(BACKLOG)
         self._listen()
@@ -49,22 +48,24 @@ class Acceptor:
             self._loop.add_reader(self._listener.fileno(), self._accept)
 
     def _accept(self) -> None:
-        now = self._loop.time()
-        since, self._behind_since = self._behind_since or now, None
-        for _ in range(min(self._accepts_a_turn + int((now - since) * _MORE_A_SECOND), _MOST_A_TURN)):
+        if (room := self._room() if self._room else ACCEPTS_A_TURN) <= 0:
+            self._rest(_FULL_S)
+        for _ in range(room):
             try:
                 connection, _ = self._listener.accept()
             except (BlockingIOError, ConnectionAbortedError):
                 return
             except OSError as error:
                 log.warning("cannot accept connections just now: %s", error)
-                self._loop.remove_reader(self._listener.fileno())
-                self._loop.call_later(_RETRY_S, self._listen)
+                self._rest(_RETRY_S)
                 return
             task = self._loop.create_task(self._adopt(connection))
             self._adopting.add(task)
             task.add_done_callback(self._adopting.discard)
-        self._behind_since = since
+
+    def _rest(self, seconds: float) -> None:
+        self._loop.remove_reader(self._listener.fileno())
+        self._loop.call_later(seconds, self._listen)
 
     async def _adopt(self, connection: socket.socket) -> None:
         try:

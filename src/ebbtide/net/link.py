@@ -12,9 +12,10 @@ from collections.abc import Callable
 from typing import cast
 
 from ebbtide.net import cable
-from ebbtide.net.acceptor import ACCEPTS_A_TURN, Acceptor
+from ebbtide.net.acceptor import Acceptor
 from ebbtide.net.handshake import LENGTH, MAX_GREETING_BYTES, Answering, Dialling, RefusedError, SecretFor
 from ebbtide.net.identity import Identity, client_context, server_context, tls_name
+from ebbtide.net.lobby import Lobby
 from ebbtide.net.sockets import plain_route, split_address
 from ebbtide.net.tunnel import Tunnel
 
@@ -25,6 +26,7 @@ FLUSH_S = 30.0  # how long a closed link goes on trying to deliver what was sent
 
 _JOIN_BELOW_BYTES = 1 << 16  # copying a smaller frame behind its length costs less than a second write
 _HANDSHAKE_TICKS = 20
+_MOST_EARLY_BYTES = 1 << 15  # from a caller that waits in the lobby
 
 log = logging.getLogger(__name__)
 _pack, _unpack_from = LENGTH.pack, LENGTH.unpack_from
@@ -294,10 +296,22 @@ class _Accepted(Link):
         super().__init__("", "")
         self._server = server
         self._handshake: Answering | None = None
+        self._lobby, self._early = server.lobby, b""
         self.on_close = self._turned_away
+
+    def data_received(self, data: bytes) -> None:
+        if self._lobby is None:
+            super().data_received(data)
+        elif len(self._early) + len(data) > _MOST_EARLY_BYTES:
+            self._fail("it sent too much before it was answered")
+        else:
+            self._early += data
+            self._lobby.enter(self._let_in)
 
     def close(self) -> None:
         self._server.handshakes.pop(self, None)
+        if self._lobby is not None:
+            self._lobby.leave(self._let_in)
         super().close()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -325,6 +339,10 @@ class _Accepted(Link):
         self._opened(server.max_frame)
         server.on_link(self)
 
+    def _let_in(self) -> None:
+        self._lobby, data, self._early = None, self._early, b""
+        self.data_received(data)
+
     def _turned_away(self, reason: str) -> None:
         log.debug("turned %s away: %s", self._peer, reason)
 
@@ -343,16 +361,18 @@ class Server:
         admitting: Callable[[], bool],
         max_frame: int,
         handshake_s: float,
+        lobby: Lobby | None,
     ) -> None:
         self.identity, self.target, self.secret_for = identity, target, secret_for
         self.on_link, self.admitting, self.max_frame = on_link, admitting, max_frame
+        self.lobby = lobby
         self.handshakes: dict[Link, int] = {}  # oldest first, with the tick at which each began
         self._tick_s = handshake_s / _HANDSHAKE_TICKS
         self._ticks = 0
         self._timer: asyncio.TimerHandle | None = None
 
-    def start(self, listener: socket.socket, accepts_a_turn: int) -> None:
-        self._acceptor = Acceptor(listener, lambda: _Accepted(self), accepts_a_turn=accepts_a_turn)
+    def start(self, listener: socket.socket) -> None:
+        self._acceptor = Acceptor(listener, lambda: _Accepted(self), room=self.lobby.room if self.lobby else None)
 
     def watch(self, link: Link) -> None:
         if len(self.handshakes) >= MAX_HANDSHAKES:
@@ -384,13 +404,13 @@ async def serve(
     admitting: Callable[[], bool] = lambda: True,
     max_frame: int = MAX_FRAME_BYTES,
     handshake_s: float = HANDSHAKE_S,
-    accepts_a_turn: int = ACCEPTS_A_TURN,
+    lobby: Lobby | None = None,
 ) -> Server:
     """Hands each link whose dialler has proved its name to `on_link`, which sets its `on_frame` and `on_close`.
 
     `secret_for` gives the secret of a name that may come in, or None. While `admitting` is false, connections are
     closed before any work is spent on them.
     """
-    server = Server(identity, target, secret_for, on_link, admitting, max_frame, handshake_s)
-    server.start(listener, accepts_a_turn)
+    server = Server(identity, target, secret_for, on_link, admitting, max_frame, handshake_s, lobby)
+    server.start(listener)
     return server

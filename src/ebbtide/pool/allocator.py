@@ -18,6 +18,7 @@ from ebbtide.pool.machines import State
 from ebbtide.pool.placement import FreeSlots, give_up
 from ebbtide.pool.plan import Cause, Demand, Grant, Plan, Stage, Wait
 from ebbtide.pool.shares import admit, within_capacity, within_quota
+from ebbtide.work import Work, finish
 
 START_LEAD_S = 8.0  # a new job counts on machines launched up to this long after its submission
 STUCK_S = 60.0  # slots that a handoff has not freed in this long are no longer counted on
@@ -36,7 +37,11 @@ class Allocator:
         self.planned_at = math.inf
 
     def plan(self, now: float, ledger: Ledger, demands: Sequence[Demand]) -> Plan:
-        plan = _Pass(self, now, ledger, demands).run()
+        return finish(self.planning(now, ledger, demands))
+
+    def planning(self, now: float, ledger: Ledger, demands: Sequence[Demand]) -> Work[Plan]:
+        """`plan`, in slices. Nothing that it reads may change between them."""
+        plan = yield from _Pass(self, now, ledger, demands).run()
         self.planned_at = now
         return plan
 
@@ -119,7 +124,8 @@ class _Pass:
                 reason = f"{size} workers keep it on time; {demand.size} would take a machine for {odd} of its slots"
                 self.trimmed = [Wait(demand.job, Cause.NO_SAVING, demand.size, reason)]
 
-    def run(self) -> Plan:
+    def run(self) -> Work[Plan]:
+        yield
         ready = [d for d in self.jobs if not d.busy and d.size]
         recovering = [d for d in ready if d.stage is Stage.RECOVERING]
         new = [d for d in ready if d.stage is Stage.NEW]
@@ -134,7 +140,8 @@ class _Pass:
             self._recover(sorted(recovering, key=_by_slack))
         if new or running:
             self.free = self._free_slots(closed)
-            self._serve(new, sorted(running, key=_by_slack))
+            yield
+            yield from self._serve(new, sorted(running, key=_by_slack))
         self.plan.waits += self.trimmed
         self._release()
         self._launch()
@@ -183,7 +190,7 @@ class _Pass:
             size = sum(workers[demand.job].values())
             self._grant(demand, workers[demand.job], f"recovers on {size} of the {demand.size} workers that it wants")
 
-    def _serve(self, new: list[Demand], running: list[Demand]) -> None:
+    def _serve(self, new: list[Demand], running: list[Demand]) -> Work[None]:
         needs = sum(d.size for d in new) + sum(max(0, d.size - self.size[d.job]) for d in running)
         ample = needs + self.plan.spare_slots <= self.free.total - self.gathered and self.closed.isdisjoint(self.used)
         for demand in running:
@@ -195,6 +202,7 @@ class _Pass:
                 self.plan.waits.append(Wait(demand.job, Cause.NO_SAVING, demand.size, reason))
             elif allowed < size or self._stranded(demand):
                 self._reshape(demand, min(allowed, size))
+                yield
 
         promised = sum(d.limits.workers for d in self.jobs if d.size)
         starts_first = not self.short or promised <= self.supply + self.coming
@@ -202,14 +210,17 @@ class _Pass:
         for demand in running:
             if demand.size > self.size[demand.job]:
                 self._grow(demand)
+                yield
         for demand in later:
             if demand.size <= self.available:
                 self._start(demand)
             else:
                 self._wait(demand, demand.size, demand.size, gather=0 if starts_first else demand.size)
+            yield
         for demand in running:
             if demand.job not in self.granted:
                 self._reshape(demand, self.size[demand.job])
+                yield
 
     def _start_urgent(self, new: list[Demand]) -> list[Demand]:
         """Starts, or gathers for, the jobs that machines on their way would not start in time. Returns the rest."""

@@ -37,7 +37,7 @@ class Ticket(Struct, frozen=True):
     speed: float = 1.0  # policy seconds to a real second
 
 
-class SeatOrder(Struct, frozen=True, array_like=True):
+class SeatOrder(Struct, frozen=True, array_like=True, gc=False):
     job: str
     term: int
     seat: int
@@ -55,7 +55,7 @@ class Orders(Struct, frozen=True, tag=True):
     beats: int = 1  # with no news, report once in this many
 
 
-class SeatStatus(Struct, frozen=True, array_like=True):
+class SeatStatus(Struct, frozen=True, array_like=True, gc=False):
     job: str
     seat: int
     port: int  # 0 until it listens

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from ebbtide.control.core.beats import Beats
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import AgentRecord
 from ebbtide.protocol.control import MachineReport, Orders, SeatOrder, SeatStatus, Ticket
@@ -21,7 +22,7 @@ class Agent:
 
 
 class Agents:
-    def __init__(self, outbox: Outbox, records: dict[str, AgentRecord], beats: int) -> None:
+    def __init__(self, outbox: Outbox, records: dict[str, AgentRecord], beats: Beats) -> None:
         self._outbox = outbox
         self._beats = beats
         self.known = {machine: Agent(record) for machine, record in records.items()}
@@ -84,7 +85,7 @@ class Agents:
                 self._outbox.stale_machines[report.machine] = None
             agent.tickets = report.tickets
             self.slot_memory_bytes = report.memory_bytes // max(report.slots, 1)
-        if report.seats == agent.seats:
+        if report.seats is agent.seats or report.seats == agent.seats:
             return []
         before, agent.seats = agent.status, report.seats
         agent.status = {(status.job, status.seat): status for status in report.seats}
@@ -102,4 +103,6 @@ class Agents:
         seats = self.ordered(machine)
         lacking = sorted({order.job for order in seats}.difference(agent.tickets))
         tickets = {job: ticket_of(job) for job in lacking}
-        return Orders(self._outbox.leader, self._outbox.serial(), agent.record.incarnation, seats, tickets, self._beats)
+        return Orders(
+            self._outbox.leader, self._outbox.serial(), agent.record.incarnation, seats, tickets, self._beats.machines
+        )

@@ -9,6 +9,9 @@ A driver builds it from all the records, and then:
    carries out the rest of it. Events that come meanwhile share the next commit;
 4. drops it, with any batch not yet committed, on being deposed.
 
+A driver that queues events sets `hearing.unread_since` before each tick and step. One whose ticks can be held up by a
+step calls `hearing.awake` meanwhile.
+
 So the state in memory runs ahead of the records, and nothing may leave except through a batch. Whoever reads the
 state must wait for the next batch's commit before telling anyone, unless `is_recorded` says otherwise.
 """
@@ -20,12 +23,14 @@ from ebbtide.control.core import records as stored
 from ebbtide.control.core import reports
 from ebbtide.control.core.accounts import Accounts
 from ebbtide.control.core.agents import Agents
+from ebbtide.control.core.beats import Beats
 from ebbtide.control.core.diary import Diary
 from ebbtide.control.core.hearing import TICK_S, Hearing
 from ebbtide.control.core.job import Job, Surroundings
 from ebbtide.control.core.keys import CLUSTER, Keys
 from ebbtide.control.core.machines import Machines
 from ebbtide.control.core.outbox import Batch, Chore, Discard, Outbox
+from ebbtide.control.core.planning import Planner
 from ebbtide.control.core.retention import Retention
 from ebbtide.control.core.rollcall import RollCalls
 from ebbtide.control.core.thinned import Thinned
@@ -33,17 +38,14 @@ from ebbtide.control.core.uploads import Uploads
 from ebbtide.control.settings import PoolSettings, Tuning
 from ebbtide.net.identity import Identity
 from ebbtide.net.sockets import join_address
-from ebbtide.pool.allocator import Allocator
 from ebbtide.pool.machines import Actions, State
-from ebbtide.pool.plan import Demand, Grant, Wait
 from ebbtide.protocol.api import FleetSample
 from ebbtide.protocol.control import Broken, JobReport, MachineReport, Ticket
 from ebbtide.store.blobs import BlobsSpec
+from ebbtide.work import Work, finish
 
 _FASTEST_TICK_S = 0.05
 _PULSE = "pulse"
-_SEATS_A_PASS = 4000  # no request is answered while they are recorded and announced
-_SEATS_A_JOB = 4  # with many jobs a pass is dear in itself, and must get more done
 
 
 @dataclass(frozen=True)
@@ -60,12 +62,12 @@ class Controller:
         """`stem` begins this spell's launch tokens, and must never have been used in this deployment."""
         self.setup = setup
         self.tick_s = min(TICK_S, max(_FASTEST_TICK_S, 1 / setup.speed))
-        self.pace_s = 0.0  # the least time between passes of the allocator that no recovery waits for
         loaded, tuning, speed = stored.Loaded(records), setup.tuning, setup.speed
         cluster = loaded.one(CLUSTER, stored.ClusterRecord)
         self.outbox = outbox = Outbox(leader)
-        self.hearing = Hearing(tuning, now)
-        self.agents = Agents(outbox, loaded.folder("agents", stored.AgentRecord), tuning.beats)
+        self.beats = Beats(tuning)
+        self.hearing = Hearing(tuning, self.beats, now)
+        self.agents = Agents(outbox, loaded.folder("agents", stored.AgentRecord), self.beats)
         self.machines = Machines(now, setup.pool, speed, stem, records, cluster, outbox, self.hearing)
         self.ledger = ledger = self.machines.ledger
         self.keys = Keys(outbox, tuning, loaded.folder("keys", stored.KeyRecord))
@@ -81,26 +83,24 @@ class Controller:
         )
         self.jobs: dict[str, Job] = {}  # both in order of submission
         self.active: dict[str, Job] = {}
-        self.passes = 0
+        self.planner = Planner(self.active, self.machines, outbox, self.hearing, speed, self.tick_s)
         self.fleet_series: Thinned[FleetSample] = Thinned()
-        self._around = Surroundings(outbox, self.agents, self.hearing, tuning, speed, lambda: ledger.boot_s)
-        self._allocator = Allocator()
+        self._around = Surroundings(outbox, self.agents, self.hearing, self.beats, tuning, speed, lambda: ledger.boot_s)
         self._calls = RollCalls(outbox, self.hearing, tuning.roll_call_s)
         self._retention = Retention(outbox, tuning)
         self._tickets: dict[str, Ticket] = {}
         self._ticked_at = now
-        self._planned_at = 0.0
-        self._ticked = self._stirred = self._owed = self._urgent = True
+        self._ticked = True
         self._take_over(now, loaded)
 
     @property
     def pending(self) -> bool:
-        news = self._ticked or self._stirred or self._calls.pending or self.machines.stirred
+        news = self._ticked or self.planner.stirred or self._calls.pending or self.machines.stirred
         return news or self.outbox.pending
 
     def is_recorded(self, now: float, job: str) -> bool:
         """Whether this job's state may be shown without waiting for a commit. A late tick may hide a pause."""
-        return now - self._ticked_at <= 2 * TICK_S and self.outbox.is_recorded(job) and self.outbox.is_recorded(_PULSE)
+        return self.hearing.is_fresh(now) and self.outbox.is_recorded(job) and self.outbox.is_recorded(_PULSE)
 
     def machine_report(self, now: float, name: str, report: MachineReport) -> bool:
         """`name` is what the link proved. False if the sender is not this machine's present agent, in our service."""
@@ -121,6 +121,7 @@ class Controller:
 
     def link_closed(self, machine: str) -> None:
         """Often the first sign of a machine's death, but no proof."""
+        self.hearing.hung_up(machine)
         self._doubt(machine)
 
     def chore_done(self, now: float, chore: Chore, error: str | None = None) -> None:
@@ -136,12 +137,12 @@ class Controller:
         job = self.jobs[id] = self.active[id] = Job(id, submitted, record, stored.SeatsRecord(), diary, self._around)
         self.outbox.write(id, f"specs/{id}", submitted)
         job.save()
-        self._stirred = True
+        self.planner.stirred = True
         return job
 
     def review(self, now: float, job: Job) -> None:
         """Follows up on whatever has just happened to a job."""
-        self._stirred |= job.stirred
+        self.planner.stirred |= job.stirred
         job.stirred = False
         self.keys.review(now, job)
         if job.broken is not None:
@@ -171,6 +172,7 @@ class Controller:
         for job in self.active.values():
             if job.record.state == "suspending" and now - (job.record.suspending_at or now) > tuning.suspend_s:
                 job.resume(now, f"the suspension is called off, since nothing was saved in {tuning.suspend_s:g} s")
+        self._set_beats()
         self._retention.tick(now)
         self.uploads.tick(now)
         self.keys.expire(now)
@@ -180,12 +182,16 @@ class Controller:
         self.accounts.tick(now)
 
     def step(self, now: float) -> Batch:
+        return finish(self.stepping(now))
+
+    def stepping(self, now: float) -> Work[Batch]:
+        """`step`, in slices. Between them the state may be read, but no event or tick may be passed in."""
         if now - self._ticked_at > 2 * self.tick_s:
             self.tick(now)
         self._close_roll_calls(now)
-        if self._plan_is_due(now):
+        if self.planner.is_due(now):
             with self.outbox.containing("the allocator"):
-                self._plan(now)
+                yield from self.planner.plan(now)
         actions = Actions()
         if self._ticked or self.machines.stirred:
             with self.outbox.containing("the ledger"):
@@ -195,7 +201,7 @@ class Controller:
         for note in actions.notes:
             self.outbox.note("pool", machine=note.machine, kind=note.kind, text=note.text)
         self._ticked = self.machines.stirred = False
-        self._compose()
+        yield from self._compose()
         batch = self.outbox.take(actions.writes)
         batch.launch, batch.terminate, batch.list_now = actions.launch, actions.terminate, actions.list_now
         return batch
@@ -257,7 +263,16 @@ class Controller:
                 self.hearing.expect(now, machine)
         for job in list(self.active.values()):
             self.review(now, job)
+        self._set_beats()
         self.accounts.tick(now)
+
+    def _set_beats(self) -> None:
+        beats, before = self.beats, (self.beats.machines, self.beats.jobs)
+        beats.follow(len(self.agents.known) + len(self.active))
+        if beats.machines != before[0]:
+            self.outbox.stale_machines.update(dict.fromkeys(self.agents.known))
+        if beats.jobs != before[1]:
+            self.outbox.stale_jobs.update(dict.fromkeys(self.active))
 
     def _hear_machine(self, now: float, name: str, report: MachineReport) -> bool:
         machine, token = report.machine, name.removeprefix("launch-")
@@ -266,7 +281,7 @@ class Controller:
         returning = machine not in self.ledger.reachable
         if not self.ledger.heard(now * self.setup.speed, machine, token, report.slots, report.preempted):
             return False
-        self._stirred |= returning
+        self.planner.stirred |= returning
         self.hearing.heard(now, machine)
         self._calls.strike(machine)
         if self.agents.meet(report):
@@ -314,49 +329,9 @@ class Controller:
                 job = self.active[id]
                 job.roll_back(now)
                 self.review(now, job)
-                self._urgent = True
+                self.planner.urgent = True
 
-    def _plan_is_due(self, now: float) -> bool:
-        """A pass that has to wait is made at a later tick."""
-        self._owed, self._stirred = self._owed or self._stirred, False
-        if self.hearing.settling(now):
-            return False
-        every_s = 0.0 if self._owed else 1 / self.setup.speed - self.tick_s / 2
-        return self._urgent or now - self._planned_at >= max(every_s, self.pace_s)
-
-    def _plan(self, now: float) -> None:
-        self._planned_at, self._owed, self._urgent = now, False, False
-        self.passes += 1
-        demands: list[Demand] = []
-        for job in self.active.values():
-            # Not contained, since a pass that overlooked one job's seats would give their slots away.
-            if demand := job.demand(now):
-                demands.append(demand)
-        plan = self._allocator.plan(now * self.setup.speed, self.ledger, demands)
-        if plan.grants:
-            self.outbox.seal()  # or a commit cut short could record a slot's new holder and not its freeing
-        self._grant(now, plan.grants)
-        waits: dict[str, Wait] = {wait.job: wait for wait in reversed(plan.waits)}
-        for job in self.active.values():
-            wait = job.sizing.wait = waits.get(job.id)
-            if wait is not None:
-                job.diary.decide(now, f"wait: {wait.cause.value}", wait.reason)
-        self.ledger.carry_out(now * self.setup.speed, plan)
-        self.machines.stirred = True
-
-    def _grant(self, now: float, grants: list[Grant]) -> None:
-        """As far down the ranks as one turn allows. The allocator reserves nothing, so it offers the rest again."""
-        seats_left = max(_SEATS_A_PASS, _SEATS_A_JOB * len(self.active))
-        for grant in grants:
-            job = self.active[grant.job]
-            if seats_left <= 0 and job.record.state != "recovering":
-                self._owed = True
-                continue
-            seats_left -= grant.size
-            with self.outbox.containing(f"job {job.id}"):
-                job.grant(now, grant)
-
-    def _compose(self) -> None:
+    def _compose(self) -> Work[None]:
         outbox = self.outbox
         machines, outbox.stale_machines = outbox.stale_machines, {}
         jobs, outbox.stale_jobs = outbox.stale_jobs, {}
@@ -364,10 +339,12 @@ class Controller:
             with outbox.containing(f"machine {machine}"):
                 if orders := self.agents.orders(machine, self._ticket):
                     outbox.batch.messages[machine] = orders
+            yield
         for job in filter(None, map(self.active.get, jobs)):
             with outbox.containing(f"job {job.id}"):
                 if coordinators := job.seating.live_coordinators():
                     outbox.batch.messages.update(dict.fromkeys([(job.id, n) for n in coordinators], job.directive()))
+            yield
 
     def _ticket(self, id: str) -> Ticket:
         if id not in self._tickets:

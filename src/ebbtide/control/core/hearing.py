@@ -4,13 +4,15 @@ import math
 
 from msgspec import Struct
 
+from ebbtide.control.core.beats import Beats
 from ebbtide.control.settings import Tuning
 from ebbtide.protocol.control import BEAT_S
 
 TICK_S = 0.25
-_PAUSE_S = 3 * TICK_S  # a longer gap between checks means that this process was not running
+_PAUSE_S = 3 * TICK_S  # a longer gap between signs of life means that this process was not running
 _LINKS_LAST_S = 2 * BEAT_S  # after a longer silence of ours, peers may have hung up to look for another leader
 _SETTLE_S = 3 * BEAT_S
+_BEHIND_S = 0.25
 _MANY = 8
 
 
@@ -22,12 +24,17 @@ class Silence(Struct):
 
 
 class Hearing:
-    def __init__(self, tuning: Tuning, now: float) -> None:
+    def __init__(self, tuning: Tuning, beats: Beats, now: float) -> None:
+        self.unread_since = math.inf  # when the oldest event came that the driver has yet to pass in
         self._tuning = tuning
+        self._beats = beats
         self._heard_at: dict[str, float] = {}
         self._quiet: set[str] = set()
+        self._unlinked: set[str] = set()  # they must dial before they can be heard
+        self._crowded_at = -math.inf
         self._job_due: dict[str, float] = {}
-        self._checked_at = now
+        self._awake_at = now
+        self._gap_s = 0.0  # the longest between signs of life, since the last check
         self._cloud_at = -math.inf
         self._unlisted: list[str] = []
         self._deaf_at = now  # when this controller was last unable to hear
@@ -41,11 +48,17 @@ class Hearing:
             self._excused_until = max(self._excused_until, self._redial_until)
         self._heard_at[machine] = now
         self._quiet.discard(machine)
+        self._unlinked.discard(machine)
 
     def expect(self, now: float, machine: str) -> None:
         """For a machine that the records name, and that has yet to dial this controller."""
         self._heard_at[machine] = now
         self._quiet.add(machine)
+        self._unlinked.add(machine)
+
+    def hung_up(self, machine: str) -> None:
+        if machine in self._heard_at:
+            self._unlinked.add(machine)
 
     def doubt(self, machine: str) -> None:
         if machine in self._heard_at:
@@ -57,6 +70,7 @@ class Hearing:
     def forget(self, machine: str) -> None:
         self._heard_at.pop(machine, None)
         self._quiet.discard(machine)
+        self._unlinked.discard(machine)
 
     def expect_job(self, job: str, by: float) -> None:
         self._job_due[job] = by
@@ -68,39 +82,73 @@ class Hearing:
         """`unlisted` are machines that the listing lacks, though they are too old for its lag to explain that."""
         self._cloud_at, self._unlisted = now, unlisted
 
+    def read_to(self, now: float) -> float:
+        """The time by which to judge a deadline: all that came before it has been heard."""
+        return min(now, self.unread_since)
+
+    def awake(self, now: float) -> None:
+        """This process is running. It may be said at any moment, even in the midst of a step."""
+        self._gap_s, self._awake_at = max(self._gap_s, now - self._awake_at), now
+
+    def crowded(self, now: float) -> None:
+        """Those who dial have long to wait. It too may be said at any moment."""
+        self._crowded_at = now
+
+    def is_behind(self, now: float) -> bool:
+        """Whether reports or callers are queuing, so that further work is best put off."""
+        return now - self.read_to(now) > _BEHIND_S or now - self._crowded_at <= 2 * TICK_S
+
+    def is_fresh(self, now: float) -> bool:
+        """Whether no pause can have gone unchecked."""
+        return max(self._gap_s, now - self._awake_at) <= 2 * TICK_S
+
     def settling(self, now: float) -> bool:
         """Just after a takeover or a pause, planning would buy machines to replace ones that are about to dial in."""
         return now < self._settled_at and bool(self._quiet)
 
     def check(self, now: float) -> Silence:
         """Call every `TICK_S`."""
-        gap_s, self._checked_at = now - self._checked_at, now
+        self.awake(now)
+        gap_s, self._gap_s = self._gap_s, 0.0
         if gap_s > _PAUSE_S:
             self._excuse(now, gap_s)
             if gap_s > _LINKS_LAST_S:
                 self._settled_at = now + _SETTLE_S
             elif now > self._settled_at + BEAT_S:  # or a controller that is short of CPU would never plan
                 self._settled_at = now + BEAT_S
-        edge = now - self._tuning.quiet_s
+        read_to = self.read_to(now)
+        if (behind_s := now - read_to) > _LINKS_LAST_S:
+            self._excuse(now, behind_s)
+        edge = read_to - self._quiet_s
         silent = {machine: at for machine, at in self._heard_at.items() if at < edge}
         quiet = [machine for machine in silent if machine not in self._quiet]
         self._quiet.update(quiet)
         if deaf_s := self._deaf_s(now, silent):
             self._excuse(now, deaf_s)
         silence = Silence(quiet, paused=gap_s > _LINKS_LAST_S)
-        excused = now < self._excused_until
-        overdue = [machine for machine, at in silent.items() if now - at >= self._tuning.silence_s]
+        excused = read_to < self._excused_until
+        overdue = [machine for machine, at in silent.items() if read_to - at >= self._silence_s]
         if excused and overdue:
             # The excuse covers neither a machine that has been heard since, nor one that the cloud says is gone.
             gone = set(self._unlisted if now >= self._settled_at else ())
             overdue = [machine for machine in overdue if silent[machine] > self._deaf_at or machine in gone]
+        if read_to - self._crowded_at < self._silence_s:
+            overdue, excused = [machine for machine in overdue if machine not in self._unlinked], True
         silence.machines = overdue
         if not excused:
-            silence.jobs = [job for job, due in self._job_due.items() if now >= due]
+            silence.jobs = [job for job, due in self._job_due.items() if read_to >= due]
         return silence
 
+    @property
+    def _quiet_s(self) -> float:
+        return self._tuning.quiet_s + self._beats.slower_s
+
+    @property
+    def _silence_s(self) -> float:
+        return self._tuning.silence_s + self._beats.slower_s
+
     def _excuse(self, now: float, deaf_s: float) -> None:
-        grace_s = self._tuning.redial_s if deaf_s > _LINKS_LAST_S else self._tuning.quiet_s
+        grace_s = self._tuning.redial_s if deaf_s > _LINKS_LAST_S else self._quiet_s
         self._deaf_at, self._excused_until = now, max(self._excused_until, now + grace_s)
         if deaf_s > _LINKS_LAST_S:
             self._redial_until = self._excused_until
@@ -111,7 +159,7 @@ class Hearing:
         if count == 0 or (count < total and (count < _MANY or 2 * count <= total)):
             return 0.0
         since = sorted(silent.values())[count // 2]
-        cloud_is_heard = self._cloud_at > max(since + self._tuning.quiet_s, now - self._tuning.redial_s)
+        cloud_is_heard = self._cloud_at > max(since + self._quiet_s, now - self._tuning.redial_s)
         # One machine dies easily. Many seldom do at once without the cloud's listing saying so.
         if cloud_is_heard and (count == 1 or now - since > self._tuning.mass_silence_s):
             return 0.0

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from ebbtide.control.core.agents import Agents
+from ebbtide.control.core.beats import Beats
 from ebbtide.control.core.diary import Diary
 from ebbtide.control.core.hearing import Hearing
 from ebbtide.control.core.outbox import Outbox
@@ -35,6 +36,7 @@ class Surroundings:
     outbox: Outbox
     agents: Agents
     hearing: Hearing
+    beats: Beats
     tuning: Tuning
     speed: float
     boot_s: Callable[[], float]
@@ -167,7 +169,7 @@ class Job:
             rebalance=self.sizing.policy.rebalances,
             save_every_s=self.around.tuning.save_every_s,
             save_now=record.state == "suspending",
-            beats=self.around.tuning.beats,
+            beats=self.around.beats.jobs,
         )
 
     def lose_seat(self, number: int, why: str) -> None:

@@ -67,7 +67,7 @@ class Outbox:
         self._groups: dict[str, dict[str, Record | None]] = {}
         self._sealed: list[tuple[str, Writes]] = []
         self._last: dict[str, Record | None] = {}
-        self._taken: set[str] = set()  # the groups of the last batch, whose commit may still be under way
+        self._taken: set[str] = set()  # groups that are sealed, or in the last batch, whose commit may be under way
         self._serial = 0
 
     @property
@@ -95,9 +95,14 @@ class Outbox:
     def is_recorded(self, group: str) -> bool:
         return group not in self._groups and group not in self._taken
 
+    def committed(self) -> None:
+        """The last batch is in the records."""
+        self._taken = set()
+
     def seal(self) -> None:
         """Makes the groups so far land as they now stand, and no later than whatever is written next."""
         self._sealed += [(name, _encoded(group)) for name, group in self._groups.items()]
+        self._taken.update(self._groups)
         self._groups = {}
 
     def backlog(self, group: str) -> int:

@@ -76,7 +76,7 @@ class JobRecord(Record):
     archive: str | None = None  # where its diary lies in the checkpoint store, once it has ended
 
 
-class SeatRecord(Struct, array_like=True):
+class SeatRecord(Struct, array_like=True, gc=False):
     machine: str
     role: Role
     named_by: int  # the first assignment that named it

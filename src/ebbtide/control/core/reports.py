@@ -7,7 +7,7 @@ from ebbtide.control.core.job import Job
 from ebbtide.control.core.sizing import DECIDE_EVERY_S
 from ebbtide.policy.base import Situation
 from ebbtide.protocol.api import Resize
-from ebbtide.protocol.control import Change, JobReport
+from ebbtide.protocol.control import BEAT_S, Change, JobReport
 from ebbtide.protocol.jobs import CheckpointRef
 
 _REF_CHARS = 1000
@@ -131,7 +131,7 @@ def _weigh(job: Job, now: float, report: JobReport) -> None:
     idle_s = now - sizing.decided_at
     # A report between beats repeats the last load. Set against a later clock, it would understate the slack.
     if idle_s * around.speed < DECIDE_EVERY_S or (
-        idle_s < 1.5 * around.tuning.report_every_s and report.load == sizing.load
+        idle_s < 1.5 * BEAT_S * around.beats.jobs and report.load == sizing.load
     ):
         return
     assert report.load is not None and record.started_at is not None

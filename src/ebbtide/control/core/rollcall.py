@@ -55,7 +55,7 @@ class RollCalls:
         for job, call in list(self._calls.items()):
             # One that has answered is not held to this deadline when another job's call asks it again.
             missing = call.called = [machine for machine in call.called if machine in self._awaited]
-            if not (missing or call.lingers) or now >= call.deadline:
+            if not (missing or call.lingers) or self._hearing.read_to(now) >= call.deadline:
                 del self._calls[job]
                 jobs.append(job)
                 absent += missing

@@ -10,6 +10,7 @@ from ebbtide.control.core.job import Job
 from ebbtide.control.core.retention import LINGER_S
 from ebbtide.pool.machines import Machine, State
 from ebbtide.protocol import api
+from ebbtide.work import Work, each
 
 SeatState = Literal["joining", "member", "leaving", "lost"]
 
@@ -117,8 +118,9 @@ def machine(core: Controller, known: Machine) -> api.MachineView:
     )
 
 
-def machines(core: Controller) -> list[api.MachineView]:
-    return [machine(core, known) for known in core.ledger.machines.values() if known.state is not State.GONE]
+def machines(core: Controller) -> Work[list[api.MachineView]]:
+    views = yield from each(lambda known: machine(core, known), core.ledger.machines.values())
+    return [view for view in views if view.state != State.GONE]
 
 
 def machines_left(core: Controller) -> list[str]:
@@ -126,9 +128,10 @@ def machines_left(core: Controller) -> list[str]:
     return [*core.ledger.machines, *launches]
 
 
-def fleet(core: Controller, now: float) -> api.Fleet:
+def fleet(core: Controller, now: float) -> Work[api.Fleet]:
     ledger, by_state, at = core.ledger, core.ledger.by_state, now * core.setup.speed
-    jobs = [summary(core, now, job) for job in core.active.values()]
+    active = dict(core.active)
+    jobs = yield from each(lambda job: summary(core, now, job), active.values())
     return api.Fleet(
         **structs.asdict(core.fleet_sample(now)),
         speed=core.setup.speed,
@@ -137,7 +140,7 @@ def fleet(core: Controller, now: float) -> api.Fleet:
         slots=sum(ledger.machines[machine].slots for machine in core.machines.serving()),
         boot_s=ledger.boot_s,
         trouble=ledger.trouble(at),
-        queue=[job for job in jobs if job.state == "queued" or core.active[job.id].sizing.wait],
+        queue=[job for job in jobs if job.state == "queued" or active[job.id].sizing.wait],
         jobs=sorted(jobs, key=lambda job: (job.slack_s is None, job.slack_s)),
     )
 

@@ -12,6 +12,7 @@ from ebbtide.control.core.outbox import Batch, Chore, Discard, Tidy
 from ebbtide.control.settings import Settings
 from ebbtide.history import History
 from ebbtide.net.authority import Authority
+from ebbtide.net.lobby import Lobby
 from ebbtide.pool.machines import Launch
 from ebbtide.store.blobs import Blobs
 from ebbtide.store.checkpoint import Shelf
@@ -19,6 +20,7 @@ from ebbtide.store.checkpoint import Shelf
 _CALL_S = 60.0  # the ledger tries again much sooner; this only keeps hung calls from piling up
 
 T = TypeVar("T")
+Apply = Callable[[Callable[[float], None]], Awaitable[None]]
 log = logging.getLogger(__name__)
 
 
@@ -31,16 +33,14 @@ class Outside:
     provider: Provider
     blobs: Blobs
     history: History
+    lobby: Lobby
 
 
 class Errands:
-    def __init__(
-        self, outside: Outside, core: Controller, clock: Callable[[], float], wake: Callable[[], None]
-    ) -> None:
+    def __init__(self, outside: Outside, core: Controller, apply: Apply) -> None:
         self._outside = outside
         self._core = core
-        self._clock = clock
-        self._wake = wake
+        self._apply = apply
         self._tasks: set[asyncio.Task[None]] = set()
 
     def start(self, batch: Batch) -> None:
@@ -66,23 +66,22 @@ class Errands:
         self._tasks.discard(task)
         if not task.cancelled() and task.exception():
             log.error("an errand failed", exc_info=task.exception())
-        self._wake()
 
     async def _launch(self, launch: Launch) -> None:
         outside, settings = self._outside, self._outside.settings
         enlistment = Enlistment(settings.controllers, outside.authority.issue(f"launch-{launch.token}"), settings.speed)
         outside.history.note("launch", token=launch.token, count=launch.count)
         reply = await _ask(outside.provider.launch(launch.token, launch.count, enlistment))
-        self._core.machines.launched(self._clock(), launch.token, reply)
+        await self._apply(lambda now: self._core.machines.launched(now, launch.token, reply))
 
     async def _terminate(self, ids: list[str]) -> None:
         self._outside.history.note("terminate", machines=ids)
         error = await _ask(self._outside.provider.terminate(ids))
-        self._core.machines.terminated(self._clock(), ids, error)
+        await self._apply(lambda now: self._core.machines.terminated(now, ids, error))
 
     async def _list(self) -> None:
         reply = await _ask(self._outside.provider.instances())
-        self._core.machines.listed(self._clock(), reply)
+        await self._apply(lambda now: self._core.machines.listed(now, reply))
 
     async def _chore(self, chore: Chore) -> None:
         error = None
@@ -91,7 +90,7 @@ class Errands:
         except Exception as trouble:
             error = repr(trouble)
             log.warning("could not clear up after job %s, and will try again: %s", chore.job, error)
-        self._core.chore_done(self._clock(), chore, error)
+        await self._apply(lambda now: self._core.chore_done(now, chore, error))
 
 
 async def _ask(call: Awaitable[T]) -> T | CloudError:

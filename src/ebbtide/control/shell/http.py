@@ -10,12 +10,14 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST
 
+from ebbtide.control.core import views
 from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError, Refusal, UnknownError
 from ebbtide.control.settings import Settings
 from ebbtide.control.shell import metrics
 from ebbtide.control.shell.call import Call, TooLargeError
 from ebbtide.control.shell.routes import ROUTES
 from ebbtide.control.shell.spell import Spell
+from ebbtide.control.shell.turns import in_slices
 from ebbtide.protocol import api
 from ebbtide.web import routes as page
 
@@ -54,7 +56,11 @@ def application(office: Office) -> web.Application:
 
     async def measure(request: web.Request) -> web.Response:
         spell = office.spell
-        state = (spell.core, spell.now(), spell.switchboard.reports) if spell else ()
+        state = (
+            (spell.core, await in_slices(views.fleet(spell.core, spell.now())), spell.switchboard.reports)
+            if spell
+            else ()
+        )
         return web.Response(body=metrics.render(office.timings, *state), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     def led(route: Callable[[Call], Awaitable[object]]) -> Handler:

@@ -8,10 +8,9 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessColl
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from ebbtide.control.core import views
 from ebbtide.control.core.controller import Controller
 from ebbtide.pool.machines import State
-from ebbtide.protocol.api import JobState
+from ebbtide.protocol.api import Fleet, JobState
 
 _BUCKETS = (0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1, 3, 10)
 
@@ -28,15 +27,15 @@ class Timings:
 
 
 class _State(Collector):
-    def __init__(self, core: Controller | None, now: float, reports: int) -> None:
-        self._core, self._now, self._reports = core, now, reports
+    def __init__(self, core: Controller | None, fleet: Fleet | None, reports: int) -> None:
+        self._core, self._fleet, self._reports = core, fleet, reports
 
     def collect(self) -> Iterator[Metric]:
-        core = self._core
+        core, fleet = self._core, self._fleet
         yield GaugeMetricFamily("ebbtide_leading", "Whether this controller leads", core is not None)
-        if core is None:
+        if core is None or fleet is None:
             return
-        fleet, jobs = views.fleet(core, self._now), core.jobs.values()
+        jobs = core.jobs.values()
         states = Tally(job.record.state for job in jobs)
         yield _by_state("ebbtide_jobs", "Jobs", {state: states[state] for state in get_args(JobState)})
         yield _by_state("ebbtide_machines", "Machines", {s.value: len(core.ledger.by_state[s]) for s in State})
@@ -75,5 +74,5 @@ def _by_state(name: str, text: str, counts: dict[str, int]) -> Metric:
     return family
 
 
-def render(timings: Timings, core: Controller | None = None, now: float = 0.0, reports: int = 0) -> bytes:
-    return generate_latest(timings.registry) + generate_latest(_State(core, now, reports))
+def render(timings: Timings, core: Controller | None = None, fleet: Fleet | None = None, reports: int = 0) -> bytes:
+    return generate_latest(timings.registry) + generate_latest(_State(core, fleet, reports))

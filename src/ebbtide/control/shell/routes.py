@@ -11,10 +11,12 @@ from ebbtide.control.core.commands import Commands, ConflictError, InvalidError,
 from ebbtide.control.core.diary import Archive, lines_after
 from ebbtide.control.core.job import Job
 from ebbtide.control.shell.call import Call, TooLargeError
+from ebbtide.control.shell.turns import in_slices
 from ebbtide.job import values
 from ebbtide.protocol import api
 from ebbtide.protocol.jobs import CheckpointRef
 from ebbtide.store.checkpoint import Shelf
+from ebbtide.work import each
 
 _SUBMISSION_BYTES = api.MAX_CODE_BYTES * 4 // 3 + 16 * api.MAX_SPEC_BYTES
 
@@ -29,15 +31,14 @@ async def submit(call: Call) -> api.JobStatus:
     checksum = values.checksum([submission.code])
     if job := commands.vet(key, submission.spec, checksum):
         return _status(call, job)
-    upload = call.core.uploads.begin(call.now, job_id(key))
+    upload = await call.spell.apply(lambda now: call.core.uploads.begin(now, job_id(key)))
     await call.spell.committed()
     await call.stored(lambda: call.spell.outside.blobs.put(records.code_key(job_id(key), upload), [submission.code]))
-    return _status(call, commands.submit(call.now, key, submission.spec, checksum, upload))
+    return await _changed(call, lambda now: commands.submit(now, key, submission.spec, checksum, upload))
 
 
 async def jobs(call: Call) -> list[api.JobSummary]:
-    now = call.now
-    return [views.summary(call.core, now, job) for job in call.core.jobs.values()]
+    return await in_slices(each(lambda job: views.summary(call.core, call.now, job), call.core.jobs.values()))
 
 
 async def status(call: Call) -> api.JobStatus:
@@ -103,7 +104,7 @@ async def seats(call: Call) -> list[api.SeatView]:
 
 async def scale(call: Call) -> api.ScaleStatus:
     key, body = call.key, await call.body(api.Scale)
-    call.spell.commands.scale(call.now, key, call.name, body.workers)
+    await call.spell.apply(lambda now: call.spell.commands.scale(now, key, call.name, body.workers))
     return await _scale_status(call, key)
 
 
@@ -113,24 +114,28 @@ async def scale_status(call: Call) -> api.ScaleStatus:
 
 async def limits(call: Call) -> api.JobStatus:
     key, change = call.key, await call.body(api.LimitsChange)
-    return _status(call, call.spell.commands.change_limits(call.now, key, call.name, change))
+    return await _changed(call, lambda now: call.spell.commands.change_limits(now, key, call.name, change))
 
 
 def _command(command: Callable[[Commands, float, str, str], Job]) -> Route:
     async def route(call: Call) -> api.JobStatus:
-        return _status(call, command(call.spell.commands, call.now, call.key, call.name))
+        return await _changed(call, lambda now: command(call.spell.commands, now, call.key, call.name))
 
     return route
 
 
 async def machines(call: Call) -> list[api.MachineView]:
-    return views.machines(call.core)
+    return await in_slices(views.machines(call.core))
 
 
 async def drain(call: Call) -> api.MachineView:
     machine = call.request.match_info["machine"]
-    call.spell.commands.drain(call.now, call.key, machine)
-    return views.machine(call.core, call.core.ledger.machines[machine])
+
+    def change(now: float) -> api.MachineView:
+        call.spell.commands.drain(now, call.key, machine)
+        return views.machine(call.core, call.core.ledger.machines[machine])
+
+    return await call.spell.apply(change)
 
 
 async def pool(call: Call) -> api.PoolLimits:
@@ -139,7 +144,7 @@ async def pool(call: Call) -> api.PoolLimits:
 
 async def change_pool(call: Call) -> api.PoolLimits:
     key, change = call.key, await call.body(api.PoolChange)
-    call.spell.commands.change_pool(call.now, key, change)
+    await call.spell.apply(lambda now: call.spell.commands.change_pool(now, key, change))
     return call.core.machines.limits
 
 
@@ -152,7 +157,7 @@ async def cost(call: Call) -> api.Cost:
 
 
 async def fleet(call: Call) -> api.Fleet:
-    return views.fleet(call.core, call.now)
+    return await in_slices(views.fleet(call.core, call.now))
 
 
 async def fleet_series(call: Call) -> list[api.FleetSample]:
@@ -172,7 +177,7 @@ async def handoff(call: Call) -> api.Handoff | None:
 
 async def teardown(call: Call) -> api.Teardown:
     deadline = call.now + call.wait_s
-    cancelled = call.spell.commands.tear_down(call.now, call.key)
+    cancelled = await call.spell.apply(lambda now: call.spell.commands.tear_down(now, call.key))
     while views.machines_left(call.core) and call.now < deadline:
         await call.spell.committed()
         await asyncio.sleep(0.05)
@@ -181,6 +186,10 @@ async def teardown(call: Call) -> api.Teardown:
 
 def _status(call: Call, job: Job) -> api.JobStatus:
     return views.status(call.core, call.now, job)
+
+
+async def _changed(call: Call, change: Callable[[float], Job]) -> api.JobStatus:
+    return await call.spell.apply(lambda now: _status(call, change(now)))
 
 
 def _completed(call: Call) -> tuple[Shelf, CheckpointRef]:

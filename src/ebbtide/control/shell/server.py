@@ -21,13 +21,13 @@ from ebbtide.net import link
 from ebbtide.net.acceptor import Acceptor
 from ebbtide.net.authority import Authority
 from ebbtide.net.identity import CONTROLLER, server_context
+from ebbtide.net.lobby import Lobby
 from ebbtide.net.sockets import is_loopback, listen, split_address
 from ebbtide.service import ServiceError
 from ebbtide.store.blobs import open_blobs
 from ebbtide.store.records import DeposedError, Leadership, Records, RecordsError, open_records
 
 _MAX_REPORT_BYTES = 16 << 20
-_HANDSHAKES_A_TURN = 8  # each takes most of a millisecond, and an API call needs several turns
 _RESIGN_S = 3.0
 _AFTER_TROUBLE_S = 1.0
 
@@ -52,7 +52,7 @@ async def serve(settings: Settings, open_cloud: Callable[[ProviderSpec, str], Pr
         stack.push_async_callback(provider.close)
         records = open_records(settings.records)
         stack.push_async_callback(records.close)
-        outside = Outside(settings, authority, provider, open_blobs(settings.blobs), history)
+        outside = Outside(settings, authority, provider, open_blobs(settings.blobs), history, Lobby())
         office = Office(settings, Timings())
 
         identity = authority.issue(CONTROLLER, list(dict.fromkeys([api_host, *settings.hosts])))
@@ -64,7 +64,7 @@ async def serve(settings: Settings, open_cloud: Callable[[ProviderSpec, str], Pr
             on_link=lambda new: office.spell.switchboard.connect(new) if office.spell else new.close(),
             admitting=lambda: office.spell is not None,
             max_frame=_MAX_REPORT_BYTES,
-            accepts_a_turn=_HANDSHAKES_A_TURN,
+            lobby=outside.lobby,
         )
         stack.callback(links.close)
         runner = web.AppRunner(application(office), access_log=None, shutdown_timeout=1.0, handler_cancellation=True)

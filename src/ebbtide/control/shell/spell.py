@@ -1,4 +1,7 @@
-"""One spell as leader: step the core, commit its writes, and only then let the rest of the batch out."""
+"""One spell as leader: step the core, commit its writes, and only then let the rest of the batch out.
+
+Every event reaches the core through one inbox, which waits while a step is under way. Reads need not wait.
+"""
 
 import asyncio
 import contextlib
@@ -8,24 +11,30 @@ import secrets
 import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping
+from typing import Any, TypeVar
 
 from ebbtide.control.core import views
 from ebbtide.control.core.commands import BusyError, Commands
 from ebbtide.control.core.controller import Controller, Setup
+from ebbtide.control.core.hearing import TICK_S
 from ebbtide.control.core.outbox import Batch
 from ebbtide.control.shell.errands import Errands, Outside
 from ebbtide.control.shell.metrics import Timings
 from ebbtide.control.shell.switchboard import Switchboard
+from ebbtide.control.shell.turns import Inbox, in_slices
 from ebbtide.protocol.api import Handoff
 from ebbtide.store.records import Leadership
+from ebbtide.work import Work
 
 _COMMIT_PATIENCE_S = 10.0  # of a caller of the API, who then tries another controller
 _PLANNING_SHARE = 0.1  # of one core, for passes that no recovery waits for
 _STRAINED_SHARE = 0.25  # if passes would otherwise come less often than once a second
+_LONGEST_GATHER_S = 0.02  # while events wait, batches are made larger and fewer
 _SWEEP_S = 10.0
 _ALIVE_S = 1.0  # between the history's signs of life, from which an audit tells when machines were in nobody's care
 _LOGGED = frozenset({"term", "ended", "pool", "paused"})
 
+T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 
@@ -43,8 +52,10 @@ class Spell:
         self.core = Controller(setup, leadership.number, secrets.token_hex(6), records, self.now())
         self.commands = Commands(self.core)
         self._woken = asyncio.Event()
-        self.switchboard = Switchboard(self.core, self.now, self._woken.set)
-        self._errands = Errands(outside, self.core, self.now, self._woken.set)
+        self._inbox = Inbox(self.now)
+        self.switchboard = Switchboard(self.core, self.now, self._woken.set, self._inbox.post)
+        self._errands = Errands(outside, self.core, self.apply)
+        self._applying: set[asyncio.Future[Any]] = set()
         self._next_commit: list[asyncio.Future[None]] = []
         self._this_commit: list[asyncio.Future[None]] = []
         self._watchers: dict[str, set[asyncio.Future[None]]] = defaultdict(set)
@@ -57,7 +68,8 @@ class Spell:
 
     async def run(self) -> None:
         """Returns once deposed, and raises whatever else ends the spell."""
-        tasks = [asyncio.create_task(part) for part in (self._commit(), self._tick(), self._leadership.deposed())]
+        parts = (self._commit(), self._tick(), self._stay_awake(), self._inbox.run(), self._leadership.deposed())
+        tasks = [asyncio.create_task(part) for part in parts]
         try:
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             for task in done:
@@ -68,11 +80,30 @@ class Spell:
                 task.cancel()
             self._errands.cancel()
             self.switchboard.close()
-            watchers = [future for futures in self._watchers.values() for future in futures]
-            for waiter in (*self._next_commit, *self._this_commit, *watchers):
+            watchers: list[asyncio.Future[Any]] = [future for futures in self._watchers.values() for future in futures]
+            watchers += [*self._next_commit, *self._this_commit, *self._applying]
+            for waiter in (*watchers, *self._handoff_watchers):
                 _abandon(waiter)
-            for watcher in self._handoff_watchers:
-                _abandon(watcher)
+
+    async def apply(self, change: Callable[[float], T]) -> T:
+        """The only way to change the core from outside. `change` is given the time, when its turn comes."""
+        self._check()
+        future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+
+        def make() -> None:
+            if not future.done():
+                self._woken.set()
+                try:
+                    future.set_result(change(self.now()))
+                except Exception as error:
+                    future.set_exception(error)
+
+        self._inbox.post(make)
+        self._applying.add(future)
+        try:
+            return await future
+        finally:
+            self._applying.remove(future)
 
     async def committed(self, job: str | None = None) -> None:
         """Returns once everything that the core now holds, or all that it holds of one job, is in the records."""
@@ -125,36 +156,50 @@ class Spell:
         while True:
             self._woken.set()
             await asyncio.sleep(self.core.tick_s)
-            self.core.tick(now := self.now())
+            async with self._inbox.lock:
+                self.core.hearing.unread_since = self._inbox.waiting_since
+                self.core.tick(now := self.now())
+                if now - swept_at > _SWEEP_S:
+                    swept_at = now
+                    self.switchboard.drop_idle()
             if now - noted_at >= _ALIVE_S:
                 noted_at = now
                 self.outside.history.note("alive", leader=self._leadership.number)
-            if now - swept_at > _SWEEP_S:
-                swept_at = now
-                self.switchboard.drop_idle()
+
+    async def _stay_awake(self) -> None:
+        """A tick waits for a step to end, which is no pause."""
+        while True:
+            await asyncio.sleep(TICK_S)
+            self.core.hearing.awake(self.now())
+            if self.outside.lobby.crowded:
+                self.core.hearing.crowded(self.now())
 
     async def _commit(self) -> None:
         while True:
             await self._woken.wait()
-            self._woken.clear()
-            self._this_commit, self._next_commit = self._next_commit, []
-            batch = self._step()
-            handoffs = self._describe(batch.handoffs)
+            async with self._inbox.lock:
+                self._woken.clear()
+                self._this_commit, self._next_commit = self._next_commit, []
+                batch = await self._step()
+                handoffs = self._describe(batch.handoffs)
             if batch.steps:
                 with self._timings.commit.time():
                     await self._leadership.commit(*batch.steps)
-            self._release(batch, handoffs)
+            self.core.outbox.committed()
+            await in_slices(self._release(batch, handoffs))
             if self.core.pending:
                 self._woken.set()
-            await asyncio.sleep(0)
+            await asyncio.sleep(min(self._inbox.behind_s, _LONGEST_GATHER_S))
 
-    def _step(self) -> Batch:
-        passes, began, now = self.core.passes, time.thread_time(), self.now()
-        batch = self.core.step(now)
-        if self.core.passes != passes:
+    async def _step(self) -> Batch:
+        planner = self.core.planner
+        passes, began, now = planner.passes, time.thread_time(), self.now()
+        self.core.hearing.unread_since = self._inbox.waiting_since
+        batch = await in_slices(self.core.stepping(now))
+        if planner.passes != passes:
             took_s = time.thread_time() - began
             self._timings.plan.observe(took_s)
-            self.core.pace_s = min(took_s / _PLANNING_SHARE, max(1.0, took_s / _STRAINED_SHARE))
+            planner.pace_s = min(took_s / _PLANNING_SHARE, max(1.0, took_s / _STRAINED_SHARE))
             if (wall_s := self.now() - now) > self._slowest_pass_s:
                 self._slowest_pass_s = wall_s
                 self.outside.history.note("slowest_pass", wall_s=wall_s, cpu_s=took_s)
@@ -164,14 +209,15 @@ class Spell:
         active = filter(None, map(self.core.active.get, jobs if self._handoff_watchers else ()))
         return list(filter(None, (views.handoff(self.core, job) for job in active)))
 
-    def _release(self, batch: Batch, handoffs: list[Handoff]) -> None:
+    def _release(self, batch: Batch, handoffs: list[Handoff]) -> Work[None]:
         for event, facts in batch.notes:
             self.outside.history.note(event, **{"leader": self._leadership.number, **facts})
-        self.switchboard.publish(batch.messages)
+        yield from self.switchboard.publishing(batch.messages)
         self._errands.start(batch)
         for event, facts in batch.notes:
             if event in _LOGGED:
                 log.info("%s %s", event, " ".join(f"{name}={value!r:.300}" for name, value in facts.items()))
+                yield
         for error in batch.errors:
             self._timings.errors.inc()
             log.error("%s", error)
@@ -184,6 +230,6 @@ class Spell:
                 watcher.set_result(handoff)
 
 
-def _abandon(waiter: "asyncio.Future[None] | asyncio.Future[Handoff]") -> None:
+def _abandon(waiter: "asyncio.Future[Any]") -> None:
     if not waiter.done():
         waiter.set_exception(BusyError("this controller no longer leads"))

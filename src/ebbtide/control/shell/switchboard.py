@@ -1,16 +1,21 @@
 """The links to agents and coordinators, and the newest committed message for each."""
 
 import logging
+import operator
 from collections.abc import Callable, Mapping
+from functools import partial
 
 import msgspec
 
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.outbox import Peer
 from ebbtide.net.link import Link
-from ebbtide.protocol.control import Directive, JobReport, MachineReport, Orders, SeatStatus
+from ebbtide.protocol.control import BEAT_S, Directive, JobReport, MachineReport, Orders, SeatStatus
+from ebbtide.work import Work, finish
 
 _IDLE_S = 60.0
+_MOST_UNREAD_BYTES = 1 << 20  # of one link's reports. Each states the whole, so those beyond can be dropped
+_REPORT_OVERHEAD_BYTES = 1024
 
 log = logging.getLogger(__name__)
 _encode = msgspec.msgpack.Encoder().encode
@@ -27,13 +32,14 @@ _decode = msgspec.msgpack.Decoder(_RawSeats | JobReport).decode
 
 
 class _Line:
-    __slots__ = ("heard_at", "link", "peer", "raw_seats", "seats", "sent_at")
+    __slots__ = ("heard_at", "link", "peer", "raw_seats", "seats", "sent_at", "unread_bytes")
 
     def __init__(self, link: Link, now: float) -> None:
         self.link = link
         self.peer: Peer | None = None
         self.heard_at = now
         self.sent_at = 0.0
+        self.unread_bytes = 0
         self.raw_seats: msgspec.Raw | None = None
         self.seats: list[SeatStatus] = []
 
@@ -49,15 +55,21 @@ class _Line:
 class Switchboard:
     """A heartbeat is the cached frame, sent in answer to a report: it needs no timer, no scan and no encoding."""
 
-    def __init__(self, core: Controller, clock: Callable[[], float], wake: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        core: Controller,
+        clock: Callable[[], float],
+        wake: Callable[[], None],
+        post: Callable[[Callable[[], None]], None] = operator.call,
+    ) -> None:
+        """Whatever would change the core is handed to `post`, which may put it off but must keep the order."""
         self._core = core
         self._clock = clock
         self._wake = wake
+        self._post = post
         self._lines: set[_Line] = set()
         self._line_of: dict[Peer, _Line] = {}
         self._frames: dict[Peer, bytes] = {}
-        # Every other report is answered, since a send costs more than all the rest of one.
-        self._answer_after_s = 1.5 * core.setup.tuning.report_every_s
         self.reports = 0
 
     def __len__(self) -> int:
@@ -66,10 +78,13 @@ class Switchboard:
     def connect(self, link: Link) -> None:
         line = _Line(link, self._clock())
         self._lines.add(line)
-        link.on_frame = lambda frame: self._receive(line, frame)
-        link.on_close = lambda reason: self._drop(line)
+        link.on_frame = partial(self._queue, line)
+        link.on_close = lambda reason: self._post(lambda: self._drop(line))
 
     def publish(self, messages: Mapping[Peer, Orders | Directive | None]) -> None:
+        finish(self.publishing(messages))
+
+    def publishing(self, messages: Mapping[Peer, Orders | Directive | None]) -> Work[None]:
         now = self._clock()
         for peer, message in messages.items():
             if message is None:
@@ -78,6 +93,7 @@ class Switchboard:
             self._frames[peer] = _encode(message)
             if line := self._line_of.get(peer):
                 self._send(line, peer, now)
+            yield
 
     def drop_idle(self) -> None:
         """A machine that vanishes closes nothing."""
@@ -89,7 +105,15 @@ class Switchboard:
         for line in self._lines:
             line.link.close()
 
+    def _queue(self, line: _Line, frame: bytes) -> None:
+        if line.unread_bytes < _MOST_UNREAD_BYTES:
+            line.unread_bytes += len(frame) + _REPORT_OVERHEAD_BYTES
+            self._post(partial(self._receive, line, frame))
+
     def _receive(self, line: _Line, frame: bytes) -> None:
+        line.unread_bytes -= len(frame) + _REPORT_OVERHEAD_BYTES
+        if line not in self._lines:
+            return
         now = line.heard_at = self._clock()
         self.reports += 1
         try:
@@ -101,11 +125,14 @@ class Switchboard:
         peer: Peer
         if isinstance(report, MachineReport):
             peer, accepted = report.machine, self._core.machine_report(now, line.link.name, report)
+            beats = self._core.beats.machines
         else:
             peer, accepted = (report.job, report.seat), self._core.job_report(now, line.link.name, report)
+            beats = self._core.beats.jobs
         if accepted and line.peer in (None, peer):
             line.peer, self._line_of[peer] = peer, line
-            if now - line.sent_at >= self._answer_after_s:
+            # Every other report is answered, since a send costs more than all the rest of one.
+            if now - line.sent_at >= 1.5 * BEAT_S * beats:
                 self._send(line, peer, now)
         if self._core.pending:
             self._wake()

@@ -1,0 +1,54 @@
+import asyncio
+import socket
+
+from ebbtide.net import lobby, sockets
+from ebbtide.net.lobby import Lobby
+from tests.net.ends import End, controller, on_uvloop, until
+
+
+@on_uvloop
+async def test_one_caller_is_served_a_turn_and_none_that_has_left():
+    hall, served = Lobby(), []
+    calls = [lambda number=number: served.append(number) for number in range(4)]
+    for call in calls:
+        hall.enter(call)
+    hall.leave(calls[1])
+    for expected in ([0], [0, 2], [0, 2, 3], [0, 2, 3]):
+        await asyncio.sleep(0)
+        assert served == expected
+
+
+@on_uvloop
+async def test_more_callers_than_it_seats_all_get_in(host, authority):
+    server, identity = await controller(host, authority, lobby=Lobby()), authority.issue("job-1")
+    for number in range(100):
+        End().dial(server.address, identity).link.send(b"%d" % number)
+    await until(lambda: len(server.frames) == 100)
+    assert sorted(map(int, server.frames)) == list(range(100))
+
+
+@on_uvloop
+async def test_a_waiting_caller_that_hangs_up_or_says_too_much_gives_up_its_seat(authority, monkeypatch):
+    hall = Lobby()
+    monkeypatch.setattr(hall, "_go_on", lambda: None)
+    address = sockets.split_address((await controller("127.0.0.1", authority, lobby=hall)).address)
+    with socket.create_connection(address) as leaver, socket.create_connection(address) as talker:
+        leaver.send(b"x")
+        talker.send(b"x")
+        await until(lambda: len(hall._waiting) == 2)
+        leaver.close()
+        talker.sendall(bytes(40_000))
+        await until(lambda: not hall._waiting)
+
+
+@on_uvloop
+async def test_it_is_crowded_only_while_it_stays_full(monkeypatch):
+    hall, clock = Lobby(), [0.0]
+    monkeypatch.setattr(lobby, "monotonic", lambda: clock[0])
+    while hall.room():
+        hall.enter(lambda: None)
+    crowded = []
+    for clock[0] in (0.4, 0.8, 1.2, 2.0):
+        assert hall.room() == 0
+        crowded.append(hall.crowded)
+    assert crowded == [False, False, True, False]
