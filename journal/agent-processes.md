@@ -60,6 +60,16 @@ orders for this incarnation from the newest leader count as being heard: an open
 must not keep a machine billed. An agent that finds it was frozen grants itself the 15 s again, and restarts its count
 against stopped workers.
 
+Three cases outlasted the two minutes, and we went back to each.
+
+| case | was | now | why |
+| --- | --- | --- | --- |
+| A stall in the setup, the first iteration or the result | `stall_s` and 90 s: 690 s | 110 s | Nothing tells a stall from a long setup there, and we had spared the job. But ending it costs only time, and only in an outage of over 90 s, while the two minutes are a promise. |
+| A stall among long iterations | three iterations, then 90 s | three iterations in all, and at least 110 s | The 90 s were added to the patience, when they can be part of it. Up to iterations of 40 s that keeps the promise. Beyond, a shorter wait would end healthy jobs in every outage. |
+| A frozen machine | until a controller returns | the same | Only the reaper could end it, from a mark that every machine keeps renewing in the cloud. That is 33 tagging calls a second for 1,000 machines, and throttling or a stale listing would then end healthy machines under a healthy controller. Not built. |
+
+The new times are from the coordinator's rules in virtual time, in `tests/runtime/test_recovery.py`.
+
 ## Known gaps
 
 A program that a job starts is not ended with its seat, only with the machine; one that leaves the process group is not

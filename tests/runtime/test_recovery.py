@@ -1,6 +1,8 @@
 import pytest
 
+from ebbtide.agent.settings import Timeouts
 from ebbtide.runtime.coordinator import saving
+from ebbtide.runtime.coordinator.watchdog import Watchdog
 from tests.runtime.stage import Stage
 from tests.sim.tangle import Tangle
 
@@ -97,3 +99,31 @@ def test_a_job_that_gets_nowhere_does_not_keep_its_machines_on():
     assert coordinator.serving
     stage.run_to(150)
     assert not coordinator.serving
+
+
+@pytest.mark.parametrize("when", ["setup", "result"])
+def test_a_job_that_stalls_outside_its_iterations_does_not_keep_its_machines_on(when):
+    stage = Stage(Tangle(iterations=20), 3)
+    coordinator = stage.seats[stage.assignment.coordinator].core
+
+    def has_come():
+        current = coordinator._rounds.get(coordinator.iteration)
+        return current and (when == "setup" or current.final)
+
+    assert stage.run(until=has_come)
+    worker = stage.seats[min(stage.assignment.workers)]
+    worker.pause()
+    stage.run(15)
+    assert coordinator.serving
+    stage.run(10)
+    assert not coordinator.serving
+    worker.resume()
+    stage.finish_right()
+
+
+@pytest.mark.parametrize(("iteration_s", "off_after_s"), [(1, 110), (15, 110), (36, 110), (100, 300)])
+def test_a_stalled_job_keeps_its_machines_for_110_s_or_three_iterations(iteration_s, off_after_s):
+    watchdog, now = Watchdog(0.0, 600.0), 0
+    while not watchdog.overdue(iteration_s):
+        watchdog.tick(now := now + 1, None, iteration_s)
+    assert now - 1 + Timeouts().abandoned_s == off_after_s

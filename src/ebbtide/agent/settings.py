@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from ebbtide.cloud.provider import Enlistment
+from ebbtide.protocol.control import ABANDONED_S
 
 # Files in the agent's directory, by which it and its cloud signal to each other.
 ENLISTED_FILE = "enlisted"  # the agent makes it once it is up, and will from then on power itself off if abandoned
@@ -16,7 +17,7 @@ Seconds = Annotated[float, Meta(gt=0)]
 class Timeouts(Struct, frozen=True, forbid_unknown_fields=True):
     """In real seconds."""
 
-    abandoned_s: Seconds = 90.0  # with no controller heard and no live job served, before powering off
+    abandoned_s: Seconds = ABANDONED_S  # with no controller heard and no live job served, before powering off
     unclaimed_s: Seconds = 100.0  # from launch, for a machine that no controller has ever accepted
     first_contact_s: Seconds = 15.0  # but at least this long from the agent's start, however slow the boot
     stopped_s: Seconds = 4.0  # a process that stays stopped for this long is ended

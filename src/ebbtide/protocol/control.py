@@ -21,6 +21,7 @@ from ebbtide.protocol.jobs import CheckpointRef, JobSpec, Limits
 from ebbtide.store.blobs import BlobsSpec
 
 BEAT_S = 1.0
+ABANDONED_S = 90.0  # a machine that hears no controller and serves no live job for this long powers itself off
 SAVE_EVERY_S = 10.0  # policy seconds; with the boundaries on either side, a crash loses at most about 15
 
 Role = Literal["worker", "coordinator"]

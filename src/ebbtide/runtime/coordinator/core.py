@@ -53,8 +53,7 @@ class Coordinator(Standing):
         current = self._rounds.get(self.iteration)
         if not self.live or current is None:
             return False
-        length_unknown = current.final or not self._meter.iteration_s
-        return length_unknown or not self._watchdog.overdue(self._meter.iteration_s)
+        return not self._watchdog.overdue(self._meter.iteration_s)
 
     def take_actions(self) -> list[CoordinatorAction]:
         actions = self._out[:]

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from ebbtide.protocol.control import ABANDONED_S
 from ebbtide.protocol.peer import Blocked
 from ebbtide.runtime.coordinator.rounds import Round
 
@@ -45,7 +46,8 @@ class Watchdog:
         self._round_s = 0.0
 
     def overdue(self, iteration_s: float) -> bool:
-        return self._round_s > max(OVERDUE_S, 3 * iteration_s)
+        """With no controller, the machines go `ABANDONED_S` later: that wait counts towards the three iterations."""
+        return self._round_s > max(OVERDUE_S, 3 * iteration_s - ABANDONED_S)
 
     def answered(self, seat: int, blocked: Blocked) -> None:
         if blocked.wave == self.wave:
