@@ -10,7 +10,6 @@ import msgspec
 from ebbtide.net.handshake import only
 from ebbtide.net.link import MAX_FRAME_BYTES, Link, dial, serve
 from ebbtide.protocol.peer import PeerMessage, Place
-from ebbtide.runtime.rings import Ring
 from ebbtide.runtime.seat import Seat
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -46,8 +45,6 @@ class Mesh:
         self._links: dict[int, Link] = {}
         self._open: set[int] = set()
         self._lost: set[int] = set()
-        self._rings_in: dict[int, Ring] = {}
-        self._rings_out: dict[int, Ring] = {}
         self._outbox: defaultdict[int, list[bytes]] = defaultdict(list)
 
     async def listen(self) -> None:
@@ -74,30 +71,8 @@ class Mesh:
             frame = b"\x91" + messages[0] if len(messages) == 1 else _encode([*map(msgspec.Raw, messages)])
             if len(frame) > MAX_FRAME_BYTES:
                 raise TooLargeError(f"{len(frame)} bytes for one worker at once is over the limit of {MAX_FRAME_BYTES}")
-            ring = self._rings_out.get(seat)
-            if ring and ring.put(frame):
-                if ring.awake:
-                    continue
-                frame = b"\x90"
             if link := self._link(seat):
                 link.send(frame)
-                if ring:
-                    ring.by_socket += 1
-
-    def wake(self, awake: bool) -> None:
-        """While awake, and once more after that, the caller has to `poll`."""
-        for seat in self._open - self._rings_in.keys():
-            if seat in self.places and self.places[seat].machine == self._seat.machine:
-                ring = self._rings_in[seat] = Ring()
-                ring.by_socket = -1  # until the writer says that it has begun to count
-                self._links[seat].send(ring.path.encode())
-        for ring in self._rings_in.values():
-            ring.wake(awake)
-
-    def poll(self) -> None:
-        for seat, ring in self._rings_in.items():
-            while frame := ring.get():
-                self._on_messages(seat, _decode(frame))
 
     def _link(self, seat: int) -> Link | None:
         link = self._links.get(seat)
@@ -130,21 +105,7 @@ class Mesh:
         self._on_connected(seat)
 
     def _receive(self, seat: int, frame: bytes) -> None:
-        ring = self._rings_in.get(seat)
-        if frame == b"!":
-            self._rings_in[seat].by_socket = 0
-            return
-        if ring and ring.by_socket >= 0:
-            while early := ring.get():
-                self._on_messages(seat, _decode(early))
-            ring.by_socket += frame[0] != 47
-        if frame[0] == 47:  # a path
-            self._rings_out[seat] = Ring(frame.decode())
-            self._links[seat].send(b"!")
-            return
         self._on_messages(seat, _decode(frame))
-        while ring and (late := ring.get()):
-            self._on_messages(seat, _decode(late))
 
     def _close(self, seat: int, cause: str) -> None:
         if seat not in self._lost:

@@ -1,7 +1,6 @@
 """Runs a coordinator's state machine on sockets."""
 
 import contextlib
-import os
 import time
 
 import msgspec
@@ -20,7 +19,6 @@ from ebbtide.runtime.shell import Shell
 from ebbtide.store.blobs import BlobsError
 from ebbtide.store.checkpoint import Draft, Manifest, Piece, Shelf
 
-SPIN = os.environ.get("EBBTIDE_COORDINATOR") == "spin"
 _now = time.monotonic
 _decode_directive = msgspec.msgpack.Decoder(Directive).decode
 
@@ -63,19 +61,6 @@ class CoordinatorShell(Shell):
         for message in messages:
             self._core.on_message(now, sender, message)
         self._act()
-        if SPIN and type(messages[-1]) is peer.Contribute:
-            spinning, self._spin_until = self._spin_until, now + 0.002
-            if not spinning:
-                self._spin()
-
-    _spin_until = 0.0
-
-    def _spin(self) -> None:
-        if _now() > self._spin_until:
-            self._spin_until = 0.0
-        else:
-            os.sched_yield()
-            self._loop.call_soon(self._spin)
 
     def _on_lost(self, seat: int, cause: str) -> None:
         self._core.on_link_lost(_now(), seat, cause)

@@ -23,7 +23,6 @@ UNATTENDED_S = 0.1
 # polls for a while before it sleeps, and gives way to any other process that wants its core.
 SPIN_S = 0.002
 SPIN_AFTER_COLLECTIVES = 3
-RINGS = os.environ.get("EBBTIDE_MESSAGES") == "shm"
 
 
 class WorkerShell(Shell):
@@ -39,7 +38,6 @@ class WorkerShell(Shell):
         self._errands = Errands(seat, self._on_store_delayed, self._on_damaged)
         self._scheduled = False
         self._spin_until = 0.0
-        self._awake = False
 
     def _on_messages(self, sender: int, messages: list[peer.PeerMessage]) -> None:
         for message in messages:
@@ -95,8 +93,6 @@ class WorkerShell(Shell):
                 spinning, self._spin_until = self._spin_until, time.perf_counter() + SPIN_S
                 if not spinning:
                     self._spin()
-            elif self._awake:
-                self._sleep()
 
     def _fail(self, cause: str) -> None:
         self._core.fail(cause)
@@ -120,21 +116,9 @@ class WorkerShell(Shell):
             self._scheduled = True
             self._loop.call_soon(self._compute)
 
-    def _sleep(self) -> None:
-        self._awake = False
-        self.mesh.wake(False)
-        self.mesh.poll()
-
     def _spin(self) -> None:
-        if RINGS:
-            if not self._awake:
-                self._awake = True
-                self.mesh.wake(True)
-            self.mesh.poll()
         if self._scheduled or time.perf_counter() > self._spin_until:
             self._spin_until = 0.0
-            if self._awake and not self._scheduled:
-                self._sleep()
         else:
             os.sched_yield()
             self._loop.call_soon(self._spin)
