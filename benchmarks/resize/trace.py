@@ -65,10 +65,12 @@ def pauses(run: list[Iteration], asked_at: Sequence[float], saved: Collection[in
     starts = [sum(one.ended_at < moment for one in run) for moment in asked_at]
     found, quiet_from = [], 1
     for asked, first, end in zip(asked_at, starts, [*starts, len(run)][1:], strict=True):
-        moves = [at for at in range(first, end) if run[at].moved]
-        if not moves or moves[-1] + 2 > len(run):
+        last = next((at for at in range(first, end) if run[at].workers != run[first - 1].workers), end)
+        while last + 1 < end and run[last + 1].moved:  # its waves have no gaps: a later move is a rebalance
+            last += 1
+        if last == end or last + 2 > len(run):
             continue
-        last = moves[-1]
+        moves = [at for at in range(first, last + 1) if run[at].moved]
         since = min(max(quiet_from, first - USUAL_OVER), first - 1)  # a rebalance may have only just ended
         usual = [one.overhead_s for one in run[since:first]]
         # A checkpoint's copy among the usual iterations would raise their mean above any pause.
