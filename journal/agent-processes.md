@@ -68,6 +68,9 @@ Three cases outlasted the two minutes, and we went back to each.
 | A stall among long iterations | three iterations, then 90 s | three iterations in all, and at least 110 s | The 90 s were added to the patience, when they can be part of it. Up to iterations of 40 s that keeps the promise. Beyond, a shorter wait would end healthy jobs in every outage. |
 | A frozen machine | until a controller returns | the same | Only the reaper could end it, from a mark that every machine keeps renewing in the cloud. That is 33 tagging calls a second for 1,000 machines, and throttling or a stale listing would then end healthy machines under a healthy controller. Not built. |
 
+A fourth turned up on the way: a restore that waited for a dead store restarted the round's clock at each complaint, and
+so kept its machines for as long as both outages lasted. That wait now excuses only the stall.
+
 The new times are from the coordinator's rules in virtual time, in `tests/runtime/test_recovery.py`.
 
 ## Known gaps

@@ -118,6 +118,20 @@ def test_a_term_that_waits_for_the_store_in_mid_restore_has_not_stalled():
     assert record(world, job).term == 2
 
 
+def test_with_no_controller_a_term_that_waits_for_the_store_in_mid_restore_keeps_no_machine():
+    with World(0).running(large_parts=True) as world:
+        job = start(world, 3)
+        world.until(lambda: record(world, job).saved)
+        world.faults.crash_seat()
+        world.until(lambda: world.told("restoring"))
+        world.ground.blobs.down = True
+        world.faults.lose_every_controller(200)
+        world.run(120)
+        assert not world.cloud.books.held
+        world.ground.blobs.down = False
+        world.finish()
+
+
 def test_with_no_controller_every_machine_ends_within_two_minutes():
     """One machine comes up and is claimed by nobody, and the other never comes up."""
     with World(0, slots=2).running() as world:

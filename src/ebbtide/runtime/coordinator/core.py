@@ -102,7 +102,7 @@ class Coordinator(Standing):
             case peer.SaveDelayed():
                 self.saving.trouble = message.cause
                 if self.iteration == self._first:
-                    self._watchdog.next_round()  # it waits for the store to give it its blocks
+                    self._watchdog.excuse()  # it waits for the store to give it its blocks
             case peer.Lost():
                 self._lose(message.seat, f"seat {sender} lost its link to seat {message.seat}: {message.cause}", sender)
             case peer.Damaged():

@@ -32,6 +32,7 @@ class Watchdog:
         self._stall_s = stall_s
         self._ticked = now
         self._quiet_s = self._round_s = self._still_s = 0.0
+        self._excused_s = 0.0  # of this round, left out of `_round_s`
         self._answers: dict[int, Blocked] = {}
         self._before: dict[int, tuple[int, int]] | None = None
 
@@ -43,11 +44,15 @@ class Watchdog:
             self.wave += 1
 
     def next_round(self) -> None:
-        self._round_s = 0.0
+        self._round_s = self._excused_s = 0.0
+
+    def excuse(self) -> None:
+        """The wait so far is no stall. Nor is it progress, for which machines are kept on."""
+        self._round_s, self._excused_s = 0.0, self._excused_s + self._round_s
 
     def overdue(self, iteration_s: float) -> bool:
         """With no controller, the machines go `ABANDONED_S` later: that wait counts towards the three iterations."""
-        return self._round_s > max(OVERDUE_S, 3 * iteration_s - ABANDONED_S)
+        return self._round_s + self._excused_s > max(OVERDUE_S, 3 * iteration_s - ABANDONED_S)
 
     def answered(self, seat: int, blocked: Blocked) -> None:
         if blocked.wave == self.wave:
