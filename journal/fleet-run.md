@@ -39,6 +39,34 @@ spends that allowance. So the doubt in the shadow clock now grows with any overh
 | 30 ms an iteration, before | 9,748 | 1 | 1.101 |
 | 30 ms an iteration, after | 9,796 | 0 | 1.087 |
 
+That threshold of 2% was a guess, and a wrong one. We then pinned five hosts to one core each, with three machines on
+each, ran eight of the fleet's jobs, and set each job's shadow clock beside the yardstick's time.
+
+| overhead, of the fixed-size time | 0.5% | 0.5% | 0.7% | 0.7% | 0.9% | 1.1% | 1.2% | 2.1% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the shadow clock ran ahead by | 0.11% | 0.12% | 0.11% | 0.35% | 0.14% | 0.32% | 0.27% | 0.89% |
+
+There is no threshold: the error is about a third of the overhead, and the last job believed in 28.4 s of slack when it
+had 27.7. The doubt now takes 0.6 of any overhead above 0.5%.
+
+**Doubt was the smaller half.** With more overhead the simulator found many late jobs, and they had never been resized.
+The shadow clock allowed for any communication above 6% of an iteration, which the yardstick does not, and the policy
+took the fixed size to be safe whatever its load. We had written that past 10% no run could meet the ideal. But a larger
+one can, and cheaply: a job that scales well makes up for 20% with a ninth more workers, and its bill rises by 2%,
+because it also ends sooner.
+
+| `fleet`, simulated: late jobs, and the bill | 30 ms an iteration, and 1 to 2 ms a block | 50 ms, and 1.5 to 3 ms |
+| --- | --- | --- |
+| as it was | 66; 9,951 | 166; 10,212 |
+| the same, judging overhead against the job's mean iteration | 49; 9,971 | 150; 10,242 |
+| nothing allowed for below 20%, all from 40% | 8; 10,068 | 71; 10,436 |
+| nothing below 30%, all from 50% | 8; 10,082 | 67; 10,451 |
+| 20% to 40%, and the size to fall back on is the first with a load of 0.99 | 1; 10,083 | 55; 10,472 |
+| **the same with 0.97** | 0; 10,092 | 53; 10,471 |
+
+At the measured overheads the bill was 9,492, so this costs nothing there. The right-hand column stays broken. Its jobs
+fill 971 of the 1,000 machines at their fixed sizes, which leaves little to grow into, though we did not trace each one.
+
 **One core for 16 workers is worse.** Four of the fleet's jobs, cut to 110 iterations, ran on 11 hosts of one core each.
 All were right, one ended at a stretch of 1.103, and the worst pause was 0.57 s.
 

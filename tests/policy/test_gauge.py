@@ -235,7 +235,8 @@ def test_high_overhead_widens_the_doubt_but_leaves_a_fixed_size_job_some_slack()
         assert 1.1 * (load.shadow_s - load.doubt_s) > load.wall_s
         return load.doubt_s / load.shadow_s
 
-    assert doubt_part(0.01) < 0.005
+    assert doubt_part(0.005) < 0.005
+    assert doubt_part(0.02) > 0.01
     assert doubt_part(0.05) > 0.025
     assert doubt_part(0.06) > 0.025
     assert doubt_part(0.5) < 0.04

@@ -12,7 +12,8 @@ CROWDING_SIGMAS = 1.5
 INDEPENDENT_SAMPLES = 1000  # timing noise is never quite independent, so it stops averaging out
 OVERHEAD_SAMPLES = 15
 OVERLAP_SAMPLES = 100
-QUIET_PART = 0.2  # of the allowed stretch: an overhead up to this is no sign of a crowded machine
+QUIET_PART = 0.05  # of the allowed stretch: an overhead up to this is no sign of a crowded machine
+UNSURE_SLOPE = 0.6  # of the overhead beyond that; on crowded hosts the clock ran ahead by up to 0.4 of it
 MOST_UNSURE_PART = 0.3  # of the allowed stretch, so that a job at its fixed size still gains slack
 
 
@@ -58,7 +59,7 @@ class Shadow:
     def distrust(self, compute_s: float, overhead_s: float, stretch: float) -> None:
         """Where overhead is high, workers also wait for a core inside their blocks, and that is timed as work."""
         allowed_s = (stretch - 1) * compute_s
-        self.unsure_s += min(max(overhead_s - QUIET_PART * allowed_s, 0.0), MOST_UNSURE_PART * allowed_s)
+        self.unsure_s += min(UNSURE_SLOPE * max(overhead_s - QUIET_PART * allowed_s, 0.0), MOST_UNSURE_PART * allowed_s)
 
     def measure_overhead(self, overhead_s: float, at_home: bool) -> None:
         """Takes one undisturbed iteration at fixed size. What another map adds to communication is not allowed for."""
