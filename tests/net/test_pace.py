@@ -51,6 +51,14 @@ def test_a_burst_of_messages_does_not_slow_an_upload():
     assert one.rate > pace.FIRST_RATE
 
 
+def test_an_upload_soon_recovers_from_one_hiccup():
+    one = yielding()
+    one.learn([Reading(400_000, 0, PERIOD_S, 0.04, 1448)])
+    assert one.rate < pace.FIRST_RATE
+    share_link([one], 1e9, 15)
+    assert one.rate > pace.FIRST_RATE
+
+
 def test_an_upload_goes_on_however_long_others_fill_the_link():
     one = yielding()
     for _ in range(200):

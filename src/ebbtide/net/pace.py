@@ -20,6 +20,7 @@ FALL = 0.65
 # The rate grows the faster, the longer it has met no queue: it lingers under a known limit, and soon finds a new one.
 RISE = 0.0006
 MOST_RISE = 0.15
+KEPT_CALM = 0.25  # after a fall, so that one hiccup does not make a straggler of an upload
 
 
 @dataclass(frozen=True)
@@ -37,7 +38,8 @@ class Pace:
     def __init__(self) -> None:
         self.urgency: Urgency = "hurry"
         self._rate = FIRST_RATE
-        self._calm = round(MOST_RISE / RISE)  # periods since the last queue
+        self._calm = MOST_RISE / RISE  # counts periods without a queue
+        self._just_fell = False
 
     @property
     def rate(self) -> float | None:
@@ -54,9 +56,10 @@ class Pace:
         # A receiver may hold its answer back until a second segment has come.
         queued = min(one.delay_s - one.segment_bytes / self._rate for one in moving) > QUEUE_S
         lossy = sum(one.resent_bytes for one in readings) > RESENT_SHARE * acked
-        if (queued or lossy) and self._calm:  # the period after a fall still shows the old queue
-            self._rate, self._calm = max(FALL * min(self._rate, reached), LEAST_RATE), 0
+        self._just_fell = (queued or lossy) and not self._just_fell  # the period after a fall shows the old queue
+        if self._just_fell:
+            self._rate, self._calm = max(FALL * min(self._rate, reached), LEAST_RATE), KEPT_CALM * self._calm
             return
-        self._calm += 1
+        self._calm = min(self._calm + 1, MOST_RISE / RISE)
         if 2 * reached > self._rate:  # a limit that does not bind proves nothing
-            self._rate *= 1 + min(RISE * self._calm, MOST_RISE)
+            self._rate += RISE * self._calm * max(self._rate, FIRST_RATE)
