@@ -138,9 +138,12 @@ def test_no_job_is_shown_as_recorded_between_the_slices_of_the_step_that_writes_
     world.commands.change_pool(world.now, world.key(), api.PoolChange(None, 1))
     world.run(6)
     world.scale(jobs[0], 3)
+    assert not world.core.is_being_recorded(world.now, jobs[0])
     work = world.core.stepping(world.now)
     assert not any([world.core.is_recorded(world.now, jobs[0]) for _ in work])
     assert len(world.seats(jobs[0])) == 3 and not world.core.is_recorded(world.now, jobs[0])
+    assert world.core.is_being_recorded(world.now, jobs[0])
+    assert not world.core.is_being_recorded(world.now + 1, jobs[0]), "a pause must be ruled out by a later commit"
     world.core.outbox.committed()
     assert world.core.is_recorded(world.now, jobs[0])
 

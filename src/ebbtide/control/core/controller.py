@@ -102,6 +102,10 @@ class Controller:
         """Whether this job's state may be shown without waiting for a commit. A late tick may hide a pause."""
         return self.hearing.is_fresh(now) and self.outbox.is_recorded(job) and self.outbox.is_recorded(_PULSE)
 
+    def is_being_recorded(self, now: float, job: str) -> bool:
+        """Whether a job that is not `is_recorded` may be shown as soon as the batch under way is committed."""
+        return self.hearing.is_fresh(now) and self.outbox.is_sealed(job) and self.outbox.is_sealed(_PULSE)
+
     def machine_report(self, now: float, name: str, report: MachineReport) -> bool:
         """`name` is what the link proved. False if the sender is not this machine's present agent, in our service."""
         with self.outbox.containing(f"machine {report.machine}"):

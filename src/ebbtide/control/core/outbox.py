@@ -95,6 +95,10 @@ class Outbox:
     def is_recorded(self, group: str) -> bool:
         return group not in self._groups and group not in self._taken
 
+    def is_sealed(self, group: str) -> bool:
+        """Whether it needs no later batch than the one under way."""
+        return group not in self._groups
+
     def committed(self) -> None:
         """The last batch is in the records."""
         self._taken = set()

@@ -108,10 +108,14 @@ class Spell:
     async def committed(self, job: str | None = None) -> None:
         """Returns once everything that the core now holds, or all that it holds of one job, is in the records."""
         self._check()
-        if job is not None and self.core.is_recorded(self.now(), job):
+        now = self.now()
+        if job is not None and self.core.is_recorded(now, job):
             return
         future = asyncio.get_running_loop().create_future()
-        self._next_commit.append(future)
+        if job is None:
+            self._next_commit.append(future)
+        else:  # first in line, so that it is not answered after a whole burst of commands
+            (self._this_commit if self.core.is_being_recorded(now, job) else self._next_commit).insert(0, future)
         self._woken.set()
         try:
             async with asyncio.timeout(_COMMIT_PATIENCE_S):
@@ -212,6 +216,10 @@ class Spell:
     def _release(self, batch: Batch, handoffs: list[Handoff]) -> Work[None]:
         for event, facts in batch.notes:
             self.outside.history.note(event, **{"leader": self._leadership.number, **facts})
+        watchers = [future for job in batch.changed for future in self._watchers.get(job, ())]
+        for waiter in (*self._this_commit, *watchers):
+            if not waiter.done():
+                waiter.set_result(None)
         yield from self.switchboard.publishing(batch.messages)
         self._errands.start(batch)
         for event, facts in batch.notes:
@@ -221,10 +229,6 @@ class Spell:
         for error in batch.errors:
             self._timings.errors.inc()
             log.error("%s", error)
-        watchers = [future for job in batch.changed for future in self._watchers.get(job, ())]
-        for waiter in (*self._this_commit, *watchers):
-            if not waiter.done():
-                waiter.set_result(None)
         for watcher, wanted in self._handoff_watchers.items():
             if not watcher.done() and (handoff := next(filter(wanted, handoffs), None)):
                 watcher.set_result(handoff)
