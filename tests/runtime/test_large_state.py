@@ -50,6 +50,14 @@ def test_a_link_carries_several_blocks_a_wave_and_leaves_time_for_each_and_a_nei
     assert len(maps) - 1 < (FEW != MANY).sum() / 2
 
 
+def test_the_workers_of_one_host_share_its_bandwidth():
+    few, many = np.arange(512, dtype=np.int32) // 16 * 2, np.arange(512, dtype=np.int32) // 8
+    hosts = dict.fromkeys(range(64), "host")
+    first, _ = waves.Roads().wave(few, many, np.full(512, 16 << 20), np.full(512, COST_S), hosts)
+    busy_s = (first != few).sum() * (16 << 20) / waves.HOST_BYTES_PER_S
+    assert 0.9 < busy_s / (waves.WAVE_SHARE * 16 * COST_S) <= 1
+
+
 def test_workers_that_are_slow_to_answer_do_not_make_a_road_slow():
     roads = waves.Roads()
     roads.learn(0.01, 0.2, stretch_s=0.1)

@@ -20,6 +20,7 @@ WAVE_SHARE = 0.5  # of the busiest worker's parallel time, for which a road with
 LINK_SHARE = 0.9  # of the time within which a block from another host must be in
 SHORTEST_WAVE_S = 0.005
 LOCAL_BYTES_PER_S = 1e9  # into or out of one worker, within a host
+HOST_BYTES_PER_S = 4e9  # among all the workers of one host, which share its memory's bandwidth
 REMOTE_BYTES_PER_S = 1e8  # into or out of one host
 
 
@@ -64,8 +65,8 @@ class Roads:
         load = np.bincount(owners, costs, max(owners.max(), target.max()) + 1).astype(np.float64)
         budget_s = max(WAVE_SHARE * load.max(), SHORTEST_WAVE_S)
         busy: defaultdict[Hashable, float] = defaultdict(float)
-        for roads, seconds in trips.values():
-            for road in roads:
+        for trip in trips.values():
+            for road, seconds in trip.items():
                 busy[road] += seconds
         longest_s = max(busy.values(), default=0.0)
         kept = np.bincount(owners, costs * (owners == target), len(load))
@@ -81,33 +82,36 @@ class Roads:
         busy.clear()
         for careful in (True, False):
             for block in turns:
-                giver, taker, (roads, seconds) = owners[block], target[block], trips[block]
+                giver, taker, trip = owners[block], target[block], trips[block]
                 clear_by_s, done_by_s = budget_s, at_end
                 if hosts[giver] != hosts[taker]:
                     # A link is slow, so it is used for as long as can be: the block must be in while there is time
                     # to compute it, and then a neighbour that waits for it.
                     done_by_s = max(load.max() - costs[block], min(load.max(), at_end))
                     clear_by_s = LINK_SHARE * (done_by_s - 2 * stretch_s)
-                if any(busy[road] and busy[road] + seconds > clear_by_s for road in roads):
+                if any(busy[road] and busy[road] + seconds > clear_by_s for road, seconds in trip.items()):
                     continue
                 # A taker that runs out of blocks before the new ones are in starts on them late.
-                idle_s = max(busy[road] for road in roads) + seconds - in_hand[taker] - SHORTEST_WAVE_S
+                idle_s = max(busy[road] + seconds for road, seconds in trip.items()) - in_hand[taker] - SHORTEST_WAVE_S
                 if careful and load[taker] + costs[block] > (done_by_s - idle_s if idle_s > 0 else most):
                     continue
                 step[block] = taker
                 in_hand[giver] -= costs[block]
                 load[giver] -= costs[block]
                 load[taker] += costs[block]
-                for road in roads:
+                for road, seconds in trip.items():
                     busy[road] += seconds
             if (step != owners).any():
                 break
         return step, max(busy.values())
 
-    def _trip(self, giver: int, taker: int, size: int, hosts: Mapping[int, str]) -> tuple[list[Hashable], float]:
-        if hosts[giver] == hosts[taker]:
-            return [("out", giver), ("in", taker)], self.slowness * size / LOCAL_BYTES_PER_S
-        return [("out", hosts[giver]), ("in", hosts[taker])], self.slowness * size / REMOTE_BYTES_PER_S
+    def _trip(self, giver: int, taker: int, size: int, hosts: Mapping[int, str]) -> dict[Hashable, float]:
+        """For how long it keeps each road busy."""
+        load = self.slowness * size
+        if hosts[giver] != hosts[taker]:
+            return dict.fromkeys([("out", hosts[giver]), ("in", hosts[taker])], load / REMOTE_BYTES_PER_S)
+        own_s = load / LOCAL_BYTES_PER_S
+        return {("out", giver): own_s, ("in", taker): own_s, ("within", hosts[giver]): load / HOST_BYTES_PER_S}
 
 
 def _in_turn(moving: list[int], owners: NDArray[np.int32], load: NDArray[np.floating]) -> list[int]:
