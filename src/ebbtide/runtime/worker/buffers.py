@@ -3,6 +3,7 @@
 import ctypes
 import mmap
 import threading
+import time
 from collections.abc import Callable, Sequence
 
 import numpy as np
@@ -13,6 +14,7 @@ from ebbtide.net.bulk import fresh_bytes
 LEAST_BYTES = 1 << 20
 MARGIN_BYTES = 4096  # for a parcel's header, and for a state whose small values vary in length
 STEP_BYTES = 4 << 20  # populated at a time: meanwhile no thread of the process can map or unmap memory
+PAUSE_S, SPREAD_S = 0.02, 1.0  # after each step and in all, or a host's workers would take all its cores at once
 MADV_POPULATE_WRITE = 23
 
 Bytes = NDArray[np.uint8]
@@ -57,10 +59,12 @@ class Buffers:
         return None
 
     def _populate(self, sizes: list[int], buffers: list[Bytes], on_ready: Callable[[], object] | None) -> None:
-        for buffer in buffers:
-            for start in range(0, len(buffer), STEP_BYTES):
-                if self._sizes is sizes:
-                    _madvise(buffer.ctypes.data + start, min(STEP_BYTES, len(buffer) - start), MADV_POPULATE_WRITE)
+        steps = [buffer[at : at + STEP_BYTES] for buffer in buffers for at in range(0, len(buffer), STEP_BYTES)]
+        for step in steps:
+            if self._sizes is not sizes:
+                break
+            _madvise(step.ctypes.data, len(step), MADV_POPULATE_WRITE)
+            time.sleep(min(PAUSE_S, SPREAD_S / len(steps)))
         if on_ready:
             on_ready()
 
