@@ -11,6 +11,7 @@ from statistics import median
 from typing import Any
 
 from benchmarks.resize.answers import stencil_answer
+from ebbtide.agent.__main__ import ENVIRONMENT
 
 PEERS = Path(__file__).parent.parent / "peers"
 YIELD = {"MPIR_CVAR_ENABLE_HEAVY_YIELD": "1"}
@@ -30,7 +31,7 @@ def run(kind: str, size: str, small: int, big: int, runs: int, settings: dict[st
     """The ends of each run's iterations, once its answer is known to be right."""
     crowded = YIELD if big > len(os.sched_getaffinity(0)) else {}  # spinning ranks would starve one another
     path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
-    environment = {**os.environ, "PATH": path, "OPENBLAS_NUM_THREADS": "1", **crowded, **settings}
+    environment = {**os.environ, "PATH": path, **ENVIRONMENT, **crowded, **settings}  # as a worker has it
     with tempfile.TemporaryDirectory() as folder:
         out = Path(folder, "runs")
         command = [sys.executable, "run.py", *map(str, (out, kind, kind, size, small, big, runs))]
