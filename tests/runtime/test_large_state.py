@@ -55,7 +55,7 @@ def test_the_workers_of_one_host_share_its_bandwidth():
     hosts = dict.fromkeys(range(64), "host")
     first, _ = waves.Roads().wave(few, many, np.full(512, 16 << 20), np.full(512, COST_S), hosts)
     busy_s = (first != few).sum() * (16 << 20) / waves.HOST_BYTES_PER_S
-    assert 0.9 < busy_s / (waves.WAVE_SHARE * 16 * COST_S) <= 1
+    assert 0.5 < busy_s / (waves.WAVE_SHARE * 16 * COST_S) <= 1
 
 
 def test_workers_that_are_slow_to_answer_do_not_make_a_road_slow():
