@@ -7,11 +7,15 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from ebbtide.protocol.peer import Go
-from ebbtide.runtime.actions import Send
+from ebbtide.job import values
+from ebbtide.job.engine import Engine, Held
+from ebbtide.job.fiber import Alone
+from ebbtide.protocol.peer import Go, Prepare, Stock
+from ebbtide.runtime.actions import Reserve, Send
 from ebbtide.runtime.coordinator import waves
 from ebbtide.runtime.coordinator.saving import Saving
 from ebbtide.runtime.worker.buffers import Buffers
+from ebbtide.runtime.worker.cargo import Cargo
 from tests.runtime.stage import Stage
 from tests.sim.tangle import Tangle
 
@@ -113,6 +117,17 @@ def test_no_block_moves_until_its_new_owner_has_memory_for_it():
     stage.settle()
     assert len(stage.report.members) == 3
     stage.finish_right()
+
+
+def test_a_worker_that_swaps_blocks_reserves_only_what_it_grows_by():
+    engine, out, size = Engine(Tangle(), float), [], 2 << 20
+    cargo = Cargo(engine, out, float)
+    cargo.sizes, engine.held[0] = {0: size}, Held(None, None, None, [])
+    cargo.prepare(9, Prepare(1, {}, [], gives={0: 5}, takes=[1, 2, 3]))
+    for block in (1, 2, 3):
+        constant = Tangle().constant(Alone(block, engine.blocks, None))
+        cargo.stock(Stock(1, block, size), memoryview(values.dumps(constant)))
+    assert out[-1] == Reserve(1, [size, size])
 
 
 def test_workers_are_told_ahead_of_a_copy_and_when_a_handoff_is_over():

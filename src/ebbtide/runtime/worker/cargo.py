@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from itertools import accumulate
 
 from ebbtide.job import values
 from ebbtide.job.engine import Engine, Held
@@ -114,12 +115,18 @@ class Cargo:
             self._coming.clear()
             self._engine.unstock()
 
+    def _room_for(self, order: Prepare) -> list[int]:
+        """Only as much as the worker grows by, or one that swaps its blocks would hold both sets from the start."""
+        sizes = [size for size in self._coming.values() if size >= LEAST_BYTES]
+        freed = sum(self.sizes.get(block, 0) for block in order.gives)
+        return [size for size, total in zip(sizes, accumulate(sizes), strict=True) if total > freed]
+
     def _answer_if_ready(self) -> None:
         if not self._preparing or not self._stocked.issuperset(self._preparing[1].takes):
             return
         coordinator, order = self._preparing
         if self._reserved is None:
-            large = [size for size in self._coming.values() if size >= LEAST_BYTES]
+            large = self._room_for(order)
             self._reserved = not large
             if large:
                 self._out.append(Reserve(order.plan, large))
