@@ -38,6 +38,28 @@ pass through cold Python, about 0.2 ms, which is as much as a fan-out of ten.
 Polling gained more than any shape. A worker polls only from the fourth collective of an iteration on, and yields its
 core between polls, so jobs with one or two collectives never do. The price is up to 2 ms of CPU a collective.
 
+## Sockets or shared memory, for small messages
+
+Commit 5dcffcd has both. With `EBBTIDE_MESSAGES=shm`, each pair of workers on a machine gets a ring in a memfd, which
+carries letters, contributions and verdicts while the reader polls. The socket takes over when it sleeps. With
+`EBBTIDE_COORDINATOR=spin` the coordinator polls as well.
+
+Overhead of a 0.5 s iteration on 32 workers, in ms: the median of 8 iterations, in each of three runs on the quiet VM.
+Other tenants of its host disturbed the first run.
+
+| road | 50 reductions | the same, with 25 exchanges |
+| --- | --- | --- |
+| sockets | 103, 64, 60 | 97, 87, 84 |
+| shared memory | 82, 52, 61 | 89, 73, 83 |
+| sockets, coordinator polls | 77, 63, 62 | 95, 86, 80 |
+| shared memory, coordinator polls | 76, 52, 58 | 106, 75, 77 |
+| MPI over TCP | 142, 22, 23 | 155, 36, 44 |
+
+In the two quiet runs shared memory saved 0 to 15 ms, or up to 2.5% of the job's time. Sockets stay. Python has no
+memory fences, so the rings are right only under x86's ordering, and a lost wake-up would stall a job. They also need a
+second rule for keeping messages in order, and the simulation would test none of it. Most of the gap to MPI is not in
+the road: 5 workers, with next to nothing to relay, still lost 25 and 49 ms.
+
 ## Wrong guesses
 
 - I expected the coordinator's 120 reads and 120 writes to add up, and a tree to halve the overhead. They do not add up.

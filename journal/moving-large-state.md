@@ -63,8 +63,7 @@ one boundary, so that the road's speed shows:
 | shared memory | 29, 49 | 6, 9 |
 
 That is within the noise, and waves hide what is left of either. Shared memory would add a second road, and files that
-outlive a killed worker. Sockets stay. Small messages were not tried in shared memory: the kernel had 13% of a replayed
-worker's CPU, and the reader would still have to be woken.
+outlive a killed worker. Sockets stay. Small messages in shared memory are in [collectives](collectives.md).
 
 ## Checkpoints give way to a resize
 

@@ -34,3 +34,21 @@ call, as in a program with one rank a worker. The slice stays at 1 ms in three c
 - After a one-way exchange, which may feed a pipeline. This was reasoned, not measured.
 - After a letter of over 16 KiB. At first these waited too, and `heavy.json`'s 175 KB letters then all travelled at the
   end of the phase: its overhead rose from about 21 ms to about 29 ms.
+
+## A second look, for machines of one core
+
+32 or 64 replayed workers of 20 blocks, pinned 16 to a core of a busy host, with sleep for compute. Timers round each
+part of one worker gave this for an iteration, in ms: 2.5 in the first phase, which is 20 cold wake-ups from the job's
+own sleeps; 0.6 reading and 0.6 sending; 0.2 resuming the blocks after two collectives; 0.2 for the rest.
+
+| change | result | kept |
+| --- | --- | --- |
+| Look at the sockets every second | A worker's CPU 3.7 -> 3.0 ms, overhead 7.6 -> 7.1 ms (one run) | No: it slows every handshake |
+| Do not probe a round that began since the last tick | One message a second less for each worker, where iterations take 0.5 s or less. Not timed | Yes |
+| Run workers under `SCHED_BATCH` (0c0b679) | Median overhead 15.6 -> 11.1 ms for `relaxation` on 64 workers, and 5.5 -> 5.2 for `sweep` on 32, switching every 3 s within one run | **No** |
+
+**`SCHED_BATCH` was a trap.** A woken batch process never interrupts the one that woke it, so a relay gets all its answers
+out. But nor does it interrupt anybody else. With one busy process on each core, 5 workers with 50 reductions an
+iteration lost 430 ms an iteration, against 37 ms under the ordinary class. Busy processes of the *idle* class did it too:
+554 ms. That was found by accident, and the first suspect was the polling, which was innocent (430 ms without it).
+Test a change of scheduling beside a busy neighbour.
