@@ -443,7 +443,11 @@ mutant(
     "stalled-kept",
     "Nor one that has stalled",
     "tests/runtime/test_recovery.py::test_a_job_that_gets_nowhere_does_not_keep_its_machines_on",
-    (WATCHDOG, "return self._round_s + self._excused_s > max(OVERDUE_S, 3 * iteration_s - ABANDONED_S)", "return False"),
+    (
+        WATCHDOG,
+        "return self._round_s + self._excused_s > max(OVERDUE_S, 3 * iteration_s - ABANDONED_S)",
+        "return False",
+    ),
 )
 mutant(
     "unled-stalls",
