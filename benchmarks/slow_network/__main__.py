@@ -16,6 +16,8 @@ from benchmarks.slow_network import rig
 from ebbtide.client import Client
 from ebbtide.workload.format import load
 
+NOTICE_S = 5.0  # before a copy, in which workers get memory for it
+
 
 def heavy(sizes: tuple[int, int], iterations: int) -> Trial:
     workload = load(ROOT / "workloads" / "heavy.json")
@@ -67,7 +69,8 @@ def show_saves(outcome: Outcome) -> None:
     beside = {k - 1 for first, at in saves for k in range(first, len(run) + 1) if run[k - 2].ended_at < at}
     cycles = range(saves[0][0] - 1, saves[-1][0] - 1)
     copies = [first - 1 for first, _ in saves]
-    quiet = [run[at].overhead_s for at in cycles if at not in beside and at + 1 not in copies]
+    ahead = {at for at in cycles for copy in copies if 0 < run[copy].ended_at - run[at].ended_at < NOTICE_S}
+    quiet = [run[at].overhead_s for at in cycles if at not in beside | ahead]
     show("overhead, quiet", quiet, f"; mean {fmean(quiet) * 1e3:.1f}")
     uploading = [run[at].overhead_s for at in sorted(beside) if at not in copies]
     show("overhead, uploading", uploading, f"; mean {fmean(uploading) * 1e3:.1f}")

@@ -25,7 +25,7 @@ MANY = np.arange(BLOCKS, dtype=np.int32) // 8
 
 
 def course(owners, target, block_bytes, hosts):
-    roads, maps = waves.Roads(), [owners]
+    roads, maps = waves.Roads(tried=True), [owners]
     while (maps[-1] != target).any():
         assert len(maps) <= BLOCKS
         maps.append(roads.wave(maps[-1], target, np.full(BLOCKS, block_bytes), np.full(BLOCKS, COST_S), hosts)[0])

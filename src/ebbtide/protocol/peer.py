@@ -225,6 +225,7 @@ class Succeed(_Message, frozen=True):
     gauge: bytes
     base: Manifest | None
     save_in_s: float
+    roads: tuple[float, bool]  # how slow moves have been, and whether any was timed
 
 
 PeerMessage = (

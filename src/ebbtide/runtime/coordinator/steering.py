@@ -37,7 +37,7 @@ class Steering:
         self.unacknowledged: dict[int, set[int]] = {}  # by iteration, the workers whose given blocks are not yet
         self._seat = seat
         self._out = out
-        self._roads = Roads()
+        self.roads = Roads()
         self._waves: dict[int, tuple[float, float]] = {}  # by iteration: expected seconds, and the longest so far
         self._prepare_s = PREPARE_S
         self._resized_at = -math.inf
@@ -122,9 +122,7 @@ class Steering:
         assert handoff.target is not None
         if (old.owners != handoff.target).any():
             hosts = self._hosts(handoff)
-            owners, wave_s = self._roads.wave(
-                old.owners, handoff.target, meter.sizes, meter.costs, hosts, handoff.order
-            )
+            owners, wave_s = self.roads.wave(old.owners, handoff.target, meter.sizes, meter.costs, hosts, handoff.order)
             moved = owners != old.owners
             self.unacknowledged[iteration] = set(old.owners[moved].tolist())
             self._waves[iteration] = wave_s, 0.0
@@ -149,7 +147,7 @@ class Steering:
         self.unacknowledged[word.iteration].remove(seat)
         if not self.unacknowledged[word.iteration]:
             del self.unacknowledged[word.iteration]
-            self._roads.learn(*self._waves.pop(word.iteration), float(meter.costs.max()))
+            self.roads.learn(*self._waves.pop(word.iteration), float(meter.costs.max()))
 
     def passed(self, iteration: int, extra_s: float, meter: Meter) -> None:
         """An iteration is done, with this much more overhead than usual."""
@@ -190,7 +188,7 @@ class Steering:
     def _prepare(self, iteration: int, target: NDArray[np.int32], meter: Meter) -> None:
         handoff = self.handoff
         assert handoff
-        target, handoff.order = self._roads.shorten(self.layout.owners, target, self._hosts(handoff), meter)
+        target, handoff.order = self.roads.shorten(self.layout.owners, target, self._hosts(handoff), meter)
         handoff.target, handoff.step, handoff.began = target, Step.PREPARING, iteration
         orders = handoff.orders(self.layout, meter.partners, self.places)
         if not orders:

@@ -1,9 +1,12 @@
 """Passes the charge of a term from one coordinator to the next."""
 
+from dataclasses import astuple
+
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Connect, CoordinatorAction, Note, Send
 from ebbtide.runtime.coordinator.saving import Saving
 from ebbtide.runtime.coordinator.steering import Steering
+from ebbtide.runtime.coordinator.waves import Roads
 
 
 class Succession:
@@ -43,6 +46,7 @@ class Succession:
             gauge=gauge,
             base=self._saving.base,
             save_in_s=self._saving.due_at - now,
+            roads=astuple(steering.roads),
         )
         self._out.append(Note("succeeded", {"by": word.epoch.coordinator, "iteration": word.epoch.first}))
         self._out.append(Send([word.epoch.coordinator], word))
@@ -53,6 +57,7 @@ class Succession:
         steering.settled, steering.plan = word.assignment, word.plan
         steering.gone |= dict.fromkeys([*word.retired, predecessor], "has been let go")
         steering.changes += word.changes
+        steering.roads = Roads(*word.roads)
         self._saving.base, self._saving.due_at = word.base, now + word.save_in_s
         self._out.append(Note("settled", {"assignment": word.assignment, "declined": None}))
         early, self._early = self._early, []

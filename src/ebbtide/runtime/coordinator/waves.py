@@ -18,6 +18,7 @@ from ebbtide.runtime.coordinator.meter import Meter
 
 WAVE_SHARE = 0.5  # of the busiest worker's parallel time, for which a road within a host may be busy
 LINK_SHARE = 0.9  # of the time within which a block from another host must be in
+TRIAL_SHARE = 0.45  # the same, while the link's speed is only a guess
 SHORTEST_WAVE_S = 0.005
 LOCAL_BYTES_PER_S = 1e9  # into or out of one worker, within a host
 HOST_BYTES_PER_S = 4e9  # among all the workers of one host, which share its memory's bandwidth
@@ -29,13 +30,14 @@ class Roads:
     """How fast state travels: a cautious guess at first, then scaled by how long the waves really take."""
 
     slowness: float = 1.0
+    tried: bool = False
 
     def learn(self, expected_s: float, took_s: float, stretch_s: float) -> None:
         """An acknowledgement may wait for a stretch of user code at each end, which is no fault of the road."""
         if expected_s > SHORTEST_WAVE_S:
             took_s = max(took_s - 2 * stretch_s, min(took_s, expected_s))
-            self.slowness *= min(max(took_s / expected_s, 0.7), 1.5)
-            self.slowness = min(max(self.slowness, 0.1), 10.0)
+            self.slowness *= min(max(float(took_s / expected_s), 0.7), 1.5)
+            self.slowness, self.tried = min(max(self.slowness, 0.1), 10.0), True
 
     def shorten(
         self, owners: NDArray[np.int32], target: NDArray[np.int32], hosts: Mapping[int, str], meter: Meter
@@ -88,7 +90,7 @@ class Roads:
                     # A link is slow, so it is used for as long as can be: the block must be in while there is time
                     # to compute it, and then a neighbour that waits for it.
                     done_by_s = max(load.max() - costs[block], min(load.max(), at_end))
-                    clear_by_s = LINK_SHARE * (done_by_s - 2 * stretch_s)
+                    clear_by_s = (LINK_SHARE if self.tried else TRIAL_SHARE) * (done_by_s - 2 * stretch_s)
                 if any(busy[road] and busy[road] + seconds > clear_by_s for road, seconds in trip.items()):
                     continue
                 # A taker that runs out of blocks before the new ones are in starts on them late.
