@@ -1,6 +1,7 @@
 """A live fault campaign: real jobs under load, faults of every kind, then every answer checked and the audit.
 
     python -m benchmarks.faults DIR                           on a replicated cluster of its own, kept in DIR
+    python -m benchmarks.faults DIR --large                   the same with large state, across several addresses
     python -m benchmarks.faults DIR -C CLUSTER --seconds 600  load and checks alone, on a cluster that is up
 
 With -C, the faults are somebody else's to deal and to heal in time, though `--faults` adds those that the simulated
@@ -19,7 +20,8 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.faults_blows import Injector, Storm
-from benchmarks.faults_load import Load
+from benchmarks.faults_large import StormOnParcels, draw_large_order, moments_struck, up_on_several_addresses
+from benchmarks.faults_load import Load, draw_order
 from ebbtide.audit import Verdict, audit
 from ebbtide.client import Client
 from ebbtide.client.access import read_access
@@ -28,10 +30,13 @@ from ebbtide.control.settings import Tuning
 from ebbtide.history import History
 
 GAP_S = 0.3
+MAX_ROLLBACKS = 50  # by chance alone, this many faults would strike some job ten times in a row
 QUIET_S = 240.0  # with no fault landing for this long, the cluster has stopped giving anything to aim at
 
 
-def start(directory: Path, seed: int, replicated: bool = True) -> Cluster:
+def start(
+    directory: Path, seed: int, replicated: bool = True, *, large: bool = False, max_rollbacks: int = MAX_ROLLBACKS
+) -> Cluster:
     """At five times real speed a checkpoint is taken every 2 s. Failures are detected in real time all the same."""
     config = ClusterConfig(
         directory=str(directory / "cluster"),
@@ -39,9 +44,9 @@ def start(directory: Path, seed: int, replicated: bool = True) -> Cluster:
         replicated=replicated,
         speed=5.0,
         cloud=CloudConfig(slots_per_machine=4, quota=32, boot_s=(1.0, 10.0), seed=seed),
-        tuning=Tuning(max_rollbacks=50),  # by chance alone, this many faults would strike some job ten times in a row
+        tuning=Tuning(max_rollbacks=max_rollbacks),
     )
-    return up(config)
+    return up_on_several_addresses(config) if large else up(config)
 
 
 def campaign(
@@ -53,12 +58,14 @@ def campaign(
     iterations: int = 200,
     blackout_every: int = 200,
     gap_s: float = GAP_S,
+    large: bool = False,
     say: Callable[[str], None] = print,
 ) -> list[str]:
     """Returns whatever the clients found wrong."""
     with contextlib.closing(History("injector", cluster.history, seed=seed)) as history, cluster.client() as client:
-        injector, load = Injector(cluster, history), Load(client, history, seed, jobs, iterations)
-        storm = Storm(injector, seed, faults, local=True, blackout_every=blackout_every, gap_s=gap_s)
+        orders, weather = (draw_large_order, StormOnParcels) if large else (draw_order, Storm)
+        injector, load = Injector(cluster, history), Load(client, history, seed, jobs, iterations, orders)
+        storm = weather(injector, seed, faults, local=True, blackout_every=blackout_every, gap_s=gap_s)
         return _weather(load, storm, injector, float("inf"), say)
 
 
@@ -127,19 +134,24 @@ def main() -> None:
     parser.add_argument("--faults", type=int, help="how many to deal [1000; with -C, 0]")
     parser.add_argument("--jobs", type=int, default=10, help="at a time, of 2 to 8 workers each [10]")
     parser.add_argument("--gap", type=float, default=GAP_S, help="mean seconds between a lane's blows to seats [0.3]")
+    parser.add_argument("--large", action="store_true", help="jobs of 25 to 70 MB, on hosts with their own addresses")
+    parser.add_argument("--max-rollbacks", type=int, default=MAX_ROLLBACKS, help="in a row, and a job fails [50]")
     parser.add_argument("-C", "--cluster", type=Path, help="its directory; without --faults, its client.json will do")
     parser.add_argument("--seconds", type=float, default=300.0, help="with -C, for how long to submit and scale [300]")
     given = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)
     directory = given.directory.absolute()
-    if given.cluster:
+    if given.cluster and (given.large or given.max_rollbacks != MAX_ROLLBACKS):
+        parser.error("--large and --max-rollbacks set up the campaign's own cluster, so they do not go with -C")
+    elif given.cluster:
         faults = given.faults or 0
         troubles = load_alone(given.cluster, directory / "history", given.seed, faults, given.jobs, given.seconds)
     elif directory.exists() and any(directory.iterdir()):
         parser.error(f"{directory} is not empty")
     else:
-        with start(directory, given.seed) as cluster:
-            troubles = campaign(cluster, given.seed, given.faults or 1000, jobs=given.jobs, gap_s=given.gap)
+        faults = given.faults or 1000
+        with start(directory, given.seed, large=given.large, max_rollbacks=given.max_rollbacks) as cluster:
+            troubles = campaign(cluster, given.seed, faults, jobs=given.jobs, gap_s=given.gap, large=given.large)
         verdict = audit(cluster.history)
         (directory / "verdict.json").write_bytes(msgspec.json.encode(verdict))
         for what, (struck, inside) in sorted(verdict.faults.by_kind.items()):
@@ -152,6 +164,9 @@ def main() -> None:
             f"{sum(check.facts for check in verdict.checks):,} facts; the longest leak was {verdict.longest_leak_s} s"
         )
         troubles += verdict.complaints + crashes(cluster) + shortfalls(verdict)
+        for moment, struck in moments_struck(cluster.history).items() if given.large else ():
+            print(f"{struck:5} struck while {moment}")
+            troubles += [f"no fault struck while {moment}"] * (not struck)
     print("\n".join(troubles) or "Nothing was wrong.")
     sys.exit(bool(troubles))
 

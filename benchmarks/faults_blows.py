@@ -82,6 +82,16 @@ class Injector:
             self.record(what, at, seat.machine, job if aimed else None, jobs=[job], for_s=for_s, seat=seat.seat)
         return landed
 
+    def at_once(self, what: str, job: str, seat: SeatView, for_s: float) -> bool:
+        """Kills or pauses a worker on this host, with no detour through the cloud."""
+        if what == "pause_worker":
+            return self.seat(what, job, seat, for_s, aimed=True)
+        at, process = time.time(), identify(seat.pid)
+        if landed := process is not None and self._owns(process):
+            process.send(signal.SIGKILL)
+            self.record(what, at, seat.machine, job, jobs=[job], for_s=0.0, seat=seat.seat)
+        return landed
+
     def service(self, what: str, service: Service, for_s: float, aim: str | None = None) -> None:
         """`what` begins with kill or pause; or, for a store member, empty or old, which is the disk it returns with."""
         how, at = what.partition("_")[0], time.time()
@@ -180,6 +190,7 @@ class Storm:
         lanes = [self._on_seats, self._on_seats, self._on_cloud]
         if local:
             lanes += [self._on_controllers, self._on_everything] + [self._on_stores] * self._cluster.config.replicated
+        lanes += self._further_lanes()
         self._threads = ThreadPoolExecutor(len(lanes))
         self._lanes = [
             self._threads.submit(self._repeat, lane, random.Random(f"{seed}/faults/{number}"))
@@ -194,6 +205,9 @@ class Storm:
         self._threads.shutdown()
         for lane in self._lanes:
             lane.result()
+
+    def _further_lanes(self) -> list[Callable[[random.Random], None]]:
+        return []
 
     def _repeat(self, lane: Callable[[random.Random], None], draw: random.Random) -> None:
         try:

@@ -42,6 +42,9 @@ class Order:
         return ebbtide.run(self.kind(**self.params, block_s=0))
 
 
+Draw = Callable[[random.Random, int], Order]
+
+
 def churn(iterations: int, workers: int = 4, words: int = 64, seed: int = 0, policy: str = "fixed") -> Order:
     params = {"blocks": BLOCKS, "iterations": iterations, "words": words, "seed": seed}
     return Order(faults_jobs.Churn, params, workers, policy, secrets.token_hex(8))
@@ -81,7 +84,10 @@ def differences(client: Client, job: str, expected) -> list[str]:
 class Load:
     """`lanes` jobs at a time, from entering to `finish`. Whatever was wrong is then in `troubles`."""
 
-    def __init__(self, client: Client, history: History, seed: int, lanes: int, iterations: int = 200) -> None:
+    def __init__(
+        self, client: Client, history: History, seed: int, lanes: int, iterations: int = 200, orders: Draw = draw_order
+    ) -> None:
+        self._orders = orders
         self.troubles: list[str] = []
         self.completed: dict[str, tuple[Order, object]] = {}
         self._client, self._history, self._seed, self._iterations = client, history, seed, iterations
@@ -115,7 +121,7 @@ class Load:
         count = 0
         while not self._closing.is_set():
             draw = random.Random(f"{self._seed}/job/{number}/{(count := count + 1)}")
-            order = draw_order(draw, self._iterations)
+            order = self._orders(draw, self._iterations)
             with self._reporting(f"the job with the key {order.key}"):
                 self._run(order, draw)
 

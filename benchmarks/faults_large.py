@@ -1,0 +1,155 @@
+"""What the campaign needs to reach the code for large state: jobs, hosts with addresses, aim, and proof."""
+
+import contextlib
+import functools
+import random
+import secrets
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import msgspec
+from msgspec import structs
+
+from benchmarks.faults_blows import Storm
+from benchmarks.faults_jobs import Slabs
+from benchmarks.faults_load import BLOCKS, SIZES, Order
+from ebbtide.cluster import Cluster, ClusterConfig, configure, up
+from ebbtide.cluster.config import StoresConfig
+from ebbtide.cluster.services import MANIFEST, SETTINGS
+
+# Linux dials all of loopback from 127.0.0.1. So a link to any other of these looks as if it left the host: it uses TLS,
+# its waves are planned for a network, and uploads over it are paced.
+MACHINE_HOSTS = ["127.0.0.1", "127.0.0.5", "127.0.0.6"]
+STORE_HOSTS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
+MOMENTS = ("preparing", "sending within a host", "sending between hosts", "in a later wave", "uploading", "restoring")
+
+Event = dict
+Span = tuple[str, float, float]
+
+
+def draw_large_order(draw: random.Random, iterations: int) -> Order:
+    """Blocks of 1.2 or 3.2 MB. With the larger, a worker may hold enough for a checkpoint to give way to a resize."""
+    params = {
+        "blocks": BLOCKS,
+        "iterations": draw.randint(iterations // 2, iterations),
+        "pages": draw.choice([300, 300, 780]),
+        "edge_pages": draw.choice([1, 16, 256]),
+        "swells": draw.random() < 0.3,
+        "seed": draw.getrandbits(32),
+    }
+    policy = draw.choice(["adaptive", "balanced", "fixed"])
+    return Order(Slabs, params, draw.choice(SIZES), policy, secrets.token_hex(8))
+
+
+def up_on_several_addresses(config: ClusterConfig) -> Cluster:
+    """The lent hosts are services like the rest, so they too die in a blackout and are started again."""
+    cloud = structs.replace(config.cloud, local_machines=False, machines_per_host=config.cloud.quota)
+    config = structs.replace(config, cloud=cloud, stores=StoresConfig(hosts=STORE_HOSTS))
+    pattern = configure(config).service("cloud-host")
+    settings = msgspec.json.decode((pattern.folder / SETTINGS).read_bytes())
+    for number, address in enumerate(MACHINE_HOSTS):
+        folder = pattern.folder.with_name(name := f"cloud-host-{number}")
+        folder.mkdir()
+        own = {"name": name, "address": address, "directory": str(folder / "data"), "history": config.history}
+        (folder / SETTINGS).write_bytes(msgspec.json.encode(settings | own))
+        (folder / MANIFEST).write_bytes(msgspec.json.encode(structs.replace(pattern.manifest, name=name, host=address)))
+    return up(config)
+
+
+class StormOnParcels(Storm):
+    """A block travels for some milliseconds, which blows aimed through the API miss. So one more lane lies in wait."""
+
+    def _further_lanes(self) -> list[Callable[[random.Random], None]]:
+        return [self._on_parcels]
+
+    def _on_parcels(self, draw: random.Random) -> None:
+        what, for_s = draw.choice(["kill_worker", "pause_worker"]), draw.choice([0.3, 2.0, 6.0])
+        if not (handoff := self._handoff(draw, 2.0)):
+            return
+        seats = {seat.seat: seat for seat in handoff.parties if seat.role == "worker" and seat.pid}
+        if gift := self._next_gift(handoff.job, set(seats), passing=draw.choice([0, 0, 2, 5])):
+            victim = seats.get(draw.choice(gift))
+            if victim and self._injector.at_once(what, handoff.job, victim, for_s):
+                self._over.wait(draw.uniform(0.0, 4 * self._gap_s))
+
+    def _next_gift(self, job: str, seats: set[int], passing: int) -> tuple[int, int] | None:
+        """A giver and a taker, the moment that the giver says so. Letting some pass reaches the later waves."""
+        with contextlib.ExitStack() as stack:
+            tails = {}
+            for path in self._cluster.history.glob("worker-*.jsonl"):
+                with contextlib.suppress(msgspec.DecodeError):  # it has only just been made
+                    if (head := _head(path))["job"] == job and head["seat"] in seats:
+                        tails[head["seat"]] = stack.enter_context(path.open("rb"))
+                        tails[head["seat"]].seek(0, 2)
+            deadline = time.monotonic() + 1.5
+            while time.monotonic() < deadline:
+                for seat, tail in tails.items():
+                    for line in tail.readlines():
+                        if line.startswith(b'{"e":"gave"') and line.endswith(b"\n") and (passing := passing - 1) < 0:
+                            return seat, msgspec.json.decode(line)["to"][-1]
+                time.sleep(0.001)
+        return None
+
+
+def moments_struck(history: Path) -> dict[str, int]:
+    """How many faults fell on a job, or on the checkpoint store, in each of `MOMENTS`, by the seats' own lines."""
+    hosts = {line["machine"]: line["host"] for file in _read(history, "cloud") for line in file if line["e"] == "up"}
+    terms: defaultdict[tuple[str, int], list[list[Event]]] = defaultdict(list)
+    for file in [*_read(history, "worker"), *_read(history, "coordinator")]:
+        terms[file[0]["job"], file[0]["term"]].append(file)
+    spans = [(job, *span) for (job, _), files in terms.items() for span in _spans(files, hosts)]
+    struck: Counter[str] = Counter()
+    for fault in (line for file in _read(history, "injector") for line in file if line["e"] == "fault"):
+        on_all = fault["what"].endswith(("garage", "cluster"))
+        hit = [span for span in spans if on_all or span[0] in fault.get("jobs", ())]
+        struck.update({moment for _, moment, began, ended in hit if began <= fault["at"] <= ended})
+    return {moment: struck[moment] for moment in MOMENTS}
+
+
+def _spans(files: list[list[Event]], hosts: dict[str, str]) -> Iterator[Span]:
+    """Of one term. What was cut short is taken to end with the term's last line, which can only count too few."""
+    host_of = {file[0]["seat"]: hosts.get(file[0]["machine"]) for file in files}
+    lines = sorted(((file[0]["seat"], line) for file in files for line in file), key=lambda pair: pair[1]["t"])
+    under_way: dict[object, tuple[str, float]] = {}
+    waves = 0
+    for seat, line in lines:
+        ends: list[object] = []
+        begins: dict[object, str] = {}
+        match line["e"]:
+            case "prepare":
+                ends, begins, waves = ["handoff"], {"handoff": "preparing"}, 0
+            case "epoch":
+                waves += 1
+                ends, begins = ["handoff"], {"handoff": "in a later wave"} if waves > 1 else {}
+            case "change" | "declined" | "succeeded":
+                ends, waves = ["handoff"], 0
+            case "gave":
+                for block, taker in zip(line["blocks"], line["to"], strict=True):
+                    where = "within a host" if host_of.get(taker) == host_of[seat] else "between hosts"
+                    begins["block", block] = f"sending {where}"
+            case "took":
+                ends = [("block", line["block"])]
+            case "copied":
+                begins = {("part", seat): "uploading"}
+            case "part":
+                ends = [("part", line["seat"])]
+            case "restoring":
+                begins = {("restore", seat): "restoring"}
+            case "computed":
+                ends = [("restore", seat)]
+        yield from ((*under_way.pop(key), line["t"]) for key in ends if key in under_way)
+        under_way |= {key: (moment, line["t"]) for key, moment in begins.items()}
+    yield from ((*span, lines[-1][1]["t"]) for span in under_way.values())
+
+
+@functools.cache
+def _head(path: Path) -> Event:
+    with path.open("rb") as file:
+        return msgspec.json.decode(file.readline())
+
+
+def _read(history: Path, role: str) -> list[list[Event]]:
+    texts = (path.read_bytes().rpartition(b"\n")[0] for path in history.glob(f"{role}-*.jsonl"))
+    return [msgspec.json.Decoder().decode_lines(text) for text in texts if text]
