@@ -9,6 +9,7 @@ import pytest
 
 from ebbtide.store.blobs import Blobs, MissingBlobError, open_blobs
 from ebbtide.store.directory import found
+from ebbtide.store.s3 import S3Blobs
 from tests.conftest import eventually
 
 
@@ -24,14 +25,20 @@ def top() -> str:
     return f"jobs/{uuid.uuid4().hex}/"
 
 
-def assert_left_after_deleting(blobs, top, left):
+def assert_left_after_deleting(blobs, top, left, deleted):
     """A replica that has yet to hear of a deletion may list the key, but never serves it, and soon stops."""
-    listed = blobs.keys(top)
-    assert [key for key in listed if key in left] == left
-    for key in set(listed) - set(left):
+    may_linger = set(deleted) if isinstance(blobs, S3Blobs) else set()  # a folder has no replicas
+
+    def settled():
+        listed = blobs.keys(top)
+        assert [key for key in listed if key not in may_linger] == left
+        return listed == left
+
+    settled()
+    for key in deleted:
         with pytest.raises(MissingBlobError):
             blobs.get(key)
-    eventually(lambda: blobs.keys(top) == left, 10)
+    eventually(settled, 10)
 
 
 def test_parts_are_stored_end_to_end(blobs, top):
@@ -72,9 +79,7 @@ def test_listing_and_deleting(blobs, top):
     blobs.delete([f"{top}a/never", f"{top}a/1", f"{top}a/deep/2"])
     blobs.delete([f"{top}a/1"])
     blobs.delete([])
-    assert_left_after_deleting(blobs, top, [f"{top}ab/3"])
-    with pytest.raises(MissingBlobError):
-        blobs.get(f"{top}a/1")
+    assert_left_after_deleting(blobs, top, [f"{top}ab/3"], [f"{top}a/1", f"{top}a/deep/2"])
 
 
 @pytest.mark.parametrize(
@@ -103,4 +108,4 @@ def test_threads_write_and_delete_in_one_folder(blobs, top):
 
     with ThreadPoolExecutor(6) as threads:
         list(threads.map(churn, range(6)))
-    assert_left_after_deleting(blobs, top, [])
+    assert_left_after_deleting(blobs, top, [], [f"{top}shared/{n}-{turn}" for n in range(6) for turn in range(10)])
