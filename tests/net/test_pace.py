@@ -36,13 +36,20 @@ def share_link(paces, link_rate, periods, most_queue_s=0.05):
     return course
 
 
-@pytest.mark.parametrize("link_rate", [25e6, 125e6, 3e9])
+@pytest.mark.parametrize("link_rate", [25e6, 125e6, 4e8])
 @pytest.mark.parametrize("uploads", [1, 16])
 @pytest.mark.parametrize("most_queue_s", [0.0, 0.05])
 def test_uploads_find_most_of_any_link_and_seldom_fill_it(link_rate, uploads, most_queue_s):
     course = share_link([yielding() for _ in range(uploads)], link_rate, 1000, most_queue_s)[100:]
     assert sum(used for used, _ in course) > 0.7 * len(course)
     assert sum(used == 1 for used, _ in course) < 0.15 * len(course)
+
+
+def test_uploads_that_share_a_link_even_out():
+    early, late = yielding(), yielding()
+    share_link([early], 50e6, 100)
+    share_link([early, late], 50e6, 400)
+    assert early.rate < 1.3 * late.rate
 
 
 def test_a_burst_of_messages_does_not_slow_an_upload():

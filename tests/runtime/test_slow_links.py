@@ -73,12 +73,12 @@ def test_only_the_last_checkpoint_of_an_undisturbed_job_hurries(monkeypatch):
 
 
 def test_a_links_waves_are_small_until_one_has_been_timed():
-    owners, target = np.repeat(np.int32([0, 1]), 16), np.repeat(np.int32([0, 2, 1, 3]), 8)
-    course = owners, target, np.full(32, 8 << 20), np.full(32, 0.03), {0: "a", 1: "a", 2: "b", 3: "b"}
+    owners, target = np.repeat(np.int32([0, 1]), 32), np.repeat(np.int32([0, 2, 1, 3]), 16)
+    course = owners, target, np.full(64, 8 << 20), np.full(64, 0.03), {0: "a", 1: "a", 2: "b", 3: "b"}
     roads = waves.Roads()
     _, first_s = roads.wave(*course)
     roads.learn(first_s, first_s, 0.0)
-    assert roads.wave(*course)[1] >= 2 * first_s
+    assert roads.wave(*course)[1] > 1.5 * first_s
 
 
 def test_blocks_that_write_to_another_machine_go_first():

@@ -5,6 +5,7 @@ the link's rate, which nobody has told us: it speeds up until its own round trip
 Every upload does so on its own, which also spares the other jobs on a machine.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Literal
@@ -20,6 +21,7 @@ FALL = 0.65
 # The rate grows the faster, the longer it has met no queue: it lingers under a known limit, and soon finds a new one.
 RISE = 0.0006
 MOST_RISE = 0.15
+USUAL_RATE = 5e6  # slower uploads rise by a larger share and faster ones by a smaller, so that they even out
 KEPT_CALM = 0.25  # after a fall, so that one hiccup does not make a straggler of an upload
 
 
@@ -62,4 +64,4 @@ class Pace:
             return
         self._calm = min(self._calm + 1, MOST_RISE / RISE)
         if 2 * reached > self._rate:  # a limit that does not bind proves nothing
-            self._rate += RISE * self._calm * max(self._rate, FIRST_RATE)
+            self._rate += RISE * self._calm * math.sqrt(self._rate * USUAL_RATE)
