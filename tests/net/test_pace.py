@@ -66,11 +66,13 @@ def test_an_upload_soon_recovers_from_one_hiccup():
     assert one.rate > pace.FIRST_RATE
 
 
-def test_an_upload_goes_on_however_long_others_fill_the_link():
+@pytest.mark.parametrize("size", [1 << 20, 1 << 27])
+def test_an_upload_is_allowed_to_end_in_a_minute_however_long_others_fill_the_link(size):
     one = yielding()
+    one.begin(size)
     for _ in range(200):
         one.learn([Reading(1000, 0, PERIOD_S, 0.5, 1448)])
-        assert one.rate >= pace.LEAST_RATE
+        assert one.rate >= max(pace.LEAST_RATE, size / 60)
 
 
 def test_a_slow_store_does_not_let_the_rate_run_away():

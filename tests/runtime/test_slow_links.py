@@ -39,24 +39,32 @@ def urges(actions):
 
 def test_an_upload_is_told_each_change_of_urgency_once():
     saving = Saving(1, 1.0)
-    assert not saving.urge(0, False, False, LARGE)
+    assert not saving.urge(0, False, False, False, LARGE)
     saving.order(5, [1, 2])
-    assert not saving.urge(0, False, False, 1 << 20)
-    assert urges(saving.urge(0, False, False, LARGE)) == [([1, 2], "yield")]
-    assert not saving.urge(1, False, False, LARGE)
+    assert not saving.urge(0, False, False, False, 1 << 20)
+    assert urges(saving.urge(0, False, False, False, LARGE)) == [([1, 2], "yield")]
+    assert not saving.urge(1, False, False, False, LARGE)
     saving.add(1, peer.Part(5, [], [], 0.0))
-    assert urges(saving.urge(2, False, True, LARGE)) == [([2], "crawl")]
-    assert urges(saving.urge(3, True, True, LARGE)) == [([2], "hurry")]
+    assert urges(saving.urge(2, False, True, False, LARGE)) == [([2], "crawl")]
+    assert urges(saving.urge(3, True, True, False, LARGE)) == [([2], "hurry")]
 
 
 def test_time_spent_crawling_does_not_put_off_the_next_checkpoint():
     saving = Saving(1, 1.0)
     saving.order(5, [1])
     saving.reach(100, b"")
-    saving.urge(105, False, True, LARGE)
-    saving.urge(165, False, False, LARGE)
+    saving.urge(105, False, True, False, LARGE)
+    saving.urge(165, False, False, False, LARGE)
     saving.committed(170, None, None)
     assert saving.due_at == pytest.approx(130)
+
+
+def test_an_upload_that_holds_a_leaver_does_not_crawl_through_a_long_move():
+    saving = Saving(1, 1.0)
+    saving.order(5, [1])
+    saving.reach(100, b"")
+    told = {now: urges(saving.urge(now, False, True, True, LARGE)) for now in range(100, 200)}
+    assert {now: word for now, word in told.items() if word} == {100: [([1], "crawl")], 131: [([1], "yield")]}
 
 
 def test_only_the_last_checkpoint_of_an_undisturbed_job_hurries(monkeypatch):

@@ -15,6 +15,7 @@ Urgency = Literal["crawl", "yield", "hurry"]
 # Bytes a second, for each connection. The least still carries a request to the store well within its time limit.
 FIRST_RATE = 2e6
 LEAST_RATE = 5e5
+LONGEST_YIELD_S = 60.0  # somebody else may keep the link full for ever, and a machine's notice is two minutes
 QUEUE_S = 0.002  # in every reading of a period: a shorter queue is the job's own burst
 RESENT_SHARE = 0.02  # a link that drops without queueing shows only in this
 FALL = 0.65
@@ -39,7 +40,7 @@ class Reading:
 class Pace:
     def __init__(self) -> None:
         self.urgency: Urgency = "hurry"
-        self._rate = FIRST_RATE
+        self._rate, self._least_rate = FIRST_RATE, LEAST_RATE
         self._calm = MOST_RISE / RISE  # counts periods without a queue
         self._just_fell = False
 
@@ -47,6 +48,11 @@ class Pace:
     def rate(self) -> float | None:
         """None for no limit."""
         return {"crawl": LEAST_RATE, "yield": self._rate, "hurry": None}[self.urgency]
+
+    def begin(self, connection_bytes: float) -> None:
+        """An upload starts, with about this much for each connection."""
+        self._least_rate = max(connection_bytes / LONGEST_YIELD_S, LEAST_RATE)
+        self._rate = max(self._rate, self._least_rate)
 
     def learn(self, readings: Sequence[Reading]) -> None:
         """Takes one period of about a fifth of a second."""
@@ -60,7 +66,8 @@ class Pace:
         lossy = sum(one.resent_bytes for one in readings) > RESENT_SHARE * acked
         self._just_fell = (queued or lossy) and not self._just_fell  # the period after a fall shows the old queue
         if self._just_fell:
-            self._rate, self._calm = max(FALL * min(self._rate, reached), LEAST_RATE), KEPT_CALM * self._calm
+            self._rate = max(FALL * min(self._rate, reached), self._least_rate)
+            self._calm *= KEPT_CALM
             return
         self._calm = min(self._calm + 1, MOST_RISE / RISE)
         if 2 * reached > self._rate:  # a limit that does not bind proves nothing

@@ -12,7 +12,7 @@ from ebbtide.net import cable
 from ebbtide.net.pace import Pace
 from ebbtide.net.throttle import throttled
 from ebbtide.runtime.seat import Seat
-from ebbtide.store.blobs import BlobsError, S3Spec, open_blobs
+from ebbtide.store.blobs import UPLOADS_AT_ONCE, BlobsError, S3Spec, open_blobs
 from ebbtide.store.checkpoint import DamagedError, Shelf
 
 RETRY_S = 0.2, 5.0
@@ -31,9 +31,10 @@ class Errands:
     def start(self, errand: Callable[[Shelf], None]) -> None:
         threading.Thread(target=self._run, args=(errand,), name="store", daemon=True).start()
 
-    def upload(self, errand: Callable[[Shelf], None]) -> None:
+    def upload(self, errand: Callable[[Shelf], None], size: int) -> None:
         """As `start`, but at `pace` if the store is across a network."""
         spec = self._seat.ticket.blobs
+        self.pace.begin(size / UPLOADS_AT_ONCE)
 
         def paced(shelf: Shelf) -> None:
             with throttled(spec.ports, self.pace) if isinstance(spec, S3Spec) else contextlib.nullcontext():

@@ -8,6 +8,8 @@ from msgspec import Struct
 
 Buffer = bytes | bytearray | memoryview
 
+UPLOADS_AT_ONCE = 2  # requests, for one large object to S3
+
 
 class BlobsError(Exception):
     """The store is full, unreachable or slow. Trying again is safe."""

@@ -14,7 +14,7 @@ from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
 from ebbtide.net.sockets import is_loopback
-from ebbtide.store.blobs import BlobsError, Buffer, MissingBlobError, S3Spec
+from ebbtide.store.blobs import UPLOADS_AT_ONCE, BlobsError, Buffer, MissingBlobError, S3Spec
 from ebbtide.store.keys import check_key, check_prefix, check_range
 
 if TYPE_CHECKING:
@@ -22,7 +22,6 @@ if TYPE_CHECKING:
 
 # Objects move in requests of this size, so that one timeout suits every object and little memory is in flight.
 REQUEST_BYTES = 8 << 20
-UPLOADS_AT_ONCE = 2
 DOWNLOADS_AT_ONCE = 4
 CONNECT_S = 3.0
 

@@ -373,7 +373,7 @@ class Coordinator(Standing):
             elif self.phase == "finishing" and self.saving.idle and not self._result_ordered:
                 self._order_result(now)
             awaited = self.phase == "finishing" or bool(self._directive and self._directive.save_now)
-            self._out += self.saving.urge(now, awaited, steering.needs_roads, self._meter.sizes.sum())
+            self._out += self.saving.urge(now, awaited, steering.needs_roads, steering.lets_go, self._meter.sizes.sum())
             holding = self._needed() | (steering.wanted_seats() - steering.gone.keys())
             if self.phase == "finishing":
                 holding |= self._reporter.holding

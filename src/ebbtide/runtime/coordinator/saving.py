@@ -13,6 +13,7 @@ from ebbtide.store.checkpoint import Draft, Extent, Manifest, Piece
 COPY_SHARE = 0.005  # of the job's time, that copying may take
 STORE_SHARE = 1 / 3  # of the time, for which a job may keep the store busy
 NOTICE_SHARE = 0.4  # of the interval, that workers have to get memory for their copies
+LEAVERS_CRAWL_S = 30.0  # a leaver waits for its upload, and its machine may have had notice
 INLINE_BYTES = 16 << 20  # the most that passes through the coordinator
 
 
@@ -87,15 +88,17 @@ class Saving:
         self._save = _Save(iteration, final, set(members))
         return SaveOrder(self.base is None, INLINE_BYTES // len(members))
 
-    def urge(self, now: float, awaited: bool, moving: bool, job_bytes: float) -> list[Send]:
+    def urge(self, now: float, awaited: bool, moving: bool, leaving: bool, job_bytes: float) -> list[Send]:
         """A large upload yields to the job's messages, and all but stops for its moves, unless the job waits for it."""
-        save, urgency = self._save, _urgency(awaited, moving)
-        if save is None or save.urgency == urgency or job_bytes <= INLINE_BYTES:
+        save = self._save
+        if save is None or job_bytes <= INLINE_BYTES:
             return []
         if save.urgency == "crawl" and save.began:
             save.crawled_s += now - max(save.urged_at, save.began)
-        save.urgency, save.urged_at = urgency, now
-        return [Send(sorted(save.owing), Urge(urgency))]
+        crawls = moving and not (leaving and save.crawled_s > LEAVERS_CRAWL_S)
+        urgency: Urgency = "hurry" if awaited else "crawl" if crawls else "yield"
+        told, save.urgency, save.urged_at = save.urgency, urgency, now
+        return [] if told == urgency else [Send(sorted(save.owing), Urge(urgency))]
 
     def awaits(self, iteration: int) -> bool:
         return self._save is not None and self._save.iteration == iteration
@@ -137,7 +140,3 @@ class Saving:
             return False
         self._save = self.offer = None
         return True
-
-
-def _urgency(awaited: bool, moving: bool) -> Urgency:
-    return "hurry" if awaited else "crawl" if moving else "yield"

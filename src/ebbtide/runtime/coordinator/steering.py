@@ -55,6 +55,11 @@ class Steering:
         """A wave that takes a while is named, or under way."""
         return any(expected_s > SHORTEST_WAVE_S for expected_s, _ in self._waves.values())
 
+    @property
+    def lets_go(self) -> bool:
+        """The handoff is to release a worker or this coordinator."""
+        return self.handoff is not None and not {*self.layout.members, self._seat} <= self.handoff.seats
+
     def committed_seats(self) -> set[int]:
         """Those that the handoff cannot do without."""
         switching = self.handoff.seats if self.handoff and self.handoff.step is Step.SWITCHING else set()

@@ -128,7 +128,7 @@ class WorkerShell(Shell):
             extents = shelf.store(action.iteration, self._seat.order.term, action.pieces)
             self._errands.answer(self._on_stored, action.iteration, extents)
 
-        self._errands.upload(store)
+        self._errands.upload(store, sum(piece.data.nbytes for piece in action.pieces))
 
     def _fetch(self, extents: list[Extent]) -> None:
         unread = {(extent.kind, extent.block): extent for extent in extents}
