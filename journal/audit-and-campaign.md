@@ -122,6 +122,46 @@ before a save that a client had been told of.
 In the two full runs, some job went 10 and 12 terms in a row without a save. So they say nothing of whether the default
 `max_rollbacks` of 10 would have let every job finish.
 
+## Large state
+
+Larger blocks alone do not reach the code for large state. On one address every link counts as local, so nothing uses TLS,
+no wave is planned for a network and no upload is paced. Namespaces would cure that, but need privileges. Linux dials all of
+loopback from 127.0.0.1, so a host lent at 127.0.0.5 already looks remote, and `--large` lends three.
+
+The first run showed that the aim was too coarse as well. Of 121 faults 77 fell in a handoff, and none while a block was on
+its way, which takes milliseconds; by the new rule that run failed. A lane that watches the workers' histories for `gave`,
+and signals the giver or the taker itself, brought that to 31 within a host and 31 between hosts, of 401.
+
+The histories show moments, and not code. So that second run (`--seed 98442`, at da33823) used a copy of the source with
+counters in it:
+
+| path | times taken | cut short |
+| --- | --- | --- |
+| a parcel read under TLS | 5,027 | 22 |
+| a parcel read in the clear | 2,587 | 6 |
+| an upload by a worker to another address | 624 | 184 |
+| a connection held to "yield", and to "crawl" | 1,175 and 651 | |
+| large buffers that had been reserved, and that had not | 4,830 and 1,122 | |
+| a move split into waves | 451 | |
+| a map rearranged into one region a host | 38 | |
+
+Four more trials were each made once, with scripts that were not kept. None found a fault.
+
+| trial | why | outcome |
+| --- | --- | --- |
+| The campaign, on a copy of c9c25b4 whose controller gives way at every slice, often for 2 ms, and slows its beats from 20 peers | With 20 machines its work seldom needs a second slice. | 600 faults and 37 jobs; nothing wrong |
+| Large state under 74 drains and long notices, and no other fault, at 98f89f8 | Among kills, a needless rollback cannot be seen. | 23 jobs, 76 moves of a coordinator, no rollback |
+| 20,000 random resizes through the planning of regions and waves | An error there would recur in every term. | Each ended, and left every worker a block. Timings of exactly zero for all blocks do divide by zero, but no clock gives those. |
+| A cluster of 4b9d58f with 12 completed, suspended and running jobs, killed and started on later code | Stored formats must stay readable. | See below. |
+
+The one fault came from reading. An upload yielded to any queue, down to 0.5 MB/s a connection, and a leaver waits for its
+upload. Behind a link that somebody else kept full, 256 MiB would have taken 268 s, which outlasts a preemption notice.
+Since 98f89f8 yielding alone cannot stretch an upload beyond a minute.
+
+The allowance for a listing that lags a deletion (3a1eb43) was sound for Garage, and only the two sweeps read listings: each deletes
+what it finds, under keys that are never used again. But the test gave the folder store the same allowance, and would have
+passed a key that was never written. Since 23e2480 it does neither.
+
 ## Not covered
 
 The campaign runs on one host. It cannot cut a controller off from some parties and not from others; pausing two etcd
