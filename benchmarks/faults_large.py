@@ -109,7 +109,7 @@ def moments_struck(history: Path) -> dict[str, int]:
 
 
 def _spans(files: list[list[Event]], hosts: dict[str, str]) -> Iterator[Span]:
-    """Of one term. What was cut short is taken to end with the term's last line, which can only count too few."""
+    """Of one term. What was cut short is taken to end with the term's last line."""
     host_of = {file[0]["seat"]: hosts.get(file[0]["machine"]) for file in files}
     lines = sorted(((file[0]["seat"], line) for file in files for line in file), key=lambda pair: pair[1]["t"])
     under_way: dict[object, tuple[str, float]] = {}
