@@ -69,7 +69,7 @@ def test_a_crowd_of_callers_excuses_only_those_who_have_to_dial() -> None:
     frozen, redialling = Ear(), Ear()
     assert frozen.run(5, frozen.hearing.crowded).machines == ["victim"]
     redialling.hearing.hung_up("victim")
-    assert redialling.run(30, redialling.hearing.crowded) == redialling.run(4.75) == Silence()
+    assert redialling.run(30, redialling.hearing.crowded) == redialling.run(14.75) == Silence()
     assert redialling.run(0.25) == Silence(machines=["victim"], jobs=["job"])
 
 
@@ -148,7 +148,7 @@ def test_no_job_is_shown_as_recorded_between_the_slices_of_the_step_that_writes_
     assert world.core.is_recorded(world.now, jobs[0])
 
 
-def test_a_link_that_floods_has_only_so_much_queued_and_is_heard_again_afterwards(world: World) -> None:
+def test_a_link_has_only_so_much_queued_and_after_a_long_wait_only_its_newest_is_read(world: World) -> None:
     class Link:
         backlog = 0
         on_frame: Callable[[bytes], None]
@@ -163,12 +163,14 @@ def test_a_link_that_floods_has_only_so_much_queued_and_is_heard_again_afterward
     switchboard.connect(link)
     for _ in range(5000):
         link.on_frame(msgspec.msgpack.encode(agent.report()))
-    assert switchboard.reports == 0 and 100 < len(queue) < 1024
-    while queue:
-        queue.pop(0)()
-    link.on_frame(msgspec.msgpack.encode(report := agent.report()))
+    assert switchboard.reports == 0 and len(queue) == 1
     queue.pop()()
-    assert world.core.agents.known[agent.machine].serial == report.serial
+    assert 100 < (read := switchboard.reports) < 1024
+    for _ in range(3):
+        link.on_frame(msgspec.msgpack.encode(report := agent.report()))
+    world.now += 2
+    queue.pop()()
+    assert (switchboard.reports, world.core.agents.known[agent.machine].serial) == (read + 1, report.serial)
 
 
 async def test_the_inbox_keeps_its_order_gives_way_and_outlives_an_error() -> None:

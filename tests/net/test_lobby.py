@@ -42,13 +42,14 @@ async def test_a_waiting_caller_that_hangs_up_or_says_too_much_gives_up_its_seat
 
 
 @on_uvloop
-async def test_it_is_crowded_only_while_it_stays_full(monkeypatch):
-    hall, clock = Lobby(), [0.0]
+async def test_it_is_crowded_while_callers_queue_even_if_all_of_them_have_given_up(authority, monkeypatch):
+    hall, clock, crowded = Lobby(), [0.0], []
     monkeypatch.setattr(lobby, "monotonic", lambda: clock[0])
-    while hall.room():
-        hall.enter(lambda: None)
-    crowded = []
-    for clock[0] in (0.4, 0.8, 1.2, 2.0):
-        assert hall.room() == 0
+    address = sockets.split_address((await controller("127.0.0.1", authority, lobby=hall)).address)
+    for _ in range(100):
+        socket.create_connection(address).close()
+    for _ in range(40):
+        clock[0] += 0.25
+        await asyncio.sleep(0)
         crowded.append(hall.crowded)
-    assert crowded == [False, False, True, False]
+    assert not any(crowded[:3]) and all(crowded[7:12]) and not any(crowded[20:])

@@ -9,6 +9,7 @@ import socket
 import ssl
 from collections.abc import Callable
 
+from ebbtide.net.lobby import Lobby
 from ebbtide.net.sockets import BACKLOG
 
 ACCEPTS_A_TURN = 64
@@ -26,10 +27,10 @@ class Acceptor:
         listener: socket.socket,
         protocol: Callable[[], asyncio.BaseProtocol],
         tls: ssl.SSLContext | None = None,
-        room: Callable[[], int] | None = None,
+        lobby: Lobby | None = None,
     ) -> None:
-        """`room` says how many may be taken in this turn. The others wait in the kernel, at no cost."""
-        self._listener, self._protocol, self._tls, self._room = listener, protocol, tls, room
+        """With a `lobby`, only those that it has room for are taken. The others wait in the kernel, at no cost."""
+        self._listener, self._protocol, self._tls, self._lobby = listener, protocol, tls, lobby
         self._loop = asyncio.get_running_loop()
         self._adopting: set[asyncio.Task[None]] = set()
         listener.setblocking(False)
@@ -48,12 +49,16 @@ class Acceptor:
             self._loop.add_reader(self._listener.fileno(), self._accept)
 
     def _accept(self) -> None:
-        if (room := self._room() if self._room else ACCEPTS_A_TURN) <= 0:
+        if (room := self._lobby.room() if self._lobby else ACCEPTS_A_TURN) <= 0:
             self._rest(_FULL_S)
         for _ in range(room):
             try:
                 connection, _ = self._listener.accept()
-            except (BlockingIOError, ConnectionAbortedError):
+            except BlockingIOError:
+                if self._lobby:
+                    self._lobby.queue_emptied()
+                return
+            except ConnectionAbortedError:
                 return
             except OSError as error:
                 log.warning("cannot accept connections just now: %s", error)

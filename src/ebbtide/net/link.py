@@ -372,7 +372,7 @@ class Server:
         self._timer: asyncio.TimerHandle | None = None
 
     def start(self, listener: socket.socket) -> None:
-        self._acceptor = Acceptor(listener, lambda: _Accepted(self), room=self.lobby.room if self.lobby else None)
+        self._acceptor = Acceptor(listener, lambda: _Accepted(self), lobby=self.lobby)
 
     def watch(self, link: Link) -> None:
         if len(self.handshakes) >= MAX_HANDSHAKES:

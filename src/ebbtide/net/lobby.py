@@ -11,7 +11,7 @@ from time import monotonic
 
 _SEATS = 32  # further callers wait in the kernel
 _ENTRIES_A_TURN = 8
-_CROWDED_AFTER_S = 1.0  # of being full, with no lull
+_CROWDED_AFTER_S = 1.0
 _LULL_S = 0.5
 
 
@@ -19,21 +19,21 @@ class Lobby:
     def __init__(self) -> None:
         self._waiting: dict[Callable[[], None], None] = {}
         self._serving = False
-        self._full_since = self._full_at = -math.inf
+        self._queue_since, self._queue_at = math.inf, -math.inf
 
     @property
     def crowded(self) -> bool:
-        """Whether a new caller may have to wait for long."""
-        return monotonic() - self._full_at < _LULL_S and self._full_at - self._full_since >= _CROWDED_AFTER_S
+        """Whether the kernel's queue has long not been empty. The lobby may be, if most callers have given up."""
+        return monotonic() - self._queue_at < _LULL_S and self._queue_at - self._queue_since >= _CROWDED_AFTER_S
 
     def room(self) -> int:
-        """For an acceptor that has callers to take."""
-        room = _SEATS - len(self._waiting)
-        if room < _ENTRIES_A_TURN:
-            before, self._full_at = self._full_at, monotonic()
-            if self._full_at - before >= _LULL_S:
-                self._full_since = self._full_at
-        return min(room, _ENTRIES_A_TURN)
+        """Ask when callers wait in the kernel's queue."""
+        self._queue_at = monotonic()
+        self._queue_since = min(self._queue_since, self._queue_at)
+        return min(_SEATS - len(self._waiting), _ENTRIES_A_TURN)
+
+    def queue_emptied(self) -> None:
+        self._queue_since = math.inf
 
     def enter(self, serve: Callable[[], None]) -> None:
         self._waiting[serve] = None

@@ -132,7 +132,7 @@ class Hearing:
             # The excuse covers neither a machine that has been heard since, nor one that the cloud says is gone.
             gone = set(self._unlisted if now >= self._settled_at else ())
             overdue = [machine for machine in overdue if silent[machine] > self._deaf_at or machine in gone]
-        if read_to - self._crowded_at < self._silence_s:
+        if read_to - self._crowded_at < self._tuning.redial_s:
             overdue, excused = [machine for machine in overdue if machine not in self._unlinked], True
         silence.machines = overdue
         if not excused:

@@ -29,7 +29,8 @@ from ebbtide.work import Work
 _COMMIT_PATIENCE_S = 10.0  # of a caller of the API, who then tries another controller
 _PLANNING_SHARE = 0.1  # of one core, for passes that no recovery waits for
 _STRAINED_SHARE = 0.25  # if passes would otherwise come less often than once a second
-_LONGEST_GATHER_S = 0.02  # while events wait, batches are made larger and fewer
+_GATHER_S_A_LINK = 5e-6  # between batches: a large fleet, or a queue of events, makes them larger and fewer
+_LONGEST_GATHER_S = 0.03
 _SWEEP_S = 10.0
 _ALIVE_S = 1.0  # between the history's signs of life, from which an audit tells when machines were in nobody's care
 _LOGGED = frozenset({"term", "ended", "pool", "paused"})
@@ -193,7 +194,9 @@ class Spell:
             await in_slices(self._release(batch, handoffs))
             if self.core.pending:
                 self._woken.set()
-            await asyncio.sleep(min(self._inbox.behind_s, _LONGEST_GATHER_S))
+            await asyncio.sleep(
+                min(max(self._inbox.behind_s, len(self.switchboard) * _GATHER_S_A_LINK), _LONGEST_GATHER_S)
+            )
 
     async def _step(self) -> Batch:
         planner = self.core.planner

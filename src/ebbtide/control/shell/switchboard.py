@@ -16,6 +16,7 @@ from ebbtide.work import Work, finish
 _IDLE_S = 60.0
 _MOST_UNREAD_BYTES = 1 << 20  # of one link's reports. Each states the whole, so those beyond can be dropped
 _REPORT_OVERHEAD_BYTES = 1024
+_STALE_S = 1.0  # after so long a wait only the newest is read, at the price of the log lines in the others
 
 log = logging.getLogger(__name__)
 _encode = msgspec.msgpack.Encoder().encode
@@ -32,13 +33,14 @@ _decode = msgspec.msgpack.Decoder(_RawSeats | JobReport).decode
 
 
 class _Line:
-    __slots__ = ("heard_at", "link", "peer", "raw_seats", "seats", "sent_at", "unread_bytes")
+    __slots__ = ("heard_at", "link", "peer", "raw_seats", "seats", "sent_at", "unread", "unread_bytes")
 
     def __init__(self, link: Link, now: float) -> None:
         self.link = link
         self.peer: Peer | None = None
         self.heard_at = now
         self.sent_at = 0.0
+        self.unread: list[bytes] = []
         self.unread_bytes = 0
         self.raw_seats: msgspec.Raw | None = None
         self.seats: list[SeatStatus] = []
@@ -106,14 +108,20 @@ class Switchboard:
             line.link.close()
 
     def _queue(self, line: _Line, frame: bytes) -> None:
+        """A line has one place in the queue, however much it says. So overload slows the round, and builds no debt."""
         if line.unread_bytes < _MOST_UNREAD_BYTES:
             line.unread_bytes += len(frame) + _REPORT_OVERHEAD_BYTES
-            self._post(partial(self._receive, line, frame))
+            line.unread.append(frame)
+            if len(line.unread) == 1:
+                self._post(partial(self._take_turn, line, self._clock()))
+
+    def _take_turn(self, line: _Line, queued_at: float) -> None:
+        frames, line.unread, line.unread_bytes = line.unread, [], 0
+        for frame in frames[-1:] if len(frames) > 1 and self._clock() - queued_at > _STALE_S else frames:
+            if line in self._lines:
+                self._receive(line, frame)
 
     def _receive(self, line: _Line, frame: bytes) -> None:
-        line.unread_bytes -= len(frame) + _REPORT_OVERHEAD_BYTES
-        if line not in self._lines:
-            return
         now = line.heard_at = self._clock()
         self.reports += 1
         try:
