@@ -67,6 +67,15 @@ def test_an_upload_that_holds_a_leaver_does_not_crawl_through_a_long_move():
     assert {now: word for now, word in told.items() if word} == {100: [([1], "crawl")], 131: [([1], "yield")]}
 
 
+def test_a_checkpoint_waits_for_a_lengthy_move_but_for_two_minutes_at_most():
+    def falls_at(move_s):
+        saving = Saving(1, 1.0)
+        return next(now for now in range(1000) if saving.due(now, now < move_s, LARGE, lengthy=now < move_s))
+
+    assert 80 <= falls_at(80) < 85
+    assert falls_at(900) == 120
+
+
 def test_only_the_last_checkpoint_of_an_undisturbed_job_hurries(monkeypatch):
     told, urge = [], Saving.urge
 

@@ -248,7 +248,10 @@ class Coordinator(Standing):
             epoch = self.steering.next_epoch(iteration, self._meter, may_succeed=self.saving.idle)
         layout = self.steering.layout
         if layout.epoch.coordinator == self._seat:
-            due = self.saving.due(now, self.steering.resizing(iteration), self._meter.sizes.sum() / len(old.members))
+            worker_bytes, handoff = self._meter.sizes.sum() / len(old.members), self.steering.handoff
+            due = self.saving.due(
+                now, self.steering.resizing(iteration), worker_bytes, bool(handoff and handoff.lengthy)
+            )
             if directive and iteration > 0 and self.saving.idle and (due or directive.save_now):
                 save = self.saving.order(iteration, old.members)
             self._rounds[iteration] = Round(layout, Collector(self._spec.blocks), disturbed=bool(epoch or save))

@@ -37,6 +37,7 @@ class Handoff:
     first: int = 0  # the iteration of its first wave
     last: int | None = None  # the iteration of its last wave, once that is named
     moved_blocks: int = 0
+    lengthy: bool = False  # its waves will take long
     pause_s: float = 0.0
 
     @property

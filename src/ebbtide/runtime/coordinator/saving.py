@@ -13,6 +13,7 @@ from ebbtide.store.checkpoint import Draft, Extent, Manifest, Piece
 COPY_SHARE = 0.005  # of the job's time, that copying may take
 STORE_SHARE = 1 / 3  # of the time, for which a job may keep the store busy
 NOTICE_SHARE = 0.4  # of the interval, that workers have to get memory for their copies
+LONGEST_WAIT_S = 120.0  # for a lengthy move to end
 LEAVERS_CRAWL_S = 30.0  # a leaver waits for its upload, and its machine may have had notice
 INLINE_BYTES = 16 << 20  # the most that passes through the coordinator
 
@@ -43,7 +44,7 @@ class Saving:
         self.trouble: str | None = None
         self.interval_s = SAVE_EVERY_S / speed
         self._gap_s = 0.0  # from the last one to `due_at`
-        self._gave_way_at = -math.inf
+        self._gave_way_at = self._move_over_at = -math.inf
         self._term = term
         self._save: _Save | None = None
 
@@ -70,10 +71,15 @@ class Saving:
         self.fetched = []
         return [Send([seat], Go(epoch.first, epoch.number, epoch, None, *share)) for seat, share in shares.items()]
 
-    def due(self, now: float, resizing: bool, worker_bytes: float) -> bool:
-        """A large one gives way to a resize, for one interval at most: it would crowd the roads and hold leavers."""
-        if resizing and worker_bytes > INLINE_BYTES:
+    def due(self, now: float, resizing: bool, worker_bytes: float, lengthy: bool = False) -> bool:
+        """A large one gives way to a resize, for one interval at most: it would crowd the roads and hold leavers.
+
+        It waits longer for a `lengthy` move, during which it could only crawl.
+        """
+        if (resizing or lengthy) and worker_bytes > INLINE_BYTES:
             self._gave_way_at = now
+            if lengthy:
+                self._move_over_at = now + NOTICE_SHARE * self.interval_s
         return now >= self._falls_at()
 
     def near(self, now: float) -> bool:
@@ -82,7 +88,8 @@ class Saving:
 
     def _falls_at(self) -> float:
         wanted_at = max(self.due_at, self._gave_way_at + NOTICE_SHARE * self.interval_s)
-        return min(wanted_at, self.due_at + max(self.interval_s, self._gap_s))
+        for_move_s = min(self._move_over_at - self.due_at, LONGEST_WAIT_S)
+        return min(wanted_at, self.due_at + max(self.interval_s, self._gap_s, for_move_s))
 
     def order(self, iteration: int, members: list[int], final: bool = False) -> SaveOrder:
         self._save = _Save(iteration, final, set(members))

@@ -18,6 +18,7 @@ from ebbtide.runtime.relay import choose_relays
 
 PREPARE_S = 20.0  # plus a few iterations; doubled after each miss, since constant data and caches may take long
 CHANGES_KEPT = 8
+LENGTHY_S = 10.0
 
 
 class Steering:
@@ -134,6 +135,8 @@ class Steering:
             if not handoff.moved_blocks:
                 handoff.first = iteration
             handoff.moved_blocks += int(moved.sum())
+            waves_left = int((owners != handoff.target).sum()) / int(moved.sum())
+            handoff.lengthy |= waves_left * meter.iteration_s > LENGTHY_S
             if (owners == handoff.target).all():
                 handoff.last = iteration
             epoch = self.epoch(old.epoch.number + 1, iteration, owners)
