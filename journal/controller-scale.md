@@ -3,9 +3,9 @@
 ## The problem
 
 The target is 1,000 machines, 400 jobs and 48,000 workers on under half a core, with `status` under 100 ms at p99 in a
-stampede, and room for ten times that. The load is met. The latency is met with real boot times, and missed in two of
-five runs when they are a tenth as long. Ten times runs, with a slower heartbeat, but misses both figures by far.
-Today's numbers are in [the API's page](../docs/api.md#capacity).
+stampede, and room for ten times that. This page is the first round. It met the load, missed the latency in two of five
+harsh runs, and missed both by far at ten times. [The second](controller-in-slices.md) replaced its pacing of handshakes,
+and built the queue that it rejects below. Today's numbers are in [the API's page](../docs/api.md#capacity).
 
 Figures here are from `python -m benchmarks.controller_scale`: a real controller on SQLite, and stand-ins for agents and
 coordinators on TLS sockets. The host had 32 cores and other work throughout; we have no run on a quiet one.
@@ -58,7 +58,7 @@ controller then shook hands only with callers that had gone. At 10x, 6,043 machi
 watched. A fixed number is wrong either way, so it now starts at 8 and grows by 100 for each second that the queue has not
 been empty. With that, and the slower heartbeat, all 6,666 new machines were in within about 13 s.
 
-## Where it breaks
+## Where it broke
 
 At about 11,000 reports a second (8,500 machines and 4,000 jobs) the loop's timers run only every 7 to 10 s. We take this
 to be libuv, which polls again, up to 48 times, while its array of 1,024 events comes back full. Links time out and redial,
