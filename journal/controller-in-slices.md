@@ -50,7 +50,7 @@ its defaults. Both had the new stand-in cloud.
 | 10x steady: `status` p99 | 335, 535 ms | 51, 48 ms |
 | 10x steady: cores | 0.89, 0.84 | 0.95, 0.98 |
 
-"Unfinished" is a run cut off at 130 s, where the other new ones took about 115 to 120. Its output was lost. Slicing buys latency, and
+"Unfinished" is a run cut off at 130 s, where the other new ones took about 115 and 125. Its output was lost. Slicing buys latency, and
 costs a tenth more CPU and a longer stampede.
 
 ## What the unfinished run led to
