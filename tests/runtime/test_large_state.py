@@ -54,10 +54,11 @@ def test_a_link_carries_several_blocks_a_wave_and_leaves_time_for_each_and_a_nei
     assert len(maps) - 1 < (FEW != MANY).sum() / 2
 
 
-def test_the_workers_of_one_host_share_its_bandwidth():
+@pytest.mark.parametrize("slowness", [1.0, 0.2])
+def test_the_workers_of_one_host_share_its_bandwidth(slowness):
     few, many = np.arange(512, dtype=np.int32) // 16 * 2, np.arange(512, dtype=np.int32) // 8
     hosts = dict.fromkeys(range(64), "host")
-    first, _ = waves.Roads().wave(few, many, np.full(512, 16 << 20), np.full(512, COST_S), hosts)
+    first, _ = waves.Roads(slowness).wave(few, many, np.full(512, 16 << 20), np.full(512, COST_S), hosts)
     busy_s = (first != few).sum() * (16 << 20) / waves.HOST_BYTES_PER_S
     assert 0.5 < busy_s / (waves.WAVE_SHARE * 16 * COST_S) <= 1
 

@@ -113,7 +113,9 @@ class Roads:
         if hosts[giver] != hosts[taker]:
             return dict.fromkeys([("out", hosts[giver]), ("in", hosts[taker])], load / REMOTE_BYTES_PER_S)
         own_s = load / LOCAL_BYTES_PER_S
-        return {("out", giver): own_s, ("in", taker): own_s, ("within", hosts[giver]): load / HOST_BYTES_PER_S}
+        # A host that could carry more would do it with the cores and the bandwidth that the iteration needs.
+        shared_s = max(load, size) / HOST_BYTES_PER_S
+        return {("out", giver): own_s, ("in", taker): own_s, ("within", hosts[giver]): shared_s}
 
 
 def _in_turn(moving: list[int], owners: NDArray[np.int32], load: NDArray[np.floating]) -> list[int]:
