@@ -13,16 +13,55 @@ Figures are from `python -m benchmarks.resize` on a quiet 32-core VM, on loopbac
 Touching 6 GiB took 16.0 s in a fresh VM, and 0.7 s the second and third time: the host backs a guest's pages on first
 use. A first growth or a first checkpoint touches gigabytes that the guest has never had. In a fresh VM the first growth
 cost 479 ms and the first checkpoint 1,120 ms; with memory touched beforehand they cost 101 ms and 240 ms. One resize
-that took 3.65 s on a busy host was probably the same thing, but was not reproduced. The figures in the docs are taken
-after touching memory once.
+that took 3.65 s on a busy host was probably the same thing, but was not reproduced.
 
-Pages are now requested by a thread one iteration ahead, for arriving blocks and for copies, since `Go` names both an
+Pages were next requested by a thread one iteration ahead, for arriving blocks and for copies, since `Go` names both an
 iteration early. Where the host is slow that is too little notice: the fresh VM still gave 449 ms once, and 62 ms
 another time. A copy of 256 MiB on each of 8 workers fell from 136 ms (one copy) to 92-100 ms (three).
 
 The first version handed a buffer over only once it was touched. When pages came slowly the copy took fresh memory
 beside it, and the peak was 2.69 times the state (the process's own 40 MiB or so included). `MADV_POPULATE_WRITE`
 changes no byte, so a buffer can be used at any moment, and the peak is 2.07 (not included).
+
+## Memory is part of preparing
+
+One iteration's notice stayed the largest cost of a growth. In a profile of the workers, clearing fresh pages took more
+than copying the blocks into them. So a taker now gets its pages while the handoff is prepared, and says that it is ready
+only once it has them. Nothing waits for that but the resize.
+
+| `heavy-0`, 16 -> 24, on 6 cores of a busy host | overhead of the first two waves, ms (ordinarily 15-20) |
+| --- | --- |
+| pages one iteration ahead (four growths) | 238 and 162; 18 and 66; 252 and 128; 194 and 108 |
+| pages while preparing (two growths) | 44 and 33; 31 and 39 |
+
+That took three corrections.
+
+- **The cost moved into the preparing.** In a shrink of `heavy-1`, 32 takers asked for their pages in the same instant, and
+  two iterations lost 151 and 87 ms. Pages now come 4 MiB at a time, spread over up to a second.
+- **A worker that swaps its blocks** would have held both sets from the start. It reserves only what it grows by.
+- **A checkpoint that had given way to the resize** came two iterations after it, and cost 1.3 s in fresh pages. Workers
+  are now told 4 s ahead of a copy. Keeping the buffers for good was the other way, and was not built: it doubles a job's
+  memory for all of its run.
+
+A block's first state also lay in a `bytearray`, on small pages. It now lies in NumPy's memory. That was not timed apart.
+
+## A host is one road
+
+Each worker had a road of its own, so `heavy-1`'s 16 newcomers took 1.8 GB in one wave. The blocks arrived in time, and
+the iteration still lost 20-50 ms. The same job at a quarter of the size lost at most 9 ms in a wave of a growth, on 6
+cores. So the moves take cores and memory bandwidth from the letters of the whole host. Its waves now share 4 GB/s.
+
+| `heavy-1`, 32 -> 48, quiet VM | blocks in a wave | overhead of a wave, ms (ordinarily about 19) |
+| --- | --- | --- |
+| a road for each worker (5dcffcd, two growths) | 138-246 | 40-73 |
+| a shared road, first growths (4835962, three) | 83-109 | 20-34 |
+| the same, later growths (four) | 134-250 | 39-88 |
+
+The last row was my mistake. Waves that end early teach `Roads` that everything is faster, and that widened the shared
+road again. It can now only narrow. On 6 cores I had seen no gain from smaller waves at all (totals of 204-243 ms without
+the limit, 282-296 at 4 GB/s, 233-347 at 2): with no core to spare, a move costs its CPU time however it is cut up.
+
+Not built: sending without a copy. `vmsplice` takes a call for each MiB, and each call would wait for a busy solver's GIL.
 
 ## One boundary or several
 
@@ -76,6 +115,9 @@ its cost and does not remove it, and a crash in that window loses up to 10 s mor
 Summing only the positive excess over the usual overhead counts noise as pause, so the sum is signed. That went wrong
 the other way: a checkpoint among the usual iterations raised their mean, and a shrink "cost" -1,547 ms. Usual iterations
 over twice their median are now left out, which can only raise a pause.
+
+A resize was also charged with every move up to the next request. One block rebalanced ten iterations later put a whole
+checkpoint into a growth's total. Its iterations now end with its last wave.
 
 ## Open: a slow network
 
