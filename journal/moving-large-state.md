@@ -108,7 +108,7 @@ outlive a killed worker. Sockets stay. Small messages in shared memory are in [c
 
 A copy of 128 MiB a worker takes about 50 ms, and one that fell inside a resize was most of its pause. It also holds the
 leavers until their parts are stored. A large checkpoint now waits up to one interval for the resize to end. That moves
-its cost and does not remove it, and a crash in that window loses up to 10 s more.
+its cost and does not remove it, and a crash in that window loses up to one interval more.
 
 ## Measuring a pause
 
@@ -119,18 +119,6 @@ over twice their median are now left out, which can only raise a pause.
 A resize was also charged with every move up to the next request. One block rebalanced ten iterations later put a whole
 checkpoint into a growth's total. Its iterations now end with its last wave.
 
-## Open: a slow network
+## A slow network
 
-One run on four VMs at 1 Gbit/s missed the target by far (the figures are in `docs/performance.md`). Nothing was changed
-for it, since no change could be measured there. The coordinators' histories show three things.
-
-- **Uploads crowd out letters.** In the 1 GiB job the long iterations (up to 1.38 s for 0.5 s) came while a checkpoint
-  uploaded. Waves with no upload under way added at most a few tens of milliseconds each. A checkpoint gives way to a
-  resize that has begun, but a resize does not wait for an upload. Pacing uploads is the likely cure. Counting the
-  slowdown in the interval is not: 30% of 60 s, held to 1%, would put checkpoints half an hour apart.
-- **About one block moved at each boundary.** The first suspect was the learnt speed of the road, but the rule alone gives
-  this: an 8 MiB block is reckoned at 84 ms, and half of a 0.25 s iteration has room for one. Moving 512 MiB took about
-  20 s, where the link could do it in 4.3 s.
-- **`heavy.json`'s job was slower after it grew**, 0.8 s against 0.63 s, with no upload or move under way. The likely cause
-  is that every worker sheds a few blocks to the new machine, which cuts many edges of 175 KB each. The partitioner
-  gives no price to an edge between machines.
+None of this held at 1 Gbit/s. What did is in [slow links](slow-links.md).
