@@ -128,8 +128,11 @@ class Gauge:
         pause_s = self._pause_s(int((owners != layout.owners).sum()), layout.size)
         return owners if self._balancer.repays(saved_per_s, pause_s, books.wall_s) else None
 
-    def observe(self, wall_s: float, timings: NDArray[np.float32], disturbed: bool) -> None:
-        """Takes one iteration: seconds in user code by [phase, block]. A handoff, copy or restore `disturbed` it."""
+    def observe(self, wall_s: float, timings: NDArray[np.float32], disturbed: bool, queued_s: float = 0.0) -> None:
+        """Takes one iteration: seconds in user code by [phase, block]. A handoff, copy or restore `disturbed` it.
+
+        `queued_s` is the longest that any worker waited for a core.
+        """
         books, layout, phases, wall_s = self._books, self._layout, self._phases, float(wall_s)
         if layout is None:
             raise RuntimeError("the gauge must be told the partition map before the first iteration")
@@ -155,7 +158,7 @@ class Gauge:
                 if wall_s >= SAMPLE_S or not self._check_machines(layout, sample, True):
                     self._sample(layout, sample)
 
-        self._tick(layout.size, wall_s, fixed_s, seen.serial_s)
+        self._tick(layout.size, wall_s, fixed_s, seen.serial_s, queued_s)
 
     def load(self) -> Load:
         books, layout = self._books, self._layout
@@ -191,14 +194,14 @@ class Gauge:
         """To be saved with each checkpoint, or a rollback would count work twice."""
         return self._books.encode()
 
-    def _tick(self, size: int, wall_s: float, fixed_s: float, serial_s: float) -> None:
+    def _tick(self, size: int, wall_s: float, fixed_s: float, serial_s: float, queued_s: float) -> None:
         """Advances the shadow clock by one iteration."""
         books, stretch = self._books, self._limits.stretch
         shadow, allowance = books.shadow, books.allowance
         # Communication grows with size, so what it costs now bounds what it could cost at fixed size.
         overhead_s = min(shadow.fixed_overhead_s, books.overhead_s.mean * max(self._fixed / size, 1.0))
         self._credit_s = allowance.credit_s(fixed_s + serial_s, overhead_s, stretch)
-        shadow.distrust(fixed_s + serial_s, books.overhead_s.mean, stretch)
+        shadow.distrust(fixed_s + serial_s, books.overhead_s.mean, self._credit_s, queued_s, stretch)
         shadow.add(size, fixed_s * shadow.overlap, serial_s + self._credit_s, self._crowded, self._crowding_error)
         cautious_s = fixed_s / self._crowded / (1 + CROWDING_SIGMAS * self._crowding_error)
         allowance.extra_s += wall_s * size / self._fixed - shadow.at_home_s(cautious_s + serial_s)

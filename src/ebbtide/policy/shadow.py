@@ -14,6 +14,7 @@ OVERHEAD_SAMPLES = 15
 OVERLAP_SAMPLES = 100
 QUIET_PART = 0.05  # of the allowed stretch: an overhead up to this is no sign of a crowded machine
 UNSURE_SLOPE = 0.6  # of the overhead beyond that; on crowded hosts the clock ran ahead by up to 0.4 of it
+QUEUED_SLOPE = 0.8  # of the overhead not allowed for; on one-core hosts the clock ran ahead by up to 0.8 of it
 MOST_UNSURE_PART = 0.3  # of the allowed stretch, so that a job at its fixed size still gains slack
 
 
@@ -56,10 +57,12 @@ class Shadow:
         errors_s = NOISE_SIGMAS * luck_s + CROWDING_SIGMAS * self.crowding_error_s
         return LEAST_DOUBT * self.total_s + errors_s + self.unsure_s
 
-    def distrust(self, compute_s: float, overhead_s: float, stretch: float) -> None:
+    def distrust(self, compute_s: float, overhead_s: float, credit_s: float, queued_s: float, stretch: float) -> None:
         """Where overhead is high, workers also wait for a core inside their blocks, and that is timed as work."""
         allowed_s = (stretch - 1) * compute_s
-        self.unsure_s += min(UNSURE_SLOPE * max(overhead_s - QUIET_PART * allowed_s, 0.0), MOST_UNSURE_PART * allowed_s)
+        feared_s = min(UNSURE_SLOPE * max(overhead_s - QUIET_PART * allowed_s, 0.0), MOST_UNSURE_PART * allowed_s)
+        # A wait that the kernel confirms is not capped, but most of it is made up for, and hides behind the slowest.
+        self.unsure_s += max(feared_s, min(queued_s, QUEUED_SLOPE * (overhead_s - credit_s)))
 
     def measure_overhead(self, overhead_s: float, at_home: bool) -> None:
         """Takes one undisturbed iteration at fixed size. What another map adds to communication is not allowed for."""

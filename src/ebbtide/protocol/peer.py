@@ -123,6 +123,7 @@ class Done(_Message, frozen=True):
     partners: dict[int, list[int]] | None = None  # now and then
     sizes: dict[int, int] | None = None  # bytes of state
     edge_bytes: int = 0  # with `partners`: what one block sent to one partner on another worker, on average
+    queued_s: float = 0.0  # spent waiting for a core, since the last iteration
 
 
 class Blocked(_Message, frozen=True):

@@ -47,7 +47,8 @@ class Meter:
             self._placed = layout
             self.gauge.place(layout.owners, {seat: places[seat].machine for seat in layout.members})
         timings, busiest_s = layout.timings(current.dones)
-        self.gauge.observe(wall_s * self._speed, timings * np.float32(self._speed), current.disturbed)
+        queued_s = max(done.queued_s for done in current.dones.values()) * self._speed
+        self.gauge.observe(wall_s * self._speed, timings * np.float32(self._speed), current.disturbed, queued_s)
         self._timings, self.iteration_s = timings, wall_s
         overhead_s = wall_s - busiest_s
         usual_s = overhead_s if self._overhead_s is None else self._overhead_s

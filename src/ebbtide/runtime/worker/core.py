@@ -41,12 +41,19 @@ class State(Enum):
 
 
 class Worker:
-    def __init__(self, job: Job, seat: int, clock: Callable[[], float], allocate: Allocate = fresh_bytes) -> None:
+    def __init__(
+        self,
+        job: Job,
+        seat: int,
+        clock: Callable[[], float],
+        allocate: Allocate = fresh_bytes,
+        queued: Callable[[], float] = lambda: 0.0,
+    ) -> None:
         self.seat = seat
         self.state = State.IDLE
         self.iteration = peer.SETUP  # under way, or the last one finished
         self.epoch: peer.Epoch | None = None
-        self._clock, self._allocate = clock, allocate
+        self._clock, self._allocate, self._queued = clock, allocate, queued
         self._out: list[WorkerAction] = []
         self._engine = Engine(job, clock)
         self._cargo = Cargo(self._engine, self._out, clock)
@@ -298,8 +305,8 @@ class Worker:
         stop = self.iteration != peer.SETUP and engine.all_stop
         timings = engine.timings().T.tobytes()
         self._out.append(Note("computed", {"iteration": self.iteration, "epoch": self.epoch.number}))
-        counts = self._sent, self._received
-        self._tell(peer.Done(self.iteration, self.epoch.number, stop, timings, *counts, partners, sizes, edge_bytes))
+        measures = self._sent, self._received, partners, sizes, edge_bytes, self._queued()
+        self._tell(peer.Done(self.iteration, self.epoch.number, stop, timings, *measures))
         # One block that goes on proves that the job does, so only a worker with none has to ask.
         self.state = State.ASKING if stop else State.BETWEEN
         self._advance()

@@ -14,6 +14,7 @@ from ebbtide.runtime.shell import Shell
 from ebbtide.runtime.worker.buffers import Buffers
 from ebbtide.runtime.worker.core import Worker
 from ebbtide.runtime.worker.freight import Freight
+from ebbtide.runtime.worker.queueing import Queueing
 from ebbtide.store.checkpoint import Extent, Piece, Shelf
 
 # How long blocks that can run keep the worker from its sockets. User code leaves the processor's caches cold, so a look
@@ -33,7 +34,7 @@ class WorkerShell(Shell):
     def __init__(self, seat: Seat, job: Job, history: History) -> None:
         super().__init__(seat, history)
         self._for_copies, self._for_arrivals = Buffers(), Buffers()
-        self._core = Worker(job, seat.order.seat, time.perf_counter, self._for_copies.take)
+        self._core = Worker(job, seat.order.seat, time.perf_counter, self._for_copies.take, Queueing().take_s)
         self._freight = Freight(seat, self.mesh, self._for_arrivals.take, self._on_messages, self._on_lost)
         self._errands = Errands(seat, self._on_store_delayed, self._on_damaged)
         self._scheduled = False
