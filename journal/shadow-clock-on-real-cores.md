@@ -45,7 +45,7 @@ table above is this. So the benchmark gained `--together`, which runs each pair 
 ## After the changes
 
 Side by side, the four solvers at 6 and 14 workers took 0.93 to 1.08 of their fixed-size runs' time in 24 pairs, with a
-shadow error of -8% to +6% (docs/policies.md has the table). That is weak evidence for the clock at other sizes, since only
+shadow error of -8% to +6%. That is weak evidence for the clock at other sizes, since only
 one of those runs resized. In eight earlier pairs three did: cg went from 6 to 5 and from 14 to 12 and 13, and relax from
 6 to 5 and back. They took 1.03, 1.06 and 0.99, with errors of -3%, 0% and -5%, and saved 3%, 1% and 7%. Sizes and method
 both differ from the first table's, so the two are not a clean before and after. Heat still rebalances about 4 times a run.
@@ -91,6 +91,8 @@ Only totals were kept, so this narrows the cause without finding it.
 The one late run of relax:8:12 was the one that went to 7 workers and back, with its clock 6% long. Its other two runs
 never resized and still took 1.07, so rebalancing gained it nothing. Nor did it gain relax:24:24 anything.
 
+The cause turned out to be the allocator after all: see [newcomers-and-the-allocator.md](newcomers-and-the-allocator.md).
+
 Of the cases with room to shrink, relax-lull went to 8 workers in two runs of three, and saved 7% in each. cg-small never
 left 14.
 
@@ -98,7 +100,7 @@ left 14.
 
 - **The allocator.** New workers seemed slower than old ones, and glibc returning temporaries to the kernel would explain
   it. But workers made about 20 page faults in 1.5 s, new or old, apart from one spell in which all made 3,000 alike.
-  Raising the trim threshold was dropped.
+  Raising the trim threshold was dropped. The guess was right, and dropping it was the mistake.
 - **Moved blocks run slower**, from where their arrays land. Over four resizes, moved and unmoved blocks of heat both took
   about 3 ms.
 - **Judging each rebalance afterwards would cure the chasing.** It was not built as the cure: undoing a bad map is a true
@@ -108,7 +110,13 @@ left 14.
 
 ## What is left
 
-- **A memory-bound job among busy neighbours is late**, as above.
+- **relax:8:12 beside a late heat:16:16 has got worse**: 1.80, 1.44 and 1.20 at 35a0465, from 1.07 to 1.13 at 7911a60. The
+  host took cores away during the first. Then it never grew. Now it [makes up for its communication](making-up-for-communication.md),
+  and went to 12 workers twice in every run, with its shadow clock 16 to 34% long. Growth onto a memory bus that the
+  neighbour has filled is the suspect. It was not traced.
+- **A map fitted to a lull is kept into the swell.** Relax's busiest worker then took up to 1.27 times as long as under the
+  fixed-size map. Going home after a quarter of an iteration of running losses was tried on recorded timings. It changed
+  the mean times by -0.6%, +1.3% and -0.1% at 4, 8 and 12 workers, with more moves, and was dropped.
 - **A neighbour that slows all of a job's blocks alike is load**, as far as timings can tell. The promise is then kept
   against a fixed-size run with the same neighbour, not against one alone. A fixed reference kernel, timed on each
   worker, could tell them apart; it has not been tried.

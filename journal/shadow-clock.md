@@ -14,6 +14,7 @@ A real fixed-size run communicates, and the yardstick's does not. Allowing for a
 yardstick; allowing for none makes a solver with 50 reductions late for ever, and it would grow to its limit in vain.
 So overhead of up to 6% of an iteration comes out of the stretch. From 10% on, no run could meet the ideal, and all of it
 is allowed for. In between is a straight line. It is measured at fixed size, and never taken as more than it is now.
+Those bounds have since moved: see [making-up-for-communication.md](making-up-for-communication.md).
 
 ## The size itself
 
