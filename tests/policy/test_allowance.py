@@ -24,12 +24,20 @@ def test_growth_that_only_adds_communication_is_given_up(bus, seed):
         jitter=0.1,
         crowding=lambda size: max(size / 8, 1) ** bus,
         overhead_s=lambda size: 0.25 * max(size / 8, 1),
-        block_bytes=1 << 20,
+        block_bytes=1 << 17,
         seed=seed,
     )
     job = Steered(solver).run(1800)
     assert max(job.sizes()) > 8 >= solver.size
     assert solver.worker_s < 1.05 * 8 * real_fixed_s(solver)
+    assert solver.now < 1.1 * real_fixed_s(solver)
+
+
+@pytest.mark.parametrize("overhead_s", [0.1, 0.2, 0.3])
+def test_a_job_with_megabytes_a_worker_does_not_grow_to_make_up_for_communication(overhead_s):
+    solver = Solver(overhead_s=lambda _: overhead_s, noise=0.02, block_bytes=1 << 20)
+    job = Steered(solver).run(600)
+    assert max(job.sizes(), default=32) <= 32
     assert solver.now < 1.1 * real_fixed_s(solver)
 
 

@@ -41,6 +41,10 @@ class Crowding:
     size_before: int = 0
     before: list[float] = field(default_factory=list)
 
+    @property
+    def outgrows_cache(self) -> bool:
+        return self.usual >= USUAL_EXPONENT
+
     def factor(self, size: int, fixed: int) -> float:
         below, above = _sides(size, fixed)
         return math.exp(self.exponents[0] * below + self.exponents[1] * above)

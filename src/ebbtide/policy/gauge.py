@@ -206,7 +206,8 @@ class Gauge:
         cautious_s = fixed_s / self._crowded / (1 + CROWDING_SIGMAS * self._crowding_error)
         allowance.extra_s += wall_s * size / self._fixed - shadow.at_home_s(cautious_s + serial_s)
         capped = (self.even or size >= self._limits.max_workers) and self._settled > PATIENCE
-        stuck = capped and books.wall_s > stretch * shadow.total_s
+        # Where a worker holds megabytes, more workers may only crowd the memory bus, so they are not even tried.
+        stuck = books.crowding.outgrows_cache or (capped and books.wall_s > stretch * shadow.total_s)
         shadow.other_s += allowance.reconsider(shadow.total_s, size > self._fixed, stuck)
 
     def _measure(self, layout: Layout, wall_s: float, timings: NDArray[np.float32]) -> Sample:

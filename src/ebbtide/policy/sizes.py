@@ -38,6 +38,8 @@ class Sizes:
 
     def home(self, loads: Floats) -> int:
         """The index to fall back on: the fixed size's, or the first above it that makes up for its communication."""
+        if self._load.lenient:
+            return self.fixed
         keeps_pace = np.flatnonzero((loads[self.fixed :] <= HOME_LOAD) & self.allowed[self.fixed :])
         return self.fixed + int(keeps_pace[0] if len(keeps_pace) else 0)
 
