@@ -70,8 +70,46 @@ fill 971 of the 1,000 machines at their fixed sizes, which leaves little to grow
 **One core for 16 workers is worse.** Four of the fleet's jobs, cut to 110 iterations, ran on 11 hosts of one core each.
 All were right, one ended at a stretch of 1.103, and the worst pause was 0.57 s.
 
-**The 1,000 hosts could not be had** when we asked for them, nor later 130 or 28. So the wider doubt has not run on the
-live fleet.
+## One machine to a host
+
+**Rehearsal: 13 of the jobs on 34 hosts of one core** (`09ea8b7`), with one fault of each kind. All were right, and one
+was late, at 1.171 with 30 s allowed for its fault. It lost a machine at its peak: 7 s until it ran again, 13 iterations
+of 3.3 s done twice, and 70 s below its size, since so small a pool had no free slots. Most of that is our
+`save_every_s = 40`. We tried having a job that is behind aim lower, in a simulated fleet with 80 machines killed.
+
+| saving every | as it is | aiming to catch up in 300 s | in 150 s |
+| --- | --- | --- | --- |
+| 10 s: late jobs, and the bill | 0; 9,806 | 0; 9,813 | 0; 9,826 |
+| 40 s | 0; 9,980 | 0; 9,991 | 0; 9,980 |
+
+A large pool always has slots for the survivors, so it gained nothing, and we left the policy alone.
+
+**984 hosts of one core** (`4835962`; figures in `docs/fleet.md`). Nothing broke that we had feared: no machine was
+declared dead wrongly, and the controller, the stores and the cloud all kept up. But **seven jobs were late**, the worst
+at 1.119, and no fault had hit any of them. The rehearsal had not shown it, because overhead there was at most 3.4% of
+a job. Here it was 2.3% at the median and over 10% at p99. We do not know why; a job's hosts were picked from many more.
+
+| job | stretch | overhead | the shadow clock ran ahead by | doubt | slack believed at the end |
+| --- | --- | --- | --- | --- | --- |
+| 227 | 1.119 | 8.1% | 3.6% | 2.3% | -3.1 s |
+| 291 | 1.117 | 9.0% | 4.1% | 2.7% | -1.5 s |
+| 9 | 1.111 | 8.1% | 4.1% | 2.6% | 2.9 s |
+| 273 | 1.107 | 9.3% | 3.8% | 2.8% | 1.9 s |
+| 235 | 1.107 | 5.7% | 2.4% | 2.4% | -3.7 s |
+| 217 | 1.106 | 9.0% | 4.1% | 3.0% | 3.8 s |
+| 249 | 1.101 | 7.0% | 2.7% | 2.6% | 0.0 s |
+
+The slope of 0.6 was right for these, and the cap of 3% was wrong: in a lull the overhead is a far larger part of an
+iteration, and so is the error. Of 382 jobs, 35 believed in more slack than they had.
+
+| option | verdict |
+| --- | --- |
+| Lift the cap. | A real solver on cores of its own has overhead too, but no such error. It would grow for nothing. Not run. |
+| Take the wait out of the blocks' times. | The replayed job makes up for most of it with shorter sleeps, so it would be taken out twice. Not run. |
+| Have workers report the kernel's count of their wait for a core, and doubt that much, up to 0.8 of the overhead. | Built. Where nobody waits, nothing changes. |
+
+A smaller cause is left as it is. As the fleet ends, the pool empties machine after machine, and such a move cost a job
+up to 0.8 s here. The pool does not ask whether the job has that much slack.
 
 ## Real partitions and power loss
 
