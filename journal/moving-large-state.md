@@ -58,7 +58,8 @@ cores. So the moves take cores and memory bandwidth from the letters of the whol
 | the same, later growths (four) | 134-250 | 39-88 |
 
 The last row was my mistake. Waves that end early teach `Roads` that everything is faster, and that widened the shared
-road again. It can now only narrow. On 6 cores I had seen no gain from smaller waves at all (totals of 204-243 ms without
+road again. It can now only narrow: at 709cfae two growths moved 52-91 blocks a wave, at 20-36 ms. The first still
+lost 133 ms in all, most of it while its newcomers started and got their pages, on a fresh VM. On 6 cores I had seen no gain from smaller waves at all (totals of 204-243 ms without
 the limit, 282-296 at 4 GB/s, 233-347 at 2): with no core to spare, a move costs its CPU time however it is cut up.
 
 Not built: sending without a copy. `vmsplice` takes a call for each MiB, and each call would wait for a busy solver's GIL.
