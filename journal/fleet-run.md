@@ -22,7 +22,7 @@ of a full store had never put etcd on the same disk.
 | Refuse new objects when under 1 GiB is free. | Built. Saving is delayed, visibly, and etcd lives. |
 | Save less often. | Built as `tuning.save_every_s`, since our disks were too small for the default. |
 
-**Third try: clean, but for two late jobs.** The figures are in `docs/fleet.md`. No fault had hit either job. Both had an
+**Third try: clean, but for two late jobs.** The bill was 9,639, and they ended at 1.101 and 1.104. No fault had hit either job. Both had an
 overhead of several percent of an iteration on the crowded hosts, and both had shrunk. The controller believed that one
 had about 11 s of slack, when by the yardstick it ended 2.5 s late. The yardstick's fixed-size run has no overhead at
 all, while the shadow clock takes a worker's wait for a core to be the cost of its blocks.
@@ -107,6 +107,10 @@ iteration, and so is the error. Of 382 jobs, 35 believed in more slack than they
 | Lift the cap. | A real solver on cores of its own has overhead too, but no such error. It would grow for nothing. Not run. |
 | Take the wait out of the blocks' times. | The replayed job makes up for most of it with shorter sleeps, so it would be taken out twice. Not run. |
 | Have workers report the kernel's count of their wait for a core, and doubt that much, up to 0.8 of the overhead. | Built. Where nobody waits, nothing changes. |
+
+**46 hosts of 8 cores, with that change** (`cffb138`): no job was late, and none of 384 believed in more slack than it had.
+The clock ran ahead by up to 2.7%, and the doubt reached 4.2%. It is weaker evidence than it looks, since overhead was at
+most 6.2%, and we could not afford the 984 hosts twice.
 
 A smaller cause is left as it is. As the fleet ends, the pool empties machine after machine, and such a move cost a job
 up to 0.8 s here. The pool does not ask whether the job has that much slack.
