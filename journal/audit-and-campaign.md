@@ -152,7 +152,7 @@ Four more trials were each made once, with scripts that were not kept. None foun
 | The campaign, on a copy of c9c25b4 whose controller gives way at every slice, often for 2 ms, and slows its beats from 20 peers | With 20 machines its work seldom needs a second slice. | 600 faults and 37 jobs; nothing wrong |
 | Large state under 74 drains and long notices, and no other fault, at 98f89f8 | Among kills, a needless rollback cannot be seen. | 23 jobs, 76 moves of a coordinator, no rollback |
 | 20,000 random resizes through the planning of regions and waves | An error there would recur in every term. | Each ended, and left every worker a block. Timings of exactly zero for all blocks do divide by zero, but no clock gives those. |
-| A cluster of 4b9d58f with 12 completed, suspended and running jobs, killed and started on later code | Stored formats must stay readable. | See below. |
+| A cluster of 4b9d58f with 12 completed, suspended and running jobs, killed and started on later code | Stored formats must stay readable. | On embedded and replicated stores, at 8c64057: no stored field of a job or a gauge was lost, keys kept their effect, and every job had the right bits. |
 
 The one fault came from reading. An upload yielded to any queue, down to 0.5 MB/s a connection, and a leaver waits for its
 upload. Behind a link that somebody else kept full, 256 MiB would have taken 268 s, which outlasts a preemption notice.
@@ -161,6 +161,37 @@ Since 98f89f8 yielding alone cannot stretch an upload beyond a minute.
 The allowance for a listing that lags a deletion (3a1eb43) was sound for Garage, and only the two sweeps read listings: each deletes
 what it finds, under keys that are never used again. But the test gave the folder store the same allowance, and would have
 passed a key that was never written. Since 23e2480 it does neither.
+
+## Runs on the way
+
+None had a wrong answer, a stuck job or a broken check. The current runs are in [promises.md](../docs/promises.md#measured).
+
+| campaign | commit | faults | in mid-handoff | jobs |
+| --- | --- | --- | --- | --- |
+| `--seed 1`; `--seed 3 --gap 0.8`; `--seed 6 --gap 0.2` | before e42158c | 1,000; 1,000; 1,001 | 625; 643; 661 | 64; 132; 49 |
+| `--seed 92670` | 4380dd0 | 1,001 | 675 | 56 |
+| `--seed 24045` | 138ea95 | 1,002 | 672 | 76 |
+| `--seed 81412` | cffb138 | 1,001 | 650 | 69 |
+| `--seed 64445 --large --faults 600 --jobs 4 --gap 1.5` | 09ea8b7 | 600 | 386 | 22 |
+| the same, `--seed 85339` | 138ea95 | 600 | 404 | 21 |
+| the same, `--seed 21029` | cffb138 | 600 | 388 | 24 |
+| `--seed 65441 --max-rollbacks 10 --faults 500 --gap 2` | 09ea8b7 | 500 | 326 | 179 |
+
+At that spacing no job went more than 4 terms without offering a checkpoint, so the default of 10 was never near. One more
+such run (`--seed 54500`) reported nothing wrong but does not count: its logs were deleted by mistake before they were read.
+
+## Two seeds that fail
+
+The simulation passed 20,000 seeds from 83000000 at 138ea95, and 20,000 from 190000000 at cffb138. Of 20,000 from 294000000
+at 8c64057, two broke the 120 s limit for leaks. Both fail on those two commits as well. The judge and the agent's rule are
+those of 4b9d58f, where the same seeds play other stories and pass. With the limit only logged, each machine did end.
+
+| seed | story | ended after |
+| --- | --- | --- |
+| 294003452 | In a long outage a controller led for 0.38 s. The agent heard it, and began its 90 s again. The judge looks once a second, and missed that spell. | 148 s by the judge; 91 s after that leader's crash |
+| 294016095 | The leader was cut off from the cloud but not from its machines. It released idle ones only as their paid minute ended, could not terminate them, and they powered off 90 s later. | up to 136 s by the judge |
+
+The first is the judge's blind spot. The second is a real miss by the judge's rule, and costs only money. Neither is fixed.
 
 ## Not covered
 
