@@ -113,7 +113,10 @@ left 14.
 - **relax:8:12 beside a late heat:16:16 has got worse**: 1.80, 1.44 and 1.20 at 35a0465, from 1.07 to 1.13 at 7911a60. The
   host took cores away during the first. Then it never grew. Now it [makes up for its communication](making-up-for-communication.md),
   and went to 12 workers twice in every run, with its shadow clock 16 to 34% long. Growth onto a memory bus that the
-  neighbour has filled is the suspect. It was not traced.
+  neighbour has filled is the suspect. It was not traced. Since 8c64057 a job with large state makes up for nothing. But
+  on another rented host the miss did not come back: 0.93, 1.03 and 1.06 before that change, and 0.88, 1.04 and 1.04 after,
+  with resizes down from 3-4 to 0-2. Six more pairs gave 1.03 to 1.08, and one of 1.50, where the adaptive run took its
+  usual 10 s and the fixed-size run only 6.9. So the host's noise may have been much of it. The job still grows to catch up.
 - **A map fitted to a lull is kept into the swell.** Relax's busiest worker then took up to 1.27 times as long as under the
   fixed-size map. Going home after a quarter of an iteration of running losses was tried on recorded timings. It changed
   the mean times by -0.6%, +1.3% and -0.1% at 4, 8 and 12 workers, with more moves, and was dropped.

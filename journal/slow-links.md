@@ -110,8 +110,8 @@ letters to another machine now run first.
 
 ## What is left
 
-- No change here was measured on separate machines, where round trips are longer and noisier. Noise makes an upload
-  slower, down to its minute. Against Garage it has run only over loopback.
+- On separate machines, with Garage, a growth of 1 GiB lost 165 ms where the namespaces showed 24. That is one run, and we
+  did not trace the gap. Round trips are longer and noisier there, and the tunnels take CPU.
 - With pacing, the solver with 50 reductions still lost 3.6% of its time. Its 16 polling workers and the store shared six
   cores, so the link's part in that is unknown.
 - A total sums 20 to 130 iterations, so a millisecond of drift in each is as large as the target. The benchmark's
