@@ -84,17 +84,21 @@ def test_old_checkpoints_are_collected():
     assert kept == {save.iteration for save in stage.saves[-2:]}
 
 
-def test_a_job_that_gets_nowhere_does_not_keep_its_machines_on():
-    stage = Stage(Tangle(iterations=150), 3)
-    stage.recording = False
-    stage.run_to(5)
-    coordinator, worker = stage.seats[stage.report.seat].core, stage.seats[stage.report.members[0]]
+def assert_a_stall_ends_service(stage, coordinator, worker):
     worker.pause()
     stage.run(15)
     assert coordinator.serving
     stage.run(10)
     assert not coordinator.serving
     worker.resume()
+
+
+def test_a_job_that_gets_nowhere_does_not_keep_its_machines_on():
+    stage = Stage(Tangle(iterations=150), 3)
+    stage.recording = False
+    stage.run_to(5)
+    coordinator, worker = stage.seats[stage.report.seat].core, stage.seats[stage.report.members[0]]
+    assert_a_stall_ends_service(stage, coordinator, worker)
     stage.run_to(20)
     assert coordinator.serving
     stage.run_to(150)
@@ -112,12 +116,7 @@ def test_a_job_that_stalls_outside_its_iterations_does_not_keep_its_machines_on(
 
     assert stage.run(until=has_come)
     worker = stage.seats[min(stage.assignment.workers)]
-    worker.pause()
-    stage.run(15)
-    assert coordinator.serving
-    stage.run(10)
-    assert not coordinator.serving
-    worker.resume()
+    assert_a_stall_ends_service(stage, coordinator, worker)
     stage.finish_right()
 
 

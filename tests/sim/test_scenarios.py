@@ -105,13 +105,18 @@ def test_a_term_that_waits_for_a_controller_to_begin_has_not_stalled():
     assert record(world, job).term == 1
 
 
+def lose_the_store_in_mid_restore(world):
+    job = start(world, 3)
+    world.until(lambda: record(world, job).saved)
+    world.faults.crash_seat()
+    world.until(lambda: world.told("restoring"))
+    world.ground.blobs.down = True
+    return job
+
+
 def test_a_term_that_waits_for_the_store_in_mid_restore_has_not_stalled():
     with World(0).running(large_parts=True) as world:
-        job = start(world, 3)
-        world.until(lambda: record(world, job).saved)
-        world.faults.crash_seat()
-        world.until(lambda: world.told("restoring"))
-        world.ground.blobs.down = True
+        job = lose_the_store_in_mid_restore(world)
         world.run(150)
         world.ground.blobs.down = False
         world.finish()
@@ -120,11 +125,7 @@ def test_a_term_that_waits_for_the_store_in_mid_restore_has_not_stalled():
 
 def test_with_no_controller_a_term_that_waits_for_the_store_in_mid_restore_keeps_no_machine():
     with World(0).running(large_parts=True) as world:
-        job = start(world, 3)
-        world.until(lambda: record(world, job).saved)
-        world.faults.crash_seat()
-        world.until(lambda: world.told("restoring"))
-        world.ground.blobs.down = True
+        lose_the_store_in_mid_restore(world)
         world.faults.lose_every_controller(200)
         world.run(120)
         assert not world.cloud.books.held
