@@ -2,7 +2,7 @@
 
 Modest communication is not allowed for. The stretch and a few more workers make up for it, so the job is on time even
 beside an ideal fixed-size run with no overhead. But the promise is about the real one, so that is given up for good,
-and for the past too, where more workers prove dear or cannot be had.
+and for the past too, where more workers prove dear, cannot be had, or would crowd a memory bus.
 """
 
 from dataclasses import dataclass

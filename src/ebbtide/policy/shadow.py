@@ -13,7 +13,7 @@ INDEPENDENT_SAMPLES = 1000  # timing noise is never quite independent, so it sto
 OVERHEAD_SAMPLES = 15
 OVERLAP_SAMPLES = 100
 QUIET_PART = 0.05  # of the allowed stretch: an overhead up to this is no sign of a crowded machine
-UNSURE_SLOPE = 0.6  # of the overhead beyond that; on crowded hosts the clock ran ahead by up to 0.4 of it
+UNSURE_SLOPE = 0.6  # of the overhead beyond that
 QUEUED_SLOPE = 0.8  # of the overhead not allowed for; on one-core hosts the clock ran ahead by up to 0.8 of it
 MOST_UNSURE_PART = 0.3  # of the allowed stretch, so that a job at its fixed size still gains slack
 

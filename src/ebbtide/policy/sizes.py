@@ -11,7 +11,7 @@ Floats = NDArray[np.float64]
 NOTICE_S = 5.0  # for a report to reach the policy, and its wish the cloud
 LEAD_ITERATIONS = 4  # one to see a cliff, and three from a grant to the first iteration under it
 LONG_ITERATION_S = 5.0  # a cliff is taken to make a fixed-size iteration this long, if none has been longer
-HOME_LOAD = 0.97  # under 1 by the most doubt that overhead adds to the shadow clock
+HOME_LOAD = 0.97  # under 1 by the doubt that overhead adds to the shadow clock where no worker waits for a core
 PEAK_MEMORY = 2.2  # times the state, while it is copied for a checkpoint
 
 
