@@ -40,6 +40,9 @@ class Driver:
         orders = Orders(leader, serial or self.serial, incarnation, wanted, {"j": TICKET} if tickets else {})
         self.do(self.machine.obey(orders, self.now))
 
+    def release(self, leader):
+        self.do(self.machine.obey(Orders(leader, 1, "", [], released=True), self.now))
+
     def announce(self, process):
         self.do(self.machine.announced(process, 1000 + process, 2000 + process, self.now))
 
@@ -71,6 +74,15 @@ def test_row_13_an_older_controller_has_no_effect():
     assert list(driver.seats()) == [1]
     assert not driver.all(m.Kill)
     assert driver.all(m.PowerOff)
+
+
+def test_a_released_machine_powers_off_at_once_but_not_on_an_older_controllers_word():
+    driver = Driver()
+    driver.order(1, leader=2)
+    driver.release(leader=1)
+    assert not driver.all(m.PowerOff)
+    driver.release(leader=3)
+    assert driver.all(m.PowerOff) == [m.PowerOff("released by the controller")]
 
 
 def test_new_orders_are_answered_and_their_repeats_are_not():

@@ -15,6 +15,7 @@ import pytest
 
 from ebbtide.agent.logs import SEAT_BYTES
 from ebbtide.agent.settings import ENLISTED_FILE, PREEMPTED_FILE
+from ebbtide.protocol.control import Orders
 from tests.agent.rig import Rig
 
 
@@ -209,6 +210,17 @@ async def test_an_abandoned_machine_stays_up_only_while_it_serves_a_job(rig):
     await rig.until(lambda: not rig.family())
     assert rig.agent.wait() == 0
     assert len(rig.history("powering_off")) == 1
+
+
+async def test_a_released_machine_powers_off_with_all_its_processes(rig):
+    rig.add_job()
+    await rig.start()
+    rig.order(1)
+    await rig.running(1)
+    rig.link.send(msgspec.msgpack.encode(Orders(2, 1, "", [], released=True)))
+    await rig.until(lambda: not rig.family())
+    assert rig.agent.wait() == 0
+    assert [entry["why"] for entry in rig.history("powering_off")] == ["released by the controller"]
 
 
 async def test_a_machine_whose_runtime_is_broken_never_enlists(rig, capfd):

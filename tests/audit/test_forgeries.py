@@ -225,6 +225,19 @@ def a_machine_is_terminated_before_the_record_says_so(h):
     h.drop(h.first("controller", "pool", kind="releasing"))
 
 
+@caught_by("machine-empty")
+def a_machine_is_told_to_power_off_and_no_release_is_recorded(h):
+    started = h.first("agent", "seat_started")
+    machine = h.file_of(started)[0]["machine"]
+    h.put_after(h.file_of(started)[-1], {"t": started["t"], "e": "powering_off", "why": "released by the controller"})
+    for event in h.all("controller", "pool", kind="releasing", machine=machine):
+        h.drop(event)
+    for event in h.all("controller", "terminate"):
+        event["machines"] = [other for other in event["machines"] if other != machine]
+    for event in h.all("controller", "leading"):
+        event["states"].pop(machine, None)
+
+
 @caught_by("request-once")
 def a_repeated_key_takes_effect_again(h):
     h.put_after(h.first("controller", "repeat"), h.first("controller", "request", key="grow").copy())

@@ -12,6 +12,7 @@ from ebbtide.control.core.controller import Controller, Setup
 from ebbtide.control.core.outbox import Batch, Chore, Peer
 from ebbtide.control.settings import PoolSettings, Tuning
 from ebbtide.net.identity import Identity
+from ebbtide.pool.machines import MACHINES
 from ebbtide.protocol import api
 from ebbtide.protocol.control import BEAT_S, Directive, Orders, SeatOrder
 from ebbtide.protocol.jobs import JobSpec, Limits
@@ -217,6 +218,9 @@ class World:
             )
             assert (message.term, message.assignment) == (job.term, seats.assignment)
             assert message.saved == (job.checkpoints[-1] if job.checkpoints else None)
+            return
+        if message.released:
+            assert b'"releasing"' in self.store[f"{MACHINES}{peer}"] and not message.seats
             return
         assert message.incarnation == self._stored(f"agents/{peer}", records.AgentRecord).incarnation
         assert sum(order.role == "worker" for order in message.seats) <= SLOTS

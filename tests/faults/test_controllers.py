@@ -49,6 +49,20 @@ def test_row_12_a_successor_finishes_a_release_from_each_of_its_steps(stage):
     scene.ends_right(rollbacks=0)
 
 
+def test_a_machine_that_is_released_while_the_cloud_hangs_powers_itself_off(stage):
+    scene = stage()
+    scene.client.set_pool(spare_machines=2)  # since a paused cloud boots nothing
+    eventually(lambda: sum(view.state == "up" and not view.jobs for view in scene.client.machines()) >= 2)
+    cloud, machine = scene.cluster.service("cloud"), scene.members()[0].machine
+    cloud.pause()
+    scene.client.drain(machine)
+    (ending,) = eventually(lambda: scene.recorded("agent", "powering_off"), 60)
+    cloud.resume()
+    assert ending["why"] == "released by the controller"
+    eventually(lambda: scene.recorded("cloud", "ended", machine=machine))
+    scene.ends_right(rollbacks=0)
+
+
 def test_row_13_a_leader_that_wakes_after_a_takeover_has_no_effect(stage):
     """It sleeps knowing of an idle machine. Its successor puts workers there, and then it wakes."""
     scene = stage(workers=4, controllers={"count": 2}, pool={"spare_machines": 1})

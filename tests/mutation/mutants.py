@@ -239,6 +239,18 @@ mutant(
 )
 mutant("never-off", "An abandoned machine powers itself off", SEEDS, (AGENT, "if now >= self._off_at:", "if False:"))
 mutant(
+    "release-untold",
+    "A released machine that the cloud does not end is told to power off",
+    SCENARIOS + "a_released_machine_that_the_cloud_cannot_be_asked_to_end_is_told_to_power_off",
+    (LEDGER, "self._next.power_off.append(machine)", "pass"),
+)
+mutant(
+    "released-unanswered",
+    "Even if it dials in only after its release",
+    SCENARIOS + "an_orphan_that_the_cloud_will_not_end_is_told_to_power_off",
+    (CONTROLLER, "return self.ledger.is_releasing(machine, token)", "return False"),
+)
+mutant(
     "no-reaper",
     "The reaper ends machines that never came up",
     SCENARIOS + "with_no_controller_every_machine_ends_within_two_minutes",

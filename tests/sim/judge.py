@@ -253,6 +253,8 @@ class Judge:
             case "requested":
                 self._cared_at[facts["machine"]] = self.kernel.now
             case "powering off":
+                told = facts["why"].startswith("released")
+                demand(not told or source.host in self._releasing, "%s: told to power off, unrecorded", source.host)
                 self._powering_off(source)
             case "preempted":
                 self._preempted = True

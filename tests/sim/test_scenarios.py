@@ -145,6 +145,47 @@ def test_with_no_controller_every_machine_ends_within_two_minutes():
         world.finish()
 
 
+def cut_off_from_the_cloud(world):
+    world.kernel.cuts.update((controller.host, "cloud") for controller in world.controllers)
+
+
+def releases(world):
+    return [facts["machine"] for facts in world.told("pool") if facts["kind"] == "releasing"]
+
+
+@pytest.mark.parametrize("then", ["nothing", "its link is reset", "its agent restarts", "the leader is replaced"])
+def test_a_released_machine_that_the_cloud_cannot_be_asked_to_end_is_told_to_power_off(then):
+    """Its neighbour runs a job all the while."""
+    with World(0, speed=1).running() as world:
+        job = start(world, 3, 600)
+        start(world, 3, 5)
+        cut_off_from_the_cloud(world)
+        world.until(lambda: releases(world))
+        agent = world.cloud.agents["m-0001"]
+        if then == "its link is reset":
+            agent.handle(agent.uplink.reset)
+        elif then == "its agent restarts":
+            agent.kill()
+            world.cloud.boot(agent.host)
+        elif then == "the leader is replaced":
+            world.faults.crash_controller()
+        world.until(lambda: world.told("powering off"), within_s=25)
+        assert world.told("powering off") == [{"why": "released by the controller"}]
+        assert world.cloud.running_machines() == ["m-0000"]
+        world.kernel.cuts.clear()
+        world.finish()
+    assert record(world, job).term == 1
+
+
+def test_an_orphan_that_the_cloud_will_not_end_is_told_to_power_off(monkeypatch):
+    with World(0).running() as world:
+        monkeypatch.setattr(world.cloud, "terminate", lambda caller, ids, answer: None)
+        world.cloud._launch("of no ledger", 1)
+        world.until(lambda: world.told("powering off"), within_s=15)
+        assert world.told("powering off") == [{"why": "released by the controller"}]
+        world.finish()
+
+
 def test_a_worker_that_stays_stopped_is_replaced_in_seconds():
     with World(0).running() as world:
         job = start(world, 3)

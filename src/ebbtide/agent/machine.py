@@ -136,6 +136,8 @@ class Machine:
 
     def obey(self, orders: Orders, now: float) -> list[Action]:
         stamp = (orders.leader, orders.serial)
+        if orders.released and stamp >= self._newest:
+            return [PowerOff("released by the controller")]
         if orders.incarnation != self._incarnation or stamp < self._newest:
             return []
         self.serving(now)

@@ -16,7 +16,13 @@ BY_CHOICE = ("empty", "drained", "still booting")  # how the reason begins, when
 Span = tuple[float, float]
 
 
-def judge_releases(checks: Checks, records: list[Event], reapers: list[Event], used: Mapping[str, list[Span]]) -> None:
+def judge_releases(
+    checks: Checks,
+    records: list[Event],
+    reapers: list[Event],
+    agents: list[tuple[Event, list[Event]]],
+    used: Mapping[str, list[Span]],
+) -> None:
     expect = checks["machine-empty"].expect
     jobs: defaultdict[str, JobRecord] = defaultdict(JobRecord)
     tenants: defaultdict[str, set[str]] = defaultdict(set)  # the jobs that ever had a seat there
@@ -50,6 +56,9 @@ def judge_releases(checks: Checks, records: list[Event], reapers: list[Event], u
         elif kind == "terminate":
             for machine in event["machines"]:
                 expect(machine in released, "%s was terminated before its release was recorded", machine)
+    for head, events in agents:
+        if any(event["e"] == "powering_off" and event["why"].startswith("released") for event in events):
+            expect(head["machine"] in released, "%s was told to power off, with no release on record", head["machine"])
     for event in reapers:
         for machine in event["machines"] if event["e"] == "reaping" else ():
             expect(machine not in used, "the reaper ended %s, which was at work", machine)

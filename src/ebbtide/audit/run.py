@@ -66,7 +66,7 @@ class _Audit:
         requests.judge_keys(checks, committed, told)
         requests.judge_launches(checks, committed, books)
         capacity.judge_sizes(checks, committed)
-        machines.judge_releases(checks, committed, _joined(self._read("reaper")), self._used)
+        machines.judge_releases(checks, committed, _joined(self._read("reaper")), agents, self._used)
         lines = [events for _, events in clouds]
         self._leak_s = machines.judge_leaks(checks, committed, lines, self._used, self._archive.last_t)
 

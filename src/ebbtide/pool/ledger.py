@@ -128,6 +128,10 @@ class Ledger:
         """No machine is left, no launch is in doubt, and the cloud's listing agrees."""
         return not self.launches and not self.machines
 
+    def is_releasing(self, machine: str, token: str) -> bool:
+        known = self.by_state[State.RELEASING].get(machine)
+        return known is not None and known.token == token
+
     # What agents and operators say
 
     def heard(self, now: float, machine: str, token: str, slots: int, preempted: bool = False) -> bool:
@@ -267,6 +271,8 @@ class Ledger:
         self._call_launches(now)
         for machine in self.by_state[State.RELEASING]:
             if now >= self._terminate_at.get(machine, now):
+                if machine in self._terminate_at:
+                    self._next.power_off.append(machine)
                 self._terminate_at[machine] = now + self.settings.call_timeout_s
                 self._next.terminate.append(machine)
         if now >= self._list_at:

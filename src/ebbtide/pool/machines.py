@@ -89,6 +89,7 @@ class Actions(Struct):
     writes: dict[str, bytes | None] = {}
     launch: list[Launch] = []
     terminate: list[str] = []
+    power_off: list[str] = []  # those of `terminate` that an earlier call has not ended: tell their agents too
     list_now: bool = False
     lost: list[str] = []  # machines that were up and have left service: any seat on them is lost
     notes: list[Note] = []

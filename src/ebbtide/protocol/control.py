@@ -54,6 +54,7 @@ class Orders(Struct, frozen=True, tag=True):
     seats: list[SeatOrder]
     tickets: dict[str, Ticket] = {}  # for the jobs that the agent's last report did not list
     beats: int = 1  # with no news, report once in this many
+    released: bool = False  # power off. A release is final, so this is for every run of the agent, and names none
 
 
 class SeatStatus(Struct, frozen=True, array_like=True, gc=False):

@@ -1,6 +1,6 @@
 """What each machine's agent has been told to run, and what it says that it runs."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 
 from ebbtide.control.core.beats import Beats
@@ -27,6 +27,7 @@ class Agents:
         self._beats = beats
         self.known = {machine: Agent(record) for machine, record in records.items()}
         self.slot_memory_bytes = 0
+        self.released: dict[str, None] = {}  # told to power off, and not yet known to be gone
         self._ordered: dict[str, dict[SeatKey, SeatOrder]] = {}
 
     def order(self, machine: str, order: SeatOrder) -> None:
@@ -94,6 +95,16 @@ class Agents:
     def forget(self, machine: str) -> None:
         if self.known.pop(machine, None):
             self._outbox.write_last(f"agents/{machine}", None)
+            self._outbox.batch.messages[machine] = None
+
+    def release(self, machine: str) -> None:
+        """As final as a call to terminate, so only for a batch that may make one."""
+        self.released[machine] = None
+        self._outbox.batch.messages[machine] = Orders(self._outbox.leader, self._outbox.serial(), "", [], released=True)
+
+    def forget_released(self, but: Container[str]) -> None:
+        for machine in [machine for machine in self.released if machine not in but]:
+            del self.released[machine]
             self._outbox.batch.messages[machine] = None
 
     def orders(self, machine: str, ticket_of: Callable[[str], Ticket]) -> Orders | None:

@@ -107,7 +107,7 @@ class Controller:
         return self.hearing.is_fresh(now) and self.outbox.is_sealed(job) and self.outbox.is_sealed(_PULSE)
 
     def machine_report(self, now: float, name: str, report: MachineReport) -> bool:
-        """`name` is what the link proved. False if the sender is not this machine's present agent, in our service."""
+        """`name` is what the link proved. False unless the sender is this machine's agent, and is to be answered."""
         with self.outbox.containing(f"machine {report.machine}"):
             return self._hear_machine(now, name, report)
         return False
@@ -181,6 +181,7 @@ class Controller:
         self.uploads.tick(now)
         self.keys.expire(now)
         self.machines.tick(now)
+        self.agents.forget_released(but=self.ledger.by_state[State.RELEASING])
         if self.fleet_series.due(now, self.setup.speed):
             self.fleet_series.add(self.fleet_sample(now))
         self.accounts.tick(now)
@@ -202,6 +203,8 @@ class Controller:
                 actions = self.ledger.step(now * self.setup.speed)
         for machine in actions.lost:
             self._lose_machine(now, machine)
+        for machine in actions.power_off:
+            self.agents.release(machine)
         for note in actions.notes:
             self.outbox.note("pool", machine=note.machine, kind=note.kind, text=note.text)
         self._ticked = self.machines.stirred = False
@@ -282,6 +285,8 @@ class Controller:
         machine, token = report.machine, name.removeprefix("launch-")
         if token == name or self.agents.is_stale(report):
             return False
+        if machine in self.agents.released:
+            return self.ledger.is_releasing(machine, token)
         returning = machine not in self.ledger.reachable
         if not self.ledger.heard(now * self.setup.speed, machine, token, report.slots, report.preempted):
             return False
