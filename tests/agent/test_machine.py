@@ -40,6 +40,19 @@ class Driver:
         orders = Orders(leader, serial or self.serial, incarnation, wanted, {"j": TICKET} if tickets else {})
         self.do(self.machine.obey(orders, self.now))
 
+    def hear(self, for_s, leader=1, renews=True):
+        """A leader's heartbeat, every 2 s."""
+        for _ in range(for_s // 2):
+            self.do(self.machine.obey(Orders(leader, 1, "me", [], renews=renews), self.now))
+            self.wait(2)
+
+    def on_for(self):
+        """How much longer the machine stays on, if it hears nothing more."""
+        since = self.now
+        while not self.all(m.PowerOff):
+            self.wait(1)
+        return self.now - since
+
     def release(self, leader):
         self.do(self.machine.obey(Orders(leader, 1, "", [], released=True), self.now))
 
@@ -143,6 +156,32 @@ def test_a_claimed_machine_outlasts_a_restart_and_a_freeze_but_not_two_minutes_o
     assert not driver.all(m.PowerOff)
     driver.wait(100)
     assert driver.all(m.PowerOff)
+
+
+@pytest.mark.parametrize("fresh", [True, False], ids=["a crash loop", "one that wakes now and then"])
+def test_leaders_that_are_heard_for_a_moment_each_keep_no_machine_on(fresh):
+    driver = Driver()
+    driver.hear(10)
+    for spell in range(2, 2 + 100 // (6 if fresh else 20)):
+        driver.wait(4 if fresh else 18)
+        driver.hear(2, leader=spell if fresh else 1)
+    assert driver.all(m.PowerOff)
+
+
+def test_a_leader_that_comes_in_the_last_second_and_stays_keeps_the_machine():
+    driver = Driver()
+    driver.hear(10)
+    driver.wait(87)
+    driver.hear(10, leader=2)
+    assert driver.on_for() == 88
+
+
+def test_orders_that_do_not_renew_keep_the_machine_on_only_while_they_come_and_through_a_takeover():
+    driver = Driver()
+    driver.hear(200, renews=False)
+    driver.wait(10)
+    driver.hear(200, leader=2, renews=False)
+    assert driver.on_for() == 13
 
 
 def test_time_for_which_the_agent_was_frozen_does_not_count_against_a_stopped_worker():

@@ -237,7 +237,9 @@ mutant(
     RECORDS + "a_paused_leader_is_succeeded_and_changes_nothing_when_it_wakes[sqlite]",
     ("store/records.py", "return SqliteRecords(spec)", "return SqliteRecords(SqliteSpec(spec.path, 1e9))"),
 )
-mutant("never-off", "An abandoned machine powers itself off", SEEDS, (AGENT, "if now >= self._off_at:", "if False:"))
+mutant(
+    "never-off", "An abandoned machine powers itself off", SEEDS, (AGENT, "if now >= self._lease.ends_at:", "if False:")
+)
 mutant(
     "release-untold",
     "A released machine that the cloud does not end is told to power off",
@@ -249,6 +251,30 @@ mutant(
     "Even if it dials in only after its release",
     SCENARIOS + "an_orphan_that_the_cloud_will_not_end_is_told_to_power_off",
     (CONTROLLER, "return self.ledger.is_releasing(machine, token)", "return False"),
+)
+mutant(
+    "crash-loop-keeps",
+    "Only a leader that lasts keeps a machine on",
+    SCENARIOS + "a_controller_that_dies_whenever_it_takes_over_keeps_no_idle_machine",
+    ("agent/lease.py", "if now - self._heard_since < STEADY_S:", "if False:"),
+)
+mutant(
+    "cut-off-renews",
+    "An idle machine does not outlast by long a leader that has lost the cloud",
+    SCENARIOS + "an_idle_machine_does_not_outlast_by_long_a_leader_that_was_cut_off_from_the_cloud",
+    (AGENTS, "renews = self._keeps_idle or bool(seats)", "renews = True"),
+)
+mutant(
+    "seats-unrenewed",
+    "One with seats does",
+    SCENARIOS + "a_job_that_waits_for_the_store_outlasts_a_leader_that_was_cut_off_from_the_cloud",
+    (AGENTS, "renews = self._keeps_idle or bool(seats)", "renews = self._keeps_idle"),
+)
+mutant(
+    "stranded-kept",
+    "No machine idles for a job that cannot start until the cloud is back",
+    SCENARIOS + "no_machine_but_a_spare_idles_for_a_job_that_cannot_start_until_the_cloud_is_back",
+    ("control/core/machines.py", "            self._release_stranded(now)\n", "            pass\n"),
 )
 mutant(
     "no-reaper",

@@ -186,6 +186,63 @@ def test_an_orphan_that_the_cloud_will_not_end_is_told_to_power_off(monkeypatch)
         world.finish()
 
 
+def test_a_controller_that_dies_whenever_it_takes_over_keeps_no_idle_machine():
+    with World(0, speed=1, controllers=1).running() as world:
+        job = start(world, 2, 5)
+        world.until(lambda: record(world, job).state == "completed")
+        idle_since = world.kernel.now
+        while world.cloud.books.held:
+            assert world.kernel.now - idle_since < 120
+            world.faults.crash_controller(for_s=1)
+            world.until(lambda: world.records.holder and world.records.holder.alive)
+            world.run(2)
+        world.finish()
+    assert [facts["why"] for facts in world.told("ended") if "why" in facts] == ["powered off"]
+
+
+def test_an_idle_machine_does_not_outlast_by_long_a_leader_that_was_cut_off_from_the_cloud():
+    """The leader means to release it when its minute ends, and dies just before. The judge counts from the cut."""
+    with World(0, speed=1).running() as world:
+        start(world, 3, 600)
+        start(world, 3, 5)
+        cut_off_from_the_cloud(world)
+        world.run(50)
+        assert not releases(world)
+        world.faults.lose_every_controller(100)
+        world.run(70)
+        assert world.cloud.running_machines() == ["m-0000"]
+        world.kernel.cuts.clear()
+        world.finish()
+
+
+def test_a_job_that_waits_for_the_store_outlasts_a_leader_that_was_cut_off_from_the_cloud():
+    with World(0).running(large_parts=True) as world:
+        job = lose_the_store_in_mid_restore(world)
+        cut_off_from_the_cloud(world)
+        world.run(90)
+        world.faults.lose_every_controller(40)
+        world.kernel.cuts.clear()
+        world.run(50)
+        world.ground.blobs.down = False
+        world.finish()
+    assert record(world, job).term == 2
+
+
+@pytest.mark.parametrize("spare", [0, 1])
+def test_no_machine_but_a_spare_idles_for_a_job_that_cannot_start_until_the_cloud_is_back(spare):
+    with World(0, speed=1).running() as world:
+        start(world, 6, 5)
+        cut_off_from_the_cloud(world)
+        spell = world.records.holder
+        spell.core.machines.set_limits(None, spare)
+        job = world.client.submit(8, 5, 8)
+        world.run(100)
+        assert (record(world, job).state, world.cloud.books.held) == ("queued", spare)
+        spell.core.machines.set_limits(None, 0)
+        world.kernel.cuts.clear()
+        world.finish()
+
+
 def test_a_worker_that_stays_stopped_is_replaced_in_seconds():
     with World(0).running() as world:
         job = start(world, 3)

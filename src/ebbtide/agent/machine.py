@@ -14,6 +14,7 @@ import math
 from dataclasses import dataclass, field
 from typing import Literal
 
+from ebbtide.agent.lease import Lease
 from ebbtide.agent.settings import Timeouts
 from ebbtide.protocol.control import BEAT_S, Orders, SeatOrder, SeatStatus, Ticket
 
@@ -124,7 +125,7 @@ class Machine:
         self._seats: dict[tuple[str, int], _Seat] = {}
         self._retired: dict[tuple[str, int], None] = {}  # oldest first
         self._ticked_at = self._gathering_since = now
-        self._off_at = now + max(timeouts.unclaimed_s - age_s, timeouts.first_contact_s)
+        self._lease = Lease(timeouts, now, age_s)
         self._actions: list[Action] = []
         self.changed = False  # a report is due; the caller clears this
 
@@ -140,7 +141,7 @@ class Machine:
             return [PowerOff("released by the controller")]
         if orders.incarnation != self._incarnation or stamp < self._newest:
             return []
-        self.serving(now)
+        self._lease.heard(now, orders.leader, orders.renews)
         if stamp == self._newest and not orders.tickets:
             return []
         self._newest, self.changed = stamp, True  # the controller takes the answer to new orders as a roll call
@@ -158,8 +159,8 @@ class Machine:
         return self._advance(now)
 
     def serving(self, now: float) -> None:
-        """The machine is of use: a controller has claimed it, or a seat serves a job with a live coordinator."""
-        self._off_at = now + self._timeouts.abandoned_s
+        """A seat serves a job that is getting somewhere."""
+        self._lease.renew(now)
 
     def announced(self, number: int, pid: int, port: int, now: float) -> list[Action]:
         process = self._processes[number]
@@ -206,7 +207,7 @@ class Machine:
         if now - self._ticked_at > FROZEN_AFTER_S:
             self._thaw(now)
         self._ticked_at = now
-        if now >= self._off_at:
+        if now >= self._lease.ends_at:
             return [PowerOff("no controller has been heard and no live job served")]
         for process in self._processes.values():
             if process.stopped_since is not None and now - process.stopped_since >= self._timeouts.stopped_s:
@@ -222,7 +223,7 @@ class Machine:
 
     def _thaw(self, now: float) -> None:
         """What the agent could not see while frozen counts against nobody."""
-        self._off_at = max(self._off_at, now + self._timeouts.first_contact_s)
+        self._lease.hold(now)
         for process in self._processes.values():
             process.stage_since += now - self._ticked_at
             if process.stopped_since is not None:

@@ -54,6 +54,7 @@ class Orders(Struct, frozen=True, tag=True):
     seats: list[SeatOrder]
     tickets: dict[str, Ticket] = {}  # for the jobs that the agent's last report did not list
     beats: int = 1  # with no news, report once in this many
+    renews: bool = True  # if not, the machine stays on while it hears this, and gets no `ABANDONED_S` afterwards
     released: bool = False  # power off. A release is final, so this is for every run of the agent, and names none
 
 

@@ -28,6 +28,7 @@ class Agents:
         self.known = {machine: Agent(record) for machine, record in records.items()}
         self.slot_memory_bytes = 0
         self.released: dict[str, None] = {}  # told to power off, and not yet known to be gone
+        self._keeps_idle = False
         self._ordered: dict[str, dict[SeatKey, SeatOrder]] = {}
 
     def order(self, machine: str, order: SeatOrder) -> None:
@@ -46,6 +47,10 @@ class Agents:
 
     def is_busy(self, machine: str) -> bool:
         return machine in self._ordered
+
+    @property
+    def all_idle(self) -> bool:
+        return not self._ordered
 
     def status(self, machine: str, job: str, seat: int) -> SeatStatus | None:
         agent = self.known.get(machine)
@@ -97,6 +102,15 @@ class Agents:
             self._outbox.write_last(f"agents/{machine}", None)
             self._outbox.batch.messages[machine] = None
 
+    def restate(self) -> None:
+        self._outbox.stale_machines.update(dict.fromkeys(self.known))
+
+    def keep_idle(self, keeps: bool) -> None:
+        """Whether machines without seats are to outlast this controller, as those with seats do."""
+        if keeps != self._keeps_idle:
+            self._keeps_idle = keeps
+            self.restate()
+
     def release(self, machine: str) -> None:
         """As final as a call to terminate, so only for a batch that may make one."""
         self.released[machine] = None
@@ -114,6 +128,6 @@ class Agents:
         seats = self.ordered(machine)
         lacking = sorted({order.job for order in seats}.difference(agent.tickets))
         tickets = {job: ticket_of(job) for job in lacking}
-        return Orders(
-            self._outbox.leader, self._outbox.serial(), agent.record.incarnation, seats, tickets, self._beats.machines
-        )
+        stamp = self._outbox.leader, self._outbox.serial()
+        renews = self._keeps_idle or bool(seats)
+        return Orders(*stamp, agent.record.incarnation, seats, tickets, self._beats.machines, renews)

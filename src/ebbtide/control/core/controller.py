@@ -180,7 +180,8 @@ class Controller:
         self._retention.tick(now)
         self.uploads.tick(now)
         self.keys.expire(now)
-        self.machines.tick(now)
+        self.machines.tick(now, self.agents.all_idle)
+        self.agents.keep_idle(self.machines.hears_cloud(now))
         self.agents.forget_released(but=self.ledger.by_state[State.RELEASING])
         if self.fleet_series.due(now, self.setup.speed):
             self.fleet_series.add(self.fleet_sample(now))
@@ -277,7 +278,7 @@ class Controller:
         beats, before = self.beats, (self.beats.machines, self.beats.jobs)
         beats.follow(len(self.agents.known) + len(self.active))
         if beats.machines != before[0]:
-            self.outbox.stale_machines.update(dict.fromkeys(self.agents.known))
+            self.agents.restate()
         if beats.jobs != before[1]:
             self.outbox.stale_jobs.update(dict.fromkeys(self.active))
 

@@ -10,11 +10,12 @@ from ebbtide.control.core.keys import CLUSTER
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import ClusterRecord
 from ebbtide.pool.ledger import PREFIX, SERVING, Ledger
-from ebbtide.pool.machines import Sighting
+from ebbtide.pool.machines import Sighting, State
 from ebbtide.pool.settings import PoolSettings
 from ebbtide.protocol.api import PoolLimits
 
 _TEARDOWN = "the cluster is being torn down"
+_CLOUD_SILENT_S = 15.0  # with the 90 s that a machine outlives its last renewal, this keeps a leak under 2 minutes
 _STAYS_SHUT_S = 60.0  # a successor that lives this long is not being stopped with the rest: the cluster was restarted
 
 
@@ -38,6 +39,8 @@ class Machines:
         own = {key: value for key, value in records.items() if key.startswith(PREFIX)}
         self.ledger = Ledger(self._settings(), now * speed, stem, own)
         self.stirred = True  # the ledger may have something to write or to call
+        self._listed_at = -math.inf
+        self._stranded_since = math.inf
         self._reopen_at = now + _STAYS_SHUT_S if cluster.torn_down else math.inf
         if cluster.torn_down:
             self.ledger.close(now * speed, _TEARDOWN)
@@ -66,9 +69,19 @@ class Machines:
         self.ledger.close(now * self._speed, _TEARDOWN)
         self._save()
 
-    def tick(self, now: float) -> None:
+    def hears_cloud(self, now: float) -> bool:
+        return now - self._listed_at < _CLOUD_SILENT_S
+
+    def tick(self, now: float, all_idle: bool) -> None:
         if now >= self._reopen_at:
             self.reopen()
+        booting = self.ledger.by_state[State.BOOTING].values()
+        if not all_idle or self.hears_cloud(now) or any(not machine.overdue for machine in booting):
+            self._stranded_since = math.inf
+        else:
+            self._stranded_since = min(self._stranded_since, now)
+        if now - self._stranded_since >= _CLOUD_SILENT_S:
+            self._release_stranded(now)
 
     def reopen(self) -> None:
         if self.cluster.torn_down:
@@ -90,6 +103,7 @@ class Machines:
         if isinstance(reply, CloudError):
             self.ledger.listed(now * self._speed, None)
             return
+        self._listed_at = now
         ledger, listed = self.ledger, {instance.id for instance in reply}
         ledger.listed(now * self._speed, self._sightings(reply))
         old = now * self._speed - ledger.settings.listing_lag_s
@@ -100,6 +114,12 @@ class Machines:
         self.stirred = True
         self._outbox.note("terminated", machines=list(ids), error=error and repr(error))
         (self.ledger.terminate_failed if error else self.ledger.terminated)(now * self._speed, ids)
+
+    def _release_stranded(self, now: float) -> None:
+        """No slot can be bought or freed, so a job that waits would keep these idle until the cloud is back."""
+        idle = [machine for machine in self.ledger.by_state[State.UP] if machine in self.ledger.reachable]
+        for machine in idle[self.limits.spare_machines :]:
+            self.ledger.lost(now * self._speed, machine, "empty, while no job runs and the cloud does not answer")
 
     def _sightings(self, instances: Sequence[Instance]) -> list[Sighting]:
         return [Sighting(instance.id, instance.token, instance.launched_at * self._speed) for instance in instances]
