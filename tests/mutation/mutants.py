@@ -452,6 +452,12 @@ mutant(
     (CONTROLLER, "self.ledger.were_up(now * self.setup.speed, seated)", "pass"),
 )
 mutant(
+    "seats-on-unknown",
+    "A machine is on record no later than its first seat",
+    SCENARIOS + "a_commit_cut_short_never_leaves_seats_on_a_machine_that_the_ledger_lacks",
+    (LEDGER, "        self._sighted.append(machine)\n", ""),
+)
+mutant(
     "machine-revived",
     "A machine is remembered for as long as its launch is open",
     SCENARIOS + "a_late_reply_to_a_launch_revives_no_machine",

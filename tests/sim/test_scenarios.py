@@ -49,6 +49,22 @@ def test_a_machine_with_seats_is_never_taken_for_still_booting(then):
     assert record(world, job).term == (2 if then == "it is gone" else 1)
 
 
+def test_a_commit_cut_short_never_leaves_seats_on_a_machine_that_the_ledger_lacks():
+    """One batch, too large to be atomic, is the first to know of a machine and also starts a job on it."""
+    with World(0).running(small_commits=True) as world:
+        job = world.client.submit(6, 30, 2)
+        world.until(lambda: world.told("launch"))
+        world.records.pause()
+        world.client.ask("unpin", job)
+        world.client.submit(6, 5, 1)
+        world.until(lambda: world.records.holder.core.ledger.reachable)
+        world.records.resume()
+        world.until(lambda: world.judge.jobs[job].held)
+        world.faults.lose_every_controller(20)
+        world.finish()
+    assert record(world, job).term == 1
+
+
 def test_a_late_reply_to_a_launch_revives_no_machine():
     """The cloud answers no launch call until the machine has come, served its job and gone."""
     with World(0).running() as world:

@@ -62,6 +62,7 @@ class Ledger:
         self._list_at = self._merge_until = self._stepped_at = self._listening_since = now
         self._error: str | None = None
         self._dirty: dict[str, Machine | Launch | Totals | None] = {}
+        self._sighted: list[Machine] = []  # since the last step
         self._next = Actions()
 
         for key, value in records.items():
@@ -279,10 +280,12 @@ class Ledger:
             self._list_at, self._next.list_now = now + self.settings.call_timeout_s, True
 
         actions, self._next = self._next, Actions()
+        actions.joined = [MACHINES + machine.id for machine in self._sighted if machine.state in SERVING]
         # Deletions go last, so that a commit cut short never drops a launch before its machines are recorded.
         for key, record in sorted(self._dirty.items(), key=lambda item: item[1] is None):
             actions.writes[key] = None if record is None else msgspec.json.encode(record)
         self._dirty.clear()
+        self._sighted.clear()
         return actions
 
     def _call_launches(self, now: float) -> None:
@@ -355,6 +358,7 @@ class Ledger:
         launch, slots = self.launches.get(sighting.token), self.settings.slots_per_machine
         machine = Machine(sighting.id, sighting.token, sighting.launched_at, State.BOOTING, now, "launched", slots)
         self._index(machine)
+        self._sighted.append(machine)
         self._dirty[MACHINES + machine.id] = machine
         totals = self._change_totals()
         totals.launched += launch is not None

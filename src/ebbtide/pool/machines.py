@@ -87,6 +87,7 @@ class Actions(Struct):
     """Commit `writes` first, in order. Only then may the calls be made, and each answer is reported to the ledger."""
 
     writes: dict[str, bytes | None] = {}
+    joined: list[str] = []  # keys of `writes`: machines that are up and not yet on record, as they must be to be used
     launch: list[Launch] = []
     terminate: list[str] = []
     power_off: list[str] = []  # those of `terminate` that an earlier call has not ended: tell their agents too

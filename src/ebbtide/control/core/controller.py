@@ -210,7 +210,7 @@ class Controller:
             self.outbox.note("pool", machine=note.machine, kind=note.kind, text=note.text)
         self._ticked = self.machines.stirred = False
         yield from self._compose()
-        batch = self.outbox.take(actions.writes)
+        batch = self.outbox.take(actions.writes, actions.joined)
         batch.launch, batch.terminate, batch.list_now = actions.launch, actions.terminate, actions.list_now
         return batch
 

@@ -119,10 +119,14 @@ class Outbox:
         """An error over one job or machine must not stop the others."""
         return _Containment(self, subject)
 
-    def take(self, ledger_writes: Mapping[str, bytes | None]) -> Batch:
-        """Jobs go first: a crash part way must not leave a live seat on a released machine or a new incarnation."""
+    def take(self, ledger_writes: Mapping[str, bytes | None], joined: Iterable[str]) -> Batch:
+        """A crash part way must not leave a live seat on a released machine, a new incarnation or an unknown machine.
+
+        So jobs go first, but for the machines that have just `joined`.
+        """
         self.seal()
-        groups = [group for _, group in self._sealed]
+        groups: list[Writes] = [{key: ledger_writes[key]} for key in joined]
+        groups += [group for _, group in self._sealed]
         groups += [{key: value} for key, value in _encoded(self._last).items()]
         groups.append(dict(ledger_writes))
         batch, self.batch = self.batch, Batch()
