@@ -84,7 +84,9 @@ async def test_seats_outlive_their_template_and_the_base_and_new_ones_still_star
     await rig.start()
     rig.order(1)
     first = await rig.running(1)
-    for pid in rig.family("ebb-template") + rig.family("ebb-base"):
+    # The go-between that forked the seat has its template's name, and may be just about to exit.
+    (template,), (base,) = (rig.family(name, parent=rig.agent.pid) for name in ("ebb-template", "ebb-base"))
+    for pid in (template, base):
         os.kill(pid, signal.SIGKILL)
     rig.order(1, 2)
     await rig.running(2)
