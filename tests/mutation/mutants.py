@@ -143,7 +143,7 @@ mutant(
     "copy-after-move",
     "At a switch, a block is copied for the checkpoint before it is sent",
     SEEDS,
-    (WORKER, "go.save, copied)", "go.save, [piece for piece in copied if piece.block in self._mine])"),
+    (WORKER, "order_copy(held, blocks,", "order_copy(held, [one for one in blocks if owners[one] == self.seat],"),
 )
 mutant(
     "final-unsaved",

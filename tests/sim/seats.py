@@ -1,11 +1,15 @@
 """Shells that run the real worker and coordinator in virtual time. Every message goes through the real codec."""
 
+import itertools
+
 import msgspec
 
+from ebbtide.job.api import JobError
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import BEAT_S
 from ebbtide.runtime import actions
 from ebbtide.runtime.coordinator.core import Coordinator
+from ebbtide.runtime.worker import copies
 from ebbtide.runtime.worker.core import Worker
 from ebbtide.store.blobs import BlobsError, MissingBlobError
 from ebbtide.store.checkpoint import DamagedError, Shelf
@@ -194,6 +198,8 @@ class WorkerShell(SeatShell):
                 self.send(action.seat, parcel, lane=self.kernel.random.randrange(2))
             case actions.Reserve():
                 self.after(self.STRETCH_S / self.speed, lambda: self.core.on_reserved(action.plan))
+            case actions.Copy():
+                self._copy_later(copies.carry_out(action))
             case actions.Store():
                 at, term = action.iteration, self.order.term
                 self.errand(lambda: self.core.on_stored(at, self.shelf.store(at, term, action.pieces)))
@@ -201,6 +207,19 @@ class WorkerShell(SeatShell):
                 self.errand(lambda: self._fetch(action.extents))
             case _:
                 super().carry_out(action)
+
+    def _copy_later(self, pieces):
+        """Each original is read as late as it may be, so one that has changed since the boundary shows."""
+
+        def copy():
+            try:
+                for piece, _ in itertools.islice(pieces, 1):
+                    self.core.on_copied(piece, self.STRETCH_S / self.speed / 4)
+                    self._copy_later(pieces)
+            except JobError as error:
+                self.core.fail(str(error))
+
+        self.after(2 * self.kernel.latency(), copy)
 
     def _fetch(self, extents):
         for piece in sorted(self.shelf.read(extents), key=lambda piece: piece.kind):

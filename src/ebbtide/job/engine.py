@@ -77,14 +77,20 @@ class Engine:
         self._owned: list[int] = []
         self._slots: list[Fiber] = []
         self._absent: set[int] = set()  # owned, but still on their way here
+        self._withheld: dict[int, tuple[int, int]] = {}  # here, but not to run yet; with their places in the queue
         self._done: list[int] = []
         self._seconds: list[list[float]] = []
         self._board = Board(self._emit)
         self._outer_hook = sys.unraisablehook
         self._failure: JobError | None = None
 
-    def begin(self, stage: Stage, iteration: int, owned: Sequence[int], first: Container[int] = ()) -> None:
-        """Start a stage, `first` ahead of the rest. SETUP creates blocks; others not yet held start when adopted."""
+    def begin(
+        self, stage: Stage, iteration: int, owned: Sequence[int], first: Container[int] = (), withhold: bool = False
+    ) -> None:
+        """Start a stage, `first` ahead of the rest. SETUP creates blocks; others not yet held start when adopted.
+
+        With `withhold`, those that are held start only when released.
+        """
         if not self.finished:
             raise RuntimeError(f"{collectives.when(self._iteration)} has not finished")
         if list(owned) != self._owned:
@@ -96,10 +102,18 @@ class Engine:
         for fiber in self._slots:
             fiber.calls = 0
             fiber.sent.clear()
-            if stage is Stage.SETUP or fiber.index in self.held:
-                heappush(self._board.ready, (-(fiber.index in first), fiber.slot))
-            else:
+            turn = -(fiber.index in first), fiber.slot
+            if stage is not Stage.SETUP and fiber.index not in self.held:
                 self._absent.add(fiber.index)
+            elif withhold:
+                self._withheld[fiber.index] = turn
+            else:
+                heappush(self._board.ready, turn)
+
+    def release(self, index: int) -> None:
+        """Lets the block start, if it is withheld."""
+        if turn := self._withheld.pop(index, None):
+            heappush(self._board.ready, turn)
 
     def _own(self, owned: list[int]) -> None:
         board = self._board
@@ -214,8 +228,8 @@ class Engine:
 
     @property
     def expecting(self) -> bool:
-        """Some owned block has not arrived."""
-        return bool(self._absent)
+        """Some owned block has not arrived, or is withheld."""
+        return bool(self._absent or self._withheld)
 
     def run(self, for_s: float = SLICE_S) -> None:
         """Start blocks for this long, those that are furthest behind first.

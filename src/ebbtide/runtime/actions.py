@@ -3,6 +3,7 @@
 A shell carries actions out in order. In particular a `Note` is written before any later `Send` leaves.
 """
 
+from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -10,7 +11,7 @@ from ebbtide.protocol.control import JobReport
 from ebbtide.protocol.jobs import CheckpointRef
 from ebbtide.protocol.peer import Move, PeerMessage, Place, Stock
 from ebbtide.store.blobs import Buffer
-from ebbtide.store.checkpoint import Draft, Extent, Piece
+from ebbtide.store.checkpoint import Draft, Extent, Kind, Piece
 
 
 @dataclass(slots=True)
@@ -54,6 +55,14 @@ class Reserve:
 
 
 @dataclass(slots=True)
+class Copy:
+    """Take these, in order, and turn them into pieces. Each stays unchanged until `on_copied` has answered for it."""
+
+    originals: deque[tuple[Kind, int, object]]  # kind, block, value
+    bulk: bool  # in a thread, while the blocks that are already copied compute
+
+
+@dataclass(slots=True)
 class Store:
     """Answered by `on_stored`, after any number of `on_store_delayed`."""
 
@@ -93,6 +102,6 @@ class Sweep:
     keep_from: int
 
 
-WorkerAction = Send | Connect | Note | Ship | Reserve | Store | Fetch
+WorkerAction = Send | Connect | Note | Ship | Reserve | Copy | Store | Fetch
 CoordinatorAction = Send | Connect | Note | Report | FetchManifest | Commit | Sweep
 Action = WorkerAction | CoordinatorAction

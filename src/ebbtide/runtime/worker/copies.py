@@ -1,6 +1,9 @@
-"""Turns the blocks that a worker holds into bytes."""
+"""A worker's part of a checkpoint, from the boundary until all of it is in bytes."""
 
-from collections.abc import Mapping, Sequence
+import time
+from collections import deque
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
 
 import msgspec
 import numpy as np
@@ -9,10 +12,20 @@ from ebbtide.job import values
 from ebbtide.job.api import JobError
 from ebbtide.job.engine import Held
 from ebbtide.net.bulk import Allocate, fresh_bytes
+from ebbtide.protocol.peer import SaveOrder
+from ebbtide.runtime.actions import Copy
 from ebbtide.store.blobs import Buffer
-from ebbtide.store.checkpoint import Piece
+from ebbtide.store.checkpoint import Kind, Piece
 
 JOIN_BELOW_BYTES = 1 << 18
+
+
+@dataclass
+class Snapshot:
+    iteration: int
+    order: SaveOrder
+    pieces: list[Piece]
+    awaited: int  # answers to its `Copy`; and one more for the result, if it is the job's last
 
 
 def size_of(parts: Sequence[Buffer]) -> int:
@@ -26,16 +39,24 @@ def dump_block(block: int, state: object) -> Sequence[Buffer]:
         raise JobError(f"block {block}: {error}") from error
 
 
-def copy_states(held: Mapping[int, Held], allocate: Allocate) -> list[Piece]:
-    return [Piece("state", block, _joined(dump_block(block, one.state), allocate)) for block, one in held.items()]
+def order_copy(held: Mapping[int, Held], blocks: Sequence[int], constants: bool, state_bytes: int) -> Copy:
+    """States first, since blocks wait for those."""
+    originals: deque[tuple[Kind, int, object]] = deque(("state", block, held[block].state) for block in blocks)
+    if constants:
+        originals += (("constant", block, one.constant) for block, one in held.items() if one.constant is not None)
+    return Copy(originals, bulk=state_bytes >= JOIN_BELOW_BYTES * len(blocks))
 
 
-def copy_constants(held: Mapping[int, Held]) -> list[Piece]:
-    return [
-        Piece("constant", block, _joined(values.dump_parts(one.constant), fresh_bytes))
-        for block, one in held.items()
-        if one.constant is not None
-    ]
+def carry_out(copy: Copy, allocate: Allocate = fresh_bytes) -> Iterator[tuple[Piece, float]]:
+    """Each piece, and this thread's CPU time for it: what it costs a job that has no core to spare."""
+    while copy.originals:  # emptied, so that a block that has moved away is not kept until the last is copied
+        kind, block, value = copy.originals.popleft()
+        began = time.thread_time()
+        if kind == "state":
+            data = _joined(dump_block(block, value), allocate)
+        else:
+            data = _joined(values.dump_parts(value), fresh_bytes)
+        yield Piece(kind, block, data), time.thread_time() - began
 
 
 def take_outputs(held: Mapping[int, Held]) -> list[Piece]:

@@ -4,8 +4,9 @@
                      └──all vote to stop──> ASKING ──Proceed──> BETWEEN
                                                └──Finish──> COMPUTING (the result) ──> ENDED
 
-All that changes at a boundary happens in `_enter`, in this order: copy for the checkpoint, take up the new epoch, send
-away the blocks that leave, start the iteration. Blocks that are still on their way join in as they arrive.
+All that changes at a boundary happens in `_enter`, in this order: order the copies for a checkpoint, take up the new
+epoch, send away the blocks that leave, start the iteration. Blocks that are still being copied, or still on their way,
+join in one by one. Only a block's own code changes its state, so a copy made before that runs is of the boundary.
 
 The clock only times work. No decision depends on it.
 """
@@ -21,7 +22,6 @@ from ebbtide.job.api import Job, JobError
 from ebbtide.job.collectives import Contribution
 from ebbtide.job.engine import SLICE_S, Engine, Stage
 from ebbtide.job.fiber import LARGE_BYTES
-from ebbtide.net.bulk import Allocate, fresh_bytes
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Fetch, Note, Send, Store, WorkerAction
 from ebbtide.runtime.relay import Relay, deed, spread
@@ -42,18 +42,13 @@ class State(Enum):
 
 class Worker:
     def __init__(
-        self,
-        job: Job,
-        seat: int,
-        clock: Callable[[], float],
-        allocate: Allocate = fresh_bytes,
-        queued: Callable[[], float] = lambda: 0.0,
+        self, job: Job, seat: int, clock: Callable[[], float], queued: Callable[[], float] = lambda: 0.0
     ) -> None:
         self.seat = seat
         self.state = State.IDLE
         self.iteration = peer.SETUP  # under way, or the last one finished
         self.epoch: peer.Epoch | None = None
-        self._clock, self._allocate, self._queued = clock, allocate, queued
+        self._queued = queued
         self._out: list[WorkerAction] = []
         self._engine = Engine(job, clock)
         self._cargo = Cargo(self._engine, self._out, clock)
@@ -70,7 +65,8 @@ class Worker:
         self._sent = self._received = 0
         self._describe_at = self._posted_bytes = 0
         self._restoring: dict[int, object] = {}  # constants that wait for their block's state
-        self._final: tuple[peer.SaveOrder, list[Piece]] | None = None
+        self._snapshot: copies.Snapshot | None = None
+        self._final = False
         self._copy_s = 0.0
 
     @property
@@ -88,7 +84,7 @@ class Worker:
         return actions
 
     def compute(self, for_s: float = SLICE_S) -> None:
-        """Runs user code for about this long, or for one stretch; and only briefly while blocks are on the move."""
+        """Runs user code for about this long, or for one stretch; and only briefly while blocks are awaited."""
         try:
             self._engine.run(SLICE_S if self._cargo.awaiting else for_s)
             self._post_letters()
@@ -128,9 +124,10 @@ class Worker:
                     self._places |= message.places
                     self._cargo.prepare(sender, message)
                 case peer.Finish():
-                    self._final = message.save, self._copy(message.iteration, message.save)
+                    self._final = True
+                    self._copy(message.iteration, message.save, self._owners)
                     self._above, self._relay.below = None, []  # a worker that has ended could relay nothing
-                    self._begin(Stage.RESULT, message.iteration)
+                    self._begin(Stage.RESULT, message.iteration, copying=True)
                 case peer.Probe():
                     self._on_probe(sender, message)
         except JobError as error:
@@ -150,6 +147,12 @@ class Worker:
         """Only the coordinator knows whether that seat still mattered."""
         if seat != self._coordinator:
             self._tell(peer.Lost(seat, cause))
+
+    def on_copied(self, piece: Piece, seconds: float) -> None:
+        if piece.kind == "state":
+            self._copy_s += seconds
+            self._engine.release(piece.block)
+        self._collect([piece])
 
     def on_stored(self, iteration: int, extents: list[Extent]) -> None:
         self._tell(peer.Part(iteration, extents, [], self._copy_s))
@@ -182,19 +185,18 @@ class Worker:
             self._enter(self._named.pop(self.iteration + 1))
 
     def _enter(self, go: peer.Go) -> None:
-        copied = self._copy(go.iteration, go.save) if go.save and self._mine else None
+        if go.save and self._mine:
+            self._copy(go.iteration, go.save, go.new.owners if go.new else self._owners)
         if go.new:
             self._take_up(go.new)
         assert self.epoch and self.epoch.number == go.epoch, "every change of epoch is named to each of its members"
-        if go.save and copied is not None:
-            self._hand_in(go.iteration, go.save, copied)
         if go.restore is not None:
             keys = sorted({extent.key for extent in go.restore if extent.kind == "state"})
             self._out.append(Note("restoring", {"iteration": go.iteration, "blocks": self._mine, "keys": keys}))
             if not go.pieces:
                 self._out.append(Fetch(go.restore))
         if self._mine:
-            self._begin(Stage.SETUP if go.iteration == peer.SETUP else Stage.STEP, go.iteration)
+            self._begin(Stage.SETUP if go.iteration == peer.SETUP else Stage.STEP, go.iteration, bool(go.save))
             for piece in sorted(go.pieces, key=lambda piece: piece.kind != "constant"):
                 self.on_fetched(piece)
         else:
@@ -215,10 +217,10 @@ class Worker:
         )
         self._cargo.give(epoch.first, leaving)
 
-    def _begin(self, stage: Stage, iteration: int) -> None:
+    def _begin(self, stage: Stage, iteration: int, copying: bool) -> None:
         self.state, self.iteration = State.COMPUTING, iteration
         self._sent = self._received = self._posted_bytes = 0
-        self._engine.begin(stage, iteration, self._mine, first=self._outposts)
+        self._engine.begin(stage, iteration, self._mine, first=self._outposts, withhold=copying)
         self._outposts = set()
         self._cargo.unpack(iteration)
         for message in self._early.pop(iteration, ()):
@@ -289,12 +291,9 @@ class Worker:
         if self._relay.heard:
             raise self._unjoined(self._relay.heard[0])
         if self._final:
-            order, pieces = self._final
-            if engine.result is not None:
-                pieces.append(Piece("result", 0, memoryview(engine.result)))
             self.state = State.ENDED
             self._tell(peer.Done(self.iteration, self.epoch.number, True, b"", self._sent, self._received))
-            self._hand_in(self.iteration, order, pieces + copies.take_outputs(engine.held))
+            self._collect([] if engine.result is None else [Piece("result", 0, memoryview(engine.result))])
             return
         partners, sizes, edge_bytes = None, None, 0
         if self.iteration >= self._describe_at:
@@ -311,22 +310,31 @@ class Worker:
         self.state = State.ASKING if stop else State.BETWEEN
         self._advance()
 
-    def _copy(self, iteration: int, order: peer.SaveOrder) -> list[Piece]:
-        held, began = self._engine.held, self._clock()
-        pieces = copies.copy_states(held, self._allocate) + copies.take_outputs(held)
-        self._copy_s = self._clock() - began
-        self._out.append(Note("copied", {"iteration": iteration, "blocks": self._mine}))
-        return pieces + copies.copy_constants(held) if order.constants else pieces
+    def _copy(self, iteration: int, order: peer.SaveOrder, owners: list[int]) -> None:
+        """In the order in which the blocks will run. Those that leave come last: sending only reads them."""
+        held = self._engine.held
+        blocks = sorted(self._mine, key=lambda block: (owners[block] != self.seat, block not in self._outposts))
+        copy = copies.order_copy(held, blocks, order.constants, sum(self.state_sizes()))
+        self._snapshot = copies.Snapshot(iteration, order, copies.take_outputs(held), len(copy.originals) + self._final)
+        self._copy_s = 0.0
+        self._out += Note("copied", {"iteration": iteration, "blocks": self._mine}), copy
 
-    def _hand_in(self, iteration: int, order: peer.SaveOrder, pieces: list[Piece]) -> None:
-        if sum(piece.data.nbytes for piece in pieces) <= order.inline_bytes:
-            self._tell(peer.Part(iteration, [], pieces, self._copy_s))
+    def _collect(self, pieces: list[Piece]) -> None:
+        snapshot = self._snapshot
+        assert snapshot
+        snapshot.pieces += pieces
+        snapshot.awaited -= 1
+        if snapshot.awaited:
+            return
+        self._snapshot = None
+        if sum(piece.data.nbytes for piece in snapshot.pieces) <= snapshot.order.inline_bytes:
+            self._tell(peer.Part(snapshot.iteration, [], snapshot.pieces, self._copy_s))
         else:
-            self._out.append(Store(iteration, pieces))
+            self._out.append(Store(snapshot.iteration, snapshot.pieces))
 
     def _on_probe(self, sender: int, probe: peer.Probe) -> None:
         here = self.state is State.COMPUTING and self.iteration == probe.iteration
-        if here and not self._engine.runnable and len(self._engine.held) == len(self._mine):
+        if here and not self._engine.runnable and not self._engine.expecting:
             blocked = peer.Blocked(probe.wave, self._sent, self._received, self._engine.waiting()[:4])
             self._out.append(Send([sender], blocked))
 

@@ -1,16 +1,18 @@
 """Runs a worker's state machine on sockets."""
 
 import os
+import threading
 import time
 from functools import partial
 
 from ebbtide.history import History
-from ebbtide.job.api import Job
+from ebbtide.job.api import Job, JobError
 from ebbtide.protocol import peer
-from ebbtide.runtime.actions import Action, Fetch, Reserve, Ship, Store
+from ebbtide.runtime.actions import Action, Copy, Fetch, Reserve, Ship, Store
 from ebbtide.runtime.errands import Errands
 from ebbtide.runtime.seat import Seat
 from ebbtide.runtime.shell import Shell
+from ebbtide.runtime.worker import copies
 from ebbtide.runtime.worker.buffers import Buffers
 from ebbtide.runtime.worker.core import Worker
 from ebbtide.runtime.worker.freight import Freight
@@ -34,7 +36,7 @@ class WorkerShell(Shell):
     def __init__(self, seat: Seat, job: Job, history: History) -> None:
         super().__init__(seat, history)
         self._for_copies, self._for_arrivals = Buffers(), Buffers()
-        self._core = Worker(job, seat.order.seat, time.perf_counter, self._for_copies.take, Queueing().take_s)
+        self._core = Worker(job, seat.order.seat, time.perf_counter, Queueing().take_s)
         self._freight = Freight(seat, self.mesh, self._for_arrivals.take, self._on_messages, self._on_lost)
         self._errands = Errands(seat, self._on_store_delayed, self._on_damaged)
         self._scheduled = False
@@ -56,7 +58,8 @@ class WorkerShell(Shell):
 
     def _on_go(self, go: peer.Go) -> None:
         self._seat.serving()
-        self._for_copies.reserve(self._core.state_sizes() if go.save or go.save_soon else ())
+        if go.save or go.save_soon:
+            self._for_copies.reserve(self._core.state_sizes())
         if not go.moving:
             self._for_arrivals.reserve(())
 
@@ -69,7 +72,18 @@ class WorkerShell(Shell):
         self._core.on_link_lost(seat, cause)
         self._act()
 
+    def _on_copied(self, piece: Piece, seconds: float) -> None:
+        self._core.on_copied(piece, seconds)
+        self._act()
+
+    def _on_copy_failed(self, error: Exception) -> None:
+        if not isinstance(error, JobError):
+            raise error
+        self._core.fail(str(error))
+        self._act()
+
     def _on_stored(self, iteration: int, extents: list[Extent]) -> None:
+        self._for_copies.reserve(())
         self._core.on_stored(iteration, extents)
         self._act()
 
@@ -106,6 +120,14 @@ class WorkerShell(Shell):
                 self.mesh.post([action.seat], peer.Parcel(action.head, memoryview(b"".join(action.parts))))
             case Reserve():
                 self._for_arrivals.reserve(action.sizes, partial(self._errands.answer, self._on_reserved, action.plan))
+            case Copy(bulk=True):
+                threading.Thread(target=self._copy, args=(action,), name="copy", daemon=True).start()
+            case Copy():
+                try:
+                    for piece, seconds in copies.carry_out(action, self._for_copies.take):
+                        self._core.on_copied(piece, seconds)
+                except JobError as error:
+                    self._core.fail(str(error))
             case Store():
                 self._store(action)
             case Fetch():
@@ -123,6 +145,13 @@ class WorkerShell(Shell):
         else:
             os.sched_yield()
             self._loop.call_soon(self._spin)
+
+    def _copy(self, action: Copy) -> None:
+        try:
+            for piece, seconds in copies.carry_out(action, self._for_copies.take):
+                self._errands.answer(self._on_copied, piece, seconds)
+        except Exception as error:
+            self._errands.answer(self._on_copy_failed, error)
 
     def _store(self, action: Store) -> None:
         def store(shelf: Shelf) -> None:
