@@ -4,6 +4,7 @@ import ctypes
 import mmap
 import threading
 import time
+import weakref
 from collections.abc import Callable, Sequence
 
 import numpy as np
@@ -52,6 +53,22 @@ class Buffers:
             buffer = self._pop(size)
         return fresh_bytes(size) if buffer is None else buffer[:size]
 
+    def lend(self, size: int) -> Bytes:
+        """As `take`, but the memory is reserved again once nothing refers to it."""
+        with self._lock:
+            buffer = self._pop(size)
+        if buffer is None:
+            return fresh_bytes(size)
+        loan = np.frombuffer(buffer.data, np.uint8, size)  # not a slice, whose own views would refer past it
+        weakref.finalize(loan, self._take_back, buffer)
+        return loan
+
+    def _take_back(self, buffer: Bytes) -> None:
+        # Without the lock, since a collection can bring any thread here at any moment.
+        if len(self._reserved) < len(self._sizes):
+            _madvise(buffer.ctypes.data, len(buffer), mmap.MADV_FREE)  # the kernel may have it if memory runs short
+            self._reserved.append(buffer)
+
     def _pop(self, size: int) -> Bytes | None:
         for at, buffer in enumerate(self._reserved):
             if 0 <= len(buffer) - size <= 2 * MARGIN_BYTES:
@@ -70,7 +87,7 @@ class Buffers:
 
 
 def _mapped(size: int) -> Bytes:
-    # Not malloc, which would keep the memory after the block has moved on or the copy is stored.
+    # Not malloc, which would keep the memory after the block has moved on.
     buffer = np.frombuffer(mmap.mmap(-1, size, mmap.MAP_PRIVATE), np.uint8)
     _madvise(buffer.ctypes.data, size, mmap.MADV_HUGEPAGE)
     return buffer

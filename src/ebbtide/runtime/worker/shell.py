@@ -83,7 +83,6 @@ class WorkerShell(Shell):
         self._act()
 
     def _on_stored(self, iteration: int, extents: list[Extent]) -> None:
-        self._for_copies.reserve(())
         self._core.on_stored(iteration, extents)
         self._act()
 
@@ -124,7 +123,7 @@ class WorkerShell(Shell):
                 threading.Thread(target=self._copy, args=(action,), name="copy", daemon=True).start()
             case Copy():
                 try:
-                    for piece, seconds in copies.carry_out(action, self._for_copies.take):
+                    for piece, seconds in copies.carry_out(action, self._for_copies.lend):
                         self._core.on_copied(piece, seconds)
                 except JobError as error:
                     self._core.fail(str(error))
@@ -148,7 +147,7 @@ class WorkerShell(Shell):
 
     def _copy(self, action: Copy) -> None:
         try:
-            for piece, seconds in copies.carry_out(action, self._for_copies.take):
+            for piece, seconds in copies.carry_out(action, self._for_copies.lend):
                 self._errands.answer(self._on_copied, piece, seconds)
         except Exception as error:
             self._errands.answer(self._on_copy_failed, error)
