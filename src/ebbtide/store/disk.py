@@ -1,11 +1,18 @@
 """Files that survive a power loss."""
 
+import contextlib
+import fcntl
+import mmap
 import os
 import uuid
-from collections.abc import Iterable
+from collections.abc import Sequence
 from pathlib import Path
 
+import numpy as np
+
 from ebbtide.store.blobs import Buffer
+
+DIRECT_BYTES = 4 << 20  # in one write that passes the page cache by
 
 
 def sync(path: Path) -> None:
@@ -17,12 +24,34 @@ def sync(path: Path) -> None:
         os.close(descriptor)
 
 
-def write_new(path: Path, parts: Iterable[Buffer]) -> None:
+def write_new(path: Path, parts: Sequence[Buffer]) -> None:
     """Create a file that only its owner can read, and flush its contents (not yet its name)."""
     with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-        file.writelines(parts)
+        large = sum(memoryview(part).nbytes for part in parts) >= DIRECT_BYTES
+        file.writelines([_write_direct(file.fileno(), parts)] if large else parts)
         file.flush()
         os.fsync(file.fileno())
+
+
+def _write_direct(descriptor: int, parts: Sequence[Buffer]) -> memoryview:
+    """Returns the end, which is too short to write in this way.
+
+    A checkpoint is seldom read, and filling the page cache with it can take more CPU than all the rest of saving it.
+    """
+    flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
+    with contextlib.suppress(OSError):  # not every file system can
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
+    aligned, filled = np.frombuffer(mmap.mmap(-1, DIRECT_BYTES, mmap.MAP_PRIVATE), np.uint8), 0
+    for part in parts:
+        rest = np.frombuffer(part, np.uint8)
+        while count := min(len(rest), DIRECT_BYTES - filled):
+            aligned[filled : filled + count] = rest[:count]
+            rest, filled = rest[count:], filled + count
+            if filled == DIRECT_BYTES:
+                while filled:
+                    filled -= os.write(descriptor, aligned.data[-filled:])
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
+    return aligned.data[:filled]
 
 
 def replace(path: Path, content: bytes) -> None:
