@@ -308,8 +308,14 @@ class Coordinator(Standing):
             if self.saving.awaits(self.iteration):
                 self.saving.reach(now, self._meter.gauge.snapshot())
             self._name(now, self.iteration + 1)
-            if iteration != peer.SETUP and self._directive and self._directive.rebalance and not steering.pending:
+            if iteration != peer.SETUP and self._may_rebalance(now):
                 steering.rebalance(now, self.iteration, self._meter)
+
+    def _may_rebalance(self, now: float) -> bool:
+        if not self._directive or not self._directive.rebalance or self.steering.pending:
+            return False
+        worker_bytes = self._meter.sizes.sum() / len(self.steering.layout.members)
+        return not self.saving.holds_rebalance(now, worker_bytes, self._meter.iteration_s)
 
     def _order_result(self, now: float) -> None:
         layout = self.steering.layout

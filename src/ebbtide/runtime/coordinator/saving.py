@@ -15,6 +15,8 @@ STORE_SHARE = 1 / 3  # of the time, for which a job may keep the store busy
 NOTICE_SHARE = 0.4  # of the interval, that workers have to get memory for their copies
 LONGEST_WAIT_S = 120.0  # for a lengthy move to end
 LEAVERS_CRAWL_S = 30.0  # a leaver waits for its upload, and its machine may have had notice
+REBALANCE_ITERATIONS = 6  # about as many as one takes
+CLEAR_SHARE = 1 / 4  # of the time between checkpoints: the most that is kept free of rebalances on each side of one
 INLINE_BYTES = 16 << 20  # the most that passes through the coordinator
 
 
@@ -85,6 +87,12 @@ class Saving:
     def near(self, now: float) -> bool:
         """Whether workers should get memory ready. One that has given way leaves them time for that."""
         return self.idle and now + NOTICE_SHARE * self.interval_s > self._falls_at()
+
+    def holds_rebalance(self, now: float, worker_bytes: float, iteration_s: float) -> bool:
+        """A rebalance can wait, so none begins just before or after a large copy. The checkpoint keeps its time."""
+        clear_s = min(REBALANCE_ITERATIONS * iteration_s, CLEAR_SHARE * max(self.interval_s, self._gap_s))
+        last_at = self.due_at - self._gap_s
+        return worker_bytes > INLINE_BYTES and min(abs(now - last_at), abs(now - self._falls_at())) < clear_s
 
     def _falls_at(self) -> float:
         wanted_at = max(self.due_at, self._gave_way_at + NOTICE_SHARE * self.interval_s)
