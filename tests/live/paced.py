@@ -49,6 +49,31 @@ class Bulky(ebbtide.Job):
         return block.iteration == 299
 
 
+class Restless(ebbtide.Job):
+    """Large blocks that change all of their state the moment that they start."""
+
+    blocks = 8
+
+    def __init__(self, iterations, spoilt=False):
+        self.iterations, self.spoilt = iterations, spoilt
+
+    def setup(self, block):
+        return {"u": np.zeros(1 << 20), "steps": []}
+
+    def step(self, block, state):
+        state["u"][::-1] += block.index + 1
+        state["steps"].append(block.iteration)
+        last = block.iteration + 1 == self.iterations
+        if last and self.spoilt and block.index == 5:
+            state["steps"] = {1, 2}
+        return last
+
+    def result(self, block, state):
+        total = block.allreduce(float(state["u"].sum()))
+        state["u"][::-1] = 0
+        return total
+
+
 class Faulty(ebbtide.Job):
     blocks = 8
 

@@ -69,6 +69,18 @@ def test_row_07_every_example_gives_the_same_bits_through_growth_shrinking_and_a
         assert [pair for pair in sizes if pair[0] != pair[1]][:3] == [(8, 120), (120, 8), (8, 13)]
 
 
+def test_large_blocks_are_saved_as_they_were_at_the_boundary(client):
+    job = client.submit(f"{JOBS}:Restless", {"iterations": 5}, workers=2, policy="fixed").id
+    assert_same_bits(client, job, ebbtide.run(paced.Restless(5)))
+
+
+def test_a_large_block_that_cannot_be_copied_fails_the_job_with_the_cause(client):
+    job = client.submit(f"{JOBS}:Restless", {"iterations": 5, "spoilt": True}, workers=2, policy="fixed").id
+    status = client.wait(job, 60)
+    assert (status.state, status.rollbacks) == ("failed", 0)
+    assert "block 5: state['steps'] is a set" in status.error
+
+
 def test_large_blocks_move_and_are_restored_whole(client, brake):
     job = client.submit(f"{JOBS}:Bulky", {"brake": str(brake)}, workers=2, policy="fixed").id
     eventually(lambda: client.job(job).iteration)

@@ -141,9 +141,21 @@ mutant(
 )
 mutant(
     "copy-after-move",
-    "At a switch, a block is copied for the checkpoint before it is sent",
+    "At a switch, a block's old owner copies it for the checkpoint",
     SEEDS,
     (WORKER, "order_copy(held, blocks,", "order_copy(held, [one for one in blocks if owners[one] == self.seat],"),
+)
+mutant(
+    "run-before-copy",
+    "No block runs before it is copied",
+    SEEDS,
+    (WORKER, "withhold=copying", "withhold=False"),
+)
+mutant(
+    "copy-deadlocks",
+    "A block that waits for its copy is not blocked",
+    "tests/runtime/test_copies.py::test_a_slow_copy_is_no_deadlock",
+    (WORKER, " and not self._engine.expecting:", " and len(self._engine.held) == len(self._mine):"),
 )
 mutant(
     "final-unsaved",

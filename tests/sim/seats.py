@@ -199,7 +199,7 @@ class WorkerShell(SeatShell):
             case actions.Reserve():
                 self.after(self.STRETCH_S / self.speed, lambda: self.core.on_reserved(action.plan))
             case actions.Copy():
-                self._copy_later(copies.carry_out(action))
+                self.copy_later(copies.carry_out(action))
             case actions.Store():
                 at, term = action.iteration, self.order.term
                 self.errand(lambda: self.core.on_stored(at, self.shelf.store(at, term, action.pieces)))
@@ -208,14 +208,14 @@ class WorkerShell(SeatShell):
             case _:
                 super().carry_out(action)
 
-    def _copy_later(self, pieces):
+    def copy_later(self, pieces):
         """Each original is read as late as it may be, so one that has changed since the boundary shows."""
 
         def copy():
             try:
                 for piece, _ in itertools.islice(pieces, 1):
                     self.core.on_copied(piece, self.STRETCH_S / self.speed / 4)
-                    self._copy_later(pieces)
+                    self.copy_later(pieces)
             except JobError as error:
                 self.core.fail(str(error))
 

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import errno
+import fcntl
 import os
 import sqlite3
 import subprocess
@@ -10,7 +12,7 @@ import threading
 
 import pytest
 
-from ebbtide.store import sqlite
+from ebbtide.store import disk, sqlite
 from ebbtide.store.blobs import BlobsError, open_blobs
 from ebbtide.store.directory import found
 from ebbtide.store.records import DeposedError, RecordsError, SqliteSpec, open_records
@@ -24,6 +26,27 @@ def test_a_put_syncs_the_file_before_naming_it_and_then_every_folder(tmp_path, m
     assert synced[1:] == [f"{tmp_path}/a/b", f"{tmp_path}/a", str(tmp_path)]
 
 
+@pytest.mark.parametrize("refused", [False, True])
+@pytest.mark.parametrize("tail", [0, 4097])
+def test_a_large_object_passes_the_page_cache_by_if_the_file_system_lets_it(refused, tail, tmp_path, monkeypatch):
+    blobs, asked, control, write = open_blobs(found(tmp_path)), [], fcntl.fcntl, os.write
+
+    def watched(descriptor, command, flags=0):
+        if flags & os.O_DIRECT:
+            asked.append(descriptor)
+            if refused:
+                raise OSError(errno.EINVAL, "Invalid argument")
+        return control(descriptor, command, flags)
+
+    monkeypatch.setattr(fcntl, "fcntl", watched)
+    monkeypatch.setattr(os, "write", lambda descriptor, data: write(descriptor, data[: 3 << 20]))
+    parts = [os.urandom(size) for size in (1, 0, 2 * disk.DIRECT_BYTES + 76, disk.DIRECT_BYTES - 77, tail)]
+    blobs.put("small", [b"x"])
+    assert not asked
+    blobs.put("large", parts)
+    assert asked and bytes(blobs.get("large")) == b"".join(parts)
+
+
 def test_a_dead_writers_draft_and_empty_folders_are_collected(tmp_path):
     blobs = open_blobs(found(tmp_path))
     blobs.put("a/b/c", [b"x"])
@@ -34,14 +57,15 @@ def test_a_dead_writers_draft_and_empty_folders_are_collected(tmp_path):
     assert sorted(str(path.relative_to(tmp_path)) for path in tmp_path.rglob("*")) == [".drafts", ".drafts/live"]
 
 
-def test_a_full_disk_is_an_error_that_leaves_nothing(tmp_path):
+@pytest.mark.parametrize("size", [100_000, 2 * disk.DIRECT_BYTES])
+def test_a_full_disk_is_an_error_that_leaves_nothing(size, tmp_path):
     found(tmp_path)
     script = f"""
 import resource
 from ebbtide.store.blobs import *
 resource.setrlimit(resource.RLIMIT_FSIZE, (1000, 1000))
 try:
-    open_blobs(DirectorySpec({str(tmp_path)!r})).put("a/b", [bytes(100_000)])
+    open_blobs(DirectorySpec({str(tmp_path)!r})).put("a/b", [bytes({size})])
 except BlobsError as error:
     print(error)
 """

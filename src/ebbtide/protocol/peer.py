@@ -148,7 +148,7 @@ class Part(_Message, frozen=True):
     iteration: int
     extents: list[Extent]
     pieces: list[Piece]
-    copy_s: float
+    copy_s: float  # of CPU
 
 
 class SaveDelayed(_Message, frozen=True):
