@@ -37,3 +37,27 @@ async def test_it_finds_the_leader_and_follows_a_takeover_from_a_silent_or_a_dea
         await until(lambda: heard[-1] == b"first")
         up.close()
         speaking.cancel()
+
+
+@on_uvloop
+async def test_a_deposed_leaders_last_word_does_not_cut_its_successor_off(host, authority, monkeypatch):
+    """The successor has heard from us, so it would take any further silence for our death."""
+    monkeypatch.setattr(uplink, "TICK_S", 0.1)
+    monkeypatch.setattr(uplink, "DROP_AFTER_TICKS", 1000)
+    leads, heard = {"old"}, []
+    old = await controller(host, authority, admitting=lambda: "old" in leads)
+    new = await controller(host, authority, admitting=lambda: "new" in leads)
+    up = uplink.Uplink(
+        [old.address, new.address], authority.issue("launch-1"), "m", heard.append, lambda: up.send(b"hi")
+    )
+    await until(lambda: old.frames)
+    old.link.send(b"first")
+    await until(lambda: heard)
+    leads = {"new"}
+    await until(lambda: new.frames)
+    old.link.send(b"last")
+    await until(lambda: b"last" in heard)
+    up.send(b"a beat")
+    await until(lambda: b"a beat" in new.frames or new.closes)
+    assert not new.closes
+    up.close()

@@ -52,7 +52,7 @@ class Wire:
 
 
 class Uplink:
-    """While no leader is heard, it dials every controller that believes that it leads, and keeps the first to speak."""
+    """While no leader is heard, it dials every controller that believes that it leads. A silent link is dropped."""
 
     def __init__(self, world, owner, name, kind, on_message, on_open):
         self.world, self.owner, self.name = world, owner, name
@@ -62,6 +62,8 @@ class Uplink:
 
     def send(self, report):
         kernel, frame = self.world.kernel, msgspec.msgpack.encode(report)
+        for wire in [wire for wire in self._wires.values() if kernel.now - wire.heard_at > DROP_AFTER_S]:
+            self._drop(wire)
         if self._leader is None or kernel.now - self._leader.heard_at > SEARCH_AFTER_S:
             self._search()
         for spell, wire in self._wires.items():
@@ -70,8 +72,6 @@ class Uplink:
     def hear(self, wire, frame):
         if self._wires.get(wire.spell) is wire:
             wire.heard_at, self._leader = self.world.kernel.now, wire
-            for other in [other for other in self._wires.values() if other is not wire]:
-                self._drop(other)
             self._on_message(msgspec.msgpack.decode(frame, type=self._kind))
 
     def lose(self, wire):
@@ -89,8 +89,6 @@ class Uplink:
 
     def _search(self):
         kernel, self._leader = self.world.kernel, None
-        for wire in [wire for wire in self._wires.values() if kernel.now - wire.heard_at > DROP_AFTER_S]:
-            self._drop(wire)
         for spell in [controller.spell for controller in self.world.controllers]:
             if spell and spell not in self._wires:
                 wire = self._wires[spell] = Wire(self, spell)

@@ -1,7 +1,8 @@
 """A link to whichever controller leads.
 
 Only a leader keeps a link and speaks on it, every 2.5 s or sooner. So while none is heard, every controller is dialled
-at once, and the first to speak is kept. A dead or unreachable controller thus delays nobody.
+at once, until one speaks. A dead or unreachable controller thus delays nobody. Other links that are open by then are
+kept until they close or fall silent: the word may be a deposed leader's last, and its successor may be counting on us.
 """
 
 import asyncio
@@ -109,13 +110,15 @@ class Uplink:
             self._leader = route
             for other in self._routes:
                 other.retry_s = FIRST_RETRY_S
-                if other is not route:
+                if other is not route and not other.open:
                     other.drop()
         self._on_frame(frame)
 
     def _lose(self, route: _Route, reason: str) -> None:
         self.trouble = f"{route.address}: {reason}"
         route.drop()
+        if self._leader not in (None, route):
+            return
         # The jitter keeps a fleet from dialling in step.
         route.retry = self._loop.call_later(route.retry_s * random.uniform(0.5, 1), self._dial, route)
         route.retry_s = min(2 * route.retry_s, LAST_RETRY_S)
