@@ -289,6 +289,24 @@ mutant(
     ("control/core/machines.py", "            self._release_stranded(now)\n", "            pass\n"),
 )
 mutant(
+    "stale-vouch",
+    "What a cut link held keeps no machine on",
+    SCENARIOS + "with_no_controller_what_a_cut_link_held_keeps_no_machine_on",
+    ("runtime/worker/vouching.py", "if now >= self._doubted_until:", "if True:"),
+)
+mutant(
+    "lively-unvouched",
+    "A long iteration keeps its machines, however lively it is",
+    "tests/runtime/test_watchdog.py::test_a_long_round_is_probed_however_lively_it_is",
+    (WATCHDOG, "(quiet or self._round_s >= VOUCH_EVERY_S)", "quiet"),
+)
+mutant(
+    "successor-dropped",
+    "A deposed leader's last word does not cut a machine off from its successor",
+    "tests/net/test_uplink.py::test_a_deposed_leaders_last_word_does_not_cut_its_successor_off",
+    ("net/uplink.py", " and not other.open:", ":"),
+)
+mutant(
     "no-reaper",
     "The reaper ends machines that never came up",
     SCENARIOS + "with_no_controller_every_machine_ends_within_two_minutes",

@@ -12,3 +12,13 @@ def test_short_iterations_are_not_probed_until_one_goes_quiet():
         watchdog.next_round()
         assert watchdog.tick(now, current, iteration_s=0.1) is False
     assert watchdog.tick(5, current, iteration_s=0.1) is True
+
+
+def test_a_long_round_is_probed_however_lively_it_is():
+    """Or the machines of a job with many reductions to an iteration would power off while no controller runs."""
+    current = Round(Layout(Epoch(0, 0, [0, 1], 9)), Collector(2))
+    watchdog, probed = Watchdog(0.0, stall_s=600), []
+    for now in range(1, 101):
+        watchdog.stir()
+        probed += [now] if watchdog.tick(now, current, iteration_s=100) is True else []
+    assert probed == list(range(10, 101))

@@ -4,6 +4,7 @@ from ebbtide.agent import machine
 from ebbtide.agent.settings import Timeouts
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import BEAT_S, Directive, MachineReport, Orders
+from ebbtide.runtime.worker.vouching import Vouching
 from tests.sim.kernel import Process
 from tests.sim.seats import CoordinatorShell, WorkerShell
 from tests.sim.tangle import Tangle
@@ -16,11 +17,12 @@ class Worker(WorkerShell):
     def __init__(self, agent, order, ticket):
         super().__init__(agent.world.ground, agent.host, order, Tangle(**ticket.spec.params))
         self.agent, self.speed = agent, agent.speed
+        self._vouching = Vouching(lambda: agent.core.serving(self.kernel.now), self.kernel.now)
         self._deliver, self.on_message = self.on_message, self._on_message
 
     def _on_message(self, sender, message):
         if type(message) is peer.Go or (type(message) is peer.Probe and message.serving):
-            self.agent.core.serving(self.kernel.now)
+            self._vouching.heard(self.kernel.now)
         self._deliver(sender, message)
 
 

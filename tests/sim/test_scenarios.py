@@ -161,6 +161,25 @@ def test_with_no_controller_every_machine_ends_within_two_minutes():
         world.finish()
 
 
+def test_with_no_controller_what_a_cut_link_held_keeps_no_machine_on():
+    """The coordinator vouches for its job into a partition, and then gives the term up. Only later does that heal."""
+    with World(0, slots=2).running() as world:
+        job = start(world, 4, 600)
+        here = world.told("assignment")[0]["coordinator_machine"]
+        (there,) = set(world.cloud.agents) - {here}
+        world.faults.lose_every_controller(200)
+        world.kernel.cuts.update({(here, there), (there, here)})
+        world.run(30)
+        world.faults.crash_seat(
+            next(seat for seat in world.seats(job) if (seat.host, seat.order.role) == (here, "worker"))
+        )
+        world.run(30)
+        world.kernel.cuts.clear()
+        world.run(60)
+        assert not world.cloud.books.held
+        world.finish()
+
+
 def cut_off_from_the_cloud(world):
     world.kernel.cuts.update((controller.host, "cloud") for controller in world.controllers)
 

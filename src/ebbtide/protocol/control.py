@@ -22,6 +22,7 @@ from ebbtide.store.blobs import BlobsSpec
 
 BEAT_S = 1.0
 ABANDONED_S = 90.0  # a machine that hears no controller and serves no live job for this long powers itself off
+VOUCH_EVERY_S = 10.0  # a live job's coordinator tells each member so at least this often
 SAVE_EVERY_S = 10.0  # policy seconds; with the boundaries on either side, a crash loses at most about 15
 
 Role = Literal["worker", "coordinator"]

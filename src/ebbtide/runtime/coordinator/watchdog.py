@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from ebbtide.protocol.control import ABANDONED_S
+from ebbtide.protocol.control import ABANDONED_S, VOUCH_EVERY_S
 from ebbtide.protocol.peer import Blocked
 from ebbtide.runtime.coordinator.rounds import Round
 
@@ -86,4 +86,6 @@ class Watchdog:
         elif counts:  # a wave with a late answer proves nothing either way
             self._before, self._still_s = counts, 0.0
         self.wave += 1
-        return not young and self._quiet_s >= min(max(2 * iteration_s, QUIET_S[0]), QUIET_S[1])
+        quiet = self._quiet_s >= min(max(2 * iteration_s, QUIET_S[0]), QUIET_S[1])
+        # However lively a long round is, only a probe tells the members' machines that they are still of use.
+        return not young and (quiet or self._round_s >= VOUCH_EVERY_S)

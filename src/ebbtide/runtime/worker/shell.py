@@ -17,6 +17,7 @@ from ebbtide.runtime.worker.buffers import Buffers
 from ebbtide.runtime.worker.core import Worker
 from ebbtide.runtime.worker.freight import Freight
 from ebbtide.runtime.worker.queueing import Queueing
+from ebbtide.runtime.worker.vouching import Vouching
 from ebbtide.store.checkpoint import Extent, Piece, Shelf
 
 # How long blocks that can run keep the worker from its sockets. User code leaves the processor's caches cold, so a look
@@ -39,6 +40,7 @@ class WorkerShell(Shell):
         self._core = Worker(job, seat.order.seat, time.perf_counter, Queueing().take_s)
         self._freight = Freight(seat, self.mesh, self._for_arrivals.take, self._on_messages, self._on_lost)
         self._errands = Errands(seat, self._on_store_delayed, self._on_damaged)
+        self._vouching = Vouching(seat.serving, time.perf_counter())
         self._scheduled = False
         self._spin_until = 0.0
 
@@ -52,12 +54,12 @@ class WorkerShell(Shell):
             elif type(message) is peer.Urge:
                 self._errands.pace.urgency = message.urgency
             elif type(message) is peer.Probe and message.serving:
-                self._seat.serving()
+                self._vouching.heard(time.perf_counter())
             self._core.on_message(sender, message)
         self._act()
 
     def _on_go(self, go: peer.Go) -> None:
-        self._seat.serving()
+        self._vouching.heard(time.perf_counter())
         if go.save or go.save_soon:
             self._for_copies.reserve(self._core.state_sizes())
         if not go.moving:
@@ -101,7 +103,9 @@ class WorkerShell(Shell):
     def _compute(self) -> None:
         self._scheduled = False
         if self._core.runnable:
+            began = time.perf_counter()
             self._core.compute(UNATTENDED_S)
+            self._vouching.computed(time.perf_counter() - began)
             self._act()
             if self._core.collectives >= SPIN_AFTER_COLLECTIVES:
                 spinning, self._spin_until = self._spin_until, time.perf_counter() + SPIN_S
