@@ -6,6 +6,7 @@ checkpoints and restores are charged at a price list. It knows nothing of other 
 
 import copy
 import math
+import random
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -38,6 +39,12 @@ class Charges:
     copy_bytes_per_s: float = 2e9
     restore_s: float = 0.48  # from the grant to the first iteration, plus a worker's state at the next rate
     restore_bytes_per_s: float = 5e8
+    save_every_s: float = SAVE_EVERY_S
+    # On rough hosts the overheads and pauses above are medians, and these are the deviations of their logarithms.
+    machine_sigma: float = 0.0  # for life: a job feels its worst machine
+    iteration_sigma: float = 0.0
+    pause_sigma: float = 0.0
+    queued_part: float = 0.0  # this part of the overhead again is a wait for a core, which is timed as work
 
 
 @dataclass
@@ -60,6 +67,7 @@ class VirtualJob:
         self.policy, self._unused_policy = policy, copy.deepcopy(policy)
         self._limits = job.limits
         self._costs = Costs(job, seed)
+        self._seed, self._luck = seed, random.Random(f"{seed}/{job.name}/charges")
         self._partners = dict(enumerate(partners_of(job, seed)))
         self._saved: tuple[int, bytes | None] = (0, None)
         self._slow: dict[str, float] = {}
@@ -101,13 +109,13 @@ class VirtualJob:
             self.started_s = now
         else:
             restore_s = self.charges.restore_s + self._bytes_a_worker() / self.charges.restore_bytes_per_s
-        self._save_at_s = now + restore_s + SAVE_EVERY_S
+        self._save_at_s = now + restore_s + self.charges.save_every_s
         self._begin(now + restore_s, 0.0, disturbed=True)
 
     def advance(self, until: float) -> None:
         """Runs the iterations that end by then."""
         while (now := self._ends_s) <= until:
-            self.gauge.observe(now - self._begun_s, self._timings, self._disturbed)
+            self.gauge.observe(now - self._begun_s, self._timings, self._disturbed, self._queued_s)
             self.worker_s += (now - self._begun_s) * len(self.members)
             self.iteration += 1
             if self.iteration == self.job.iterations:
@@ -160,13 +168,14 @@ class VirtualJob:
     def _save(self, now: float) -> float:
         cost_s = self._bytes_a_worker() / self.charges.copy_bytes_per_s
         self._saved = (self.iteration, self.gauge.snapshot())
-        self._save_at_s = now + max(SAVE_EVERY_S, cost_s / COPY_SHARE)
+        self._save_at_s = now + max(self.charges.save_every_s, cost_s / COPY_SHARE)
         return self.charges.checkpoint_s + cost_s
 
     def _switch(self, now: float, change: _Change) -> float:
         moved = change.owners != self._owners
         most = np.unique(np.concatenate([self._owners[moved], change.owners[moved]]), return_counts=True)[1]
         pause_s = self.charges.pause_s + int(most.max(initial=0)) * self.job.block_bytes / self.charges.move_bytes_per_s
+        pause_s *= self._roughness * self._luck.lognormvariate(0, self.charges.pause_sigma)
         self.resizes.append(Resize(now, self.iteration, len(self.members), len(change.workers), pause_s))
         self._change = None
         self._place(change.workers, change.owners)
@@ -179,6 +188,7 @@ class VirtualJob:
         self._ranks = np.unique(owners, return_inverse=True)[1]
         block_s = charges.block_s + charges.exchange_s * EXCHANGES[self.job.kind]
         self._overhead_s = charges.iteration_s + charges.worker_s * size + block_s * self.job.blocks / size
+        self._roughness = max(_roughness(self._seed, name, charges.machine_sigma) for name in set(workers.values()))
         self._find_slow_blocks()
         self.gauge.place(owners, workers)
 
@@ -192,6 +202,14 @@ class VirtualJob:
         timings[1, 0] = self.job.serial_s
         if self._slowness is not None:
             timings *= self._slowness
+        overhead_s = self._overhead_s * self._roughness * self._luck.lognormvariate(0, self.charges.iteration_sigma)
+        self._queued_s = self.charges.queued_part * overhead_s
+        if self._queued_s:
+            timings[0] += self._queued_s * len(self.members) / self.job.blocks
         compute_s = float(np.maximum.reduce(np.bincount(self._ranks, timings[0]))) + float(timings[1, 0])
         self._timings, self._disturbed = timings, disturbed
-        self._begun_s, self._ends_s = now, now + compute_s + self._overhead_s + extra_s
+        self._begun_s, self._ends_s = now, now + compute_s + overhead_s + extra_s
+
+
+def _roughness(seed: int, machine: str, sigma: float) -> float:
+    return random.Random(f"{seed}/{machine}/charges").lognormvariate(0, sigma) if sigma else 1.0
