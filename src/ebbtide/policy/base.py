@@ -41,6 +41,11 @@ class Wish(Struct, frozen=True):
     thrifty: bool = False
     # Of a growth: from this size on the job loses no slack whatever its load does, so the rest is only worth its price.
     enough: int | None = None
+    # What a move would cost. Unless this is 0, the pool moves the job to save money only if its slack can pay.
+    pause_s: float = 0.0
+    # The workers that it needs to keep its promise, if that is more than its fixed size.
+    needed: int = 0
+    reserve_s: float = 0.0
 
 
 class Policy(Protocol):

@@ -25,7 +25,7 @@ class Fixed:
 
     def decide(self, load: Load, situation: Situation) -> Wish:
         size = situation.clamp(situation.limits.workers)
-        return Wish(size, f"fixed at {size} workers", slack_s=situation.slack_s(load))
+        return Wish(size, f"fixed at {size} workers", slack_s=situation.slack_s(load), pause_s=load.pause_s)
 
 
 @dataclass

@@ -11,6 +11,7 @@ from ebbtide.pool.ledger import Ledger
 from ebbtide.pool.machines import Machine, State
 from ebbtide.pool.plan import Demand, Stage
 from ebbtide.pool.settings import PoolSettings
+from ebbtide.trials import switch
 
 EMPTYING_S = 20.0  # a machine is chosen at most this long before its release: workers leave only at boundaries
 QUICKEST_EMPTYING_S = 4.0
@@ -63,13 +64,20 @@ class Handoffs:
     def __init__(self) -> None:
         self.busy_since: dict[str, float] = {}
         self.took_s: dict[str, float] = {}
+        self.ended_at: dict[str, float] = {}
 
     def update(self, now: float, demands: Sequence[Demand]) -> None:
         before, self.busy_since = self.busy_since, {d.job: self.busy_since.get(d.job, now) for d in demands if d.busy}
         for job in before.keys() - self.busy_since.keys():
             self.took_s[job] = now - before[job]
+            self.ended_at[job] = now
         if len(self.took_s) > 2 * len(demands):
             self.took_s = {d.job: self.took_s[d.job] for d in demands if d.job in self.took_s}
+
+    def affords(self, now: float, demand: Demand) -> bool:
+        if not switch("veto") or not demand.pause_s or demand.slack_s - switch("reserve") * demand.reserve_s >= switch("veto") * demand.pause_s:
+            return True
+        return switch("rare") * (now - self.ended_at.get(demand.job, 0.0)) >= demand.pause_s
 
 
 class Departures:
@@ -99,11 +107,14 @@ class Departures:
             and machine.id in ledger.reachable
         }
         takes_s: dict[str, float] = {}
+        risk: dict[str, float] = {}
         for demand in demands:
-            if demand.anchored:
+            if demand.anchored or not handoffs.affords(now, demand):
                 for machine in (*demand.members, demand.coordinator or ""):
-                    left_s.pop(machine, None)
+                    if demand.anchored or not (demand.busy and machine in self.chosen):
+                        left_s.pop(machine, None)
             for machine in left_s.keys() & demand.members.keys():
+                risk[machine] = risk.get(machine, 0.0) + min(demand.pause_s / max(demand.slack_s, 1e-9), 1.0)
                 handoff_s = handoffs.took_s.get(demand.job, 0.0) + 1
                 # A job with slow handoffs is asked as early as any is, though it may not be in time.
                 takes_s[machine] = max(takes_s.get(machine, QUICKEST_EMPTYING_S), min(handoff_s, 0.75 * EMPTYING_S))
@@ -111,5 +122,5 @@ class Departures:
         for machine, left in left_s.items():
             slots, begun = ledger.machines[machine].slots, machine in self.chosen
             if begun or left >= takes_s.get(machine, -math.inf):
-                ranked.append((not begun, used.get(machine, 0) * WORKER_MOVE_SLOT_S + left * slots, machine))
+                ranked.append((not begun, used.get(machine, 0) * WORKER_MOVE_SLOT_S + left * slots + switch('rank') * risk.get(machine, 0.0), machine))
         self.chosen = {machine: None for _, _, machine in sorted(ranked)[:count]}

@@ -27,6 +27,7 @@ def demand_of(
     demand.reason, demand.anchored = "its fixed size", anchored
     if wish is not None:
         demand.slack_s, demand.avoid = wish.slack_s, wish.avoid
+        demand.pause_s, demand.needed, demand.reserve_s = wish.pause_s, wish.needed, wish.reserve_s
     if size is not None:
         demand.size, demand.exact, demand.reason = size, True, "the size that was asked for"
     elif wish is not None:

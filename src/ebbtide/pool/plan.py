@@ -38,6 +38,9 @@ class Demand(Struct):
     anchored: bool = False  # its policy moves nothing, so it leaves a machine only if that is draining
     thrifty: bool = False  # it shrinks only to save money, so not before that would
     slack_s: float = 0.0
+    pause_s: float = 0.0  # what a move would cost it
+    reserve_s: float = 0.0
+    needed: int = 0  # up to this size it grows to keep its promise, not to save money
     reason: str = ""  # why it wants `size`
     avoid: Sequence[str] = ()  # machines that it has found slow
     sizes: Sequence[int] = ()  # smaller sizes worth growing to if `size` cannot be had yet; empty means any

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.pool.plan import Cause, Demand, Stage, Wait
+from ebbtide.trials import switch
 
 NEWCOMERS_PART = 0.03  # of the quota is never lent beyond fixed sizes, so that a new job finds room in a crowd
 
@@ -46,7 +47,11 @@ def within_quota(demands: Sequence[Demand], sizes: Sequence[int], quota: int, sl
     if sum(map(max, wanted, owed)) <= lendable:
         return wanted
     weights = np.array([d.limits.workers for d in demands])
-    levels = _fill(np.array(owed), np.maximum(wanted, owed), weights, lendable)
+    levels = np.array(owed)
+    if switch("lend"):
+        needed = np.maximum(levels, np.minimum(wanted, [d.needed for d in demands]))
+        levels = _fill(levels, needed, weights, lendable + int(switch("lend") * (quota * slots - lendable)))
+    levels = _fill(levels, np.maximum(wanted, owed), weights, lendable)
     return list(map(min, wanted, levels.tolist()))
 
 

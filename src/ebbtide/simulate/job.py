@@ -23,6 +23,7 @@ from ebbtide.workload.report import Resize
 from ebbtide.workload.synthetic import EXCHANGES, partners_of
 
 LEAD_ITERATIONS = 2  # the coordinator has named the iteration after the one under way, so a change comes after that
+TIMED_PART = 0.5  # of a wait for a core lengthens the blocks; replayed jobs make up for the rest
 
 
 @dataclass(frozen=True)
@@ -44,7 +45,7 @@ class Charges:
     machine_sigma: float = 0.0  # for life: a job feels its worst machine
     iteration_sigma: float = 0.0
     pause_sigma: float = 0.0
-    queued_part: float = 0.0  # this part of the overhead again is a wait for a core, which is timed as work
+    queued_part: float = 0.0  # workers also wait for a core, for this part of the overhead
 
 
 @dataclass
@@ -205,7 +206,7 @@ class VirtualJob:
         overhead_s = self._overhead_s * self._roughness * self._luck.lognormvariate(0, self.charges.iteration_sigma)
         self._queued_s = self.charges.queued_part * overhead_s
         if self._queued_s:
-            timings[0] += self._queued_s * len(self.members) / self.job.blocks
+            timings[0] += TIMED_PART * self._queued_s * len(self.members) / self.job.blocks
         compute_s = float(np.maximum.reduce(np.bincount(self._ranks, timings[0]))) + float(timings[1, 0])
         self._timings, self._disturbed = timings, disturbed
         self._begun_s, self._ends_s = now, now + compute_s + overhead_s + extra_s
