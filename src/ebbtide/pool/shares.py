@@ -50,7 +50,17 @@ def within_quota(demands: Sequence[Demand], sizes: Sequence[int], quota: int, sl
     levels = np.array(owed)
     if switch("lend"):
         needed = np.maximum(levels, np.minimum(wanted, [d.needed for d in demands]))
-        levels = _fill(levels, needed, weights, lendable + int(switch("lend") * (quota * slots - lendable)))
+        total = lendable + int(switch("lend") * (quota * slots - lendable))
+        if switch("greedy"):
+            left = total - int(levels.sum())
+            for at in sorted(np.flatnonzero(needed > levels), key=lambda at: demands[at].slack_s):
+                if switch("greedy") == 2 and demands[at].slack_s >= 0:
+                    break
+                more = max(min(needed[at] - levels[at], left), 0)
+                levels[at] += more
+                left -= more
+        else:
+            levels = _fill(levels, needed, weights, total)
     levels = _fill(levels, np.maximum(wanted, owed), weights, lendable)
     return list(map(min, wanted, levels.tolist()))
 
