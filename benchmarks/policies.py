@@ -8,8 +8,9 @@ table    `adaptive` on the sample workloads, against its targets
 split    how the saving divides between sharing machines, rebalancing and resizing
 rivals   the other policies on `swings`: at their defaults, and tuned by a grid search
 unkind   `adaptive` on generated workloads with fresh seeds
+rough    `adaptive` on `fleet`, with fresh seeds and the overheads of crowded hosts
 
-It exits 1 if `adaptive` misses a target or breaks a promise.
+It exits 1 if `adaptive` misses a target, or breaks a promise in any part but the last.
 """
 
 import argparse
@@ -25,7 +26,7 @@ import msgspec
 import yardstick
 
 from ebbtide.policy.registry import make_policy
-from ebbtide.simulate.job import VirtualJob
+from ebbtide.simulate.job import Charges, VirtualJob
 from ebbtide.simulate.run import simulate
 from ebbtide.workload.format import Job, Workload, load
 from ebbtide.workload.generate import FAMILIES, generate
@@ -43,6 +44,20 @@ GRIDS = {
     "live-thresholds": {"upper": (0.8, 0.9, 1), "lower": (0, 0.3), "gain": (0.3, 1.25), "step": (2, 8)},
     "hpa": {"target": (0.4, 0.5, 0.6, 0.7, 0.8), "tolerance": (0.1, 0.3), "down_window_s": (300, 900)},
 }
+# Fitted to the run on 984 one-core hosts: overhead of 2.3% at the median and 11% at p99, pauses of 70 ms and 0.9 s.
+ROUGH = Charges(
+    iteration_s=0.0035,
+    worker_s=0.00011,
+    block_s=0.00013,
+    exchange_s=0.00006,
+    pause_s=0.035,
+    save_every_s=40,
+    machine_sigma=0.8,
+    iteration_sigma=0.5,
+    pause_sigma=0.8,
+    queued_part=0.9,
+)
+ROUGH_RUNS = 4
 SEARCH_JOBS = 64
 FINALISTS = 2  # of each rival, run on the whole workload
 Options = dict[str, float]
@@ -69,22 +84,22 @@ def plain(value: object) -> dict:
     return msgspec.json.decode(msgspec.json.encode(value))
 
 
-def run_fleet(workload: Workload, policy: str, options: Options) -> dict:
-    return plain(simulate(workload, policy, options, processes=1))
+def run_fleet(workload: Workload, policy: str, options: Options, charges: Charges | None) -> dict:
+    return plain(simulate(workload, policy, options, processes=1, charges=charges))
 
 
 class Bench:
     """Starts each run once, however often it is asked for, and scores it when it is needed."""
 
-    def __init__(self, pool: ProcessPoolExecutor) -> None:
-        self.pool = pool
+    def __init__(self, pool: ProcessPoolExecutor, charges: Charges | None = None) -> None:
+        self.pool, self._charges = pool, charges
         self._runs: dict[str, Future] = {}
         self._references: dict[str, list[Future]] = {}
 
     def start(self, workload: Workload, policy: str = "adaptive", options: Options | None = None) -> Future:
         key = f"{workload.name} {policy} {options or {}}"
         if key not in self._runs:
-            self._runs[key] = self.pool.submit(run_fleet, workload, policy, options or {})
+            self._runs[key] = self.pool.submit(run_fleet, workload, policy, options or {}, self._charges)
         if workload.name not in self._references:
             jobs = [plain(job) for job in workload.jobs]
             self._references[workload.name] = [self.pool.submit(yardstick.reference, j, workload.seed) for j in jobs]
@@ -178,6 +193,16 @@ def unkind(bench: Bench, workloads: list[Workload]) -> list[str]:
     return [f"{workload.name}: {promise}" for workload in workloads for promise in bench.score(workload)["broken"]]
 
 
+def rough(bench: Bench, fleet: Workload, first_seed: int) -> None:
+    seeds = range(first_seed, first_seed + ROUGH_RUNS)
+    workloads = [msgspec.structs.replace(fleet, name=f"fleet-{seed}", seed=seed) for seed in seeds]
+    for workload in workloads:
+        bench.start(workload)
+    heading("`adaptive` on rough hosts", "workload and seed")
+    for workload in workloads:
+        row(workload.name, bench.score(workload))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("parts", nargs="*", metavar="PART")
@@ -185,7 +210,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the generated workloads")
     parser.add_argument("--jobs", type=int, default=200, help="in each generated workload")
     args = parser.parse_args()
-    known = ["table", "split", "rivals", "unkind"]
+    known = ["table", "split", "rivals", "unkind", "rough"]
     if unknown := set(args.parts) - set(known):
         parser.error(f"unknown part {unknown.pop()!r}; choose from {', '.join(known)}")
     parts = args.parts or known
@@ -210,6 +235,8 @@ def main() -> None:
             split(bench, samples)
         if "unkind" in parts:
             misses += unkind(bench, fresh)
+        if "rough" in parts:
+            rough(Bench(pool, ROUGH), samples["fleet"], args.seed)
     sys.exit("\n".join(f"missed: {miss}" for miss in misses) or None)
 
 

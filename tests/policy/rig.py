@@ -32,6 +32,7 @@ class Solver:
     jitter: float = 0.0  # of whole iterations
     crowding: Callable[[int], float] = lambda size: 1.0
     overhead_s: Callable[[int], float] = lambda size: 0.002
+    queued_s: float = 0.0  # of the overhead, as the kernel counts it
     block_bytes: int = 4096
     per_machine: int = 8
     seed: int = 0
@@ -72,7 +73,7 @@ class Solver:
             spoil(timings)
         self.last_s = np.bincount(self.owners, timings[0]).max() + timings[1, 0] + self.overhead_s(self.size) + extra_s
         self.last_s = float(self.last_s)
-        self.gauge.observe(self.last_s, timings.astype(np.float32), disturbed)
+        self.gauge.observe(self.last_s, timings.astype(np.float32), disturbed, self.queued_s)
         self.iteration += 1
         self.now += self.last_s
         self.worker_s += self.last_s * self.size

@@ -176,6 +176,17 @@ def test_a_job_that_is_given_only_what_it_calls_enough_loses_no_slack():
     assert solver.now - before_s <= 1.10 * (solver.fixed_s - fixed_before_s)
 
 
+def test_a_wish_says_what_a_move_costs_and_what_growth_the_promise_needs():
+    job = Steered(Solver(overhead_s=lambda _: 0.001))
+    job.solver.gauge.moved(0.5, 96)
+    job.step()
+    assert job.wish.pause_s == pytest.approx(0.5)
+    assert job.run(60).wish.needed <= 32
+    job.step(extra_s=150)
+    assert job.run(20).wish.needed == job.wish.size > 32
+    assert job.wish.pause_s == pytest.approx(0.5)
+
+
 def test_a_young_job_does_not_outgrow_its_fixed_size_for_slack_that_it_may_never_spend():
     job = Steered(lull(work_s=lambda k: 4.0 if k < 900 else 140.0)).run(1150)
     assert max(job.sizes()) == 32

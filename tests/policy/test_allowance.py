@@ -33,6 +33,16 @@ def test_growth_that_only_adds_communication_is_given_up(bus, seed):
     assert solver.now < 1.1 * real_fixed_s(solver)
 
 
+@pytest.mark.parametrize(("queued_s", "gives_up"), [(0.0, True), (0.04, False)])
+def test_a_dear_start_does_not_end_the_making_up_for_crowded_hosts(queued_s, gives_up):
+    """In its first lull the job is mostly serial, so growth costs much and gains little."""
+    solver = Solver(work_s=lambda k: 6.0 if k < 200 else 24.0, serial_s=0.4, overhead_s=lambda _: 0.09, noise=0.02)
+    solver.queued_s = queued_s
+    Steered(solver).run(900)
+    assert solver.gauge.load().lenient == gives_up
+    assert gives_up or solver.now < 1.1 * solver.fixed_s
+
+
 @pytest.mark.parametrize("overhead_s", [0.1, 0.2, 0.3])
 def test_a_job_with_megabytes_a_worker_does_not_grow_to_make_up_for_communication(overhead_s):
     solver = Solver(overhead_s=lambda _: overhead_s, noise=0.02, block_bytes=1 << 20)
@@ -55,6 +65,14 @@ def test_a_job_that_communicates_little_never_gives_up_however_dear_its_growth()
     solver.run(20)
     solver.resize(96)
     assert not solver.run(100).lenient
+
+
+def test_a_gauge_saved_with_no_count_of_its_waits_is_read():
+    solver = Solver()
+    load = solver.run(20)
+    saved = msgspec.msgpack.decode(solver.gauge.snapshot())
+    del saved["allowance"]["queued_s"]
+    assert Gauge(solver.blocks, solver.limits, msgspec.msgpack.encode(saved)).load().shadow_s == load.shadow_s
 
 
 def test_a_gauge_saved_with_no_allowance_is_read():

@@ -137,6 +137,19 @@ def test_slots_beyond_a_fixed_size_are_lent_only_from_what_nobody_is_promised() 
     pool.until(lambda: modest.size == 24)
 
 
+def test_what_is_left_for_newcomers_is_lent_only_to_keep_a_promise_and_least_slack_first() -> None:
+    pool = Pool(quota=100)
+    bulk = pool.start("bulk", 94 * SLOTS)
+    thrifty = pool.start("thrifty", SLOTS, slack_s=-9.0)
+    late, later = (pool.start(f"late{n}", SLOTS, slack_s=-float(n), needed=3 * SLOTS) for n in (1, 2))
+    bulk.wants, thrifty.wants, late.wants, later.wants = 90 * SLOTS, 4 * SLOTS, 4 * SLOTS, 4 * SLOTS
+    pool.run(200)
+    assert (thrifty.size, late.size, later.size) == (SLOTS, 2 * SLOTS, 3 * SLOTS)
+    assert cause(pool, late) is Cause.QUOTA
+    bulk.wants = 94 * SLOTS
+    pool.until(lambda: bulk.size == 94 * SLOTS)
+
+
 def test_a_shortage_is_shared_evenly_shrinks_nobody_and_ends_with_the_drought() -> None:
     pool = Pool(capacity=[(0, 100), (200, 30), (700, 100)])
     jobs = [pool.submit(f"j{number}", 16 * (1 + number % 2), slack_s=float(number)) for number in range(20)]
@@ -355,6 +368,13 @@ def test_a_demand_keeps_within_limits_and_holds_still_without_a_wish() -> None:
     assert (size(Stage.NEW, None), size(Stage.RUNNING, None)) == (8, 5)
 
 
+def test_a_pinned_job_is_spared_moves_too_but_needs_nothing_of_its_policy() -> None:
+    wish = Wish(12, "", slack_s=-1.0, needed=12, pause_s=0.3)
+    for size, needed in ((None, 12), (5, 0)):
+        demand = demand_of("a", Limits(8, 4, 16), Stage.RUNNING, 0, wish, {"m": 5}, {"m": 5}, "m", size=size)
+        assert (demand.slack_s, demand.pause_s, demand.needed) == (-1.0, 0.3, needed)
+
+
 def test_an_anchored_job_is_moved_by_a_drain_and_by_nothing_else() -> None:
     pool = Pool()
     jobs = []
@@ -368,6 +388,52 @@ def test_an_anchored_job_is_moved_by_a_drain_and_by_nothing_else() -> None:
     assert [len(job.grants) for job in jobs] == [1, 1, 1]
     pool.ledger.drain(pool.now, str(jobs[0].coordinator), "repairs")
     pool.until(lambda: len(pool.cloud.running) == 2, within_s=10)
+
+
+def scatter(pool: Pool, *slacks_s: float, pause_s: float = 5.0) -> list[Job]:
+    """Jobs of 2 workers, each alone on a machine."""
+    jobs = [pool.start(f"j{n}", SLOTS, slack_s=slack_s, pause_s=pause_s) for n, slack_s in enumerate(slacks_s)]
+    for job in jobs:
+        job.wants = 2
+    pool.until(lambda: all(job.size == 2 for job in jobs))
+    return jobs
+
+
+@pytest.mark.parametrize("tight", range(3))
+def test_the_pool_is_packed_round_a_job_that_cannot_pay_for_a_move(tight: int) -> None:
+    pool = Pool()
+    jobs = scatter(pool, *(20.0 if n == tight else 60.0 for n in range(3)))
+    home = jobs[tight].machines
+    pool.run(130)
+    assert set(pool.cloud.running) == home
+    assert len(jobs[tight].grants) == 2
+
+
+def test_jobs_that_cannot_pay_for_a_move_hold_their_machines_until_they_can() -> None:
+    pool = Pool()
+    first, second = scatter(pool, 20.0, -5.0)
+    pool.run(300)
+    assert (len(pool.cloud.running), len(first.grants), len(second.grants)) == (2, 2, 2)
+    first.extra["slack_s"] = 60.0
+    pool.until(lambda: set(pool.cloud.running) == second.machines, within_s=80)
+
+
+def test_jobs_that_stay_behind_do_not_hold_idle_machines_for_ever() -> None:
+    pool = Pool()
+    scatter(pool, -50.0, -50.0, pause_s=2.0)
+    assert 2.0 / pool.until(lambda: len(pool.cloud.running) == 1) < 0.01
+
+
+@pytest.mark.parametrize("why", ["drain", "slow"])
+def test_a_job_with_no_slack_still_leaves_a_machine_for_reasons_other_than_money(why: str) -> None:
+    pool = Pool()
+    job, _ = scatter(pool, -5.0, -5.0)
+    (machine,) = job.members
+    if why == "drain":
+        pool.ledger.drain(pool.now, machine, "repairs")
+    else:
+        job.extra["avoid"] = [machine]
+    pool.until(lambda: machine not in job.machines, within_s=5)
 
 
 def test_a_resize_brings_stragglers_home() -> None:

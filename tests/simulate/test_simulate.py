@@ -7,7 +7,7 @@ import pytest
 
 from benchmarks import yardstick
 from ebbtide.policy.registry import make_policy
-from ebbtide.simulate.job import VirtualJob
+from ebbtide.simulate.job import Charges, VirtualJob
 from ebbtide.simulate.run import simulate
 from ebbtide.workload.format import Cloud, Fault, Job, Workload, load
 from ebbtide.workload.report import Report
@@ -38,6 +38,18 @@ def test_a_fixed_run_takes_its_stated_time_and_pays_started_minutes() -> None:
     assert job.finished_s == pytest.approx(1e6 + 340, abs=3)
     assert (report.machine_minutes, report.machines_left, job.resizes) == (12, 0, [])
     assert sum(report.details["minutes"].values()) == pytest.approx(12, abs=0.05)
+
+
+def test_rough_hosts_cost_time_and_the_same_on_any_number_of_processes() -> None:
+    workload = load(WORKLOADS / "desk.json")
+    rough = Charges(machine_sigma=0.8, iteration_sigma=0.5, pause_sigma=0.8, queued_part=0.9)
+    calm, alone, dealt = (
+        simulate(workload, "balanced", charges=c, processes=n) for c, n in ((None, 1), (rough, 1), (rough, 2))
+    )
+    assert alone == dealt
+    assert sum(job.finished_s or 0 for job in alone.jobs) > sum(job.finished_s or 0 for job in calm.jobs) + 10
+    pauses_s = [resize.pause_s for job in alone.jobs for resize in job.resizes]
+    assert max(pauses_s) > 5 * min(pauses_s)
 
 
 @pytest.mark.parametrize(

@@ -24,14 +24,13 @@ from ebbtide.policy.outlook import Outlook
 from ebbtide.policy.price import price_for
 from ebbtide.policy.sizes import Floats, Sizes, smallest_size
 from ebbtide.policy.trial import Trial
-from ebbtide.trials import switch
 
 FIRST_SAMPLES = 8  # at fixed size, before anything is decided
 SPEND_S = 600.0  # spare slack is spent over this long at least
 GROWN_UP_S = 2 * SPEND_S  # a younger job outgrows its fixed size only to catch up: it may not live to spend the slack
 PRICE_HORIZON_S = 200.0  # the price aims to spend all slack in this long,
 PRICE_HORIZON_AGE = 0.2  # plus this part of the job's age, since an old job is likely to run on
-CATCH_UP_S = switch('catch', 300.0)
+CATCH_UP_S = 300.0
 FAR_BEHIND_S = 120.0  # for a job this late, a second gained is worth a second of its whole fixed size
 MARGIN_S = 3.0  # of slack, between what a new size must have and what would drive the job from it
 LEAST_GAIN = 0.003  # of the bill
@@ -76,11 +75,12 @@ class Adaptive:
     _given_up: int = field(default=0, init=False)
 
     def decide(self, load: Load, situation: Situation) -> Wish:
-        slack_s, limits = situation.slack_s(load) - switch('margin') * load.shadow_s, situation.limits
+        slack_s, limits = situation.slack_s(load), situation.limits
         if not load.curve.sizes or not load.size or load.samples < FIRST_SAMPLES:
+            size, reason = limits.workers, "measuring at fixed size"
             if load.samples >= FIRST_SAMPLES:
-                return Wish(situation.clamp(situation.asked), "measuring again after a restart", slack_s=slack_s)
-            return Wish(situation.clamp(limits.workers), "measuring at fixed size", slack_s=slack_s)
+                size, reason = situation.asked, "measuring again after a restart"
+            return Wish(situation.clamp(size), reason, slack_s=slack_s, pause_s=load.pause_s)
         basis = (load.size, limits, load.slow_machines)
         if (
             self._wish is not None
@@ -88,7 +88,7 @@ class Adaptive:
             and (basis, self._wish.size) == (self._basis, situation.asked)
             and (self._reserve_s == 0 or (slack_s > self._reserve_s and load.work_s < CLIFF**2 * self._outlook.work_s))
         ):
-            return msgspec.structs.replace(self._wish, slack_s=slack_s)
+            return msgspec.structs.replace(self._wish, slack_s=slack_s, pause_s=load.pause_s)
 
         sizes = Sizes(load, situation)
         self._outlook.update(load, situation.boot_s)
@@ -151,8 +151,8 @@ class Adaptive:
         thrifty = bool(free and slower and sizes.allowed[have])
         enough = sizes.safe_from(size) if free and size > situation.size and slack_s > MARGIN_S else None
         needed = size if slack_s < 0 else min(size, int(sizes.workers[sizes.home(loads)]))
-        wish = Wish(size, reason, now, upper, lower, slack_s, load.slow_machines, steps, thrifty=thrifty, enough=enough)
-        return msgspec.structs.replace(wish, pause_s=load.pause_s, needed=needed, reserve_s=float(sizes.reserves_s[have]))
+        wish = Wish(size, reason, now, upper, lower, slack_s, load.slow_machines, steps, pause_s=load.pause_s)
+        return msgspec.structs.replace(wish, thrifty=thrifty, enough=enough, needed=needed)
 
     def _reprice(self, situation: Situation, sizes: Sizes, work_s: float, slack_s: float) -> None:
         at, for_work_s = self._priced

@@ -7,11 +7,11 @@ and for the past too, where more workers prove dear, cannot be had, or would cro
 
 from dataclasses import dataclass
 
-from ebbtide.trials import switch
-
-MADE_UP, ALLOWED_FOR = switch("made", 2.0), switch("made", 2.0) + 2  # times the allowed stretch: from none to all of the communication is allowed for
+MADE_UP, ALLOWED_FOR = 2.0, 4.0  # times the allowed stretch: from none to all of the communication is allowed for
 FREE = 0.4  # of the allowed stretch: this much is always paid out of it
-MOST_EXTRA = switch("extra", 0.1)  # of the fixed-size run's worker time
+MOST_EXTRA = 0.1  # of the fixed-size run's worker time
+CROWDED_PART = 0.5  # of what is withheld: with this much wait for a core, the hosts are at fault and not the job,
+CROWDED_RUN_S = 1200.0  # so its first minutes do not decide: that time is taken to be at least this long
 LEAST_WITHHELD = 0.005  # of the shadow clock: any less is not why the job has grown, or is behind
 
 
@@ -20,7 +20,7 @@ class Allowance:
     given_up: bool = False
     withheld_s: float = 0.0  # what giving up would add to the shadow clock
     extra_s: float = 0.0  # worker time beyond the fixed-size run's, for each of that run's workers
-    queued_s: float = 0.0
+    queued_s: float = 0.0  # the wait for a core that the kernel has confirmed
 
     def credit_s(self, compute_s: float, overhead_s: float, stretch: float) -> float:
         """Takes one iteration, with its communication at fixed size."""
@@ -36,10 +36,8 @@ class Allowance:
 
     def reconsider(self, shadow_s: float, grown: bool, stuck: bool) -> float:
         """Gives up if it is time to, and returns what the shadow clock is then owed."""
-        run_s = shadow_s + self.withheld_s
-        if self.queued_s > self.withheld_s / 2 or switch("blind"):
-            run_s = max(run_s, switch("young"))
-        dear = grown and self.extra_s > MOST_EXTRA * run_s
+        least_s = CROWDED_RUN_S if self.queued_s > CROWDED_PART * self.withheld_s else 0.0
+        dear = grown and self.extra_s > MOST_EXTRA * max(shadow_s + self.withheld_s, least_s)
         if self.withheld_s <= LEAST_WITHHELD * shadow_s or not (dear or stuck):
             return 0.0
         owed_s, self.withheld_s, self.given_up = self.withheld_s, 0.0, True

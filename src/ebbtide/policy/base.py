@@ -41,11 +41,10 @@ class Wish(Struct, frozen=True):
     thrifty: bool = False
     # Of a growth: from this size on the job loses no slack whatever its load does, so the rest is only worth its price.
     enough: int | None = None
-    # What a move would cost. Unless this is 0, the pool moves the job to save money only if its slack can pay.
-    pause_s: float = 0.0
-    # The workers that it needs to keep its promise, if that is more than its fixed size.
+    # Of a growth: up to this size it is for the sake of the promise, not of the bill.
     needed: int = 0
-    reserve_s: float = 0.0
+    # What a move would cost it. Unless that is 0, the pool seldom moves it to save money while its slack cannot pay.
+    pause_s: float = 0.0
 
 
 class Policy(Protocol):

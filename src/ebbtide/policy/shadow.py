@@ -5,7 +5,6 @@ from dataclasses import dataclass, field
 from statistics import median_low
 
 from ebbtide.policy.crowding import Crowding
-from ebbtide.trials import switch
 
 LEAST_DOUBT = 0.003
 NOISE_SIGMAS = 3.0
@@ -58,14 +57,12 @@ class Shadow:
         errors_s = NOISE_SIGMAS * luck_s + CROWDING_SIGMAS * self.crowding_error_s
         return LEAST_DOUBT * self.total_s + errors_s + self.unsure_s
 
-    def distrust(self, compute_s: float, overhead_s: float, credit_s: float, queued_s: float, stretch: float) -> float:
+    def distrust(self, compute_s: float, overhead_s: float, credit_s: float, queued_s: float, stretch: float) -> None:
         """Where overhead is high, workers also wait for a core inside their blocks, and that is timed as work."""
         allowed_s = (stretch - 1) * compute_s
         feared_s = min(UNSURE_SLOPE * max(overhead_s - QUIET_PART * allowed_s, 0.0), MOST_UNSURE_PART * allowed_s)
         # A wait that the kernel confirms is not capped, but most of it is made up for, and hides behind the slowest.
-        unsure_s = max(feared_s, waited_s := min(queued_s, QUEUED_SLOPE * (overhead_s - credit_s)))
-        self.unsure_s += unsure_s
-        return [0.0, unsure_s, unsure_s - feared_s, max(waited_s, 0.0)][int(switch("pace"))]
+        self.unsure_s += max(feared_s, min(queued_s, QUEUED_SLOPE * (overhead_s - credit_s)))
 
     def measure_overhead(self, overhead_s: float, at_home: bool) -> None:
         """Takes one undisturbed iteration at fixed size. What another map adds to communication is not allowed for."""

@@ -11,11 +11,14 @@ from ebbtide.pool.ledger import Ledger
 from ebbtide.pool.machines import Machine, State
 from ebbtide.pool.plan import Demand, Stage
 from ebbtide.pool.settings import PoolSettings
-from ebbtide.trials import switch
 
 EMPTYING_S = 20.0  # a machine is chosen at most this long before its release: workers leave only at boundaries
 QUICKEST_EMPTYING_S = 4.0
 WORKER_MOVE_SLOT_S = 8.0  # what moving one worker is taken to cost, in slot-seconds
+PAUSES_IN_HAND = (
+    10.0  # the slack that a move to save money asks for: one pause in a hundred is this many times the usual
+)
+PAUSES_APART = 100.0  # with less it is moved this seldom, so that it is not stuck with idle or crowded machines
 KEPT_PART = 0.004  # of a large pool stays though idle: its demand wavers by this much from second to second
 LEAST_STEP = 0.15  # part of a growth is worth a move of its own if it adds this much to the job's size
 SLOW_MEMORY_S = 120.0  # a machine is shunned for this long after the last complaint
@@ -59,25 +62,26 @@ class SlowMachines:
 
 
 class Handoffs:
-    """How long each job takes over a grant, and since when it has been busy."""
+    """How long each job takes over a grant, since when it has been busy, and whether it can afford another."""
 
     def __init__(self) -> None:
         self.busy_since: dict[str, float] = {}
         self.took_s: dict[str, float] = {}
-        self.ended_at: dict[str, float] = {}
+        self._still_since: dict[str, float] = {}
 
     def update(self, now: float, demands: Sequence[Demand]) -> None:
         before, self.busy_since = self.busy_since, {d.job: self.busy_since.get(d.job, now) for d in demands if d.busy}
         for job in before.keys() - self.busy_since.keys():
             self.took_s[job] = now - before[job]
-            self.ended_at[job] = now
         if len(self.took_s) > 2 * len(demands):
             self.took_s = {d.job: self.took_s[d.job] for d in demands if d.job in self.took_s}
+        self._still_since = {d.job: self._still_since.get(d.job, now) for d in demands if not d.busy}
 
-    def affords(self, now: float, demand: Demand) -> bool:
-        if not switch("veto") or not demand.pause_s or demand.slack_s - switch("reserve") * demand.reserve_s >= switch("veto") * demand.pause_s:
+    def affordable(self, now: float, demand: Demand) -> bool:
+        """Whether the job may be moved for no better reason than to save money."""
+        if demand.slack_s >= PAUSES_IN_HAND * demand.pause_s:
             return True
-        return switch("rare") * (now - self.ended_at.get(demand.job, 0.0)) >= demand.pause_s
+        return now - self._still_since.get(demand.job, now) >= PAUSES_APART * demand.pause_s
 
 
 class Departures:
@@ -107,14 +111,12 @@ class Departures:
             and machine.id in ledger.reachable
         }
         takes_s: dict[str, float] = {}
-        risk: dict[str, float] = {}
         for demand in demands:
-            if demand.anchored or not handoffs.affords(now, demand):
+            if demand.anchored or not handoffs.affordable(now, demand):
                 for machine in (*demand.members, demand.coordinator or ""):
-                    if demand.anchored or not (demand.busy and machine in self.chosen):
+                    if demand.anchored or not (demand.busy and machine in self.chosen):  # it may be on its way out
                         left_s.pop(machine, None)
             for machine in left_s.keys() & demand.members.keys():
-                risk[machine] = risk.get(machine, 0.0) + min(demand.pause_s / max(demand.slack_s, 1e-9), 1.0)
                 handoff_s = handoffs.took_s.get(demand.job, 0.0) + 1
                 # A job with slow handoffs is asked as early as any is, though it may not be in time.
                 takes_s[machine] = max(takes_s.get(machine, QUICKEST_EMPTYING_S), min(handoff_s, 0.75 * EMPTYING_S))
@@ -122,5 +124,5 @@ class Departures:
         for machine, left in left_s.items():
             slots, begun = ledger.machines[machine].slots, machine in self.chosen
             if begun or left >= takes_s.get(machine, -math.inf):
-                ranked.append((not begun, used.get(machine, 0) * WORKER_MOVE_SLOT_S + left * slots + switch('rank') * risk.get(machine, 0.0), machine))
+                ranked.append((not begun, used.get(machine, 0) * WORKER_MOVE_SLOT_S + left * slots, machine))
         self.chosen = {machine: None for _, _, machine in sorted(ranked)[:count]}

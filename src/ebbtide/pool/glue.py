@@ -26,13 +26,12 @@ def demand_of(
     demand = Demand(job, limits, stage, submitted_at, limits.workers, members, held, coordinator, pinned, busy)
     demand.reason, demand.anchored = "its fixed size", anchored
     if wish is not None:
-        demand.slack_s, demand.avoid = wish.slack_s, wish.avoid
-        demand.pause_s, demand.needed, demand.reserve_s = wish.pause_s, wish.needed, wish.reserve_s
+        demand.slack_s, demand.pause_s, demand.avoid = wish.slack_s, wish.pause_s, wish.avoid
     if size is not None:
         demand.size, demand.exact, demand.reason = size, True, "the size that was asked for"
     elif wish is not None:
         demand.size = min(max(wish.size, limits.min_workers), limits.max_workers)
-        demand.reason, demand.sizes = wish.reason, wish.steps
+        demand.reason, demand.sizes, demand.needed = wish.reason, wish.steps, wish.needed
         demand.standby, demand.thrifty, demand.enough = wish.standby, wish.thrifty, wish.enough
     elif stage is Stage.RUNNING and members:
         # Nothing is known of its load yet, as after a change of controller, so it stays as it is.

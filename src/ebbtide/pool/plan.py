@@ -38,14 +38,13 @@ class Demand(Struct):
     anchored: bool = False  # its policy moves nothing, so it leaves a machine only if that is draining
     thrifty: bool = False  # it shrinks only to save money, so not before that would
     slack_s: float = 0.0
-    pause_s: float = 0.0  # what a move would cost it
-    reserve_s: float = 0.0
-    needed: int = 0  # up to this size it grows to keep its promise, not to save money
     reason: str = ""  # why it wants `size`
     avoid: Sequence[str] = ()  # machines that it has found slow
     sizes: Sequence[int] = ()  # smaller sizes worth growing to if `size` cannot be had yet; empty means any
     enough: int | None = None  # a growth may stop here, if the rest would leave most of a new machine idle
     standby: int = 0  # further workers that it could need sooner than a machine boots
+    needed: int = 0  # up to this size it grows to keep its promise, so it may borrow what is left for newcomers
+    pause_s: float = 0.0  # what a move would take out of its slack; 0 if it does not care
 
 
 class Grant(Struct, frozen=True):

@@ -7,9 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.pool.plan import Cause, Demand, Stage, Wait
-from ebbtide.trials import switch
 
-NEWCOMERS_PART = 0.03  # of the quota is never lent beyond fixed sizes, so that a new job finds room in a crowd
+NEWCOMERS_PART = 0.03  # of the quota is lent only to keep a promise, so that a new job finds room in a crowd
 
 
 def admit(demands: Sequence[Demand], quota_slots: int) -> tuple[list[Demand], list[Wait]]:
@@ -37,6 +36,7 @@ def within_quota(demands: Sequence[Demand], sizes: Sequence[int], quota: int, sl
     """What each job may grow to, if every job is to be able to return to its fixed size.
 
     Nobody is ever made to shrink, so slots beyond a fixed size are lent only out of what is promised to no one.
+    Jobs that need them to be on time come first, least slack first.
     """
     wanted = [size if d.size > quota * slots else d.size for d, size in zip(demands, sizes, strict=True)]
     owed = [
@@ -46,22 +46,14 @@ def within_quota(demands: Sequence[Demand], sizes: Sequence[int], quota: int, sl
     lendable = (quota - math.floor(quota * NEWCOMERS_PART)) * slots
     if sum(map(max, wanted, owed)) <= lendable:
         return wanted
+    left = quota * slots - sum(owed)
+    needy = [at for at, d in enumerate(demands) if d.needed > owed[at]]
+    for at in sorted(needy, key=lambda at: demands[at].slack_s):
+        lent = max(min(min(demands[at].needed, wanted[at]) - owed[at], left), 0)
+        owed[at] += lent
+        left -= lent
     weights = np.array([d.limits.workers for d in demands])
-    levels = np.array(owed)
-    if switch("lend"):
-        needed = np.maximum(levels, np.minimum(wanted, [d.needed for d in demands]))
-        total = lendable + int(switch("lend") * (quota * slots - lendable))
-        if switch("greedy"):
-            left = total - int(levels.sum())
-            for at in sorted(np.flatnonzero(needed > levels), key=lambda at: demands[at].slack_s):
-                if switch("greedy") == 2 and demands[at].slack_s >= 0:
-                    break
-                more = max(min(needed[at] - levels[at], left), 0)
-                levels[at] += more
-                left -= more
-        else:
-            levels = _fill(levels, needed, weights, total)
-    levels = _fill(levels, np.maximum(wanted, owed), weights, lendable)
+    levels = _fill(np.array(owed), np.maximum(wanted, owed), weights, lendable)
     return list(map(min, wanted, levels.tolist()))
 
 
