@@ -10,6 +10,7 @@ from ebbtide.policy.layout import Layout, in_order, ranks
 from ebbtide.policy.machines import Machines
 from ebbtide.policy.partition import Neighbours, even_layout, partition
 from ebbtide.policy.scaling import expected_slowest, padded
+from ebbtide.policy.tidying import Prices, cut_anew, messages
 from ebbtide.policy.weights import Weights
 
 Floats = NDArray[np.float64]
@@ -20,6 +21,8 @@ PAYBACK = 2.0  # a move must win back this many times its pause
 LONGEST_LIFE_S = 600.0
 FIRST_LOOK = 4  # iterations until a map that could not be bettered is looked at again; doubles each time
 LAST_LOOK = 256
+TIDY_BYTES = 1 << 20  # a worker that holds more cannot change all of it within an iteration on a slow link
+TIDY_LIFE_S = 60.0  # within which a fresh map must repay its larger move
 GUESSED_PAUSE_S = 0.02
 GUESSED_BYTES_PER_S = 1e9  # for each worker; both guesses give way to the first measurement
 
@@ -54,7 +57,7 @@ class Balancer:
         self._life_s = 0.0  # how long a map has stayed good lately
         self._moved_at_s = 0.0
 
-    def plan(self, layout: Layout | None, workers: Mapping[int, str], even: bool) -> Owners:
+    def plan(self, layout: Layout | None, workers: Mapping[int, str], even: bool, prices: Prices) -> Owners:
         blocks, seats = len(self._weights.mean), in_order(workers)
         if not 0 < len(seats) <= blocks:
             raise ValueError(f"cannot deal {blocks} blocks to {len(seats)} workers: each needs at least one")
@@ -62,9 +65,7 @@ class Balancer:
         if even or not self._weights.seen:
             dealt = start if layout is None else _deal_evenly(start, len(seats))
         else:
-            slowness = self._machines.factors([workers[seat] for seat in seats])
-            weights = padded(self._weights.settled(), self._weights.noise, len(seats))
-            dealt = partition(weights, slowness, start, self.neighbours)
+            dealt = self._deal(layout, start, [workers[seat] for seat in seats], prices)
         return np.array(seats, dtype=np.int32)[dealt]
 
     def worth_a_look(self, layout: Layout) -> bool:
@@ -82,20 +83,16 @@ class Balancer:
         self._wait = min(2 * self._wait, LAST_LOOK)
         return True
 
-    def improve(self, layout: Layout, best_share: float) -> tuple[Owners, float] | None:
+    def improve(self, layout: Layout, best_share: float, prices: Prices) -> tuple[Owners, float] | None:
         """A better map for the same workers, and the part of the parallel time that it would save."""
-        weights, noise = self._weights.settled(), self._weights.noise
-        slowness = self._machines.factors(layout.names)[layout.seat_hosts]
-
-        def slowest(dealt: Owners) -> float:
-            loads, squares = np.bincount(dealt, weights), np.bincount(dealt, weights * weights)
-            return expected_slowest(loads * slowness, squares * slowness**2, noise) / len(weights)
-
-        now = slowest(layout.ranks)
+        machines = [layout.machines[seat] for seat in layout.seats]
+        slowness = self._machines.factors(machines)
+        now = self._slowest(layout.ranks, slowness)
         if now < best_share * (1 + LEAST_GAIN):
             return None
-        dealt = partition(padded(weights, noise, layout.size), slowness, layout.ranks, self.neighbours)
-        gain = 1 - slowest(dealt) / now
+        dealt = self._deal(layout, layout.ranks, machines, prices)
+        saved_s = self._saved_s(layout, layout.ranks, dealt, machines, prices)
+        gain = saved_s / (now * prices.work_s)
         return (np.array(layout.seats, dtype=np.int32)[dealt], gain) if gain > LEAST_GAIN else None
 
     def repays(self, saved_per_s: float, pause_s: float, now_s: float) -> bool:
@@ -106,6 +103,39 @@ class Balancer:
         self._life_s += (min(age_s, LONGEST_LIFE_S) - self._life_s) / 3
         self._moved_at_s = now_s
         return True
+
+    def _deal(self, layout: Layout | None, start: Owners, machines: list[str], prices: Prices) -> Owners:
+        """The map nearest to `start`, or a fresh one if its fewer messages soon repay the larger move."""
+        slowness = self._machines.factors(machines)
+        weights = padded(self._weights.settled(), self._weights.noise, len(machines))
+        near = partition(weights, slowness, start, self.neighbours)
+        least_s = LEAST_GAIN * prices.iteration_s
+        if layout is None or prices.worker_bytes > TIDY_BYTES or prices.overhead_s <= least_s:
+            return near
+        fresh = cut_anew(weights, slowness, near, _hosts(machines), self.neighbours)
+        saved_s = self._saved_s(layout, near, fresh, machines, prices)
+        dearer_s = prices.pause_s(int((fresh != start).sum())) - prices.pause_s(int((near != start).sum()))
+        return fresh if saved_s > max(least_s, PAYBACK * dearer_s * prices.iteration_s / TIDY_LIFE_S) else near
+
+    def _saved_s(self, layout: Layout, old: Owners, new: Owners, machines: list[str], prices: Prices) -> float:
+        """In each iteration. The overhead under `layout` is put down to its messages and its blocks alike."""
+        slowness, hosts = self._machines.factors(machines), _hosts(machines)
+        message_s = prices.overhead_s / (messages(layout.ranks, layout.seat_hosts, self.neighbours) + len(old))
+        old_s, new_s = (
+            prices.work_s * self._slowest(dealt, slowness) + message_s * messages(dealt, hosts, self.neighbours)
+            for dealt in (old, new)
+        )
+        return old_s - new_s
+
+    def _slowest(self, dealt: Owners, slowness: Floats) -> float:
+        """The busiest worker's expected part of the work."""
+        weights = self._weights.settled()
+        loads, squares = np.bincount(dealt, weights), np.bincount(dealt, weights * weights)
+        return expected_slowest(loads * slowness, squares * slowness**2, self._weights.noise) / len(weights)
+
+
+def _hosts(machines: list[str]) -> NDArray[np.int64]:
+    return np.unique(machines, return_inverse=True)[1]
 
 
 def _deal_evenly(start: Owners, workers: int) -> Owners:

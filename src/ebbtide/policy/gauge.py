@@ -22,6 +22,7 @@ from ebbtide.policy.partition import Neighbours, first_blocks
 from ebbtide.policy.phases import Phases, Sample
 from ebbtide.policy.scaling import Forecast
 from ebbtide.policy.shadow import CROWDING_SIGMAS
+from ebbtide.policy.tidying import Prices
 from ebbtide.protocol.jobs import Limits
 
 SAMPLE_S = 0.25  # shorter iterations are learned from in batches: the scheduler's whims outlast each one
@@ -102,7 +103,7 @@ class Gauge:
 
     def plan(self, workers: Mapping[int, str]) -> NDArray[np.int32]:
         """Owners for these seats, each of which gets at least one block."""
-        return self._balancer.plan(self._layout, workers, self.even)
+        return self._balancer.plan(self._layout, workers, self.even, self._prices())
 
     def chart(self, target: NDArray[np.int32]) -> tuple[NDArray[np.float64], Neighbours] | None:
         """The blocks' weights and neighbours, for whoever would rearrange this plan. None if it must stay as it is."""
@@ -116,11 +117,11 @@ class Gauge:
         if self.even or layout is None:
             return None
         if self._homing.gives_up(books.samples):
-            return self._balancer.plan(layout, layout.machines, even=True)
+            return self._balancer.plan(layout, layout.machines, True, self._prices())
         if not self._look or (self._at_home and self._speeds is None and self._homing.stays(books.samples)):
             return None
         self._look = False
-        better = self._balancer.improve(layout, self._best_share)
+        better = self._balancer.improve(layout, self._best_share, self._prices())
         if better is None:
             return None
         owners, gain = better
@@ -334,6 +335,11 @@ class Gauge:
     def _work_s(self) -> float:
         last = self._books.recent[-2:]
         return (last[0][0] + last[-1][0]) / 2 if last else 0.0
+
+    def _prices(self) -> Prices:
+        books, size = self._books, self._layout.size if self._layout else self._fixed
+        times_s = books.iteration_s.mean, self._work_s() + TINY_S, books.overhead_s.mean
+        return Prices(*times_s, self._state_bytes / size, lambda blocks: self._pause_s(blocks, size))
 
     def _pause_s(self, blocks: float, workers: int) -> float:
         return self._books.pauses.expected_s(blocks, self._state_bytes / self._blocks, workers)
