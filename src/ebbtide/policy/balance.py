@@ -21,6 +21,7 @@ PAYBACK = 2.0  # a move must win back this many times its pause
 LONGEST_LIFE_S = 600.0
 FIRST_LOOK = 4  # iterations until a map that could not be bettered is looked at again; doubles each time
 LAST_LOOK = 256
+QUEUED_PART = 0.5
 TIDY_BYTES = 1 << 20  # a worker that holds more cannot change all of it within an iteration on a slow link
 TIDY_LIFE_S = 60.0  # within which a fresh map must repay its larger move
 GUESSED_PAUSE_S = 0.02
@@ -92,7 +93,8 @@ class Balancer:
             return None
         dealt = self._deal(layout, layout.ranks, machines, prices)
         saved_s = self._saved_s(layout, layout.ranks, dealt, machines, prices)
-        gain = saved_s / (now * prices.work_s)
+        # A wait for a core is timed as the work of whichever block it falls in, and does not move with that block.
+        gain = (saved_s - QUEUED_PART * min(prices.queued_s, prices.overhead_s)) / (now * prices.work_s)
         return (np.array(layout.seats, dtype=np.int32)[dealt], gain) if gain > LEAST_GAIN else None
 
     def repays(self, saved_per_s: float, pause_s: float, now_s: float) -> bool:

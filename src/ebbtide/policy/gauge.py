@@ -52,7 +52,7 @@ class Gauge:
         self._before: Layout | None = None  # the map before a move, until the blocks that moved have been timed
         self._speeds: NDArray[np.float32] | None = None  # of each block's machine, if any is slow
         self._window: list[NDArray[np.float32]] = []
-        self._share = Average(24)
+        self._share, self._queued_s = Average(24), Average(16)
         self._last_fixed_share = self._last_overhead_s = self._credit_s = self._best_share = 0.0
         self._crowded, self._crowding_error = 1.0, 0.0
         self._disturbed, self._settled = 0.0, 0
@@ -207,6 +207,7 @@ class Gauge:
         cautious_s = fixed_s / self._crowded / (1 + CROWDING_SIGMAS * self._crowding_error)
         allowance.extra_s += wall_s * size / self._fixed - shadow.at_home_s(cautious_s + serial_s)
         allowance.queued_s += queued_s
+        self._queued_s.add(queued_s)
         capped = (self.even or size >= self._limits.max_workers) and self._settled > PATIENCE
         # Where a worker holds megabytes, more workers may only crowd the memory bus, so they are not even tried.
         stuck = books.crowding.outgrows_cache or (capped and books.wall_s > stretch * shadow.total_s)
@@ -338,7 +339,7 @@ class Gauge:
 
     def _prices(self) -> Prices:
         books, size = self._books, self._layout.size if self._layout else self._fixed
-        times_s = books.iteration_s.mean, self._work_s() + TINY_S, books.overhead_s.mean
+        times_s = books.iteration_s.mean, self._work_s() + TINY_S, books.overhead_s.mean, self._queued_s.mean
         return Prices(*times_s, self._state_bytes / size, lambda blocks: self._pause_s(blocks, size))
 
     def _pause_s(self, blocks: float, workers: int) -> float:
