@@ -1,50 +1,51 @@
-"""What checkpoints of 256 MiB a worker cost a real solver, with and without cores to spare.
+"""What checkpoints of 256 MiB a worker cost a job that keeps its cores busy, with and without cores to spare.
 
-    python -m benchmarks.checkpoints [--workers 8] [--cores 8 16] [--iterations 400]
+    python -m benchmarks.checkpoints [--workers 8] [--cores 8 16] [--iterations 200]
 
-The job is `examples/heat.py` at a fixed size, and the whole cluster is kept to so many cores. A checkpoint is charged
-with every iteration from the notice of its copy until a second after it is stored, less the mean of all the others.
+The job is the peers' stencil, with its iterations filled to 0.5 s of CPU by arithmetic. The whole cluster is kept to so
+many cores. A checkpoint is charged with all that its iterations take beyond the median one, from the notice of its copy
+until a second after it is stored.
 """
 
 import argparse
 import json
-import math
 import os
 import tempfile
 from pathlib import Path
-from statistics import fmean, median
+from statistics import median
 
+from benchmarks.resize.drive import drive, stencil
 from ebbtide.cluster import CloudConfig, ClusterConfig, up
 from ebbtide.protocol.control import SAVE_EVERY_S
 from ebbtide.runtime.coordinator.saving import NOTICE_SHARE
 
-WORKER_CELLS, WORKER_BLOCKS = 1 << 25, 32
+SIZES = {4: "1G", 8: "2G"}  # by workers
+WORKER_BLOCKS = 32
 WARM_UP = 5
 
 
 def solve(workers: int, iterations: int) -> list[dict]:
     """Returns the coordinator's history."""
-    params = {"size": math.isqrt(WORKER_CELLS * workers), "blocks": WORKER_BLOCKS * workers, "iterations": iterations}
+    trial = stencil(SIZES[workers], WORKER_BLOCKS * workers, (workers, workers), iterations)
+    trial.entry = "Busy"
     cloud = CloudConfig(slots_per_machine=workers, boot_s=(0, 0))
     with tempfile.TemporaryDirectory() as folder:
         config = ClusterConfig(directory=folder + "/cluster", history=folder + "/history", cloud=cloud)
         with up(config) as cluster, cluster.client() as client:
-            job = client.submit("ebbtide.examples.heat:Heat", params | {"substeps": 2}, workers=workers, policy="fixed")
-            status = client.wait(job.id)
-            if status.state != "completed" or status.rollbacks or client.result(job.id)["error"] > 1e-6:
-                raise SystemExit(f"the job went wrong: {status}")
+            drive(client, trial, 0)
         (path,) = Path(folder, "history").glob("coordinator-*.jsonl")
         return [json.loads(line) for line in path.read_text().splitlines()]
 
 
 def summary(history: list[dict]) -> str:
     run = {one["iteration"]: one for one in history if one["e"] == "iteration" and one["iteration"] >= WARM_UP}
-    offers = [one for one in history if one["e"] == "offer" and one["iteration"] in run]
-    charged = []
+    offers = [one for one in history if one["e"] == "offer" and one["iteration"] - 1 in run and not one["final"]]
+    copying, charged = [], []
     for offer in offers:
+        copying.append({offer["iteration"] - 1, offer["iteration"]})
         since = run[offer["iteration"] - 1]["t"] - NOTICE_SHARE * SAVE_EVERY_S - 1
         charged.append({number for number, one in run.items() if since < one["t"] < offer["t"] + 1 + one["wall_s"]})
-    usual_s = fmean(run[number]["wall_s"] for number in run.keys() - set().union(*charged))
+    usual_s = median(one["wall_s"] for one in run.values())
 
     def lost_s(numbers: set[int]) -> float:
         return sum(run[number]["wall_s"] - usual_s for number in numbers)
@@ -52,7 +53,7 @@ def summary(history: list[dict]) -> str:
     total_s = sum(one["wall_s"] for one in run.values())
     return (
         f"{lost_s(set().union(*charged)) / total_s:.2%} of {total_s:.0f} s lost; iterations of {usual_s * 1e3:.0f} ms; "
-        f"ms lost in a copy's iteration {[round(lost_s({offer['iteration']}) * 1e3) for offer in offers]}, "
+        f"ms lost on either side of a copy's boundary {[round(lost_s(numbers) * 1e3) for numbers in copying]}, "
         f"and in all {[round(lost_s(numbers) * 1e3) for numbers in charged]}; "
         f"stored in {median(offer['t'] - run[offer['iteration'] - 1]['t'] for offer in offers):.1f} s"
     )
@@ -60,9 +61,9 @@ def summary(history: list[dict]) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.checkpoints", description=__doc__)
-    parser.add_argument("--workers", type=int, default=8)
+    parser.add_argument("--workers", type=int, choices=SIZES, default=8)
     parser.add_argument("--cores", type=int, nargs="+", default=[8, 16], help="one run for each")
-    parser.add_argument("--iterations", type=int, default=400)
+    parser.add_argument("--iterations", type=int, default=200)
     options = parser.parse_args()
     usable = sorted(os.sched_getaffinity(0))
     if max(options.cores) > len(usable):

@@ -40,6 +40,8 @@ class Watched(ebbtide.Job):
 class Stencil(Watched):
     """Each block sleeps out what its sweeps leave of `cost_s`. With no cost, it only computes."""
 
+    clock = staticmethod(now)
+
     def __init__(self, size, blocks, iterations, cost_s, sweeps=1, reductions=1):
         self.rows, self.cols = SHAPES[size]
         self.blocks, self.iterations, self.cost_s = blocks, iterations, cost_s
@@ -54,15 +56,18 @@ class Stencil(Watched):
             sweeping = phase % (self.reductions // self.sweeps) == 0
             if sweeping:
                 self.exchange(block, state["strip"])
-            since = now()
+            since = self.clock()
             if sweeping:
                 old = state["strip"]
                 new = self.spare.pop(old.shape) if old.shape in self.spare else np.zeros(old.shape)
                 change = float(sweep(old, new))
                 state["strip"], self.spare[old.shape] = new, old
-            self.pacer.fill(block.iteration, self.cost_s / self.reductions, since)
+            self.fill(block.iteration, self.cost_s / self.reductions, since)
             block.allreduce(change, "max")
         return block.iteration + 1 == self.iterations
+
+    def fill(self, iteration, cost_s, since):
+        self.pacer.fill(iteration, cost_s, since)
 
     def exchange(self, block, strip):
         up, down = block.index - 1, block.index + 1
@@ -72,6 +77,17 @@ class Stencil(Watched):
     def result(self, block, state):
         parts = block.gather((row_hashes(state["strip"][1:-1]), memory_bytes("VmHWM") - self.empty_bytes))
         return parts and {"answer": digest(part for part, _ in parts), "peak_bytes": max(peak for _, peak in parts)}
+
+
+class Busy(Stencil):
+    """Sweeps a scrap until `cost_s` of CPU is spent. So whatever takes its core delays it, and a busy host does not."""
+
+    clock = staticmethod(time.thread_time)
+    scrap = np.zeros((2, 18, 1024))
+
+    def fill(self, iteration, cost_s, since):
+        while self.clock() < since + cost_s:
+            sweep(*self.scrap)
 
 
 class Replayed(Watched):
