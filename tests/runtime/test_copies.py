@@ -153,6 +153,16 @@ def test_only_large_blocks_are_left_to_a_thread():
         assert {action.bulk for action in actions if isinstance(action, Copy)} == {bulk}
 
 
+def test_checkpoints_are_spaced_by_the_cpu_that_both_copying_and_storing_take(monkeypatch):
+    monkeypatch.setattr(saving, "INLINE_BYTES", 0)
+    stage = Stage(Counting(iterations=1000), 2)
+    stage.seats[2].store_cpu_s = 0.1
+    assert stage.run(until=lambda: len(stage.saves) == 2)
+    first, second = (note["t"] for note in stage.notes("copied") if note["seat"] == 2)
+    copy_s = 3 * stage.seats[2].STRETCH_S / 4
+    assert second - first == pytest.approx((copy_s + 0.1) / saving.COPY_SHARE, abs=1)
+
+
 def test_lent_memory_is_used_again_but_not_while_anything_refers_to_it():
     buffers, size = Buffers(), 3 << 20
     buffers.reserve([size])

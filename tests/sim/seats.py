@@ -166,7 +166,7 @@ class WorkerShell(SeatShell):
 
     def __init__(self, ground, host, order, job):
         super().__init__(ground, host, order)
-        self.speed = 1.0
+        self.speed, self.store_cpu_s = 1.0, 0.0
         self._spent_s = 0.0
         self._busy = False
         self.core = Worker(job, order.seat, self._clock)
@@ -202,7 +202,9 @@ class WorkerShell(SeatShell):
                 self.copy_later(copies.carry_out(action))
             case actions.Store():
                 at, term = action.iteration, self.order.term
-                self.errand(lambda: self.core.on_stored(at, self.shelf.store(at, term, action.pieces)))
+                self.errand(
+                    lambda: self.core.on_stored(at, self.shelf.store(at, term, action.pieces), self.store_cpu_s)
+                )
             case actions.Fetch():
                 self.errand(lambda: self._fetch(action.extents))
             case _:

@@ -148,7 +148,7 @@ class Part(_Message, frozen=True):
     iteration: int
     extents: list[Extent]
     pieces: list[Piece]
-    copy_s: float  # of CPU
+    cpu_s: float  # to copy and store it
 
 
 class SaveDelayed(_Message, frozen=True):

@@ -10,7 +10,7 @@ from ebbtide.protocol.peer import Epoch, Go, Part, SaveOrder, Urge
 from ebbtide.runtime.actions import FetchManifest, Send
 from ebbtide.store.checkpoint import Draft, Extent, Manifest, Piece
 
-COPY_SHARE = 0.005  # of the job's time, that copying may take
+COPY_SHARE = 0.005  # of a worker's core, that copying and storing may take
 STORE_SHARE = 1 / 3  # of the time, for which a job may keep the store busy
 NOTICE_SHARE = 0.4  # of the interval, that workers have to get memory for their copies
 LONGEST_WAIT_S = 120.0  # for a lengthy move to end
@@ -27,7 +27,7 @@ class _Save:
     owing: set[int]
     gauge: bytes = b""
     began: float = 0.0
-    copy_s: float = 0.0
+    cpu_s: float = 0.0
     urgency: Urgency | None = None  # as last told
     urged_at: float = 0.0
     crawled_s: float = 0.0
@@ -134,7 +134,7 @@ class Saving:
         save.owing.remove(seat)
         save.pieces += part.pieces
         save.extents += part.extents
-        save.copy_s = max(save.copy_s, part.copy_s)
+        save.cpu_s = max(save.cpu_s, part.cpu_s)
         if save.owing:
             return None
         pieces, save.pieces = save.pieces, []
@@ -145,7 +145,7 @@ class Saving:
         assert save
         # After an outage the store's time says nothing about its load, and much is unsaved.
         store_s = 0.0 if self.trouble else now - save.began - save.crawled_s
-        self._gap_s = max(self.interval_s, save.copy_s / COPY_SHARE, store_s / STORE_SHARE)
+        self._gap_s = max(self.interval_s, save.cpu_s / COPY_SHARE, store_s / STORE_SHARE)
         self.due_at = save.began + self._gap_s
         self.offer, self.base, self.trouble = ref, manifest, None
 

@@ -148,14 +148,14 @@ class Worker:
         if seat != self._coordinator:
             self._tell(peer.Lost(seat, cause))
 
-    def on_copied(self, piece: Piece, seconds: float) -> None:
+    def on_copied(self, piece: Piece, cpu_s: float) -> None:
         if piece.kind == "state":
-            self._copy_s += seconds
+            self._copy_s += cpu_s
             self._engine.release(piece.block)
         self._collect([piece])
 
-    def on_stored(self, iteration: int, extents: list[Extent]) -> None:
-        self._tell(peer.Part(iteration, extents, [], self._copy_s))
+    def on_stored(self, iteration: int, extents: list[Extent], cpu_s: float) -> None:
+        self._tell(peer.Part(iteration, extents, [], self._copy_s + cpu_s))
 
     def on_store_delayed(self, cause: str) -> None:
         self._tell(peer.SaveDelayed(cause))

@@ -74,8 +74,8 @@ class WorkerShell(Shell):
         self._core.on_link_lost(seat, cause)
         self._act()
 
-    def _on_copied(self, piece: Piece, seconds: float) -> None:
-        self._core.on_copied(piece, seconds)
+    def _on_copied(self, piece: Piece, cpu_s: float) -> None:
+        self._core.on_copied(piece, cpu_s)
         self._act()
 
     def _on_copy_failed(self, error: Exception) -> None:
@@ -84,8 +84,8 @@ class WorkerShell(Shell):
         self._core.fail(str(error))
         self._act()
 
-    def _on_stored(self, iteration: int, extents: list[Extent]) -> None:
-        self._core.on_stored(iteration, extents)
+    def _on_stored(self, iteration: int, extents: list[Extent], cpu_s: float) -> None:
+        self._core.on_stored(iteration, extents, cpu_s)
         self._act()
 
     def _on_store_delayed(self, cause: str) -> None:
@@ -127,8 +127,8 @@ class WorkerShell(Shell):
                 threading.Thread(target=self._copy, args=(action,), name="copy", daemon=True).start()
             case Copy():
                 try:
-                    for piece, seconds in copies.carry_out(action, self._for_copies.lend):
-                        self._core.on_copied(piece, seconds)
+                    for piece, cpu_s in copies.carry_out(action, self._for_copies.lend):
+                        self._core.on_copied(piece, cpu_s)
                 except JobError as error:
                     self._core.fail(str(error))
             case Store():
@@ -151,15 +151,16 @@ class WorkerShell(Shell):
 
     def _copy(self, action: Copy) -> None:
         try:
-            for piece, seconds in copies.carry_out(action, self._for_copies.lend):
-                self._errands.answer(self._on_copied, piece, seconds)
+            for piece, cpu_s in copies.carry_out(action, self._for_copies.lend):
+                self._errands.answer(self._on_copied, piece, cpu_s)
         except Exception as error:
             self._errands.answer(self._on_copy_failed, error)
 
     def _store(self, action: Store) -> None:
         def store(shelf: Shelf) -> None:
+            began = time.thread_time()
             extents = shelf.store(action.iteration, self._seat.order.term, action.pieces)
-            self._errands.answer(self._on_stored, action.iteration, extents)
+            self._errands.answer(self._on_stored, action.iteration, extents, time.thread_time() - began)
 
         self._errands.upload(store, sum(piece.data.nbytes for piece in action.pieces))
 
