@@ -29,6 +29,8 @@ in time. And it moved a coordinator alone while there was no room yet for the wo
 when room came. Timing each job's handoffs, and holding the coordinator back, cut moves from 10.0 to 5.4 a job-hour at
 the same bill.
 
+Where moves are dear, a job's slack has a say: see [rough-hosts.md](rough-hosts.md).
+
 ## What did not help
 
 What is left on small is 12 points of boots, which the start promise makes us pay, and 8 of idle slots, of which half a
