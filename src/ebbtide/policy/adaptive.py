@@ -24,6 +24,7 @@ from ebbtide.policy.outlook import Outlook
 from ebbtide.policy.price import price_for
 from ebbtide.policy.sizes import Floats, Sizes, smallest_size
 from ebbtide.policy.trial import Trial
+from ebbtide.trials import switch
 
 FIRST_SAMPLES = 8  # at fixed size, before anything is decided
 SPEND_S = 600.0  # spare slack is spent over this long at least
@@ -76,6 +77,7 @@ class Adaptive:
 
     def decide(self, load: Load, situation: Situation) -> Wish:
         slack_s, limits = situation.slack_s(load), situation.limits
+        slack_s -= load.waited_s * min(switch('n'), switch('ramp', 1) * load.iterations)
         if not load.curve.sizes or not load.size or load.samples < FIRST_SAMPLES:
             size, reason = limits.workers, "measuring at fixed size"
             if load.samples >= FIRST_SAMPLES:

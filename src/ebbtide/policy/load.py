@@ -33,6 +33,7 @@ class Load(Struct, frozen=True):
     serial_s: float = 0.0  # phases that one block has to itself
     overhead_s: float = 0.0  # wall time that the busiest workers do not account for: communication, mostly
     credit_s: float = 0.0  # the communication that the shadow clock allows for
+    waited_s: float = 0.0  # what a confirmed wait for a core adds to the doubt in each iteration
     share: float = 0.0  # measured at this size
     share_error: float = 0.0  # its standard error
     fixed_share: float = 0.0

@@ -57,12 +57,14 @@ class Shadow:
         errors_s = NOISE_SIGMAS * luck_s + CROWDING_SIGMAS * self.crowding_error_s
         return LEAST_DOUBT * self.total_s + errors_s + self.unsure_s
 
-    def distrust(self, compute_s: float, overhead_s: float, credit_s: float, queued_s: float, stretch: float) -> None:
+    def distrust(self, compute_s: float, overhead_s: float, credit_s: float, queued_s: float, stretch: float) -> float:
         """Where overhead is high, workers also wait for a core inside their blocks, and that is timed as work."""
         allowed_s = (stretch - 1) * compute_s
         feared_s = min(UNSURE_SLOPE * max(overhead_s - QUIET_PART * allowed_s, 0.0), MOST_UNSURE_PART * allowed_s)
         # A wait that the kernel confirms is not capped, but most of it is made up for, and hides behind the slowest.
-        self.unsure_s += max(feared_s, min(queued_s, QUEUED_SLOPE * (overhead_s - credit_s)))
+        waited_s = max(min(queued_s, QUEUED_SLOPE * (overhead_s - credit_s)), 0.0)
+        self.unsure_s += max(feared_s, waited_s)
+        return waited_s
 
     def measure_overhead(self, overhead_s: float, at_home: bool) -> None:
         """Takes one undisturbed iteration at fixed size. What another map adds to communication is not allowed for."""

@@ -5,13 +5,14 @@ from numpy.typing import NDArray
 
 from ebbtide.policy.base import Situation
 from ebbtide.policy.load import Load
+from ebbtide.trials import switch
 
 Floats = NDArray[np.float64]
 
 NOTICE_S = 5.0  # for a report to reach the policy, and its wish the cloud
 LEAD_ITERATIONS = 4  # one to see a cliff, and three from a grant to the first iteration under it
 LONG_ITERATION_S = 5.0  # a cliff is taken to make a fixed-size iteration this long, if none has been longer
-HOME_LOAD = 0.97  # under 1 by the doubt that overhead adds to the shadow clock where no worker waits for a core
+HOME_LOAD = switch('home', 0.97)  # under 1 by the doubt that overhead adds to the shadow clock where no worker waits for a core
 PEAK_MEMORY = 2.2  # times the state, while it is copied for a checkpoint
 
 
@@ -55,7 +56,7 @@ class Sizes:
 
     def allowed_s(self, work_s: float | Floats) -> float | Floats:
         """The time that an iteration may take."""
-        return self._stretch * (self._load.serial_s + self._load.credit_s + work_s * self._load.fixed_share)
+        return self._stretch * (self._load.serial_s + self._load.credit_s - switch('pace') * self._load.waited_s + work_s * self._load.fixed_share)
 
 
 def smallest_size(load: Load, situation: Situation) -> int:
