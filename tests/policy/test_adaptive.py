@@ -187,6 +187,22 @@ def test_a_wish_says_what_a_move_costs_and_what_growth_the_promise_needs():
     assert job.wish.pause_s == pytest.approx(0.5)
 
 
+@pytest.mark.parametrize("queued_s", [0.0, 0.04])
+def test_a_load_of_one_means_steady_slack_though_workers_wait_for_a_core(queued_s):
+    job = Steered(Solver(limits=Limits(32, 32, 32), overhead_s=lambda _: 0.05 if queued_s else 0.0, queued_s=queued_s))
+    began_s, slack_s = job.run(100).solver.now, job.wish.slack_s
+    gained = (job.run(200).wish.slack_s - slack_s) / (job.solver.now - began_s)
+    assert gained == pytest.approx(1 / job.wish.load - 1, abs=0.005)
+
+
+def test_a_job_that_waits_for_cores_keeps_slack_in_hand_and_says_so():
+    solver = Solver(work_s=lambda k: 32.0 if k < 300 else 14.0, overhead_s=lambda _: 0.06, queued_s=0.05, noise=0.02)
+    job = Steered(solver).run(200)
+    slacks_s = [job.run(10).wish.slack_s for _ in range(70)]
+    assert min(slacks_s) > 0
+    assert "keeps 5 s of slack in hand" in job.wish.reason
+
+
 def test_a_young_job_does_not_outgrow_its_fixed_size_for_slack_that_it_may_never_spend():
     job = Steered(lull(work_s=lambda k: 4.0 if k < 900 else 140.0)).run(1150)
     assert max(job.sizes()) == 32

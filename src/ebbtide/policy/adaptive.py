@@ -24,7 +24,6 @@ from ebbtide.policy.outlook import Outlook
 from ebbtide.policy.price import price_for
 from ebbtide.policy.sizes import Floats, Sizes, smallest_size
 from ebbtide.policy.trial import Trial
-from ebbtide.trials import switch
 
 FIRST_SAMPLES = 8  # at fixed size, before anything is decided
 SPEND_S = 600.0  # spare slack is spent over this long at least
@@ -34,6 +33,9 @@ PRICE_HORIZON_AGE = 0.2  # plus this part of the job's age, since an old job is 
 CATCH_UP_S = 300.0
 FAR_BEHIND_S = 120.0  # for a job this late, a second gained is worth a second of its whole fixed size
 MARGIN_S = 3.0  # of slack, between what a new size must have and what would drive the job from it
+CUSHION_WAITS = (
+    100  # iterations' wait for a core is kept in hand: in a lull, overhead can outrun the stretch at any size
+)
 LEAST_GAIN = 0.003  # of the bill
 ONWARD_S, TURN_S = 1.5, 4.0  # a resize must also gain this much of the job's time in as long as the last one stood
 CHURN = 0.05  # of the cost of new workers
@@ -77,18 +79,18 @@ class Adaptive:
 
     def decide(self, load: Load, situation: Situation) -> Wish:
         slack_s, limits = situation.slack_s(load), situation.limits
-        slack_s -= load.waited_s * min(switch('n'), switch('ramp', 1) * load.iterations)
         if not load.curve.sizes or not load.size or load.samples < FIRST_SAMPLES:
             size, reason = limits.workers, "measuring at fixed size"
             if load.samples >= FIRST_SAMPLES:
                 size, reason = situation.asked, "measuring again after a restart"
             return Wish(situation.clamp(size), reason, slack_s=slack_s, pause_s=load.pause_s)
+        usable_s = slack_s - _cushion_s(load)
         basis = (load.size, limits, load.slow_machines)
         if (
             self._wish is not None
             and situation.now < self._until
             and (basis, self._wish.size) == (self._basis, situation.asked)
-            and (self._reserve_s == 0 or (slack_s > self._reserve_s and load.work_s < CLIFF**2 * self._outlook.work_s))
+            and (self._reserve_s == 0 or (usable_s > self._reserve_s and load.work_s < CLIFF**2 * self._outlook.work_s))
         ):
             return msgspec.structs.replace(self._wish, slack_s=slack_s, pause_s=load.pause_s)
 
@@ -101,7 +103,7 @@ class Adaptive:
             self._moved_s = situation.elapsed_s - YOUTH_S
         if self._stood is None or self._stood[0] != situation.size:
             self._stood = (situation.size, situation.elapsed_s if self._stood else self._moved_s)
-        self._wish = wish = self._think(load, situation, sizes, slack_s, situation.elapsed_s - self._moved_s)
+        self._wish = wish = self._think(load, situation, sizes, usable_s, situation.elapsed_s - self._moved_s)
         if wish.size != situation.asked:
             self._moved_s, self._grew = situation.elapsed_s, wish.size > situation.asked
             if not self._grew:
@@ -109,11 +111,12 @@ class Adaptive:
             elif self._shrank_for_s:
                 self._given_up = situation.asked
         self._basis, self._reserve_s = basis, float(sizes.reserves_s[sizes.index(wish.size)])
-        calm = not self._reserve_s or slack_s - self._reserve_s > CALM_S
+        calm = not self._reserve_s or usable_s - self._reserve_s > CALM_S
         self._until = situation.now + (CALM_S if calm else QUICK_S)
         return wish
 
     def _think(self, load: Load, situation: Situation, sizes: Sizes, slack_s: float, still_s: float) -> Wish:
+        """`slack_s` is net of the cushion."""
         here, work_s = sizes.index(situation.asked), self._outlook.work_s
         if (
             load.work_s > CLIFF * work_s
@@ -145,7 +148,10 @@ class Adaptive:
         size = max(situation.clamp(size), smallest_size(load, situation))
         upper, lower = (min(max(threshold, 0.0), HIGHEST_SHOWN) for threshold in (upper, min(lower, upper)))
         # A standing reason is repeated beside a fresher slack, so only a change of size records the slack of its time.
-        then = f", slack {slack_s:.0f} s" if size != situation.asked else ""
+        whole_s, cushion_s = situation.slack_s(load), _cushion_s(load)
+        then = f", slack {whole_s:.0f} s" if size != situation.asked else ""
+        if cushion_s >= 1:
+            verdict += f"; its workers wait for a core, so it keeps {cushion_s:.0f} s of slack in hand"
         reason = f"load {now:.2f}, thresholds {lower:.2f} and {upper:.2f}{then}: {verdict}"
         have, steps = sizes.index(situation.size), _steps(sizes, situation.size, size)
         slower = size < situation.size and loads[sizes.index(size)] >= loads[have]
@@ -153,7 +159,7 @@ class Adaptive:
         thrifty = bool(free and slower and sizes.allowed[have])
         enough = sizes.safe_from(size) if free and size > situation.size and slack_s > MARGIN_S else None
         needed = size if slack_s < 0 else min(size, int(sizes.workers[sizes.home(loads)]))
-        wish = Wish(size, reason, now, upper, lower, slack_s, load.slow_machines, steps, pause_s=load.pause_s)
+        wish = Wish(size, reason, now, upper, lower, whole_s, load.slow_machines, steps, pause_s=load.pause_s)
         return msgspec.structs.replace(wish, thrifty=thrifty, enough=enough, needed=needed)
 
     def _reprice(self, situation: Situation, sizes: Sizes, work_s: float, slack_s: float) -> None:
@@ -221,6 +227,10 @@ class Adaptive:
         growth = np.where(workers > size, boot_part * (1 - size / workers) + second_thoughts, 0.0)
         hurdles: Floats = LEAST_GAIN + moves_s / stills_s + growth
         return hurdles
+
+
+def _cushion_s(load: Load) -> float:
+    return load.waited_s * min(CUSHION_WAITS, load.iterations)
 
 
 def _bearable(situation: Situation, slack_s: float, wait_s: float) -> float:

@@ -7,13 +7,11 @@ and for the past too, where more workers prove dear, cannot be had, or would cro
 
 from dataclasses import dataclass
 
-from ebbtide.trials import switch
-
 MADE_UP, ALLOWED_FOR = 2.0, 4.0  # times the allowed stretch: from none to all of the communication is allowed for
 FREE = 0.4  # of the allowed stretch: this much is always paid out of it
 MOST_EXTRA = 0.1  # of the fixed-size run's worker time
 CROWDED_PART = 0.5  # of what is withheld: with this much wait for a core, the hosts are at fault and not the job,
-CROWDED_RUN_S = switch("young", 1200.0)  # so its first minutes do not decide: that time is taken to be at least this long
+CROWDED_RUN_S = 2400.0  # so its first minutes do not decide: that time is taken to be at least this long
 LEAST_WITHHELD = 0.005  # of the shadow clock: any less is not why the job has grown, or is behind
 
 

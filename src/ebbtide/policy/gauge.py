@@ -52,12 +52,11 @@ class Gauge:
         self._before: Layout | None = None  # the map before a move, until the blocks that moved have been timed
         self._speeds: NDArray[np.float32] | None = None  # of each block's machine, if any is slow
         self._window: list[NDArray[np.float32]] = []
-        self._share, self._queued_s = Average(24), Average(16)
+        self._share, self._queued_s, self._waited_s = Average(24), Average(16), Average(16)
         self._last_fixed_share = self._last_overhead_s = self._credit_s = self._best_share = 0.0
         self._crowded, self._crowding_error = 1.0, 0.0
         self._disturbed, self._settled = 0.0, 0
         self._part: Sample | None = None  # short iterations, until they make a sample
-        self._waited_s = Average(16)
         self._alert = False  # something has surprised it, so the next lesson comes early
         self._look = False  # the map may be worth changing
         self._lopsided = False  # the last iteration looked like a stall
@@ -204,7 +203,8 @@ class Gauge:
         # Communication grows with size, so what it costs now bounds what it could cost at fixed size.
         overhead_s = min(shadow.fixed_overhead_s, books.overhead_s.mean * max(self._fixed / size, 1.0))
         self._credit_s = allowance.credit_s(fixed_s + serial_s, overhead_s, stretch)
-        self._waited_s.add(shadow.distrust(fixed_s + serial_s, books.overhead_s.mean, self._credit_s, queued_s, stretch))
+        waited_s = shadow.distrust(fixed_s + serial_s, books.overhead_s.mean, self._credit_s, queued_s, stretch)
+        self._waited_s.add(waited_s)
         shadow.add(size, fixed_s * shadow.overlap, serial_s + self._credit_s, self._crowded, self._crowding_error)
         cautious_s = fixed_s / self._crowded / (1 + CROWDING_SIGMAS * self._crowding_error)
         allowance.extra_s += wall_s * size / self._fixed - shadow.at_home_s(cautious_s + serial_s)

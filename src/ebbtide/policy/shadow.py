@@ -58,7 +58,10 @@ class Shadow:
         return LEAST_DOUBT * self.total_s + errors_s + self.unsure_s
 
     def distrust(self, compute_s: float, overhead_s: float, credit_s: float, queued_s: float, stretch: float) -> float:
-        """Where overhead is high, workers also wait for a core inside their blocks, and that is timed as work."""
+        """Where overhead is high, workers also wait for a core inside their blocks, and that is timed as work.
+
+        Returns as much of the new doubt as the kernel confirms.
+        """
         allowed_s = (stretch - 1) * compute_s
         feared_s = min(UNSURE_SLOPE * max(overhead_s - QUIET_PART * allowed_s, 0.0), MOST_UNSURE_PART * allowed_s)
         # A wait that the kernel confirms is not capped, but most of it is made up for, and hides behind the slowest.

@@ -5,14 +5,14 @@ from numpy.typing import NDArray
 
 from ebbtide.policy.base import Situation
 from ebbtide.policy.load import Load
-from ebbtide.trials import switch
 
 Floats = NDArray[np.float64]
 
 NOTICE_S = 5.0  # for a report to reach the policy, and its wish the cloud
 LEAD_ITERATIONS = 4  # one to see a cliff, and three from a grant to the first iteration under it
 LONG_ITERATION_S = 5.0  # a cliff is taken to make a fixed-size iteration this long, if none has been longer
-HOME_LOAD = switch('home', 0.97)  # under 1 by the doubt that overhead adds to the shadow clock where no worker waits for a core
+HOME_LOAD = 0.97  # under 1 by the doubt that overhead adds to the shadow clock where no worker waits for a core
+WAITING_HOME_LOAD = 0.99  # where they do wait, the load counts that doubt already
 PEAK_MEMORY = 2.2  # times the state, while it is copied for a checkpoint
 
 
@@ -41,7 +41,9 @@ class Sizes:
         """The index to fall back on: the fixed size's, or the first above it that makes up for its communication."""
         if self._load.lenient:
             return self.fixed
-        keeps_pace = np.flatnonzero((loads[self.fixed :] <= HOME_LOAD) & self.allowed[self.fixed :])
+        counted = self._load.waited_s / self._load.iteration_s if self._load.iteration_s else 0.0
+        most = min(HOME_LOAD + counted, WAITING_HOME_LOAD)
+        keeps_pace = np.flatnonzero((loads[self.fixed :] <= most) & self.allowed[self.fixed :])
         return self.fixed + int(keeps_pace[0] if len(keeps_pace) else 0)
 
     def safe_from(self, size: int) -> int:
@@ -55,8 +57,11 @@ class Sizes:
         return self.overheads_s + self._load.serial_s + work_s * self.shares
 
     def allowed_s(self, work_s: float | Floats) -> float | Floats:
-        """The time that an iteration may take."""
-        return self._stretch * (self._load.serial_s + self._load.credit_s - switch('pace') * self._load.waited_s + work_s * self._load.fixed_share)
+        """The time that an iteration may take. A wait for a core is timed as work, but earns no slack."""
+        load = self._load
+        fixed_s = load.serial_s + load.credit_s + work_s * load.fixed_share
+        # The wait is an average of its own, and may outlast the long iterations that it was measured in.
+        return self._stretch * np.maximum(fixed_s - load.waited_s, fixed_s / 2)
 
 
 def smallest_size(load: Load, situation: Situation) -> int:
