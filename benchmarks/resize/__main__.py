@@ -96,6 +96,13 @@ class Table:
                 show(f"{name}, total", [pause.total_s for pause in pauses], f"; iterations of {iteration_s:.2f} s")
                 if any(pause.copied for pause in pauses):
                     show(f"{name}, total, with no checkpoint's copy", [one.total_s for one in pauses if not one.copied])
+                stages_ms = np.median([pause.stages_s for pause in pauses], axis=0) * 1e3
+                print("    medians before, in and after the moves:", ", ".join(f"{ms:.1f}" for ms in stages_ms))
+        steady = [(at + 1 in outcome.saved_at, one) for at, one in enumerate(outcome.iterations) if not one.moved]
+        for size in trial.sizes:
+            for copying, what in ((False, "no move or copy"), (True, "a copy")):
+                overheads = [one.overhead_s for copied, one in steady if one.workers == size and copied == copying]
+                show(f"Ebbtide's overhead at {size}, with {what}", overheads)
 
     def _run(self, trial: Trial) -> Outcome:
         with self._client(trial) as client:

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 from statistics import fmean, median
 from typing import Any
 
@@ -30,7 +31,8 @@ class Pause:
     boundaries: int
     took_s: float  # from the request until the last block computes on its new owner
     iteration_s: float  # the shorter of the two sizes'
-    copied: bool = False  # a checkpoint's copy fell among the iterations that either measure looks at
+    copied: bool  # a checkpoint's copy fell among the iterations that either measure looks at
+    stages_s: tuple[float, float, float]  # the total's parts: before the first move, in the moves, and after them
 
 
 def iterations(
@@ -75,11 +77,16 @@ def pauses(run: list[Iteration], asked_at: Sequence[float], saved: Collection[in
         usual = [one.overhead_s for one in run[since:first]]
         # A checkpoint's copy among the usual iterations would raise their mean above any pause.
         usual = [overhead_s for overhead_s in usual if overhead_s <= 2 * abs(median(usual))]
-        total_s = sum(one.overhead_s - fmean(usual) for one in run[first : last + 2])
+        before_s, during_s, after_s = (
+            sum(one.overhead_s - fmean(usual) for one in run[since:until])
+            for since, until in pairwise((first, moves[0], last + 1, last + 2))
+        )
+        total_s, stages_s = before_s + during_s + after_s, (before_s, during_s, after_s)
         longest_s = max(one.overhead_s for one in run[moves[0] - 1 : last + 3]) - median(one.overhead_s for one in run)
         sizes = run[first - 1].workers, run[last].workers
         iteration_s = min(run[first - 1].wall_s, run[last + 1].wall_s)
         copied = any(at + 1 in saved for at in range(min(first, moves[0] - 1), last + 3))
-        found.append(Pause(sizes, longest_s, total_s, len(moves), run[last].ended_at - asked, iteration_s, copied))
+        took_s = run[last].ended_at - asked
+        found.append(Pause(sizes, longest_s, total_s, len(moves), took_s, iteration_s, copied, stages_s))
         quiet_from = last + 2
     return found
