@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import os
 import threading
 import time
 from collections.abc import Callable
@@ -37,6 +38,8 @@ class Errands:
         self.pace.begin(size / UPLOADS_AT_ONCE)
 
         def paced(shelf: Shelf) -> None:
+            if "s" in os.environ.get("EBBTIDE_TRY", ""):
+                time.sleep(0.02)
             with throttled(spec.ports, self.pace) if isinstance(spec, S3Spec) else contextlib.nullcontext():
                 errand(shelf)
 

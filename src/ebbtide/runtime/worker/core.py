@@ -178,6 +178,9 @@ class Worker:
         self.state = State.ENDED
         self._tell(peer.Failed(cause))
 
+    def close(self) -> None:
+        self._engine.close()
+
     def _advance(self) -> None:
         if self.state is State.IDLE and self._named:
             self._enter(self._named.pop(min(self._named)))
