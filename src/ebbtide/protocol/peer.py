@@ -111,6 +111,7 @@ class Ready(_Message, frozen=True):
 class Contribute(_Message, frozen=True):
     iteration: int
     contribution: Contribution
+    turn: int | None = None  # from one speaker to another: how many of the iteration's collectives came before
 
 
 class Done(_Message, frozen=True):

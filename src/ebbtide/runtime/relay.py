@@ -1,13 +1,19 @@
-"""Collectives reach the coordinator through one worker on each machine, and their verdicts return the same way."""
+"""Collectives reach the coordinator through one worker on each machine, and their verdicts return the same way.
+
+Those workers are the speakers. In an iteration of many collectives, a few speakers leave the coordinator out: each
+sends its branch's part to all the others, and works out the same verdict for itself.
+"""
 
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import groupby
 
 from ebbtide.job import collectives
-from ebbtide.job.collectives import REDUCTIONS, Contribution, Tree, Verdict
+from ebbtide.job.collectives import REDUCTIONS, Collector, Contribution, Tree, Verdict
 from ebbtide.protocol.peer import Epoch
 
 BRANCH_SEATS = 16  # a relay and those below it, all on one machine
+FEW_COLLECTIVES = 3  # an iteration's first ones, whose latency is not worth more links or CPU
+FEW_SPEAKERS = 4  # their messages grow as the square
 
 
 def spread(verdict: Verdict, seats: Sequence[int], epoch: Epoch) -> Iterator[tuple[Sequence[int], Verdict]]:
@@ -25,10 +31,31 @@ def spread(verdict: Verdict, seats: Sequence[int], epoch: Epoch) -> Iterator[tup
 class Relay:
     """Merges a worker's contribution with those of the workers below it. The order of additions is the blocks' own."""
 
-    def __init__(self, blocks: int, below: list[int]) -> None:
-        self.below = below
+    def __init__(self, blocks: int) -> None:
         self.heard: list[Contribution] = []
         self._tree = Tree(blocks)
+        self._tallies = Collector(blocks), Collector(blocks)  # another speaker can be one collective ahead
+        self.stand_alone()
+
+    def stand_alone(self) -> None:
+        self.above: int | None = None
+        self.below: list[int] = []
+        self.fellows: list[int] | None = None  # the other speakers, if this is one of a few
+
+    def take_up(self, epoch: Epoch, seat: int) -> None:
+        self.above = epoch.relays.get(seat)
+        self.below = [other for other, relay in epoch.relays.items() if relay == seat]
+        self.fellows = None
+        if self.above is None and len(speakers := set(epoch.owners) - epoch.relays.keys()) <= FEW_SPEAKERS:
+            self.fellows = sorted(speakers - {seat})
+
+    @property
+    def unanswered(self) -> Contribution | None:
+        return self.heard[0] if self.heard else self._tallies[0].pending or self._tallies[1].pending
+
+    def tally(self, turn: int, branch: Contribution) -> Verdict | None:
+        """Returns the verdict, once every speaker has been heard."""
+        return self._tallies[turn % 2].add(branch)
 
     def add(self, contribution: Contribution) -> Contribution | None:
         """Returns the whole branch's, once all of it has been heard."""

@@ -24,7 +24,7 @@ from ebbtide.job.engine import SLICE_S, Engine, Stage
 from ebbtide.job.fiber import LARGE_BYTES
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Fetch, Note, Send, Store, WorkerAction
-from ebbtide.runtime.relay import Relay, deed, spread
+from ebbtide.runtime.relay import FEW_COLLECTIVES, Relay, deed, spread
 from ebbtide.runtime.worker import copies
 from ebbtide.runtime.worker.cargo import Cargo
 from ebbtide.store.checkpoint import Extent, Piece
@@ -53,8 +53,7 @@ class Worker:
         self._engine = Engine(job, clock)
         self._cargo = Cargo(self._engine, self._out, clock)
         self._coordinator = -1
-        self._above: int | None = None  # the relay of this worker's collectives
-        self._relay = Relay(job.blocks, [])
+        self._relay = Relay(job.blocks)
         self._owners: list[int] = []
         self._places: dict[int, peer.Place] = {}
         # Blocks that send large letters to another machine. They go first, so that those travel while the rest compute.
@@ -126,7 +125,7 @@ class Worker:
                 case peer.Finish():
                     self._final = True
                     self._copy(message.iteration, message.save, self._owners)
-                    self._above, self._relay.below = None, []  # a worker that has ended could relay nothing
+                    self._relay.stand_alone()  # a worker that has ended could relay nothing
                     self._begin(Stage.RESULT, message.iteration, copying=True)
                 case peer.Probe():
                     self._on_probe(sender, message)
@@ -212,8 +211,7 @@ class Worker:
             self._describe_at = 0
         self.epoch, self._owners, self._coordinator = epoch, epoch.owners, epoch.coordinator
         self._mine = [block for block, seat in enumerate(epoch.owners) if seat == self.seat]
-        self._above = epoch.relays.get(self.seat)
-        self._relay.below = [seat for seat, relay in epoch.relays.items() if relay == self.seat]
+        self._relay.take_up(epoch, self.seat)
         view = values.checksum([msgspec.msgpack.encode(epoch.owners)])
         self._out.append(
             Note("enter", {"epoch": epoch.number, "first": epoch.first, "map": view, "blocks": self._mine})
@@ -238,15 +236,28 @@ class Worker:
             raise self._unjoined(message.contribution)
         else:
             self._received += 1
-            self._contribute(message.contribution)
+            if message.turn is None:
+                self._contribute(message.contribution)
+            else:
+                self._tally(message.turn, message.contribution)
 
     def _contribute(self, contribution: Contribution) -> None:
-        if whole := self._relay.add(contribution):
-            if self._above is None:
-                self._tell(peer.Contribute(self.iteration, whole))
-            else:
-                self._out.append(Send([self._above], peer.Contribute(self.iteration, whole)))
-                self._sent += 1
+        relay, turn = self._relay, self._engine.collectives
+        if not (whole := relay.add(contribution)):
+            return
+        if relay.above is not None:
+            self._out.append(Send([relay.above], peer.Contribute(self.iteration, whole)))
+            self._sent += 1
+        elif relay.fellows is None or turn < FEW_COLLECTIVES:
+            self._tell(peer.Contribute(self.iteration, whole))
+        else:
+            self._out.append(Send(relay.fellows, peer.Contribute(self.iteration, whole, turn)))
+            self._sent += len(relay.fellows)
+            self._tally(turn, whole)
+
+    def _tally(self, turn: int, branch: Contribution) -> None:
+        if verdict := self._relay.tally(turn, branch):
+            self._resolve(peer.Resolve(self.iteration, verdict))
 
     def _resolve(self, message: peer.Resolve) -> None:
         if below := self._relay.below:
@@ -254,7 +265,7 @@ class Worker:
             for seats, verdict in spread(message.verdict, below, self.epoch):
                 self._out.append(Send(seats, peer.Resolve(message.iteration, verdict)))
             self._sent += len(below)
-        self._received += self._above is not None
+        self._received += self._relay.above is not None
         self._engine.resolve(message.verdict)
 
     def _unjoined(self, made: Contribution) -> JobError:
@@ -291,8 +302,8 @@ class Worker:
     def _finish_round(self) -> None:
         assert self.epoch
         engine = self._engine
-        if self._relay.heard:
-            raise self._unjoined(self._relay.heard[0])
+        if unanswered := self._relay.unanswered:
+            raise self._unjoined(unanswered)
         if self._final:
             self.state = State.ENDED
             self._tell(peer.Done(self.iteration, self.epoch.number, True, b"", self._sent, self._received))

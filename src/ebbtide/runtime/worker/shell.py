@@ -10,6 +10,7 @@ from ebbtide.job.api import Job, JobError
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Action, Copy, Fetch, Reserve, Ship, Store
 from ebbtide.runtime.errands import Errands
+from ebbtide.runtime.relay import FEW_COLLECTIVES
 from ebbtide.runtime.seat import Seat
 from ebbtide.runtime.shell import Shell
 from ebbtide.runtime.worker import copies
@@ -27,7 +28,6 @@ UNATTENDED_S = 0.1
 # Waking an idle core costs about as much as a whole reduction. So from an iteration's fourth collective on, a worker
 # polls for a while before it sleeps, and gives way to any other process that wants its core.
 SPIN_S = 0.002
-SPIN_AFTER_COLLECTIVES = 3
 PUT_OFF_S = 0.5
 TRY = os.environ.get("EBBTIDE_TRY", "")
 
@@ -134,7 +134,7 @@ class WorkerShell(Shell):
             self._act()
             if self._put_off and (not self._core.runnable or self._core.iteration != self._put_off_in):
                 self._catch_up()
-            if self._core.collectives >= SPIN_AFTER_COLLECTIVES:
+            if self._core.collectives >= FEW_COLLECTIVES:
                 spinning, self._spin_until = self._spin_until, time.perf_counter() + SPIN_S
                 if not spinning:
                     self._spin()
