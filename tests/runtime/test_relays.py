@@ -7,7 +7,7 @@ import ebbtide
 from ebbtide.job.collectives import Verdict
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Send
-from ebbtide.runtime.relay import BRANCH_SEATS, choose_relays, spread
+from ebbtide.runtime.relay import BRANCH_SEATS, FEW_COLLECTIVES, choose_relays, spread
 from tests.runtime.stage import Stage
 
 
@@ -47,6 +47,23 @@ class Stray(ebbtide.Job):
         return block.iteration == 20
 
 
+class LateStray(Stray):
+    """The same, after enough collectives for the speakers to leave the coordinator out."""
+
+    def step(self, block, state):
+        for _ in range(FEW_COLLECTIVES + 1):
+            block.allreduce(1.0)
+        return super().step(block, state)
+
+
+class Stuck(LateStray):
+    def step(self, block, state):
+        super().step(block, state)
+        if block.index == self.stray:
+            block.exchange({}, sources=[(self.stray + 1) % self.blocks])
+        block.allreduce(1.0)
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_every_collective_gives_the_same_bits_while_the_relays_change(seed):
     stage = Stage(Chatty(), 8, seed)
@@ -72,6 +89,61 @@ def test_a_stray_call_fails_the_job_wherever_its_worker_stands(stray, others_cal
     assert stage.run(12)
     assert f"block {stray} " in stage.report.failed and "max" in stage.report.failed
     assert stage.term == 1
+
+
+@pytest.mark.parametrize("others_call", [True, False])
+@pytest.mark.parametrize("workers", [3, 8])
+@pytest.mark.parametrize("stray", range(8))
+def test_a_stray_call_fails_the_job_among_the_speakers_too(stray, workers, others_call):
+    stage = Stage(LateStray(stray, others_call), workers)
+    assert stage.run(30)
+    assert f"block {stray} " in stage.report.failed and "max" in stage.report.failed
+    assert stage.term == 1
+
+
+@pytest.mark.parametrize("stray", range(8))
+def test_a_deadlock_is_found_in_a_collective_that_the_coordinator_never_hears_of(stray):
+    stage = Stage(Stuck(stray, False), 8)
+    assert stage.run(30)
+    assert stage.report.failed.startswith("deadlock in iteration 0")
+    assert f"block {stray} waits in exchange" in stage.report.failed
+
+
+@pytest.mark.parametrize(("workers", "answered"), [(2, FEW_COLLECTIVES), (11, FEW_COLLECTIVES), (13, 5)])
+def test_a_few_speakers_settle_an_iterations_later_collectives_alone(workers, answered):
+    stage, verdicts = Stage(Chatty(), workers), []
+
+    def watch(seat, action):
+        word = action.message if seat.order.role == "coordinator" and isinstance(action, Send) else None
+        if isinstance(word, peer.Resolve) and word.iteration == 7 and word.verdict.payload is not None:
+            verdicts.append(word)
+
+    stage.ground.watchers.append(watch)
+    stage.finish_right()
+    assert len(verdicts) == answered
+
+
+@pytest.mark.parametrize("blow", ["kill", "reset", "cut"])
+@pytest.mark.parametrize("seed", range(8))
+def test_a_fault_between_speakers_costs_one_term_and_not_the_answer(seed, blow):
+    stage = Stage(Chatty(), 8, seed)
+    at, struck = stage.kernel.random.randrange(60), []
+
+    def strike(seat, action):
+        if seat.host == "host1" and isinstance(action, Send) and getattr(action.message, "turn", None) is not None:
+            struck.append(seat)
+            if len(struck) == at + 1:
+                other = stage.seats[action.seats[-1]]  # on host2, so the coordinator still reaches both
+                seat.link(other.order.seat)
+                if blow == "cut":
+                    stage.kernel.cuts.add((seat.host, other.host))
+                else:
+                    seat.kill() if blow == "kill" else seat.reset_link(other.order.seat)
+
+    stage.ground.watchers.append(strike)
+    assert stage.run(60, until=lambda: stage.term == 2)
+    stage.finish_right()
+    assert stage.term == 2
 
 
 def test_a_relay_serves_its_own_machine_and_only_so_many():
