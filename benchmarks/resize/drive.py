@@ -1,5 +1,6 @@
 """Runs one watched job through the public client, resizing it to and fro."""
 
+import random
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -83,6 +84,7 @@ def drive(client: Client, trial: Trial, quiet: int) -> Outcome:
                 saves.setdefault(status.saved, time.time())
             if size != other and due <= status.iteration < trial.iterations - LAST_REQUEST:
                 size, other = other, size
+                time.sleep(random.uniform(0, T))  # or the polling puts every request at one moment of the iteration
                 asked_at.append(time.time())
                 client.wait_scaled(job, client.scale(job, size).key)
                 due = client.job(job).iteration + quiet + 1
