@@ -1,4 +1,4 @@
-"""Collectives that pass through one worker on each machine. The stage has three seats to a machine."""
+"""Collectives that pass through relays on each machine. The stage has three seats to a machine."""
 
 import numpy as np
 import pytest
@@ -151,7 +151,7 @@ def test_a_relay_serves_its_own_machine_and_only_so_many():
     relays = choose_relays(machines)
     assert all(machines[seat] == machines[relay] and relay not in relays for seat, relay in relays.items())
     assert np.bincount(list(relays.values())).max() == BRANCH_SEATS - 1
-    assert len(machines) - len(relays) == 4
+    assert len(machines) - len(relays) == 40 // 8 + 2
 
 
 def test_what_one_block_gathers_goes_down_its_own_branch_alone():

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import os
 import threading
 import time
 from collections.abc import Callable
@@ -17,6 +16,7 @@ from ebbtide.store.blobs import UPLOADS_AT_ONCE, BlobsError, S3Spec, open_blobs
 from ebbtide.store.checkpoint import DamagedError, Shelf
 
 RETRY_S = 0.2, 5.0
+AFTER_BOUNDARY_S = 0.02  # an upload lets the workers get into the iteration first, since there all wait for the slowest
 
 P = ParamSpec("P")
 
@@ -38,8 +38,8 @@ class Errands:
         self.pace.begin(size / UPLOADS_AT_ONCE)
 
         def paced(shelf: Shelf) -> None:
-            if "s" in os.environ.get("EBBTIDE_TRY", ""):
-                time.sleep(0.02)
+            if self.pace.urgency != "hurry":
+                time.sleep(AFTER_BOUNDARY_S)
             with throttled(spec.ports, self.pace) if isinstance(spec, S3Spec) else contextlib.nullcontext():
                 errand(shelf)
 

@@ -1,10 +1,9 @@
-"""Collectives reach the coordinator through one worker on each machine, and their verdicts return the same way.
+"""Collectives reach the coordinator through a few workers on each machine, and their verdicts return the same way.
 
 Those workers are the speakers. In an iteration of many collectives, a few speakers leave the coordinator out: each
 sends its branch's part to all the others, and works out the same verdict for itself.
 """
 
-import os
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import groupby
 
@@ -12,7 +11,7 @@ from ebbtide.job import collectives
 from ebbtide.job.collectives import REDUCTIONS, Collector, Contribution, Tree, Verdict
 from ebbtide.protocol.peer import Epoch
 
-BRANCH_SEATS = 8 if "e" in os.environ.get("EBBTIDE_TRY", "") else 16  # a relay and those below it, all on one machine
+BRANCH_SEATS = 8  # a relay and those below it, all on one machine
 FEW_COLLECTIVES = 3  # an iteration's first ones, whose latency is not worth more links or CPU
 FEW_SPEAKERS = 4  # their messages grow as the square
 

@@ -28,8 +28,6 @@ UNATTENDED_S = 0.1
 # Waking an idle core costs about as much as a whole reduction. So from an iteration's fourth collective on, a worker
 # polls for a while before it sleeps, and gives way to any other process that wants its core.
 SPIN_S = 0.002
-PUT_OFF_S = 0.5
-TRY = os.environ.get("EBBTIDE_TRY", "")
 
 
 class WorkerShell(Shell):
@@ -46,16 +44,6 @@ class WorkerShell(Shell):
         self._vouching = Vouching(seat.serving, time.perf_counter())
         self._scheduled = False
         self._spin_until = 0.0
-        self._put_off: list[tuple[int, peer.Prepare]] = []
-        self._put_off_in = 0
-        self._meek = "b" in TRY
-        if self._meek:
-            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-
-    def _catch_up(self) -> None:
-        while self._put_off:
-            self._core.on_message(*self._put_off.pop(0))
-        self._act()
 
     def _on_messages(self, sender: int, messages: list[peer.PeerMessage]) -> None:
         for message in messages:
@@ -65,13 +53,7 @@ class WorkerShell(Shell):
             if type(message) is peer.Go:
                 self._on_go(message)
             elif type(message) is peer.Prepare and message.takes and self._core.epoch is None:
-                if "r" in TRY:
-                    rehearse()
-            elif type(message) is peer.Prepare and self._core.runnable and "w" in TRY:
-                self._put_off.append((sender, message))
-                self._put_off_in = self._core.iteration
-                self._loop.call_later(PUT_OFF_S, self._catch_up)
-                continue
+                rehearse()
             elif type(message) is peer.Urge:
                 self._errands.pace.urgency = message.urgency
             elif type(message) is peer.Probe and message.serving:
@@ -81,10 +63,6 @@ class WorkerShell(Shell):
 
     def _on_go(self, go: peer.Go) -> None:
         self._vouching.heard(time.perf_counter())
-        if self._meek:
-            self._meek = False
-            for thread in os.listdir("/proc/self/task"):
-                os.sched_setscheduler(int(thread), os.SCHED_OTHER, os.sched_param(0))
         if go.save or go.save_soon:
             self._for_copies.reserve(self._core.state_sizes())
         if not go.moving:
@@ -132,12 +110,10 @@ class WorkerShell(Shell):
             self._core.compute(UNATTENDED_S)
             self._vouching.computed(time.perf_counter() - began)
             self._act()
-            if self._put_off and (not self._core.runnable or self._core.iteration != self._put_off_in):
-                self._catch_up()
             if self._core.collectives >= FEW_COLLECTIVES:
                 spinning, self._spin_until = self._spin_until, time.perf_counter() + SPIN_S
                 if not spinning:
-                    self._spin()
+                    self._loop.call_soon(self._spin)
 
     def _fail(self, cause: str) -> None:
         self._core.fail(cause)
