@@ -60,6 +60,31 @@ memory fences, so the rings are right only under x86's ordering, and a lost wake
 second rule for keeping messages in order, and the simulation would test none of it. Most of the gap to MPI is not in
 the road: 5 workers, with next to nothing to relay, still lost 25 and 49 ms.
 
+## Leaving the coordinator out
+
+With 25 exchanges as well, the solver took 1.12 times MPI's best. Timers showed no hot spot, only a chain: worker, relay,
+coordinator, relay, worker, each step 50-200 us of cold Python, and the relay doing 15 reads and 15 writes in a row.
+
+So from an iteration's fourth collective on, up to four relays send their parts to each other, and each works out the
+verdict. No link carries more than the coordinator's did. Branches also shrank from 16 workers to 8 (commit TRY2 has both
+sizes). Overhead of an iteration on 32 workers, in ms, a median for each of three alternating runs:
+
+| comparison | shape | 50 reductions | with 25 exchanges |
+| --- | --- | --- | --- |
+| first | through the coordinator | 79, 68, 66 | 107, 124, 94 |
+| | among 2 relays | 169, 56, 60 | 124, 86, 82 |
+| second | among 2 relays | 63, 87, 63 | 91, 90, 88 |
+| | among 4 relays | 64, 76, 57 | 85, 95, 82 |
+
+Other tenants disturbed the first run of the first, and two runs of the second. The quiet runs show 6-12 ms for one hop
+fewer, and 6 ms for shorter branches, which left 120 workers' ordinary overhead as it was.
+
+The first three collectives still go through the coordinator, so most jobs open no links between relays. A size limit
+would have spared large gathers the extra copies, but relays could then disagree on the road, and wait for each other.
+Parts that pass between relays are counted in the deadlock probes, like letters.
+
+What is left is spread thinly: about 15 us for each switch between blocks, 20 for each exchange and 45 for each write.
+
 ## Wrong guesses
 
 - I expected the coordinator's 120 reads and 120 writes to add up, and a tree to halve the overhead. They do not add up.

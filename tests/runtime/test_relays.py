@@ -151,7 +151,7 @@ def test_a_relay_serves_its_own_machine_and_only_so_many():
     relays = choose_relays(machines)
     assert all(machines[seat] == machines[relay] and relay not in relays for seat, relay in relays.items())
     assert np.bincount(list(relays.values())).max() == BRANCH_SEATS - 1
-    assert len(machines) - len(relays) == 40 // 8 + 2
+    assert len(machines) - len(relays) == 7
 
 
 def test_what_one_block_gathers_goes_down_its_own_branch_alone():
