@@ -1,7 +1,7 @@
 """How long a machine may stay on: for as long as it serves a job, or a controller is looking after it.
 
-Hearing a controller does not show that. One that dies as it takes over, again and again, may never get to release an idle
-machine. Nor does one that wakes from a long pause only to learn that it is deposed.
+Hearing a controller does not show that. One that dies as it takes over, again and again, may never get to release an
+idle machine. Nor does one that wakes from a long pause only to learn that it is deposed.
 """
 
 from ebbtide.agent.settings import Timeouts
