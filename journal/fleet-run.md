@@ -87,7 +87,7 @@ A large pool always has slots for the survivors, so it gained nothing, and we le
 **984 hosts of one core** (`4835962`; figures in `docs/fleet.md`). Nothing broke that we had feared: no machine was
 declared dead wrongly, and the controller, the stores and the cloud all kept up. But **seven jobs were late**, the worst
 at 1.119, and no fault had hit any of them. The rehearsal had not shown it, because overhead there was at most 3.4% of
-a job. Here it was 2.3% at the median and over 10% at p99. We do not know why; a job's hosts were picked from many more.
+a job. Here it was 2.3% at the median and over 10% at p99. We did not know why; the likely cause is in [frayed maps](frayed-maps.md).
 
 | job | stretch | overhead | the shadow clock ran ahead by | doubt | slack believed at the end |
 | --- | --- | --- | --- | --- | --- |
@@ -112,8 +112,9 @@ iteration, and so is the error. Of 382 jobs, 35 believed in more slack than they
 The clock ran ahead by up to 2.7%, and the doubt reached 4.2%. It is weaker evidence than it looks, since overhead was at
 most 6.2%, and we could not afford the 984 hosts twice.
 
-A smaller cause is left as it is. As the fleet ends, the pool empties machine after machine, and such a move cost a job
-up to 0.8 s here. The pool does not ask whether the job has that much slack.
+It was indeed not enough: the seven jobs, run alone on hosts of one core, [were still late twice](frayed-maps.md). A smaller
+cause was that as the fleet ends, the pool empties machine after machine, and such a move cost a job up to 0.8 s here. The
+pool [now asks whether the job has the slack](packing-and-draining.md).
 
 ## Real partitions and power loss
 

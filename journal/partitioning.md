@@ -19,7 +19,8 @@ fewer than about 12% of them. "Cut" is the part of the grid's edges that cross w
 
 Cutting anew was a throwaway script of five lines. It cannot balance heavy blocks that lie together, and moves twice as
 much. Dealing by fine classes moves least, because it picks the heaviest blocks, but scatters them. We took locality: it is
-paid for in every iteration, and a move only once. The median time is 1-2 ms.
+paid for in every iteration, and a move only once. The median time is 1-2 ms. For small state the cut later proved
+[the wrong measure](frayed-maps.md).
 
 **A worker with only heavy blocks got stuck.** Four blocks of weight 3 stayed together where the fair load was 9.4, since
 no other worker had room for one: 20% over the oracle's deal. One round now lets heavy blocks push light ones aside. Over

@@ -108,10 +108,29 @@ letters to another machine now run first.
 | regions | 48 | 0.588 |
 | regions, and those blocks first | 18 | 0.575 |
 
+## The gap between the namespaces and the VMs
+
+On separate machines, with Garage, a growth of 1 GiB lost 165 ms where the namespaces showed 24. We went back with
+86e397c, to two other VMs and the in-memory store, and looked at every iteration and every wave.
+
+| two runs | how many | median overhead, ms | over 35 ms |
+| --- | --- | --- | --- |
+| with no move and no copy | 402 | 8.3 and 8.7 | 2.2% |
+| with a wave | 341 | 8.7 and 9.0 | 1.7% and 5.4% |
+
+Growths lost -15, 1, 9, 29, 42 and 204 ms, and shrinks 88 to 419. So the 165 did not come back as a median, and an ordinary
+wave costs under a millisecond. The totals are made of single iterations that lose 30 to 280 ms, and one in 45 does that
+with nothing moving at all: an idle round trip of 2.2 ms had a worst of 57. A resize spans 27 iterations, so about half
+would meet such a hiccup even if moving were free. **No design can show a p99 under 26 ms on these machines.** But waves
+met them more often in one run, and shrinks lost 2-3 ms in every iteration, so part of the miss is ours.
+
+The link's speed is learnt badly. An acknowledgement waits for two to four stretches of compute, so a wave of one block,
+which needs 68 ms, is timed at 128 to 191. The estimate swung between 0.78 and 2.3 of the guess, where the truth was 0.8,
+and a shrink began with up to 24 waves of one block. Timing parcels in the receiver's thread would end a resize about a
+third sooner. We did not build it: it would fill the link more exactly, and so leave less room for a hiccup.
+
 ## What is left
 
-- On separate machines, with Garage, a growth of 1 GiB lost 165 ms where the namespaces showed 24. That is one run, and we
-  did not trace the gap. Round trips are longer and noisier there, and the tunnels take CPU.
 - With pacing, the solver with 50 reductions still lost 3.6% of its time. Its 16 polling workers and the store shared six
   cores, so the link's part in that is unknown.
 - A total sums 20 to 130 iterations, so a millisecond of drift in each is as large as the target. The benchmark's
