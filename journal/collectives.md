@@ -66,7 +66,7 @@ With 25 exchanges as well, the solver took 1.12 times MPI's best. Timers showed 
 coordinator, relay, worker, each step 50-200 us of cold Python, and the relay doing 15 reads and 15 writes in a row.
 
 So from an iteration's fourth collective on, up to four relays send their parts to each other, and each works out the
-verdict. No link carries more than the coordinator's did. Branches also shrank from 16 workers to 8 (commit TRY2 has both
+verdict. No link carries more than the coordinator's did. Branches also shrank from 16 workers to 8 (commit 1255dea has both
 sizes). Overhead of an iteration on 32 workers, in ms, a median for each of three alternating runs:
 
 | comparison | shape | 50 reductions | with 25 exchanges |

@@ -19,7 +19,7 @@ Timers and fault counts round each event of each process showed why:
 
 ## Options
 
-Commit TRY1 has the first four, behind `EBBTIDE_TRY`. Milliseconds, as medians of 12 growths from three alternating runs.
+Commit 5cc24a5 has the first four, behind `EBBTIDE_TRY`. Milliseconds, as medians of 12 growths from three alternating runs.
 The stages leave out growths that met a checkpoint.
 
 | options | total | before, in and after the move | overhead of an iteration with a checkpoint (9 without) | kept |
