@@ -51,13 +51,14 @@ Live, on the same 36 hosts, one run each. Every answer was right.
 | 86e397c | 2 | 1.122 | 6.7-12.1% | 143 | 33 | 380 |
 | cutting anew, and a rebalance must pay for its messages (ec0b5a0, on 86e397c) | 1 | 1.104 | 5.0-7.1% | 78 | 12 | 356 |
 | no rebalance for a gain that a wait for a core could explain, and drains that respect slack (19915cb) | 0 | 1.086 | 6.6-8.4% | 50 | 16 | 363 |
-LAST_ROW
+| the wait for a core counts in the load, with a [cushion](rough-hosts.md) against it (74198b8) | 0 | 1.043 | 5.6-9.3% | 63 | 19 | 390 |
 
 We expected the larger moves to pause jobs for longer, and they did not. The worst pause fell from 1.9 s to 0.9 and 1.2 s,
 perhaps because a fresh map reuses links that exist, where scraps need hundreds of new ones.
 
 The job that was still late in the second row had shrunk with 3 s of slack. Its load then read 0.99 while its slack drained
-into the doubt, and it asked to grow only at -3 s. The last row's change answers that.
+into the doubt, and it asked to grow only at -3 s. The last row's change answers that, at a price: these seven, picked for their
+overhead and with no other jobs to share with, then cost 1.04 of their dedicated bill of 375.
 
 ## What failed
 

@@ -40,8 +40,7 @@ That took three corrections.
   two iterations lost 151 and 87 ms. Pages now come 4 MiB at a time, spread over up to a second.
 - **A worker that swaps its blocks** would have held both sets from the start. It reserves only what it grows by.
 - **A checkpoint that had given way to the resize** came two iterations after it, and cost 1.3 s in fresh pages. Workers
-  are now told 4 s ahead of a copy. Keeping the buffers for good was the other way, and was not built: it doubles a job's
-  memory for all of its run.
+  are now told 4 s ahead of a copy. Keeping the buffers for good was the other way, and [came later](checkpoint-copies.md).
 
 A block's first state also lay in a `bytearray`, on small pages. It now lies in NumPy's memory. That was not timed apart.
 
