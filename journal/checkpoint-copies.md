@@ -77,5 +77,5 @@ save the job nothing.
   checkpoints "cost" from -0.4 to 6.6%. The job now spends a fixed amount of CPU, which hides what a copy takes from the
   memory bus.
 - A wave of `heavy-1` costs 10-20 ms, of which a giver loses up to 12 before its first block starts. I guessed that its
-  sending threads took its core. With `SCHED_BATCH` for them the worst of four growths lost 162 ms, and without it
+  sending threads took its core. With `SCHED_BATCH` for them (601e73b) the worst of four growths lost 162 ms, and without it
   106. It was dropped.

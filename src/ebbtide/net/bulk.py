@@ -91,7 +91,6 @@ class BulkListener:
                 threading.Thread(target=self._serve, args=(stream,), name="bulk-in", daemon=True).start()
 
     def _serve(self, stream: "_Stream") -> None:
-        os.environ.get("BATCH") and os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         try:
             machine_local = self._admit(stream)
             while True:
@@ -157,7 +156,6 @@ class BulkSender:
         self._parcels.put(None)
 
     def _run(self) -> None:
-        os.environ.get("BATCH") and os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         try:
             cable.wait(self._machine_local)
             with contextlib.closing(_Stream(socket.create_connection(self._address, self._stall_s))) as stream:
