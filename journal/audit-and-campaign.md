@@ -172,18 +172,56 @@ None had a wrong answer, a stuck job or a broken check. The current runs are in 
 | `--seed 92670` | 4380dd0 | 1,001 | 675 | 56 |
 | `--seed 24045` | 138ea95 | 1,002 | 672 | 76 |
 | `--seed 81412` | cffb138 | 1,001 | 650 | 69 |
+| `--seed 51042` | 8c64057 | 1,001 | 656 | 59 |
 | `--seed 64445 --large --faults 600 --jobs 4 --gap 1.5` | 09ea8b7 | 600 | 386 | 22 |
 | the same, `--seed 85339` | 138ea95 | 600 | 404 | 21 |
 | the same, `--seed 21029` | cffb138 | 600 | 388 | 24 |
+| `--seed 24369 --large --faults 400 --jobs 3 --gap 1.5` | 8c64057 | 402 | 260 | 12 |
 | `--seed 65441 --max-rollbacks 10 --faults 500 --gap 2` | 09ea8b7 | 500 | 326 | 179 |
+| the same, `--seed 75064` | 138ea95 | 501 | 339 | 195 |
 
-At that spacing no job went more than 4 terms without offering a checkpoint, so the default of 10 was never near. One more
+With `--seed 65441` no job went more than 4 terms without offering a checkpoint, so the default of 10 was never near. One more
 such run (`--seed 54500`) reported nothing wrong but does not count: its logs were deleted by mistake before they were read.
 
 ## Two seeds that failed
 
 The simulation passed 20,000 seeds from 83000000 at 138ea95, and 20,000 from 190000000 at cffb138. Of 20,000 from 294000000
-at 8c64057, two broke the 120 s limit for leaks. Both were the system's fault, and [are fixed](leaks.md).
+at 8c64057, two broke the 120 s limit for leaks. Both were the system's fault, and [are fixed](leaks.md). After that, 100,000
+from 830000000 passed at 8f345c2, with 432,018 faults.
+
+## Faults inside the newer code
+
+All at da85411, with one-off scripts that are not in the repository. Sleep stood in for heavy compute.
+
+Neither the campaign's jobs nor the simulation's make the four collectives an iteration from which speakers settle them
+alone. The campaign also stores in S3, and never hangs the cloud. So its storm and clients ran twice more on embedded stores,
+with 4 and with 12 slots a machine, and with the cloud paused now and then. The job made up to 12 collectives of every kind,
+and changed its whole state before its first call. Wrappers inside the processes made checkpoints frequent, and dealt faults
+of their own:
+
+| path | times reached | faults inside it |
+| --- | --- | --- |
+| a checkpoint copied by a thread | 12,544 | 57 kills, and stalls |
+| a copy's buffer given back | 29,810 | each overwritten at once, and half paged out |
+| a write past the page cache | 4,109 | 27 kills, and 136 reports of a full disk |
+| a speaker settles an iteration's later collectives | 51,994 | 7 kills, and stalls |
+| a newcomer's warm-up | 4,663 | 90 kills, and stalls |
+| a fresh map chosen | 380 | only the storm's |
+| a released machine told to power off | 8 | only the storm's |
+
+With 500 faults from the storm besides, all 186 jobs were right and the audit was clean. Two bugs planted as a control each gave
+wrong answers in a run of 25 faults: running a block before its copy, and taking a buffer back early.
+
+| further check | outcome |
+| --- | --- |
+| The clients' records of those two runs and of the three current campaigns, judged without the audit. The engine of 86e397c recomputed each answer from its request | No violation in 452 jobs. |
+| 5,000 seeds from 2396000000, with up to 8 more collectives an iteration | All passed, with 22,871 faults. |
+| Objects of 60 sizes on ext4, tmpfs and ramfs; ext4 and tmpfs filled 12 times each | All read back whole. A full disk was reported as such, and left no draft. |
+| No controller for 150 s, and no cloud for 150 s, under six jobs with iterations of 0.1 to 60 s | No rollback. With no controller the idle machine powered off after 89 s. |
+| No cloud for 150 s, while a job waits for more machines | The idle machine powered off after 39 s. The audit failed `no-leak` at 121.7 s, since the paused cloud could not book that. |
+| Completed, suspended and running jobs left by a killed cluster of 86e397c, on both kinds of store | All 18 were whole. Each unfinished one resumed at its saved iteration, and ended right. |
+| Machines of 86e397c and of da85411 in one job | **Six jobs of seven failed for good:** all those with over three collectives. Links are now version 2. At 339556b the old machines were refused, and all seven were right. |
+| A worker with about 30 MB of state, through 168 requests to resize and constant checkpoints | Address space, threads and descriptors levelled off. Resident memory crept from 301 to 455 MB, and at 86e397c from 233 to 397 MB. The cause was not found. |
 
 ## Not covered
 
