@@ -38,7 +38,8 @@ Each hid the other. The designs are switches in commit c9e1cf8.
 | the same, and lend 6% that is promised to others | 13 | 24 | 10,184 |
 
 Even shares can be too small for any job to use. Counting the doubt helped jobs that ran alone (1 late of 50 at 8% overhead,
-against 4), but in the fleet it only made more of them want the same slots.
+against 4), but in the fleet it only made more of them want the same slots. A narrower form was
+[taken later](#the-wait-in-the-load-and-a-cushion).
 
 **Patience for every job broke the real promise.** A made-up solver whose growth only adds communication and crowds the
 bus took 1.22 of its fixed-size time at ten minutes, up from 1.03. Being patient only while the job is on time did not
@@ -78,3 +79,30 @@ model says that it would help, and a coordinator's host may always look crowded.
 | or aim to catch up in 150 s, not 300 | 17 | | |
 
 The jobs that are still late did not spend too much slack. Their overhead is 8 to 28%, and they cannot earn any.
+
+## The wait in the load, and a cushion
+
+A [live run](frayed-maps.md) showed a job whose load read 0.99 while its slack drained. A wait for a core is timed as work
+and then doubted, so it earns no slack, but the load took it for time that the job may take. Commit 374746a made three changes:
+
+- The load counts the doubt, but only the part that the kernel confirms.
+- A job keeps 100 iterations' worth of that doubt in hand, since in a lull overhead can outrun the stretch at any size.
+- Patience counts the run as 40 minutes at least, not 20.
+
+These runs were made afterwards, on eight rough seeds that no design was chosen on (491295 to 491302): 3,200 jobs a row.
+
+| code | late | over 1.09 | worst stretch | mean bill |
+| --- | --- | --- | --- | --- |
+| before all of this page (c9e1cf8, switches off) | 68 | 107 | 1.300 | 10,055 |
+| lending, patience and moves that respect slack (55c7222) | 36 | 56 | 1.260 | 10,103 |
+| and frayed maps cut anew, and rebalances that must pay (19915cb) | 42 | 58 | 1.313 | 10,109 |
+| **and those three changes** (da85411) | 18 | 24 | 1.307 | 10,191 |
+| the same without the cushion (`CUSHION_WAITS = 0`) | 26 | 32 | 1.234 | 10,166 |
+| the same with 20 minutes of patience (`CROWDED_RUN_S = 1200`) | 26 | 39 | 1.298 | 10,175 |
+
+In all, late jobs fell to about a quarter for 1.4% more on the bill, and the worst case did not improve. Counts are noisy:
+the second row's design had 19 late on the seeds that it was chosen on, and 36 here. So the last two rows only suggest that
+each part helps. The third row cannot show a gain from tidier maps, since the simulator does not charge for messages by map.
+
+On quiet hosts, from 98f89f8 to da85411, the bills of the six samples moved by 0.1% at most, and those of the seven unkind
+families (seed 779072) by -0.4 to +0.2%. No job was late.
