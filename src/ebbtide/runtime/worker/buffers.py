@@ -51,14 +51,14 @@ class Buffers:
         """Uninitialised, and the caller's to keep. Any thread may call this."""
         with self._lock:
             buffer = self._pop(size)
-        return (_mapped(size) if size >= LEAST_BYTES else fresh_bytes(size)) if buffer is None else buffer[:size]
+        return fresh_bytes(size) if buffer is None else buffer[:size]
 
     def lend(self, size: int) -> Bytes:
         """As `take`, but the memory is reserved again once nothing refers to it."""
         with self._lock:
             buffer = self._pop(size)
         if buffer is None:
-            return _mapped(size) if size >= LEAST_BYTES else fresh_bytes(size)
+            return fresh_bytes(size)
         loan = np.frombuffer(buffer.data, np.uint8, size)  # not a slice, whose own views would refer past it
         weakref.finalize(loan, self._take_back, buffer)
         return loan
