@@ -221,7 +221,7 @@ wrong answers in a run of 25 faults: running a block before its copy, and taking
 | No cloud for 150 s, while a job waits for more machines | The idle machine powered off after 39 s. The audit failed `no-leak` at 121.7 s, since the paused cloud could not book that. |
 | Completed, suspended and running jobs left by a killed cluster of 86e397c, on both kinds of store | All 18 were whole. Each unfinished one resumed at its saved iteration, and ended right. |
 | Machines of 86e397c and of da85411 in one job | **Six jobs of seven failed for good:** all those with over three collectives. Links are now version 2. At 339556b the old machines were refused, and all seven were right. |
-| A worker with about 30 MB of state, through 168 requests to resize and constant checkpoints | Address space, threads and descriptors levelled off. Resident memory crept from 301 to 455 MB, and at 86e397c from 233 to 397 MB. The cause was not found. |
+| A worker with about 30 MB of state, through 168 requests to resize and constant checkpoints | Address space, threads and descriptors levelled off. Resident memory crept from 301 to 455 MB, and at 86e397c from 233 to 397 MB. The cause was [a heap for each thread](newcomers-and-the-allocator.md#a-heap-for-each-thread). |
 
 ## Not covered
 

@@ -66,6 +66,26 @@ Relax and integrate had been faulting in fixed-size runs too, and some workers t
 like uneven blocks. The two ratios under 0.9 are no gain of the policy's: the four fixed-size runs themselves took from
 15.4 to 19.4 s.
 
+## A heap for each thread
+
+Keeping freed memory had a second price, which we saw only in a soak test. A job of 24 blocks of 2.4 MB, whose sizes vary, was
+resized among 1 to 4 workers every 2 s and saved constantly. Its oldest worker grew to 455 MB. The blocks fit no reserved
+buffer, so the threads that receive and copy them call malloc. glibc gives threads heaps of their own, and each heap kept the
+most that it had held.
+
+Resident megabytes of that worker, over 60 requests, one run each, side by side on a busy host:
+
+| option | after 6 requests | after 60 | address space |
+| --- | --- | --- | --- |
+| as it was | 325 | 428 | 1,043 |
+| **one heap** (`MALLOC_ARENA_MAX=1`) | 257 | 261 | 402 |
+| map each buffer that was not reserved (89e1644) | 267 | 312 | 1,053 |
+| both | 247 | 268 | 409 |
+
+Mapping mends only our own buffers, still crept, and pays for fresh pages each time.
+One heap makes threads share malloc's lock, which matters little when a slot is one core. What is left is about the
+worker's peak, when it held the whole job: the heap does not shrink with the worker's share.
+
 ## Wrong guesses
 
 - **This very cause had been suspected, and ruled out.** Workers were watched for 1.5 s, and new ones faulted no more

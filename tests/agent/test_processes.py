@@ -67,6 +67,28 @@ async def test_a_fresh_seat_keeps_the_pages_of_its_temporaries(rig):
     assert int(rig.logs[1].removeprefix("faults")) < 100, "the arrays fill 23,000 pages"
 
 
+async def test_a_seats_threads_reuse_the_memory_that_its_other_threads_freed(rig):
+    act = """
+        import numpy, resource, threading
+        filled, over = threading.Semaphore(0), threading.Event()
+        def fill(filled=filled, over=over, ones=numpy.ones):
+            ones(2_000_000)
+            filled.release()
+            over.wait()
+        before = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+        for _ in range(8):
+            threading.Thread(target=fill).start()
+            filled.acquire()
+        over.set()
+        print("grew", resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before, flush=True)
+    """
+    rig.add_job(act=textwrap.dedent(act))
+    await rig.start()
+    rig.order(1)
+    await rig.until(lambda: rig.logs.get(1, "").endswith("\n"))
+    assert int(rig.logs[1].removeprefix("grew")) < 48_000, "each of the eight arrays takes 16,000 kB"
+
+
 async def test_row_09_a_signal_ends_only_the_worker_that_gets_it(rig):
     """SIGINT, SIGTERM and SIGKILL each go to one worker. That one goes and is reported, and nothing else changes."""
     rig.add_job(on_import="signal.signal(signal.SIGTERM, signal.SIG_IGN)")

@@ -16,6 +16,8 @@ ENVIRONMENT = {
     # it would return a step's temporaries to the kernel and fault them in again, and be up to three times slower.
     "MALLOC_MMAP_THRESHOLD_": str(32 << 20),  # the most that glibc allows
     "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
+    # Threads receive and copy blocks. With a heap each, every one of them would keep the most that it ever held.
+    "MALLOC_ARENA_MAX": "1",
 }
 
 
