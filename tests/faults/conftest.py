@@ -11,11 +11,11 @@ from tests.conftest import eventually
 
 
 class Scene:
-    def __init__(self, cluster, brake, workers, words):
+    def __init__(self, cluster, brake, workers, words, order):
         self.cluster, self.client = cluster, cluster.client()
         self.injector = Injector(cluster, History("injector", cluster.history))
         self.recorded = self.injector.recorded
-        self._brake, self._order = brake, churn(600, workers, words)
+        self._brake, self._order = brake, order or churn(600, workers, words)
         brake.touch()
         self.job = self._order.submit(self.client, 0.01 * workers, brake=str(brake))
         self.saves()
@@ -51,6 +51,10 @@ class Scene:
 @pytest.fixture
 def stage(start_cluster, tmp_path):
     """Machines have four slots, so six workers take two."""
-    return lambda workers=6, words=64, **settings: Scene(
-        start_cluster(**{"speed": 10, "cloud": {"boot_s": [1, 3]}, **settings}), tmp_path / "brake", workers, words
+    return lambda workers=6, words=64, order=None, **settings: Scene(
+        start_cluster(**{"speed": 10, "cloud": {"boot_s": [1, 3]}, **settings}),
+        tmp_path / "brake",
+        workers,
+        words,
+        order,
     )

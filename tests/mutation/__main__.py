@@ -53,15 +53,19 @@ def _try(original, mutant, seeds):
         (copy / "src/ebbtide" / file).write_text(text)
     done = _run(copy, mutant.caught_by, seeds)
     shutil.rmtree(copy)
-    if mutant.caught_by != SEEDS:
+    if not mutant.caught_by.startswith(SEEDS):
         return f"`{mutant.caught_by.partition('::')[2]}`" if done.returncode == TESTS_FAILED else None
     found = re.search(r"^seed (\d+): (.*)", done.stdout, re.MULTILINE)
     return found and f"seed {found[1]}: {found[2][:100]}"
 
 
 def _run(copy, test, seeds, jobs=1):
-    simulate = ["tests.sim", "0", "--count", str(seeds), "--stop", "--jobs", str(jobs)]
-    command = [sys.executable, "-m", *(simulate if test == SEEDS else ["pytest", "-qx", "--timeout=120", test])]
+    simulate = ["tests.sim", "0", "--count", str(seeds), "--stop", "--jobs", str(jobs), *test.split()[1:]]
+    command = [
+        sys.executable,
+        "-m",
+        *(simulate if test.startswith(SEEDS) else ["pytest", "-qx", "--timeout=120", test]),
+    ]
     path = os.pathsep.join([str(ROOT / ".tools" / "bin"), os.environ["PATH"]])
     environment = {**os.environ, "PYTHONPATH": str(copy / "src"), "PATH": path}
     return subprocess.run(command, cwd=copy, env=environment, capture_output=True, text=True, stdin=subprocess.DEVNULL)

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 SEEDS = "seeds"  # the simulation's first seeds catch it, with no test written for the purpose
+CHATTY_SEEDS = "seeds --chatty"
 
 
 @dataclass(frozen=True)
@@ -459,6 +460,12 @@ mutant(
         "            for value in contribution.values:\n"
         "                self._tree.add(call, first.iteration, [1], [value + self._tree.known.pop(1, 0.0)])\n",
     ),
+)
+mutant(
+    "turns-mixed",
+    "A speaker that is one collective ahead is counted apart",
+    CHATTY_SEEDS,
+    ("runtime/relay.py", "self._tallies[turn % 2]", "self._tallies[0]"),
 )
 mutant("output-twice", "Output is published once", SEEDS, ("runtime/worker/copies.py", "one.outputs.clear()", "pass"))
 mutant(

@@ -14,7 +14,7 @@ ROOT = Path(__file__).parents[2]
 def test_a_mutant_still_applies_and_its_test_exists(mutant):
     for file, text in mutant.sources(ROOT / "src" / "ebbtide").items():
         compile(text, file, "exec")
-    if mutant.caught_by != SEEDS:
+    if not mutant.caught_by.startswith(SEEDS):
         file, _, test = mutant.caught_by.partition("::")
         assert f"def {test.partition('[')[0]}(" in (ROOT / file).read_text()
 

@@ -6,6 +6,7 @@ import multiprocessing
 import sys
 import time
 from collections import Counter
+from functools import partial
 
 from tests.sim.aims import AIMS, mark
 from tests.sim.faults import KINDS
@@ -20,9 +21,10 @@ def main():
     parser.add_argument("--story", action="store_true", help="print all that happens under the first seed")
     parser.add_argument("--stop", action="store_true", help="stop at the first seed that fails")
     parser.add_argument("--marks", action="store_true", help="print how often each fault struck")
+    parser.add_argument("--chatty", action="store_true", help="give the jobs many collectives an iteration")
     options = parser.parse_args()
     if options.story:
-        outcome = play(options.first, story=True)
+        outcome = play(options.first, story=True, chatty=options.chatty)
         print(*outcome.story, outcome if outcome.failure else f"passed; fingerprint {outcome.fingerprint}", sep="\n")
         return bool(outcome.failure)
 
@@ -32,7 +34,7 @@ def main():
     # A killed worker's greenlets are never collected, so processes are replaced now and then.
     with multiprocessing.Pool(options.jobs, maxtasksperchild=100) as pool:
         seeds = range(options.first, options.first + options.count)
-        for done, (outcome, took_s) in enumerate(pool.imap(_timed, seeds, chunksize=10), 1):
+        for done, (outcome, took_s) in enumerate(pool.imap(partial(_timed, options.chatty), seeds, chunksize=10), 1):
             marks.update(outcome.marks)
             virtual_s, cpu_s = virtual_s + outcome.seconds, cpu_s + took_s
             if outcome.failure:
@@ -52,9 +54,9 @@ def main():
     return bool(failed)
 
 
-def _timed(seed):
+def _timed(chatty, seed):
     began = time.process_time()
-    return play(seed), time.process_time() - began
+    return play(seed, chatty=chatty), time.process_time() - began
 
 
 if __name__ == "__main__":

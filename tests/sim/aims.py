@@ -63,6 +63,8 @@ _BLOWS = {
     "cloud": ("hang_cloud",),
     "store": ("stop_store",),
 }
+# Only chatty jobs reach this step, so it takes no turn among the aims.
+SETTLING, SETTLING_PARTIES = "collective: telling the other speakers", _ANY
 _COMMONPLACE = {peer.Letters, peer.Contribute, peer.Resolve, peer.Done}
 _NOTES = {
     "gave": "handoff: giving a block",
@@ -111,6 +113,9 @@ class Aims:
 
     def see_action(self, seat, action):
         if type(action) is actions.Send and type(action.message) in _COMMONPLACE:
+            if type(action.message) is peer.Contribute and action.message.turn is not None and action.seats:
+                self.world.marks[SETTLING] += 1
+                self._reach(SETTLING, seat.order.job, seat)
             return
         if self._armed and (step := self._step_of(seat, action)):
             self._reach(step, seat.order.job, seat)

@@ -48,6 +48,7 @@ class Client(Process):
 
     def submit(self, blocks, iterations, workers, least=1, policy="fixed", stall_s=60.0, then=None):
         key, params = f"key-{next(self.world.numbers)}", {"blocks": blocks, "iterations": iterations}
+        params |= {"chatty": True} if self.world.chatty else {}
         spec = JobSpec(key, "tangle.py:Tangle", params, blocks, Limits(workers, least, blocks), policy, {}, stall_s)
         job = job_id(key)
         self.jobs[job] = spec

@@ -32,8 +32,8 @@ def demand(holds, complaint, *details):
 
 
 @functools.cache
-def reference(blocks, iterations):
-    return ebbtide.run(Tangle(blocks, iterations))
+def reference(blocks, iterations, chatty=False):
+    return ebbtide.run(Tangle(blocks, iterations, chatty=chatty))
 
 
 @dataclass
@@ -313,10 +313,10 @@ class Judge:
         job.needs[ref.key] = [ref.key]
         if job.damaged and ref.key not in self._blobs.objects:
             return  # a term that knew nothing of the damage may sweep what its successors save again
-        manifest, blocks = Shelf(self._blobs, name).manifest(ref), self.world.client.jobs[name].blocks
+        manifest, params = Shelf(self._blobs, name).manifest(ref), self.world.client.jobs[name].params
         job.needs[ref.key] += [extent.key for extent in manifest.extents]
         demand(job.damaged or all(key in self._blobs.objects for key in job.needs[ref.key]), "%s is not whole", ref)
-        demand(manifest.digest == reference(blocks=blocks, iterations=ref.iteration).digest, "%s has wrong bits", ref)
+        demand(manifest.digest == reference(**params | {"iterations": ref.iteration}).digest, "%s has wrong bits", ref)
 
     def _seats_recorded(self, job, new):
         record, now = job.record, self.kernel.now

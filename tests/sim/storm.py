@@ -6,7 +6,7 @@ import traceback
 from collections import Counter
 from dataclasses import dataclass
 
-from tests.sim.aims import AIMS
+from tests.sim.aims import AIMS, SETTLING, SETTLING_PARTIES
 from tests.sim.faults import KINDS
 from tests.sim.judge import Violation
 from tests.sim.world import BEGINNING, BOOT_S, World
@@ -23,20 +23,23 @@ class Outcome:
     marks: Counter[str]
     seconds: float  # of virtual time
     story: list[str]
+    chatty: bool
 
     @property
     def fingerprint(self):
         return hashlib.sha256("\n".join(self.story).encode()).hexdigest()[:16]
 
     def __str__(self):
-        return f"seed {self.seed}: {self.failure}\nto see it again: python -m tests.sim {self.seed} --story"
+        command = f"python -m tests.sim {self.seed} --story" + " --chatty" * self.chatty
+        return f"seed {self.seed}: {self.failure}\nto see it again: {command}"
 
 
-def play(seed, story=False):
+def play(seed, story=False, chatty=False):
     """Seeds take the aims in turn, so any `len(AIMS)` running seeds try every party at every step."""
     draw = random.Random(f"storm {seed}")
     step, party = AIMS[seed % len(AIMS)]
-    world = World(seed, draw.choice((1, 2, 4, 4, 4, 4)), draw.randint(2, 4), draw.randint(4, 7), draw.randint(1, 3))
+    speed = draw.choice((1, 2, 4, 4, 4, 4))
+    world = World(seed, speed, draw.randint(2, 4), draw.randint(4, 7), draw.randint(1, 3), chatty)
     in_waves, large_parts = "wave" in step or draw.random() < 0.25, "a part" in step or draw.random() < 0.4
     fierce = draw.random() < 0.12
     failure = None
@@ -46,13 +49,16 @@ def play(seed, story=False):
         world.aims.arm(step, party, chance=0.8)
         _order_work(world, draw, step, fierce)
         _brew(world, draw, step, fierce)
+        if chatty:
+            world.aims.arm(SETTLING, draw.choice(SETTLING_PARTIES), chance=0.02, crash=draw.random() < 0.6)
         try:
             world.finish()
         except Violation as violation:
             failure = str(violation)
         except Exception as error:
             failure = f"{error!r}\n{traceback.format_exc(limit=-4)}"
-    return Outcome(seed, failure, +world.marks, world.kernel.now - BEGINNING, list(world.lines()) if story else [])
+    lines = list(world.lines()) if story else []
+    return Outcome(seed, failure, +world.marks, world.kernel.now - BEGINNING, lines, chatty)
 
 
 def _order_work(world, draw, step, fierce):

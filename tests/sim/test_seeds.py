@@ -3,11 +3,12 @@
 import os
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 
 import pytest
 
-from tests.sim.aims import AIMS, STEPS, mark
+from tests.sim.aims import AIMS, SETTLING, SETTLING_PARTIES, STEPS, mark
 from tests.sim.faults import KINDS
 from tests.sim.storm import play
 
@@ -23,8 +24,8 @@ FOUND_BUGS = (
 )  # as the code then stood; test_scenarios.py holds what they found
 
 
-def marks_of(seed):
-    outcome = play(seed)
+def marks_of(seed, chatty=False):
+    outcome = play(seed, chatty=chatty)
     assert not outcome.failure, outcome
     return outcome.marks
 
@@ -43,6 +44,12 @@ def test_every_kind_of_fault_strikes():
         if not (unseen := unseen - marks_of(seed).keys()):
             break
     assert not unseen
+
+
+@pytest.mark.parametrize("first", range(0, 300, 150))
+def test_every_party_crashes_while_speakers_settle_a_collective(first):
+    marks = sum((marks_of(seed, chatty=True) for seed in range(first, first + 150)), Counter())
+    assert [party for party in SETTLING_PARTIES if not marks[mark(SETTLING, party)]] == []
 
 
 @pytest.mark.parametrize("seed", FOUND_BUGS)

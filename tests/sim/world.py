@@ -32,8 +32,8 @@ PATIENCE_S = 600.0  # from the healing of the last fault to the end of everythin
 
 
 class World:
-    def __init__(self, seed, speed=4.0, slots=3, quota=6, controllers=2):
-        self.seed, self.slots = seed, slots
+    def __init__(self, seed, speed=4.0, slots=3, quota=6, controllers=2, chatty=False):
+        self.seed, self.slots, self.chatty = seed, slots, chatty
         self.kernel = Kernel(seed)
         self.kernel.now = BEGINNING
         self.numbers = itertools.count(1)
