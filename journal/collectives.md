@@ -79,6 +79,9 @@ sizes). Overhead of an iteration on 32 workers, in ms, a median for each of thre
 Other tenants disturbed the first run of the first, and two runs of the second. The quiet runs show 6-12 ms for one hop
 fewer, and 6 ms for shorter branches, which left 120 workers' ordinary overhead as it was.
 
+Against 86e397c, alternating, the two changes together gained little more than the noise: 72, 72 and 65 ms became 66, 65
+and 62, and with 25 exchanges 101, 95 and 103 became 91, 113 and 95. That solver still takes 1.13 times MPI's best.
+
 The first three collectives still go through the coordinator, so most jobs open no links between relays. A size limit
 would have spared large gathers the extra copies, but relays could then disagree on the road, and wait for each other.
 Parts that pass between relays are counted in the deadlock probes, like letters.

@@ -48,7 +48,15 @@ every 0.5 s, starting from the boundary at which the last resize had settled, an
 
 Each request now waits a random part of an iteration first. The measures are unchanged. The table above is from before
 that, and so shows what a request at the worst moment costs: **12.3 ms, still just over half of MPI's**.
-[docs/performance.md](../docs/performance.md) has both the old and the new code under the new timing.
+
+Under the new timing, with the two commits alternating on one VM, as median / worst in milliseconds:
+
+| commit | growths | longest | total | shrinks | longest | total |
+| --- | --- | --- | --- | --- | --- | --- |
+| 86e397c | 27 | 5.7 / 15 | 13.1 / 33 | 24 | 2.6 / 15 | 4.8 / 21 |
+| da85411 | 109 | 3.9 / 12 | 7.5 / 36 | 105 | 2.6 / 16 | 4.2 / 24 |
+
+So most of the gain is the code's, and little is the timing's. [docs/performance.md](../docs/performance.md) has the method.
 
 ## Wrong guesses
 
