@@ -116,6 +116,13 @@ It was indeed not enough: the seven jobs, run alone on hosts of one core, [were 
 cause was that as the fleet ends, the pool empties machine after machine, and such a move cost a job up to 0.8 s here. The
 pool [now asks whether the job has the slack](packing-and-draining.md).
 
+**38 hosts of 8 cores** (`339556b`; figures in `docs/fleet.md`), after fresh maps, the cushion and the cheaper resizes. Against the
+46 hosts, the bill fell from 9,547 to 9,433, the worst stretch from 1.092 to 1.089, and a resize's pause from 12 and 267 ms (median
+and p99) to 5 and 55. That is one run each on other hosts, and these were quick: the busiest was 61% busy at its peak.
+
+The replay placed all five kills of workers inside a handoff, and the audit three. They read the coordinators' lines separately.
+We saw the difference only after the hosts and their history were gone, so it is not explained.
+
 ## Real partitions and power loss
 
 Seven virtual machines: three with a controller, an etcd member and a Garage node each, three that ran machines, and one
