@@ -164,7 +164,7 @@ passed a key that was never written. Since 23e2480 it does neither.
 
 ## Runs on the way
 
-None had a wrong answer, a stuck job or a broken check. The current runs are in [promises.md](../docs/promises.md#measured).
+None of these had a wrong answer, a stuck job or a broken check; [a later one did](#a-campaign-that-failed). The current runs are in [promises.md](../docs/promises.md#measured).
 
 | campaign | commit | faults | in mid-handoff | jobs |
 | --- | --- | --- | --- | --- |
@@ -179,6 +179,9 @@ None had a wrong answer, a stuck job or a broken check. The current runs are in 
 | `--seed 24369 --large --faults 400 --jobs 3 --gap 1.5` | 8c64057 | 402 | 260 | 12 |
 | `--seed 65441 --max-rollbacks 10 --faults 500 --gap 2` | 09ea8b7 | 500 | 326 | 179 |
 | the same, `--seed 75064` | 138ea95 | 501 | 339 | 195 |
+| the same, `--seed 87393` | da85411 | 501 | 334 | 200 |
+| `--seed 47952` | da85411 | 1,000 | 655 | 57 |
+| `--seed 25152 --large --faults 400 --jobs 3 --gap 1.5` | da85411 | 400 | 278 | 9 |
 
 With `--seed 65441` no job went more than 4 terms without offering a checkpoint, so the default of 10 was never near. One more
 such run (`--seed 54500`) reported nothing wrong but does not count: its logs were deleted by mistake before they were read.
@@ -187,13 +190,13 @@ such run (`--seed 54500`) reported nothing wrong but does not count: its logs we
 
 The simulation passed 20,000 seeds from 83000000 at 138ea95, and 20,000 from 190000000 at cffb138. Of 20,000 from 294000000
 at 8c64057, two broke the 120 s limit for leaks. Both were the system's fault, and [are fixed](leaks.md). After that, 100,000
-from 830000000 passed at 8f345c2, with 432,018 faults.
+from 830000000 passed at 8f345c2, with 432,018 faults, and 20,000 from 4226000000 at da85411, with 86,241.
 
 ## Faults inside the newer code
 
 All at da85411, with one-off scripts that are not in the repository. Sleep stood in for heavy compute.
 
-Neither the campaign's jobs nor the simulation's make the four collectives an iteration from which speakers settle them
+Neither the campaign's jobs nor, until `--chatty`, the simulation's made the four collectives an iteration from which speakers settle them
 alone. The campaign also stores in S3, and never hangs the cloud. So its storm and clients ran twice more on embedded stores,
 with 4 and with 12 slots a machine, and with the cloud paused now and then. The job made up to 12 collectives of every kind,
 and changed its whole state before its first call. Wrappers inside the processes made checkpoints frequent, and dealt faults
@@ -214,7 +217,7 @@ wrong answers in a run of 25 faults: running a block before its copy, and taking
 
 | further check | outcome |
 | --- | --- |
-| The clients' records of those two runs and of the three current campaigns, judged without the audit. The engine of 86e397c recomputed each answer from its request | No violation in 452 jobs. |
+| The clients' records of those two runs and of the three campaigns at that commit, judged without the audit. The engine of 86e397c recomputed each answer from its request | No violation in 452 jobs. |
 | 5,000 seeds from 2396000000, with up to 8 more collectives an iteration | All passed, with 22,871 faults. |
 | Objects of 60 sizes on ext4, tmpfs and ramfs; ext4 and tmpfs filled 12 times each | All read back whole. A full disk was reported as such, and left no draft. |
 | No controller for 150 s, and no cloud for 150 s, under six jobs with iterations of 0.1 to 60 s | No rollback. With no controller the idle machine powered off after 89 s. |
@@ -222,6 +225,36 @@ wrong answers in a run of 25 faults: running a block before its copy, and taking
 | Completed, suspended and running jobs left by a killed cluster of 86e397c, on both kinds of store | All 18 were whole. Each unfinished one resumed at its saved iteration, and ended right. |
 | Machines of 86e397c and of da85411 in one job | **Six jobs of seven failed for good:** all those with over three collectives. Links are now version 2. At 339556b the old machines were refused, and all seven were right. |
 | A worker with about 30 MB of state, through 168 requests to resize and constant checkpoints | Address space, threads and descriptors levelled off. Resident memory crept from 301 to 455 MB, and at 86e397c from 233 to 397 MB. The cause was [a heap for each thread](newcomers-and-the-allocator.md#a-heap-for-each-thread). |
+
+## A campaign that failed
+
+At eb9868c, `--seed 21999` broke `launch-once`: one token bought two machines. The leader launched a machine just as everything
+was being killed, and never recorded the reply. Its successor repeated the token, as it should. But the simulated cloud kept
+its books in memory, so it had forgotten the token, and granted another machine. The first had died with the cloud before it
+booted. All 57 answers were right, and every other check held.
+
+The host was heavily overloaded by other work for most of the run, but that was not the cause. Losing a launch's reply and then
+killing everything gave the same complaint at the first try, at that commit and at 86e397c.
+
+## The last check
+
+At eb9868c. Each seed was drawn at random, and run once. Sleep stood in for heavy compute.
+
+| check | outcome |
+| --- | --- |
+| The run with faults inside the newer code, on 4 slots a machine, seed 70522 | 200 faults from the storm and 57 kills inside those paths. All 83 jobs were right, and the audit was clean. |
+| The clients' records of that run and of both campaigns, judged without the audit | No violation in 149 jobs. |
+| Jobs left by a killed cluster of 86e397c, on both kinds of store | All 18 were right. Each unfinished one resumed at its saved iteration. |
+| The same worker through 168 requests to resize | Resident memory went from 252 to 289 MB. It had not plainly stopped growing. |
+
+Upgrades from 86e397c were also tried with `pip` and the command line, under running jobs, at five times real speed. All 19 jobs
+were right, the audits were clean, and no machine or process was left.
+
+| way | cost |
+| --- | --- |
+| As documented, on both kinds of store; or installing first, and then suspending and shutting down | No rollback. |
+| Installing, and then `ebbtide restart`, on both kinds of store | The controllers refused every machine, and nothing was saved for about 105 s. Then each running job rolled back once, to its last save. |
+| Installing, and restarting nothing | New machines were refused, and counted as failed boots. Jobs ran on the old ones. |
 
 ## Not covered
 
