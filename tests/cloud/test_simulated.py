@@ -307,3 +307,24 @@ async def test_of_two_hosts_with_one_name_the_older_stops_and_says_why(bench):
     assert await until(older.poll) == 1
     assert "another host has signed up as 'twin'" in (bench.folder / "twin.log").read_text()
     await bench.connected(1)
+
+
+async def test_a_restarted_cloud_does_not_honour_a_token_twice(bench):
+    first = await (await bench.start(boot_s=(60, 60))).launch("t", 2, bench.enlistment)
+    bench.process.kill()
+    bench.process.wait()
+    cloud = await bench.start(boot_s=(60, 60))
+    assert await cloud.launch("t", 2, bench.enlistment) == first
+    assert (await cloud.statement()).machines == []
+    (theirs,) = await bench.client("theirs").launch("t", 1, bench.enlistment)
+    assert theirs not in first
+
+
+async def test_a_launch_that_cannot_be_recorded_is_refused_and_costs_nothing(bench):
+    cloud = await bench.start(boot_s=(60, 60))
+    (obstacle := bench.folder / "cloud" / "receipts").symlink_to("an-unmounted-disk")
+    with pytest.raises(NoCapacityError, match="cannot record"):
+        await cloud.launch("t", 2, bench.enlistment)
+    assert (await cloud.statement()).machines == []
+    obstacle.unlink()
+    assert len(await cloud.launch("t", 2, bench.enlistment)) == 2

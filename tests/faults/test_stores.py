@@ -6,8 +6,12 @@ import time
 import pytest
 
 from benchmarks import faults
+from benchmarks.faults_blows import Injector
+from benchmarks.faults_load import churn, differences
 from ebbtide.audit import audit
-from tests.conftest import eventually
+from ebbtide.cloud.simulated.messages import LoseReply
+from ebbtide.history import History
+from tests.conftest import eventually, quick_cluster
 
 
 def delayed(scene, cause):
@@ -75,6 +79,18 @@ def test_after_the_whole_cluster_dies_the_job_resumes_from_its_last_saved_iterat
     scene.recovers(rollbacks=1)
     assert scene.recorded("worker", "restoring")[0]["iteration"] >= saved
     scene.ends_right(rollbacks=1)
+
+
+def test_a_launch_in_doubt_when_the_whole_cluster_dies_is_not_granted_again(tmp_path):
+    with quick_cluster(tmp_path, cloud={"boot_s": [3, 3]}) as cluster, cluster.client() as client:
+        injector, order = Injector(cluster, History("injector", cluster.history)), churn(20, 2)
+        assert injector.strike(LoseReply())
+        job = order.submit(client)
+        eventually(lambda: injector.recorded("cloud", "requested"))
+        injector.blackout()
+        assert client.wait(job, 200).state == "completed"
+        assert differences(client, job, order.reference()) == []
+    assert audit(cluster.history).complaints == []
 
 
 def test_a_short_campaign_breaks_no_promise(tmp_path):

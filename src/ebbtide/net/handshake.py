@@ -31,6 +31,10 @@ class RefusedError(ConnectionError):
     """The other end did not prove itself."""
 
 
+class VersionError(RefusedError):
+    """The other end is of another release."""
+
+
 class Hello(msgspec.Struct, frozen=True, array_like=True):
     version: int
     name: str
@@ -79,7 +83,7 @@ class Answering:
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             raise RefusedError("not an Ebbtide greeting") from None
         if self.hello.version != VERSION:
-            raise RefusedError(f"speaks version {self.hello.version} of the protocol, not {VERSION}")
+            raise VersionError(f"speaks version {self.hello.version} of the protocol, not {VERSION}")
         secret = secret_for(self.hello.name)
         if secret is None:
             raise RefusedError(f"{self.hello.name!r} is not admitted here")

@@ -13,7 +13,7 @@ from typing import cast
 
 from ebbtide.net import cable
 from ebbtide.net.acceptor import Acceptor
-from ebbtide.net.handshake import LENGTH, MAX_GREETING_BYTES, Answering, Dialling, RefusedError, SecretFor
+from ebbtide.net.handshake import LENGTH, MAX_GREETING_BYTES, Answering, Dialling, RefusedError, SecretFor, VersionError
 from ebbtide.net.identity import Identity, client_context, server_context, tls_name
 from ebbtide.net.lobby import Lobby
 from ebbtide.net.sockets import plain_route, split_address
@@ -328,7 +328,13 @@ class _Accepted(Link):
     def _greeted(self, frame: bytes) -> None:
         server = self._server
         if self._handshake is None:
-            self._handshake = Answering(frame, server.secret_for, server.target, self._route)
+            try:
+                self._handshake = Answering(frame, server.secret_for, server.target, self._route)
+            except VersionError as error:
+                if not server.met_other_release:  # once, since it will keep dialling
+                    log.warning("turned %s away: it %s. Run one release on every host", self._peer, error)
+                server.met_other_release = True
+                raise
             self._cable = cable.state(self._handshake.hello.machine_local)
             self._greet(self._handshake.welcome)
             return
@@ -351,6 +357,7 @@ class Server:
     """A listener. Closing it leaves the links that it has handed over open."""
 
     _acceptor: Acceptor
+    met_other_release = False
 
     def __init__(
         self,

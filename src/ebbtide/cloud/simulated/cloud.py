@@ -6,13 +6,15 @@ import itertools
 import secrets
 import time
 from collections.abc import Callable, Iterable
+from pathlib import Path
 
 import msgspec
 
-from ebbtide.cloud.provider import CloudError, Enlistment, Instance
+from ebbtide.cloud.provider import CloudError, Enlistment, Instance, NoCapacityError
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.books import Books, Machine
 from ebbtide.cloud.simulated.placement import Placement
+from ebbtide.cloud.simulated.receipts import Receipts
 from ebbtide.cloud.simulated.settings import Settings
 from ebbtide.history import History
 
@@ -29,6 +31,7 @@ class Cloud:
         self.settings = settings
         # Ids differ from run to run, so that a controller's old records never name a restarted cloud's machine.
         self._books = Books(settings.boot_s, settings.capacity, settings.seed, f"m{secrets.token_hex(3)}")
+        self._receipts = Receipts(Path(settings.directory, "receipts"))
         self._placement = Placement()
         self._boots: dict[str, m.Boot] = {}
         self._lines: dict[str, Line] = {}
@@ -48,6 +51,10 @@ class Cloud:
 
     def launch(self, deployment: str, call: m.Launch) -> list[Instance]:
         asked = {"deployment": deployment, "token": call.token, "count": call.count}
+        known = call.token in self._books.accounts[deployment].launches
+        if not known and (ended := self._receipts.find(deployment, call.token)):  # they died with an earlier run
+            self._history.note("launch", **asked, machines=[machine.id for machine in ended], repeat=True)
+            return ended
         try:
             machines, fresh = self._books.launch(
                 self.now, deployment, call.token, call.count, self._placement.ceiling()
@@ -55,11 +62,22 @@ class Cloud:
         except CloudError as error:
             self._history.note("launch", **asked, machines=[], refused=str(error))
             raise
+        instances = [self._instance(machine, machine.up_s is not None) for machine in machines]
+        if fresh:
+            self._keep_receipt(deployment, call.token, instances)
         self._history.note("launch", **asked, machines=[machine.id for machine in machines], repeat=not fresh)
         if fresh:
             for machine in machines:
                 self._request(machine, call.enlistment)
-        return [self._instance(machine, machine.up_s is not None) for machine in machines]
+        return instances
+
+    def _keep_receipt(self, deployment: str, token: str, instances: list[Instance]) -> None:
+        """Before anyone hears of the machines. Without a receipt, nobody does."""
+        try:
+            self._receipts.keep(deployment, token, instances)
+        except OSError as error:
+            self._books.retract(deployment, token)
+            raise NoCapacityError(f"the cloud cannot record a launch: {error}") from error
 
     def _request(self, machine: Machine, enlistment: Enlistment) -> None:
         fails = machine.boots_s is None
