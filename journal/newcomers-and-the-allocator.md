@@ -84,7 +84,8 @@ Resident megabytes of that worker, over 60 requests, one run each, side by side 
 
 Mapping mends only our own buffers, still crept, and pays for fresh pages each time.
 One heap makes threads share malloc's lock, which matters little when a slot is one core. What is left is about the
-worker's peak, when it held the whole job: the heap does not shrink with the worker's share.
+worker's peak, when it held the whole job: the heap does not shrink with the worker's share. Over all 168 requests it went
+from 252 to 289 MB, where it had gone from 301 to 455. So the creep is a quarter of what it was, and we have not shown that it stops.
 
 ## Wrong guesses
 

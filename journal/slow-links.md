@@ -129,6 +129,22 @@ which needs 68 ms, is timed at 128 to 191. The estimate swung between 0.78 and 2
 and a shrink began with up to 24 waves of one block. Timing parcels in the receiver's thread would end a resize about a
 third sooner. We did not build it: it would fill the link more exactly, and so leave less room for a hiccup.
 
+### With Garage again
+
+On three more VMs, capped at 1 Gbit/s and with Garage on another three, we ran the old and the new code in turn, once each. Milliseconds,
+as median / worst of four resizes each way:
+
+| commit | growth: longest | total | shrink: longest | total | boundaries | overhead of an iteration with a copy, at 8 workers |
+| --- | --- | --- | --- | --- | --- | --- |
+| 86e397c | 83 / 178 | 123 / 508 | 144 / 264 | 363 / 570 | 53-60 | 220 |
+| eb9868c | 142 / 272 | 276 / 437 | 187 / 217 | 292 / 632 | 50-52 | 18 |
+
+Copies got cheaper, and moves did not. **Here the miss is ours:** no quiet iteration had over 60 ms of overhead, while about one wave
+in 25 had 60 to 280. A usual wave still cost nothing. Each stall also teaches the planner that the link is slow, so it falls to one
+block a wave and takes twice as long as it need. The hosts counted thousands of retransmissions, and the stalls look like TCP's
+timers after a lost packet. But those counts include a fault campaign, so that is a guess. Pacing the moves as we pace uploads, and
+timing them at the receiver, are what we would try next. Both need real links to judge.
+
 ## What is left
 
 - With pacing, the solver with 50 reductions still lost 3.6% of its time. Its 16 polling workers and the store shared six
