@@ -141,5 +141,5 @@ for the cloud and the clients. The campaign's clients ran for 560 s at five time
 All 110 jobs gave the bits of a run in one process. The audit of 217,000 lines was clean, with `keeps-running` untried
 since the cloud never refused. The longest leak was 14 s. The node with the empty disk took 105 s to serve again.
 
-We repeated it at `eb9868c`, with 17 faults in 570 s, and added cuts between the controllers and the cloud, and between all workers and all
+We repeated it at `eb9868c`, with 16 faults in 570 s, and added cuts between the controllers and the cloud, and between all workers and all
 stores. All 189 jobs were right, the audit of 412,000 lines was clean, and the longest leak was again 14 s.
