@@ -310,14 +310,14 @@ async def test_of_two_hosts_with_one_name_the_older_stops_and_says_why(bench):
 
 
 async def test_a_restarted_cloud_does_not_honour_a_token_twice(bench):
-    first = await (await bench.start(boot_s=(60, 60))).launch("t", 2, bench.enlistment)
+    await (await bench.start(boot_s=(60, 60))).launch("t", 2, bench.enlistment)
     bench.process.kill()
     bench.process.wait()
     cloud = await bench.start(boot_s=(60, 60))
-    assert await cloud.launch("t", 2, bench.enlistment) == first
+    with pytest.raises(NoCapacityError, match="before the cloud restarted"):
+        await cloud.launch("t", 2, bench.enlistment)
     assert (await cloud.statement()).machines == []
-    (theirs,) = await bench.client("theirs").launch("t", 1, bench.enlistment)
-    assert theirs not in first
+    assert len(await bench.client("theirs").launch("t", 1, bench.enlistment)) == 1
 
 
 async def test_a_launch_that_cannot_be_recorded_is_refused_and_costs_nothing(bench):

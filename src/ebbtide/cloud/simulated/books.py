@@ -95,14 +95,6 @@ class Books:
         account.launches[token] = granted
         return granted, True
 
-    def retract(self, deployment: str, token: str) -> None:
-        """Undoes the launch that was just made."""
-        account = self.accounts[deployment]
-        for machine in account.launches.pop(token):
-            del self.machines[machine.id], account.listed[machine.id]
-            account.boots_to_fail += machine.boots_s is None
-            self.held -= 1
-
     def _request(self, now: float, deployment: str, token: str) -> Machine:
         account = self.accounts[deployment]
         boots_s = now + self._boots.uniform(*self._boot_s)

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from ebbtide.cloud.provider import CloudError, Enlistment, Instance, NoCapacityError
+from ebbtide.cloud.provider import CloudError, Enlistment, Instance
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.books import Books, Machine
 from ebbtide.cloud.simulated.placement import Placement
@@ -51,33 +51,19 @@ class Cloud:
 
     def launch(self, deployment: str, call: m.Launch) -> list[Instance]:
         asked = {"deployment": deployment, "token": call.token, "count": call.count}
-        known = call.token in self._books.accounts[deployment].launches
-        if not known and (ended := self._receipts.find(deployment, call.token)):  # they died with an earlier run
-            self._history.note("launch", **asked, machines=[machine.id for machine in ended], repeat=True)
-            return ended
         try:
+            self._receipts.claim(deployment, call.token)
             machines, fresh = self._books.launch(
                 self.now, deployment, call.token, call.count, self._placement.ceiling()
             )
         except CloudError as error:
             self._history.note("launch", **asked, machines=[], refused=str(error))
             raise
-        instances = [self._instance(machine, machine.up_s is not None) for machine in machines]
-        if fresh:
-            self._keep_receipt(deployment, call.token, instances)
         self._history.note("launch", **asked, machines=[machine.id for machine in machines], repeat=not fresh)
         if fresh:
             for machine in machines:
                 self._request(machine, call.enlistment)
-        return instances
-
-    def _keep_receipt(self, deployment: str, token: str, instances: list[Instance]) -> None:
-        """Before anyone hears of the machines. Without a receipt, nobody does."""
-        try:
-            self._receipts.keep(deployment, token, instances)
-        except OSError as error:
-            self._books.retract(deployment, token)
-            raise NoCapacityError(f"the cloud cannot record a launch: {error}") from error
+        return [self._instance(machine, machine.up_s is not None) for machine in machines]
 
     def _request(self, machine: Machine, enlistment: Enlistment) -> None:
         fails = machine.boots_s is None

@@ -1,34 +1,29 @@
-"""What each launch token bought, on disk, so that a restarted cloud does not honour a token twice."""
+"""An empty file for each launch token, so that a restarted cloud does not honour one twice."""
 
 import hashlib
 from pathlib import Path
-from typing import Literal
 
 import msgspec
-from msgspec import Struct
 
-from ebbtide.cloud.provider import Instance
+from ebbtide.cloud.provider import NoCapacityError
 from ebbtide.store import disk
-
-
-class Receipt(Struct, frozen=True):
-    machines: list[Instance]
-    format: Literal[1] = 1
 
 
 class Receipts:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
+        self._ours: set[str] = set()
 
-    def keep(self, deployment: str, token: str, machines: list[Instance]) -> None:
-        disk.make_folder(self._folder)
-        disk.replace(self._path(deployment, token), msgspec.json.encode(Receipt(machines)))
-
-    def find(self, deployment: str, token: str) -> list[Instance] | None:
+    def claim(self, deployment: str, token: str) -> None:
+        """Refuses a token that an earlier run has seen. Whatever it bought died with that run."""
+        name = hashlib.sha256(msgspec.json.encode((deployment, token))).hexdigest()
+        if name in self._ours:
+            return
         try:
-            return msgspec.json.decode(self._path(deployment, token).read_bytes(), type=Receipt).machines
-        except FileNotFoundError:
-            return None
-
-    def _path(self, deployment: str, token: str) -> Path:
-        return self._folder / hashlib.sha256(msgspec.json.encode((deployment, token))).hexdigest()
+            if (self._folder / name).exists():
+                raise NoCapacityError(f"token {token} was used before the cloud restarted")
+            disk.make_folder(self._folder)
+            disk.replace(self._folder / name, b"")
+        except OSError as error:
+            raise NoCapacityError(f"the cloud cannot record a launch: {error}") from error
+        self._ours.add(name)
