@@ -62,6 +62,19 @@ one or two checkpoints where they had seen three. The CPU of the S3 client's own
 **A fork** took 8 ms alone and 24 ms with eight at once. But the next pass over the state then took 255 and 570 ms, where
 it had taken 24 and 48: every page faults and is copied. A solver writes all its state, so we went no further.
 
+## Before and after, on a quiet VM
+
+| measure | before | eb9868c |
+| --- | --- | --- |
+| 8 busy workers on 8 cores, time lost | 1.90% (86e397c, one run) | 0.72-0.86% (three runs) |
+| a shrink of `heavy-1` that met a copy, total ms | 1,314 (86e397c) | 139, 221, 225 |
+| the same with no copy, median / worst | 106 / 108 (86e397c, n = 5) | 101 / 124 (n = 3) |
+| a growth of `heavy-1`, none with a copy | 37 / 66 (86e397c, n = 8) | 48 / 74 (n = 6) |
+| worst rebalance in a replay of `heavy.json`, ms | 1,191 of 13 (4835962); 2,423 of 21 (3211cb2) | 13, of only one |
+
+The `heavy-1` columns are from two VMs, and the replays from shared hosts. Moves themselves gained nothing, and `heavy-1`
+still misses its 65 ms.
+
 ## Rebalances
 
 A rebalance now waits if a large copy is within six iterations. Letting the checkpoint give way instead would have added to
