@@ -164,7 +164,8 @@ passed a key that was never written. Since 23e2480 it does neither.
 
 ## Runs on the way
 
-None of these had a wrong answer, a stuck job or a broken check; [a later one did](#a-campaign-that-failed). The current runs are in [promises.md](../docs/promises.md#measured).
+None of these had a wrong answer, a stuck job or a broken check; [two others failed](#two-campaigns-that-failed).
+The current runs are in [promises.md](../docs/promises.md#measured).
 
 | campaign | commit | faults | in mid-handoff | jobs |
 | --- | --- | --- | --- | --- |
@@ -182,6 +183,9 @@ None of these had a wrong answer, a stuck job or a broken check; [a later one di
 | the same, `--seed 87393` | da85411 | 501 | 334 | 200 |
 | `--seed 47952` | da85411 | 1,000 | 655 | 57 |
 | `--seed 25152 --large --faults 400 --jobs 3 --gap 1.5` | da85411 | 400 | 278 | 9 |
+| the same, `--seed 75849` | eb9868c | 400 | 264 | 9 |
+| `--seed 58245` | 55af494 | 1,001 | 639 | 61 |
+| `--seed 21999`, which had failed | 55af494 | 1,000 | 638 | 64 |
 
 With `--seed 65441` no job went more than 4 terms without offering a checkpoint, so the default of 10 was never near. One more
 such run (`--seed 54500`) reported nothing wrong but does not count: its logs were deleted by mistake before they were read.
@@ -226,9 +230,10 @@ wrong answers in a run of 25 faults: running a block before its copy, and taking
 | Machines of 86e397c and of da85411 in one job | **Six jobs of seven failed for good:** all those with over three collectives. Links are now version 2. At 339556b the old machines were refused, and all seven were right. |
 | A worker with about 30 MB of state, through 168 requests to resize and constant checkpoints | Address space, threads and descriptors levelled off. Resident memory crept from 301 to 455 MB, and at 86e397c from 233 to 397 MB. The cause was [a heap for each thread](newcomers-and-the-allocator.md#a-heap-for-each-thread). |
 
-## A campaign that failed
+## Two campaigns that failed
 
-At eb9868c, `--seed 21999` broke `launch-once`: one token bought two machines. The leader launched a machine just as everything
+At eb9868c, `--seed 21999` (1,001 faults, 670 in mid-handoff) broke `launch-once`: one token bought two machines.
+The leader launched a machine just as everything
 was being killed, and never recorded the reply. Its successor repeated the token, as it should. But the simulated cloud kept
 its books in memory, so it had forgotten the token, and granted another machine. The first had died with the cloud before it
 booted. All 57 answers were right, and every other check held.
@@ -236,18 +241,37 @@ booted. All 57 answers were right, and every other check held.
 The host was heavily overloaded by other work for most of the run, but that was not the cause. Losing a launch's reply and then
 killing everything gave the same complaint at the first try, at that commit and at 86e397c.
 
+The audit was left as it was, and the cloud was mended, twice:
+
+| commit | design | outcome |
+| --- | --- | --- |
+| 55af494 | A file records what each token bought, and a restarted cloud answers with those machines. | A kill between that file and the history's line made the cloud name a machine that its history lacked, which fails `no-leak`. No campaign met this; holding the cloud there showed it. |
+| 21aa5aa | An empty file claims each token before the books do, and a restarted cloud refuses any that an earlier run saw. | Both reproductions pass. The controller takes the refusal for a shortage, and tried a new token 5 to 6 s later. |
+
+A seed does not fix a campaign's timing, so that 21999 passed at 55af494 proves little. The first reproduction is now a test in
+`tests/faults/test_stores.py`, and fails without the fix.
+
+At 55af494, `--seed 59592 --large --faults 400 --jobs 3 --gap 1.5` failed because `keeps-running` found nothing to examine: the
+cloud refused no launch in any of five droughts. Its 402 faults, 274 of them in mid-handoff, broke no check, and all 9 jobs were
+right. Nothing was changed for it, so it can happen again.
+
 ## The last check
 
-At eb9868c. Each seed was drawn at random, and run once. Sleep stood in for heavy compute.
+Each seed was drawn at random, and run once. Sleep stood in for heavy compute. Nothing in this table failed.
 
-| check | outcome |
-| --- | --- |
-| The run with faults inside the newer code, on 4 slots a machine, seed 70522 | 200 faults from the storm and 57 kills inside those paths. All 83 jobs were right, and the audit was clean. |
-| The clients' records of that run and of both campaigns, judged without the audit | No violation in 149 jobs. |
-| Jobs left by a killed cluster of 86e397c, on both kinds of store | All 18 were right. Each unfinished one resumed at its saved iteration. |
-| The same worker through 168 requests to resize | Resident memory went from 252 to 289 MB. It had not plainly stopped growing. |
+| check | eb9868c | 55af494 | 21aa5aa |
+| --- | --- | --- | --- |
+| The run with 200 faults and more inside the newer code, on 4 slots a machine: seed; kills inside; jobs | 70522; 57; 83 | 99984; 71; 77 | 85192; 58; 59 |
+| Jobs of that run and of the campaigns, judged from the clients' records without the audit | 149 | 211 | 110 |
+| 20,000 simulated seeds, from | 4804000000 | 3325000000 | 6953000000 |
+| 5,000 chatty ones, from | 8028000000 | 5955000000 | 3935000000 |
+| Mutants caught, of 78 | 78 | 78 | 78 |
+| Jobs left by a killed cluster of 86e397c, on both kinds of store, that kept their saves and ended right | 18 | 18 | 18 |
 
-Upgrades from 86e397c were also tried with `pip` and the command line, under running jobs, at five times real speed. All 19 jobs
+At eb9868c, through the same 168 requests to resize as above, a worker's resident memory went from 252 to 289 MB. It had not plainly
+stopped growing.
+
+Upgrades from 86e397c to 339556b's source were tried with `pip` and the command line, under running jobs, at five times real speed. All 19 jobs
 were right, the audits were clean, and no machine or process was left.
 
 | way | cost |
@@ -255,6 +279,9 @@ were right, the audits were clean, and no machine or process was left.
 | As documented, on both kinds of store; or installing first, and then suspending and shutting down | No rollback. |
 | Installing, and then `ebbtide restart`, on both kinds of store | The controllers refused every machine, and nothing was saved for about 105 s. Then each running job rolled back once, to its last save. |
 | Installing, and restarting nothing | New machines were refused, and counted as failed boots. Jobs ran on the old ones. |
+
+That showed two faults. The package still called itself 0.1.0, so `pip install` changed nothing unless forced, and no log said
+why machines were refused. Both were mended at 55af494, where the documented way and `restart` were tried again, with 6 right jobs.
 
 ## Not covered
 
