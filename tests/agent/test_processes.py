@@ -52,6 +52,15 @@ async def test_seats_start_listen_and_leave_with_their_orders(rig):
     await rig.until(lambda: rig.report.preempted)
 
 
+async def figure(rig, act, label):
+    """The number that a seat prints after `label` when it runs `act`."""
+    rig.add_job(act=textwrap.dedent(act))
+    await rig.start()
+    rig.order(1)
+    await rig.until(lambda: rig.logs.get(1, "").endswith("\n"))
+    return int(rig.logs[1].removeprefix(label))
+
+
 async def test_a_fresh_seat_keeps_the_pages_of_its_temporaries(rig):
     act = """
         import numpy, resource
@@ -60,11 +69,7 @@ async def test_a_fresh_seat_keeps_the_pages_of_its_temporaries(rig):
             sum([numpy.ones(400_000) for _ in range(30)])
         print("faults", resource.getrusage(resource.RUSAGE_THREAD).ru_minflt - before, flush=True)
     """
-    rig.add_job(act=textwrap.dedent(act))
-    await rig.start()
-    rig.order(1)
-    await rig.until(lambda: rig.logs.get(1, "").endswith("\n"))
-    assert int(rig.logs[1].removeprefix("faults")) < 100, "the arrays fill 23,000 pages"
+    assert await figure(rig, act, "faults") < 100, "the arrays fill 23,000 pages"
 
 
 async def test_a_seats_threads_reuse_the_memory_that_its_other_threads_freed(rig):
@@ -82,11 +87,7 @@ async def test_a_seats_threads_reuse_the_memory_that_its_other_threads_freed(rig
         over.set()
         print("grew", resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before, flush=True)
     """
-    rig.add_job(act=textwrap.dedent(act))
-    await rig.start()
-    rig.order(1)
-    await rig.until(lambda: rig.logs.get(1, "").endswith("\n"))
-    assert int(rig.logs[1].removeprefix("grew")) < 48_000, "each of the eight arrays takes 16,000 kB"
+    assert await figure(rig, act, "grew") < 48_000, "each of the eight arrays takes 16,000 kB"
 
 
 async def test_row_09_a_signal_ends_only_the_worker_that_gets_it(rig):

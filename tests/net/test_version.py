@@ -5,7 +5,6 @@ import msgspec
 import pytest
 
 from ebbtide.net import handshake
-from ebbtide.net.identity import Identity
 from ebbtide.protocol import control, peer
 from ebbtide.runtime import relay
 from tests.net.ends import End, controller, on_uvloop, until
@@ -37,8 +36,8 @@ def test_a_change_to_any_message_comes_with_a_new_version():
 
 
 @pytest.mark.parametrize("step", [-1, 1])
-def test_another_version_is_refused_by_name(step):
-    identity, theirs = Identity("job", "secret", "", "", ""), handshake.VERSION + step
+def test_another_version_is_refused_by_name(step, authority):
+    identity, theirs = authority.issue("job-1"), handshake.VERSION + step
     with mock.patch.object(handshake, "VERSION", theirs):
         hello = handshake.Dialling(identity, "target", None, "label", False).hello
     with pytest.raises(handshake.RefusedError, match=f"speaks version {theirs} of the protocol"):
