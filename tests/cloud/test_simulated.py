@@ -320,9 +320,10 @@ async def test_a_restarted_cloud_does_not_honour_a_token_twice(bench):
     assert len(await bench.client("theirs").launch("t", 1, bench.enlistment)) == 1
 
 
-async def test_a_launch_that_cannot_be_recorded_is_refused_and_costs_nothing(bench):
+@pytest.mark.parametrize("block", [Path.touch, lambda path: path.symlink_to("an-unmounted-disk")], ids=["file", "link"])
+async def test_a_launch_that_cannot_be_recorded_is_refused_and_costs_nothing(bench, block):
     cloud = await bench.start(boot_s=(60, 60))
-    (obstacle := bench.folder / "cloud" / "receipts").symlink_to("an-unmounted-disk")
+    block(obstacle := bench.folder / "cloud" / "receipts")
     with pytest.raises(NoCapacityError, match="cannot record"):
         await cloud.launch("t", 2, bench.enlistment)
     assert (await cloud.statement()).machines == []
