@@ -65,3 +65,16 @@ Links run the standard `ssl` module over memory buffers (`net/tunnel.py`) instea
 choice of TLS depends on the addresses of a connection that is already accepted. And a frame must reach the kernel
 inside `send`, or a block's edges wait out the compute phase that they were meant to overlap. A write-buffer limit of
 zero gives that on a plain transport, and a test holds us to it. We did not measure the loop's TLS against this.
+
+## Two releases in one cluster
+
+A message between workers gained a field while the handshake still said version 1, and
+[six of seven jobs on mixed machines failed for good](audit-and-campaign.md#faults-inside-the-newer-code).
+
+| option | verdict |
+| --- | --- |
+| Say in the docs that every host runs one release. | They did say so, and nothing enforced it. |
+| Settle collectives the old way while any member is old. | It would allow a rolling upgrade, but keeps code only for old processes. Not built. |
+| Raise the version, and tie it to the messages' shape in a test. | Built. All seven were right. An upgrade now needs a full stop; a `restart` alone cost about 105 s without saves, and a rollback. |
+
+The test does not notice a message that is dropped from the union of peers' messages.
