@@ -5,7 +5,7 @@ import os
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -13,7 +13,7 @@ import msgspec
 
 from benchmarks.slow_network.bucket import PORT
 from ebbtide.client import Client
-from ebbtide.cluster import CloudConfig, ClusterConfig, ControllersConfig, up
+from ebbtide.cluster import CloudConfig, Cluster, ClusterConfig, ControllersConfig, up
 from ebbtide.cluster.config import BucketConfig, PoolConfig, StoresConfig
 from ebbtide.net.authority import Authority
 
@@ -43,6 +43,20 @@ def isolate() -> None:
 
 @contextlib.contextmanager
 def cluster(machines: int, links: Links, history: str | None) -> Iterator[Client]:
+    with deployment(machines, links, history) as running, running.client() as client:
+        yield client
+
+
+@contextlib.contextmanager
+def deployment(
+    machines: int,
+    links: Links,
+    history: str | None = None,
+    slots: int = SLOTS,
+    bucket: bool = True,
+    cores: Sequence[Sequence[int]] = (),
+) -> Iterator[Cluster]:
+    """Without a `bucket`, checkpoints go to a folder that every host sees. `cores` confines each host to its own."""
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
         folder = Path(name)
 
@@ -50,18 +64,21 @@ def cluster(machines: int, links: Links, history: str | None) -> Iterator[Client
             process = stack.enter_context(subprocess.Popen(list(map(str, command)), stderr=subprocess.DEVNULL))
             stack.callback(process.terminate)
 
-        authority = Authority.create()
-        (folder / "ca.pem").write_text(authority.ca_pem)
-        (folder / "store.json").write_bytes(msgspec.json.encode(authority.issue("store", [HUB])))
-        os.environ["SSL_CERT_FILE"] = str(folder / "ca.pem")
-        start(sys.executable, "-m", "benchmarks.slow_network.bucket", folder / "store.json")
+        stores = StoresConfig(checkpoints=str(folder / "checkpoints"))
+        if bucket:
+            authority = Authority.create()
+            (folder / "ca.pem").write_text(authority.ca_pem)
+            (folder / "store.json").write_bytes(msgspec.json.encode(authority.issue("store", [HUB])))
+            os.environ["SSL_CERT_FILE"] = str(folder / "ca.pem")
+            start(sys.executable, "-m", "benchmarks.slow_network.bucket", folder / "store.json")
+            stores = StoresConfig(s3=BucketConfig([f"https://{HUB}:{PORT}"], "checkpoints", "here", "any", "any"))
         config = ClusterConfig(
             directory=str(folder / "cluster"),
             history=history,
             pool=PoolConfig(spare_machines=machines),
-            cloud=CloudConfig(slots_per_machine=SLOTS, quota=machines, boot_s=(0, 0), host=HUB, local_machines=False),
+            cloud=CloudConfig(slots_per_machine=slots, quota=machines, boot_s=(0, 0), host=HUB, local_machines=False),
             controllers=ControllersConfig(hosts=[HUB]),
-            stores=StoresConfig(s3=BucketConfig([f"https://{HUB}:{PORT}"], "checkpoints", "here", "any", "any")),
+            stores=stores,
         )
         running = up(config)
         for number in range(machines):
@@ -72,18 +89,11 @@ def cluster(machines: int, links: Links, history: str | None) -> Iterator[Client
             settings = msgspec.json.decode((running.service("cloud-host").folder / "settings.json").read_bytes())
             settings |= {"name": host, "directory": str(folder / host), "history": history}
             (folder / f"{host}.json").write_bytes(msgspec.json.encode(settings))
-            start(
-                "ip",
-                "netns",
-                "exec",
-                host,
-                sys.executable,
-                "-m",
-                "ebbtide.cloud.simulated.host",
-                folder / f"{host}.json",
-            )
-        with running, running.client() as client:
-            yield client
+            confine = ["taskset", "-c", ",".join(map(str, cores[number]))] if cores else []
+            serve = [sys.executable, "-m", "ebbtide.cloud.simulated.host", folder / f"{host}.json"]
+            start(*confine, "ip", "netns", "exec", host, *serve)
+        with running:
+            yield running
 
 
 def _plug_in(host: str, address: str, links: Links) -> None:

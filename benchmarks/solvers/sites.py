@@ -1,0 +1,62 @@
+"""Where the solvers run: on this machine, or on hosts that are network namespaces of it."""
+
+import contextlib
+import os
+import sys
+import tempfile
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from benchmarks.slow_network import rig
+from ebbtide.cluster import CloudConfig, Cluster, ClusterConfig, up
+from ebbtide.cluster.config import PoolConfig
+
+LINKS = rig.Links(mbit=10_000, queue_ms=5, congestion="cubic", mtu=9000)
+
+# MPICH's launcher calls this in place of ssh. A host has a name and shared memory of its own, and its share of cores.
+ENTER_HOST = """#!/bin/sh
+host=$1; shift
+exec ip netns exec "$host" unshare --uts --ipc sh -c "hostname $host; exec taskset -c $(cat {folder}/$host) $*"
+"""
+
+
+@dataclass
+class Site:
+    """A cluster whose machines are up, and the `mpiexec` command that uses the same cores and links."""
+
+    cluster: Cluster
+    mpiexec: list[str]
+
+
+def _mpiexec(ranks: int, *options: str) -> list[str]:
+    return [str(Path(sys.executable).with_name("mpiexec")), "-n", str(ranks), *options]
+
+
+@contextlib.contextmanager
+def one_machine(workers: int) -> Iterator[Site]:
+    """Each MPI rank is bound to a core."""
+    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-workers:]))
+    with tempfile.TemporaryDirectory(prefix="ebbtide-solvers-") as folder:
+        cloud = CloudConfig(slots_per_machine=workers, quota=1, boot_s=(0, 0))
+        with up(ClusterConfig(folder, pool=PoolConfig(spare_machines=1), cloud=cloud)) as cluster:
+            yield Site(cluster, _mpiexec(workers, "-bind-to", f"user:{cores}"))
+
+
+@contextlib.contextmanager
+def several_hosts(workers: int, hosts: int) -> Iterator[Site]:
+    """MPI uses shared memory within a host and TCP between hosts. Checkpoints go to a folder that all hosts see."""
+    slots, cores = workers // hosts, sorted(os.sched_getaffinity(0))[-workers:]
+    shares = [cores[host * slots :][:slots] for host in range(hosts)]
+    with (
+        rig.deployment(hosts, LINKS, slots=slots, bucket=False, cores=shares) as cluster,
+        tempfile.TemporaryDirectory() as folder,
+    ):
+        for host, share in enumerate(shares):
+            Path(folder, f"host{host}").write_text(",".join(map(str, share)))
+        launcher = Path(folder, "enter-host")
+        launcher.write_text(ENTER_HOST.format(folder=folder))
+        launcher.chmod(0o755)
+        options = ["-hosts", ",".join(f"host{host}:{slots}" for host in range(hosts)), "-localhost", rig.HUB]
+        options += ["-launcher", "rsh", "-launcher-exec", str(launcher), "-genv", "UCX_TLS", "tcp,self"]
+        yield Site(cluster, _mpiexec(workers, *options))
