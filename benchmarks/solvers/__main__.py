@@ -87,9 +87,7 @@ def spread(values: list[float], form: str) -> str:
 
 
 def print_table(runs: list[Run]) -> None:
-    print(
-        "| solver | blocks a worker | iteration, s | total, s | over MPI | starting, s | finishing, s | baseline error |"
-    )
+    print("| solver | blocks each | iteration, s | total, s | over MPI | starting, s | finishing, s | baseline error |")
     print("| --- " * 8 + "|")
     for row in dict.fromkeys((run.solver, run.blocks_a_worker) for run in runs):
         alike = [run for run in runs if (run.solver, run.blocks_a_worker) == row]

@@ -45,7 +45,7 @@ class Mesh:
         return np.ix_(*(np.arange(first, first + size) * (2 * math.pi / whole) for first, size, whole in spans))
 
     def exchange(self, comm, array, axes):
-        """Fills the ghost cells on these axes of the grid, which are the array's last. One axis a call fills corners."""
+        """Fills the ghost cells on these axes of the grid. One call for each axis fills the corners too."""
         requests, arrivals = [], []
         for axis in axes:
             after = [slice(None)] * (len(self.shape) - axis - 1)
