@@ -18,7 +18,7 @@ from ebbtide.job import loader
 from ebbtide.job.api import Job, count_blocks
 from ebbtide.policy.registry import DEFAULT_POLICY
 from ebbtide.protocol import api
-from ebbtide.protocol.jobs import JobSpec, Limits
+from ebbtide.protocol.jobs import MAX_WORKERS, JobSpec, Limits
 
 DEFAULT_WORKERS = 8
 
@@ -128,7 +128,9 @@ def _limits(config: JobConfig, blocks: int) -> Limits:
                 f"`{key}` is {given}, but the job has {blocks} blocks and each worker needs one; "
                 "lower it, or give the job more blocks"
             )
-    least, most = config.min_workers or 1, config.max_workers or blocks
+        if given and given > MAX_WORKERS:
+            raise ConfigError(f"`{key}` is {given}, but a job may have at most {MAX_WORKERS} workers")
+    least, most = config.min_workers or 1, config.max_workers or min(blocks, MAX_WORKERS)
     if least > most:
         raise ConfigError(f"`min_workers` ({least}) is above `max_workers` ({most}); swap or change them")
     workers = config.workers or max(least, min(DEFAULT_WORKERS, most))

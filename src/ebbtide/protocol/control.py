@@ -27,6 +27,12 @@ SAVE_EVERY_S = 10.0  # policy seconds; with the boundaries on either side, a cra
 
 Role = Literal["worker", "coordinator"]
 
+# Whose doing it is that a process or a term has ended.
+#   job      the job's own code: it exited, crashed, ran out of memory or hung
+#   kill     a signal from somewhere unknown, which may be an operator, a supervisor or the job itself
+#   machine  a machine, the network or a store
+Blame = Literal["job", "kill", "machine"]
+
 
 class Ticket(Struct, frozen=True):
     """All that a machine needs to run seats of one job."""
@@ -65,6 +71,7 @@ class SeatStatus(Struct, frozen=True, array_like=True, gc=False):
     port: int  # 0 until it listens
     pid: int
     ended: str | None = None  # why the process is gone (or was stopped for so long that the agent ended it)
+    blame: Blame = "machine"  # for `ended`
 
 
 class LogChunk(Struct, frozen=True, array_like=True):
@@ -136,6 +143,7 @@ class Broken(Struct, frozen=True):
 
     cause: str
     damaged: bool = False  # `Directive.restore` failed its checksum or is missing: begin from an earlier one
+    blame: Blame = "machine"
 
 
 Phase = Literal["waiting", "starting", "running", "preparing", "switching", "finishing", "succeeded"]

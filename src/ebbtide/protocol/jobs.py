@@ -4,14 +4,19 @@ from typing import Any
 
 from msgspec import Struct
 
+MAX_BLOCKS = 65_536
+MAX_WORKERS = 2048  # of one job, so that the record of its seats fits one write
+
 
 class Limits(Struct, frozen=True):
-    """The sizes that a job may take, and how much later than its fixed-size run it may end."""
+    """The sizes that a job may take, how much later than its fixed-size run it may end, and what it may use up."""
 
     workers: int
     min_workers: int
     max_workers: int
     stretch: float = 1.10
+    max_time_s: float | None = None  # the job is suspended once it has held workers for this many real seconds in all
+    max_cost: float | None = None  # or once it has used this many machine-minutes
 
 
 class JobSpec(Struct, frozen=True):
@@ -33,3 +38,4 @@ class CheckpointRef(Struct, frozen=True):
     key: str
     checksum: str
     final: bool = False  # the job has ended, and the manifest holds its result
+    stopped: bool = False  # every block has voted to stop, so only the result is left to compute

@@ -13,10 +13,8 @@ from ebbtide.control.core.keys import CLUSTER
 from ebbtide.control.core.records import KeyRecord, SpecRecord
 from ebbtide.policy.registry import make_policy
 from ebbtide.protocol.api import MAX_SPEC_BYTES, LimitsChange, PoolChange, ScaleStatus
-from ebbtide.protocol.jobs import JobSpec, Limits
+from ebbtide.protocol.jobs import MAX_BLOCKS, MAX_WORKERS, JobSpec, Limits
 
-MAX_WORKERS = 2048
-MAX_BLOCKS = 1 << 20
 MAX_MACHINES = 1_000_000
 MAX_NAME_CHARS = 100
 _MAX_UNCOMMITTED = 24  # writes for one job, so that they always fit one atomic step
@@ -85,6 +83,8 @@ class Commands:
 
     def scale(self, now: float, key: str, name: str, workers: int) -> ScaleStatus:
         """A request that cannot be met is recorded too, as refused, so that its key has one fate for good."""
+        if abs(workers) >= 2**31:
+            raise InvalidError(f"a job may have from 1 to {MAX_WORKERS} workers")
         keys, action = self._core.keys, f"scale {name} {workers}"
         if not self._repeats(key, action):
             job = self._writable(name)

@@ -164,7 +164,7 @@ class Job:
             addresses=dict(self.seating.addresses),
             lost=[number for number, seat in seats.seats.items() if seat.lost is not None],
             saved=record.checkpoints[-1] if record.checkpoints else None,
-            keep_from=record.checkpoints[0].iteration if record.checkpoints else 0,
+            keep_from=record.keep_from,
             limits=record.limits,
             rebalance=self.sizing.policy.rebalances,
             save_every_s=self.around.tuning.save_every_s,

@@ -16,7 +16,7 @@ pulse                 rewritten to prove leadership after a pause
 
 from collections import defaultdict
 from collections.abc import Mapping
-from typing import TypeVar
+from typing import Literal, Self, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -29,6 +29,7 @@ from ebbtide.protocol.jobs import CheckpointRef, JobSpec, Limits
 FORMAT = 1
 
 NumberedLine = tuple[int, LogLine]
+StopCause = Literal["request", "limit", "shutdown", "cancel"]
 
 
 class Record(Struct, kw_only=True):
@@ -41,6 +42,8 @@ class SpecRecord(Record):
     code_checksum: str
     submitted_at: float
     upload: str | None = None  # names its code in the checkpoint store; without one, the checksum does
+    from_job: str | None = None  # the job whose saved state this one starts from
+    origin: CheckpointRef | None = None  # this job's own copy of that state, which is kept as long as the job
 
 
 class UploadRecord(Record):
@@ -60,10 +63,12 @@ class JobRecord(Record):
     rollbacks: int = 0
     fruitless: int = 0  # broken terms since it last made progress
     shadow_s: float = 0.0
+    launched_at: float | None = None  # when it was first given workers
     started_at: float | None = None
     term_began_at: float | None = None  # None until this term iterates
     finished_at: float | None = None
     ended_at: float | None = None  # when the end was recorded
+    stop_cause: StopCause | None = None  # why it is suspending or suspended
     suspending_at: float | None = None
     suspend_from: int = 0  # a checkpoint of this iteration or later completes the suspension
     suspended_at: float | None = None  # None once it iterates again
@@ -74,6 +79,17 @@ class JobRecord(Record):
     last_change: tuple[int, int] = (0, -1)  # the term and epoch of the newest resize
     error: str | None = None
     archive: str | None = None  # where its diary lies in the checkpoint store, once it has ended
+    late: str | None = None  # why it will end later than promised
+
+    @classmethod
+    def new(cls, submitted: SpecRecord) -> Self:
+        origin = submitted.origin
+        return cls(submitted.spec.limits, restore=origin, iteration=origin.iteration if origin else 0)
+
+    @property
+    def keep_from(self) -> int:
+        """Checkpoints of strictly earlier iterations may be deleted."""
+        return self.checkpoints[0].iteration if self.checkpoints else 0
 
 
 class SeatRecord(Struct, array_like=True, gc=False):
@@ -91,6 +107,7 @@ class SeatsRecord(Record):
     in_charge: int = 0
     next_seat: int = 0
     slot_s: dict[int, float] = {}  # slot-seconds held, by the start of each period
+    run_s: float = 0.0  # real seconds for which it has held any slot
     metered_at: float = 0.0
 
 

@@ -110,7 +110,12 @@ class Seating:
             at = until
         return used
 
+    def run_seconds(self, now: float) -> float:
+        """For how long the job has held any slot, up to now."""
+        return self.record.run_s + (max(0.0, now - self.record.metered_at) if self._slots else 0.0)
+
     def _meter(self, now: float) -> None:
+        self.record.run_s = self.run_seconds(now)
         self.record.slot_s = self.slot_seconds(now)
         self.record.metered_at = max(now, self.record.metered_at)
 
