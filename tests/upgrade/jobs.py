@@ -1,0 +1,62 @@
+"""The jobs in the stored cluster. Their arithmetic is exact, so every processor gives the same answers."""
+
+import time
+
+import numpy as np
+
+import ebbtide
+
+
+class Chain(ebbtide.Job):
+    """Every value depends on all earlier ones and on constant data, so a lost or repeated iteration shows."""
+
+    blocks = 4
+
+    def __init__(self, iterations=12, nap_s=0.0, fail_at=None):
+        self.iterations, self.nap_s, self.fail_at = iterations, nap_s, fail_at
+
+    def constant(self, block):
+        return {"weights": np.arange(1, 6, dtype=np.int64) * (block.index + 2)}
+
+    def setup(self, block):
+        return {"x": np.full(5, block.index + 1, dtype=np.int64), "label": f"block {block.index}", "seen": (0, 0.5)}
+
+    def step(self, block, state):
+        if block.index == 0:
+            time.sleep(self.nap_s)
+            if block.iteration == self.fail_at:
+                raise ArithmeticError("the chain broke")
+            if block.iteration == 0:
+                print("the chain has begun")
+        total = block.allreduce(int(state["x"].sum()))
+        state["x"] = (state["x"] * block.constant["weights"] + total + block.iteration) % 1_000_003
+        state["seen"] = (total, state["seen"][1] + 0.25)
+        if block.index % 2 == 0 and block.iteration % 4 == 0:
+            block.emit({"x": state["x"], "total": total})
+        return block.iteration + 1 >= self.iterations
+
+    def result(self, block, state):
+        return block.gather(state["x"])
+
+
+class Plate(ebbtide.Job):
+    """A stencil on the `Grid` helper, whose padded arrays are part of the stored state."""
+
+    blocks = 4
+
+    def __init__(self, iterations=12, nap_s=0.0):
+        self.grid, self.iterations, self.nap_s = ebbtide.Grid((8, 8), self.blocks), iterations, nap_s
+
+    def setup(self, block):
+        rows, columns = self.grid.indices(block)
+        return {"u": self.grid.pad(block, rows * 8.0 + columns)}
+
+    def step(self, block, state):
+        time.sleep(self.nap_s if block.index == 0 else 0)
+        u = state["u"]
+        self.grid.exchange(block, u)
+        u[1:-1, 1:-1] = (u[:-2, 1:-1] + 2 * u[2:, 1:-1] + 3 * u[1:-1, :-2] + 5 * u[1:-1, 2:] + 1) % 1009
+        return block.iteration + 1 >= self.iterations
+
+    def result(self, block, state):
+        return self.grid.gather(block, state["u"])

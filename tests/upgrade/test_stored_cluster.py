@@ -1,0 +1,125 @@
+"""A cluster's directory that release 0.2.0 stored, and was killed in, opens whole. `make_stored_cluster.py` made it."""
+
+import json
+import re
+import secrets
+import tarfile
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from ebbtide.client import RefusedError
+from ebbtide.cluster import attach, deployment
+from ebbtide.net.authority import Authority
+from tests.conftest import eventually, run_command
+from tests.upgrade.make_stored_cluster import plain
+
+STORED = Path(__file__).with_name("cluster-0.2.0.tar.gz")
+with tarfile.open(STORED) as _archive:
+    EXPECTED = json.load(_archive.extractfile("expected.json"))
+JOBS = EXPECTED["jobs"]
+ENDED = [name for name, job in JOBS.items() if job["status"]["state"] in ("completed", "failed", "cancelled")]
+
+
+def unpack(folder):
+    """The stored cluster in `folder`, with a name, ports and credentials of its own."""
+    with tarfile.open(STORED) as archive:
+        archive.extractall(folder, filter="data")
+    directory, authority = folder / "cluster", Authority.create()
+    authority.save(folder / "authority.json")
+    stored = json.loads((folder / "authority.json").read_text())
+    values = {
+        "DIRECTORY": directory,
+        "NAME": f"ebbtide-{secrets.token_hex(6)}",
+        "MASTER": stored["master"],
+        "CREATED": stored["created"],
+        "CA_PEM": json.dumps(authority.ca_pem)[1:-1],
+        "OPERATOR_TOKEN": authority.secret_for("operator"),
+        "CLOUD_TOKEN": authority.secret_for("cloud-token"),
+        **{f"PORT_{index}": port for index, port in enumerate(deployment._free_ports(3))},
+    }
+    for path in directory.rglob("*.json"):
+        path.write_text(re.sub(r"@(\w+)@", lambda found: str(values[found[1]]), path.read_text()))
+        path.write_text(path.read_text().replace("604800.0", "1e10"))
+    return attach(directory)
+
+
+@pytest.fixture(scope="module", params=["up", "serve"])
+def upgraded(request, tmp_path_factory):
+    """A client of the stored cluster. `up` writes the services' settings anew, and `serve` runs them as they were."""
+    with unpack(tmp_path_factory.mktemp("stored")) as cluster:
+        if request.param == "up":
+            run_command("up", "-C", cluster.directory, cwd=cluster.directory)
+        else:
+            cluster.start()
+        with cluster.client() as client:
+            yield client
+
+
+def assert_whole_answer(client, name):
+    whole = JOBS[name]["whole"]
+    assert client.wait(name, 120).state == "completed"
+    assert plain(client.result(name)) == whole["result"]
+    assert client.answer(name).digest == whole["digest"]
+    assert plain(list(client.outputs(name))) == whole["outputs"]
+    assert plain([client.state(name, block) for block in range(4)]) == whole["states"]
+
+
+def assert_holds(now, before, where):
+    """Every field that the release showed still has its value. There may be new fields."""
+    if isinstance(before, dict):
+        for key, value in before.items():
+            assert_holds(now[key], value, f"{where}.{key}")
+    else:
+        assert now == (pytest.approx(before, rel=1e-9) if isinstance(before, float) else before), where
+
+
+def assert_all_is_there(client):
+    assert [(job.name, job.id) for job in client.jobs()] == [(name, job["status"]["id"]) for name, job in JOBS.items()]
+    cost = {line.name: line.machine_minutes for line in client.cost().lines}
+    for name in ENDED:
+        before = JOBS[name]["status"]
+        kept = ("state", "spec", "limits", "iteration", "saved", "term", "error", "submitted_at", "finished_at")
+        assert_holds(msgspec.to_builtins(client.job(name)), {key: before[key] for key in kept}, name)
+        assert [line.text for line in client.logs(name)][: len(JOBS[name]["logs"])] == JOBS[name]["logs"]
+        assert cost[name] == pytest.approx(EXPECTED["cost"][name], rel=0.05)
+        if before["state"] == "completed":
+            assert_whole_answer(client, name)
+
+
+def test_ended_jobs_keep_their_status_results_logs_and_cost(upgraded):
+    assert len(ENDED) == 7
+    assert_all_is_there(upgraded)
+    assert upgraded.pool().max_machines == 9
+
+
+def test_a_job_that_was_killed_goes_on_from_its_checkpoint_at_its_pinned_size(upgraded):
+    assert_whole_answer(upgraded, "killed")
+    assert upgraded.job("killed").pinned == 3
+    assert sum("the chain has begun" in line.text for line in upgraded.logs("killed")) <= 1
+
+
+@pytest.mark.parametrize("name", ["suspended", "plate-suspended"])
+def test_a_suspended_job_resumes_from_its_checkpoint(upgraded, name):
+    before = upgraded.job(name)
+    assert (before.state, before.saved) == ("suspended", JOBS[name]["status"]["saved"])
+    upgraded.resume(name)
+    assert_whole_answer(upgraded, name)
+    assert any(f"from iteration {before.saved} " in line.text for line in upgraded.logs(name))
+
+
+@pytest.mark.parametrize("name", ["completed-archived", "completed", "killed"])
+def test_a_submission_id_still_counts(upgraded, name):
+    with pytest.raises(RefusedError, match=JOBS[name]["status"]["id"]):
+        upgraded.submit("ebbtide.examples.heat:Heat", {"size": 8, "blocks": 1}, submission_id=f"id-{name}")
+
+
+def test_all_is_still_there_after_this_version_has_run_and_restarted(tmp_path):
+    with unpack(tmp_path) as cluster:
+        run_command("up", "-C", cluster.directory, cwd=tmp_path)
+        with cluster.client() as client:
+            assert_whole_answer(client, "killed")
+            eventually(lambda: not client.machines())
+            cluster.restart(cluster.services("controller"))
+            assert_all_is_there(client)
