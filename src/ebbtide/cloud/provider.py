@@ -26,6 +26,7 @@ class Enlistment(Struct, frozen=True):
     controllers: list[str]  # "host:port"
     identity: Identity  # named "launch-<token>"; the same for every call with one token
     speed: float = 1.0
+    kernels: dict[str, str] | None = None  # for `arithmetic.kernels.with_kernels`; None leaves the host's own in force
 
 
 class Instance(Struct, frozen=True):

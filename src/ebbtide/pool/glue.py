@@ -3,6 +3,8 @@
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
+from msgspec import structs
+
 from ebbtide.policy.base import Wish
 from ebbtide.pool.plan import Demand, Slots, Stage
 from ebbtide.protocol.jobs import Limits
@@ -21,8 +23,12 @@ def demand_of(
     busy: bool = False,
     size: int | None = None,
     anchored: bool = False,
+    memory_floor: int = 0,
 ) -> Demand:
-    """`size` overrides the wish, and is granted whole or not at all; it is 0 for a job that has ended."""
+    """`size` overrides the wish, and is granted whole or not at all; it is 0 for a job that has ended.
+
+    `memory_floor` is the fewest workers whose memory holds the job's state. No shortage takes the job below it.
+    """
     demand = Demand(job, limits, stage, submitted_at, limits.workers, members, held, coordinator, pinned, busy)
     demand.reason, demand.anchored = "its fixed size", anchored
     if wish is not None:
@@ -37,6 +43,10 @@ def demand_of(
         # Nothing is known of its load yet, as after a change of controller, so it stays as it is.
         demand.size = min(max(sum(members.values()), limits.min_workers), limits.max_workers)
         demand.reason = "its limits"
+    if memory_floor > limits.min_workers:
+        if wish is None and size is None and stage is not Stage.RUNNING:
+            demand.size = min(max(demand.size, memory_floor), limits.max_workers)
+        demand.limits = structs.replace(limits, min_workers=max(limits.min_workers, min(memory_floor, demand.size)))
     return demand
 
 

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 
+from ebbtide.arithmetic.fingerprint import Fingerprint
 from ebbtide.cloud.provider import CloudError, NoCapacityError, ThrottledError
 from ebbtide.pool.machines import (
     LAUNCHES,
@@ -135,7 +136,9 @@ class Ledger:
 
     # What agents and operators say
 
-    def heard(self, now: float, machine: str, token: str, slots: int, preempted: bool = False) -> bool:
+    def heard(
+        self, now: float, machine: str, token: str, slots: int, preempted: bool = False, arithmetic: Fingerprint = ""
+    ) -> bool:
         """An agent reported. False means that its machine is not ours, or is on its way out."""
         launch = self.launches.get(token)
         if machine not in self.machines and launch and self._by_token[token] < launch.count:
@@ -151,6 +154,8 @@ class Ledger:
             known.preempted, known.since = True, now
             self._dirty[MACHINES + machine] = known
             self._move(now, known, State.DRAINING, "the cloud gave notice of preemption")
+        if known.arithmetic != arithmetic:
+            known.arithmetic, self._dirty[MACHINES + machine] = arithmetic, known
         known.slots = min(known.slots, slots)  # `were_up` had to guess
         self.reachable.add(machine)
         return True

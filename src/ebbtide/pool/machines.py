@@ -6,6 +6,8 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
+from ebbtide.arithmetic.fingerprint import Fingerprint
+
 RECORD_VERSION = 1
 PREFIX = "pool/"
 MACHINES, LAUNCHES, TOTALS = f"{PREFIX}machines/", f"{PREFIX}launches/", f"{PREFIX}totals"
@@ -39,6 +41,7 @@ class Machine(Struct):
     preempted: bool = False
     overdue: bool = False  # so late in booting that it is no longer counted on
     ended_at: float | None = None  # billed until here
+    arithmetic: Fingerprint = ""  # as its agent last reported
     version: int = RECORD_VERSION
 
 

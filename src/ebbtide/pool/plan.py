@@ -5,6 +5,7 @@ from enum import StrEnum
 
 from msgspec import Struct
 
+from ebbtide.arithmetic.fingerprint import Fingerprint
 from ebbtide.protocol.jobs import Limits
 
 Slots = Mapping[str, int]  # machine to a number of worker slots, never 0
@@ -45,6 +46,9 @@ class Demand(Struct):
     standby: int = 0  # further workers that it could need sooner than a machine boots
     needed: int = 0  # up to this size it grows to keep its promise, so it may borrow what is left for newcomers
     pause_s: float = 0.0  # what a move would take out of its slack; 0 if it does not care
+    suspects: Sequence[str] = ()  # machines on which its processes have failed repeatedly: their slots are taken last
+    barred: str | None = None  # the suspect that is so probably broken that the job would rather wait for another
+    arithmetic: Fingerprint = ""  # it may use only machines with this fingerprint; if empty, any that are alike
 
 
 class Grant(Struct, frozen=True):
@@ -54,6 +58,7 @@ class Grant(Struct, frozen=True):
     workers: dict[str, int]
     coordinator: str
     reason: str
+    arithmetic: Fingerprint = ""  # of every machine in it
 
     @property
     def size(self) -> int:
@@ -69,6 +74,8 @@ class Cause(StrEnum):
     QUOTA = "quota"  # refused: the quota is used up
     CAPACITY = "capacity"  # refused: the cloud has no more machines
     BOOT_FAILURES = "boot-failures"  # refused: launches are held back because machines do not come up
+    CLOUD_ERROR = "cloud-error"  # refused: the cloud rejects launches, for a reason that an operator must mend
+    ARITHMETIC = "arithmetic"  # refused: the machines that can be had compute differently from the job's own
     TOO_LARGE = "too-large"  # refused: it would not fit in the quota even alone
 
 
