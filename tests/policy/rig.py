@@ -32,6 +32,7 @@ class Solver:
     jitter: float = 0.0  # of whole iterations
     crowding: Callable[[int], float] = lambda size: 1.0
     overhead_s: Callable[[int], float] = lambda size: 0.002
+    messages_s: float = 0.0  # of the overhead, what an ideal MPI would spend too
     queued_s: float = 0.0  # of the overhead, as the kernel counts it
     block_bytes: int = 4096
     per_machine: int = 8
@@ -58,7 +59,7 @@ class Solver:
     def size(self):
         return len(self.workers)
 
-    def step(self, extra_s=0.0, disturbed=False, spoil=None):
+    def step(self, extra_s=0.0, disturbed=False, spoil=None, cold=False):
         shape = self.shape(self.iteration) if self.shape else np.ones(self.blocks)
         timings = np.zeros((2, self.blocks))
         level = self.work_s(self.iteration) * self.random.lognormal(0, self.jitter)
@@ -73,7 +74,7 @@ class Solver:
             spoil(timings)
         self.last_s = np.bincount(self.owners, timings[0]).max() + timings[1, 0] + self.overhead_s(self.size) + extra_s
         self.last_s = float(self.last_s)
-        self.gauge.observe(self.last_s, timings.astype(np.float32), disturbed, self.queued_s)
+        self.gauge.observe(self.last_s, timings.astype(np.float32), disturbed, self.queued_s, self.messages_s, cold)
         self.iteration += 1
         self.now += self.last_s
         self.worker_s += self.last_s * self.size

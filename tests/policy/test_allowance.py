@@ -1,4 +1,4 @@
-"""Making up for communication with more workers, and giving that up."""
+"""Making up for overhead with more workers, and giving that up."""
 
 import msgspec
 import pytest
@@ -52,12 +52,19 @@ def test_a_job_with_megabytes_a_worker_does_not_grow_to_make_up_for_communicatio
 
 
 @pytest.mark.parametrize(("largest", "policy"), [(32, "adaptive"), (96, "fixed")])
-def test_a_job_that_cannot_grow_is_not_called_late_for_its_communication(largest, policy):
+def test_a_job_that_cannot_grow_is_excused_its_overhead_and_still_shown_to_be_behind(largest, policy):
     solver = Solver(limits=Limits(32, 4, largest), overhead_s=lambda _: 0.2, noise=0.02)
     solver.gauge.even = policy == "fixed"
     job = Steered(solver, policy).run(600)
-    assert job.wish.slack_s > 0
-    assert solver.gauge.load().shadow_s == pytest.approx(0.965 * real_fixed_s(solver), rel=0.01)
+    load = solver.gauge.load()
+    assert job.wish.slack_s < 0
+    assert load.shadow_s == pytest.approx(solver.fixed_s, rel=0.01)
+    assert load.shadow_s + load.all_excused_s == pytest.approx(0.965 * real_fixed_s(solver), rel=0.01)
+
+
+def test_excused_overhead_never_pays_for_a_shrink():
+    solver = Solver(work_s=lambda _: 3.0, overhead_s=lambda _: 0.5, noise=0.02)
+    assert Steered(solver).run(1800).sizes() == []
 
 
 def test_a_job_that_communicates_little_never_gives_up_however_dear_its_growth():

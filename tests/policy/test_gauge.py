@@ -39,10 +39,43 @@ def test_each_phase_waits_for_its_own_slowest_worker():
     assert gauge.load().shadow_s == pytest.approx(4 + 4)
 
 
-def test_slight_communication_comes_out_of_the_stretch_and_heavy_communication_is_allowed_for():
-    slight, heavy = Solver(overhead_s=lambda size: 0.05), Solver(overhead_s=lambda size: 0.5)
-    assert slight.run(50).shadow_s == pytest.approx(slight.fixed_s, rel=1e-4)
-    assert heavy.run(50).shadow_s == pytest.approx(heavy.now, rel=1e-3)
+@pytest.mark.parametrize("overhead_s", [0.05, 0.5, 5.0])
+def test_overhead_never_counts_towards_the_baseline(overhead_s):
+    solver = Solver(overhead_s=lambda size: overhead_s)
+    load = solver.run(200)
+    assert load.shadow_s == pytest.approx(solver.fixed_s, rel=1e-4)
+    assert load.lost_s == pytest.approx(200 * overhead_s, rel=1e-3)
+
+
+def test_what_mpi_would_spend_on_messages_counts_at_any_size():
+    solver = Solver(overhead_s=lambda size: 0.5, messages_s=0.3)
+    solver.run(20)
+    solver.resize(16)
+    solver.messages_s = 0.45
+    assert solver.run(30).shadow_s == pytest.approx(solver.fixed_s + 50 * 0.3, rel=1e-3)
+
+
+def test_waits_that_were_measured_under_heavy_work_shrink_with_the_work():
+    solver = Solver(overhead_s=lambda size: 0.5, messages_s=0.4, serial_s=0.0, work_s=lambda k: 32 if k < 20 else 8)
+    solver.run(20)
+    solver.resize(16)
+    assert solver.run(30).shadow_s == pytest.approx(1.4 * solver.fixed_s, rel=1e-3)
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_a_new_workers_slow_first_iteration_earns_no_slack(restored):
+    def compile_first(timings):
+        timings[0, np.unique(solver.owners, return_index=True)[1]] += 22
+
+    solver = Solver()
+    solver.run(20)
+    if restored:
+        solver.gauge = Gauge(solver.blocks, solver.limits, solver.gauge.snapshot())
+    solver.resize(48)
+    solver.step(disturbed=True, spoil=compile_first, cold=True)
+    load = solver.run(5)
+    assert load.shadow_s == pytest.approx(solver.fixed_s, rel=1e-3)
+    assert load.lost_s == pytest.approx(22, abs=1)
 
 
 def test_communication_that_comes_with_growth_is_not_slack():
@@ -232,7 +265,7 @@ def test_high_overhead_widens_the_doubt_but_leaves_a_fixed_size_job_some_slack()
         for _ in range(100):
             gauge.observe(1.0 + overhead_s, np.full((1, 32), 0.25, np.float32), False)
         load = gauge.load()
-        assert 1.1 * (load.shadow_s - load.doubt_s) > load.wall_s
+        assert 1.1 * (load.shadow_s - load.doubt_s) > 1.06 * load.shadow_s
         return load.doubt_s / load.shadow_s
 
     assert doubt_part(0.005) < 0.005

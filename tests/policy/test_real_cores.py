@@ -33,6 +33,7 @@ def test_cores_that_stay_slow_for_a_while_are_neither_chased_nor_blamed_on_a_mac
 def test_communication_that_a_rebalance_adds_is_not_slack():
     solver = solver_on(8, shape=lambda _: np.where(np.arange(96) < 12, 4.0, 1.0))
     solver.overhead_s = lambda _: 8.0 if at_home(solver) else 10.0
+    solver.messages_s = 10.0
     load = solver.run(100)
     assert not at_home(solver), "it gains more than the communication costs"
     assert load.shadow_s == pytest.approx(solver.fixed_s + 8.0 * 100, rel=0.01)

@@ -85,6 +85,10 @@ class Adaptive:
                 size, reason = situation.asked, "measuring again after a restart"
             return Wish(situation.clamp(size), reason, slack_s=slack_s, pause_s=load.pause_s)
         usable_s = slack_s - _cushion_s(load)
+        if usable_s < 0 < load.all_excused_s:
+            # Overhead that more workers would not make up for is no reason to grow. It never pays for a shrink.
+            usable_s = min(usable_s + limits.stretch * load.all_excused_s, 0.0)
+            load = msgspec.structs.replace(load, credit_s=load.credit_s + load.excused_s)
         basis = (load.size, limits, load.slow_machines)
         if (
             self._wish is not None

@@ -69,6 +69,9 @@ class Books:
     machines: Machines = field(default_factory=Machines)
     pauses: Pauses = field(default_factory=Pauses)
     wall_s: float = 0.0
+    lost_s: float = 0.0  # the part of `wall_s` that an ideal MPI would not have spent on the same workers
+    setup_s: float = 0.0  # the part of the baseline that lies outside the iterations
+    last_compute_s: float = 0.0  # the newest iteration's computing, at fixed size
     busy_s: float = 0.0
     samples: int = 0
     worked_s: float = 0.0

@@ -53,7 +53,7 @@ class Gauge:
         self._speeds: NDArray[np.float32] | None = None  # of each block's machine, if any is slow
         self._window: list[NDArray[np.float32]] = []
         self._share, self._queued_s, self._waited_s = Average(24), Average(16), Average(16)
-        self._last_fixed_share = self._last_overhead_s = self._credit_s = self._best_share = 0.0
+        self._last_fixed_share = self._last_overhead_s = self._credit_s = self._excused_s = self._best_share = 0.0
         self._crowded, self._crowding_error = 1.0, 0.0
         self._disturbed, self._settled = 0.0, 0
         self._part: Sample | None = None  # short iterations, until they make a sample
@@ -129,16 +129,35 @@ class Gauge:
         pause_s = self._pause_s(int((owners != layout.owners).sum()), layout.size)
         return owners if self._balancer.repays(saved_per_s, pause_s, books.wall_s) else None
 
-    def observe(self, wall_s: float, timings: NDArray[np.float32], disturbed: bool, queued_s: float = 0.0) -> None:
+    def add_setup(self, seconds: float, workers: int) -> None:
+        """Adds to the baseline what loading the job, its setup or its result took on this many workers."""
+        seconds *= min(workers / self._fixed, 1.0)
+        self._books.setup_s += seconds
+        self._books.shadow.other_s += seconds
+
+    def observe(
+        self,
+        wall_s: float,
+        timings: NDArray[np.float32],
+        disturbed: bool,
+        queued_s: float = 0.0,
+        messages_s: float = 0.0,
+        cold: bool = False,
+    ) -> float:
         """Takes one iteration: seconds in user code by [phase, block]. A handoff, copy or restore `disturbed` it.
 
-        `queued_s` is the longest that any worker waited for a core.
+        `queued_s` is the longest that any worker waited for a core. `messages_s` is what an ideal MPI would have added
+        to the busiest workers' time. The iteration is `cold` if it is some worker's first, in which that worker may
+        have compiled or loaded what the fixed-size run needed only once.
+
+        Returns the seconds of the busiest workers' time that were put down to that, or to a stall, and not to work.
         """
         books, layout, phases, wall_s = self._books, self._layout, self._phases, float(wall_s)
         if layout is None:
             raise RuntimeError("the gauge must be told the partition map before the first iteration")
         self._disturbed = self._disturbed + min(wall_s / SAMPLE_S, 1.0) if disturbed else 0.0
-        usable = not disturbed or self._disturbed > MOST_DISTURBED
+        cold = cold and books.shadow.iterations > 0
+        usable = not cold and (not disturbed or self._disturbed > MOST_DISTURBED)
         if len(timings) != phases.count or not (self._window or self._part):
             phases.sort_out(timings, self._fixed)
         seen = self._measure(layout, wall_s, timings)
@@ -147,11 +166,20 @@ class Gauge:
         books.busy_s += (raw_work_s + seen.alone_s) / layout.size
 
         # A long iteration is looked into before the shadow clock takes it. Short ones wait until they make a sample.
-        if wall_s >= SAMPLE_S and self._check_machines(layout, seen, usable):
+        if wall_s >= SAMPLE_S and not cold and self._check_machines(layout, seen, usable):
             seen = self._measure(layout, wall_s, timings)
-        fixed_s = seen.fixed_s
-        if self._stalled(seen):
-            fixed_s, usable = books.fixed_share.mean * self._work_s() * self._crowded, False
+        stalled = not cold and self._stalled(seen)
+        usable &= not stalled
+        fixed_s, serial_s = self._believe(seen, cold, stalled)
+        books.last_compute_s = compute_s = fixed_s / self._crowded + serial_s
+        busiest_s = seen.busiest_s + seen.alone_s
+        messages_s = min(float(messages_s), wall_s - busiest_s)
+        doubted_s = busiest_s * (1 - (fixed_s + serial_s + TINY_S) / (seen.fixed_s + seen.serial_s + TINY_S))
+        books.lost_s += wall_s - busiest_s - messages_s + doubted_s
+        if self._at_home and self._speeds is None and not (cold or stalled):
+            books.shadow.measure_messages(compute_s, messages_s)
+        else:
+            messages_s = books.shadow.messages_s(compute_s)
         if usable:
             self._part = self._part.joined(seen) if self._part and wall_s < SAMPLE_S else seen
             if self._part.wall_s >= SAMPLE_S:
@@ -159,7 +187,8 @@ class Gauge:
                 if wall_s >= SAMPLE_S or not self._check_machines(layout, sample, True):
                     self._sample(layout, sample)
 
-        self._tick(layout.size, wall_s, fixed_s, seen.serial_s, queued_s)
+        self._tick(layout.size, wall_s, fixed_s, serial_s, messages_s, queued_s)
+        return doubted_s
 
     def load(self) -> Load:
         books, layout = self._books, self._layout
@@ -170,6 +199,8 @@ class Gauge:
             shadow_s=books.shadow.total_s,
             doubt_s=books.shadow.doubt_s(books.fixed_jitter.mean),
             wall_s=books.wall_s,
+            lost_s=books.lost_s,
+            setup_s=books.setup_s,
             busy_s=books.busy_s,
             samples=books.samples,
             worked_s=books.worked_s,
@@ -180,6 +211,8 @@ class Gauge:
             serial_s=books.serial_s.mean,
             overhead_s=books.overhead_s.mean,
             credit_s=self._credit_s,
+            excused_s=self._excused_s,
+            all_excused_s=books.allowance.excused_s,
             waited_s=self._waited_s.mean,
             share=self._share.mean * self._crowded,
             share_error=self._share.error,
@@ -196,24 +229,30 @@ class Gauge:
         """To be saved with each checkpoint, or a rollback would count work twice."""
         return self._books.encode()
 
-    def _tick(self, size: int, wall_s: float, fixed_s: float, serial_s: float, queued_s: float) -> None:
+    def _tick(
+        self, size: int, wall_s: float, fixed_s: float, serial_s: float, messages_s: float, queued_s: float
+    ) -> None:
         """Advances the shadow clock by one iteration."""
         books, stretch = self._books, self._limits.stretch
         shadow, allowance = books.shadow, books.allowance
+        self._credit_s = shadow.messages_s(books.last_compute_s)
+        baseline_s, ideal_s = fixed_s + serial_s + self._credit_s, max(self._credit_s, 0.0)
         # Communication grows with size, so what it costs now bounds what it could cost at fixed size.
         overhead_s = min(shadow.fixed_overhead_s, books.overhead_s.mean * max(self._fixed / size, 1.0))
-        self._credit_s = allowance.credit_s(fixed_s + serial_s, overhead_s, stretch)
-        waited_s = shadow.distrust(fixed_s + serial_s, books.overhead_s.mean, self._credit_s, queued_s, stretch)
+        self._excused_s = allowance.excuse(baseline_s, max(overhead_s - ideal_s, 0.0), stretch)
+        waited_s = shadow.distrust(baseline_s, books.overhead_s.mean - ideal_s, self._excused_s, queued_s, stretch)
         self._waited_s.add(waited_s)
-        shadow.add(size, fixed_s * shadow.overlap, serial_s + self._credit_s, self._crowded, self._crowding_error)
+        shadow.add(size, fixed_s, serial_s + messages_s, self._crowded, self._crowding_error)
         cautious_s = fixed_s / self._crowded / (1 + CROWDING_SIGMAS * self._crowding_error)
         allowance.extra_s += wall_s * size / self._fixed - shadow.at_home_s(cautious_s + serial_s)
         allowance.queued_s += queued_s
         self._queued_s.add(queued_s)
         capped = (self.even or size >= self._limits.max_workers) and self._settled > PATIENCE
         # Where a worker holds megabytes, more workers may only crowd the memory bus, so they are not even tried.
-        stuck = books.crowding.outgrows_cache or (capped and books.wall_s > stretch * shadow.total_s)
-        shadow.other_s += allowance.reconsider(shadow.total_s, size > self._fixed, stuck)
+        stuck = books.crowding.outgrows_cache or (
+            capped and books.wall_s > stretch * (shadow.total_s + allowance.excused_s)
+        )
+        allowance.reconsider(shadow.total_s, size > self._fixed, stuck)
 
     def _measure(self, layout: Layout, wall_s: float, timings: NDArray[np.float32]) -> Sample:
         split = self._phases.split
@@ -248,6 +287,13 @@ class Gauge:
             self._alert = self._look = True
         return changed
 
+    def _believe(self, seen: Sample, cold: bool, stalled: bool) -> tuple[float, float]:
+        """The parallel and the serial seconds that the fixed-size run would have taken."""
+        if stalled:
+            return self._books.fixed_share.mean * self._work_s() * self._crowded, seen.serial_s
+        part = self._books.last_compute_s / (seen.fixed_s / self._crowded + seen.serial_s + TINY_S) if cold else 1.0
+        return seen.fixed_s * min(part, 1.0), seen.serial_s * min(part, 1.0)
+
     def _stalled(self, seen: Sample) -> bool:
         """A frozen process charges its lost time to whichever block it was in. Real work lasts, or comes back."""
         books, again = self._books, self._lopsided
@@ -280,7 +326,6 @@ class Gauge:
         self._last_overhead_s = overhead_s
         if layout.size == self._fixed:
             books.shadow.measure_overhead(overhead_s, self._at_home)
-            books.shadow.measure_overlap(seen.wall_s, seen.busiest_s + seen.alone_s)
             if not self._at_home and self._speeds is None:
                 self._homing.compare(seen.wall_s, books.shadow.at_home_s(seen.fixed_s + seen.serial_s))
         if books.crowding.learn(layout.size, self._fixed, seen.work_s):

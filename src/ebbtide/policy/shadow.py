@@ -1,4 +1,7 @@
-"""The shadow clock: how long the iterations so far would have taken at fixed size."""
+"""The baseline estimate: how long the job so far would have taken under `mpiexec`, at its fixed size.
+
+It is the solver's own computing, plus what an ideal MPI would spend on its messages. None of Ebbtide's overhead is in it.
+"""
 
 import math
 from dataclasses import dataclass, field
@@ -11,16 +14,16 @@ NOISE_SIGMAS = 3.0
 CROWDING_SIGMAS = 1.5
 INDEPENDENT_SAMPLES = 1000  # timing noise is never quite independent, so it stops averaging out
 OVERHEAD_SAMPLES = 15
-OVERLAP_SAMPLES = 100
+MESSAGE_SAMPLES = 16
 QUIET_PART = 0.05  # of the allowed stretch: an overhead up to this is no sign of a crowded machine
 UNSURE_SLOPE = 0.6  # of the overhead beyond that
-QUEUED_SLOPE = 0.8  # of the overhead not allowed for; on one-core hosts the clock ran ahead by up to 0.8 of it
+QUEUED_SLOPE = 0.8  # of the overhead not excused; on one-core hosts the clock ran ahead by up to 0.8 of it
 MOST_UNSURE_PART = 0.3  # of the allowed stretch, so that a job at its fixed size still gains slack
 
 
 @dataclass
 class Shadow:
-    other_s: float = 0.0  # serial phases and communication, which no size changes
+    other_s: float = 0.0  # setup, serial phases, messages and the result, which no size changes
     # Kept by the size at which it was measured, so that what is learned about a size corrects the past as well.
     parallel_s: dict[int, float] = field(default_factory=dict)
     corrected_s: float = 0.0
@@ -30,8 +33,9 @@ class Shadow:
     fixed_overheads_s: list[float] = field(default_factory=list)
     home_overheads_s: list[float] = field(default_factory=list)  # those of them under the fixed-size run's own map
     fixed_overhead_s: float = 0.0
-    waited_s: float = 0.0  # fading sums at fixed size: of wall time, and of the slowest workers' time
-    slowest_s: float = 0.0
+    home_messages_s: float = 0.0  # moving averages of an iteration under the fixed-size run's map
+    home_compute_s: float = 0.0
+    home_samples: int = 0
     unsure_s: float = 0.0
 
     @property
@@ -57,7 +61,7 @@ class Shadow:
         errors_s = NOISE_SIGMAS * luck_s + CROWDING_SIGMAS * self.crowding_error_s
         return LEAST_DOUBT * self.total_s + errors_s + self.unsure_s
 
-    def distrust(self, compute_s: float, overhead_s: float, credit_s: float, queued_s: float, stretch: float) -> float:
+    def distrust(self, compute_s: float, overhead_s: float, excused_s: float, queued_s: float, stretch: float) -> float:
         """Where overhead is high, workers also wait for a core inside their blocks, and that is timed as work.
 
         Returns as much of the new doubt as the kernel confirms.
@@ -65,7 +69,7 @@ class Shadow:
         allowed_s = (stretch - 1) * compute_s
         feared_s = min(UNSURE_SLOPE * max(overhead_s - QUIET_PART * allowed_s, 0.0), MOST_UNSURE_PART * allowed_s)
         # A wait that the kernel confirms is not capped, but most of it is made up for, and hides behind the slowest.
-        waited_s = max(min(queued_s, QUEUED_SLOPE * (overhead_s - credit_s)), 0.0)
+        waited_s = max(min(queued_s, QUEUED_SLOPE * (overhead_s - excused_s)), 0.0)
         self.unsure_s += max(feared_s, waited_s)
         return waited_s
 
@@ -76,15 +80,24 @@ class Shadow:
             self.home_overheads_s = [*self.home_overheads_s[1 - OVERHEAD_SAMPLES :], overhead_s]
         self.fixed_overhead_s = min(map(median_low, filter(None, (self.fixed_overheads_s, self.home_overheads_s))))
 
-    def measure_overlap(self, wall_s: float, slowest_s: float) -> None:
-        self.waited_s += wall_s - self.waited_s / OVERLAP_SAMPLES
-        self.slowest_s += slowest_s - self.slowest_s / OVERLAP_SAMPLES
+    def measure_messages(self, compute_s: float, messages_s: float) -> None:
+        """Takes one iteration under the fixed-size run's map, with what an ideal MPI would add to its computing.
 
-    @property
-    def overlap(self) -> float:
-        """Below 1 for a job with no collective: its workers run ahead, so not every slowest one is waited for."""
-        return self.waited_s / self.slowest_s if self.waited_s < self.slowest_s else 1.0
+        That is negative for a job without collectives: its workers run ahead, so not every slowest one is waited for.
+        """
+        self.home_samples += 1
+        gain = 1 / min(self.home_samples, MESSAGE_SAMPLES)
+        self.home_messages_s += (messages_s - self.home_messages_s) * gain
+        self.home_compute_s += (compute_s - self.home_compute_s) * gain
+
+    def messages_s(self, compute_s: float) -> float:
+        """What an ideal MPI would add to an iteration that was run under another map.
+
+        Copies take a constant time, and waits for neighbours follow the work. This takes whichever gives less.
+        """
+        following_s = self.home_messages_s * compute_s / self.home_compute_s if self.home_compute_s else 0.0
+        return min(self.home_messages_s, following_s) if self.home_messages_s > 0 else following_s
 
     def at_home_s(self, compute_s: float) -> float:
-        """An iteration's time under the fixed-size run's map, with all of its communication."""
-        return compute_s * self.overlap + self.fixed_overhead_s
+        """An iteration's time under the fixed-size run's map, with all of its communication and overhead."""
+        return compute_s + min(self.messages_s(compute_s), 0.0) + self.fixed_overhead_s

@@ -27,10 +27,10 @@ class Trial:
 
     def update(self, load: Load, sizes: Sizes, work_s: float, elapsed_s: float, limits: Limits) -> None:
         fixed = limits.workers
-        if load.lenient and not self._lenient and elapsed_s <= limits.stretch * load.shadow_s:
+        if load.lenient and not self._lenient and elapsed_s <= limits.stretch * (load.shadow_s + load.all_excused_s):
             self._lenient = True
             if load.size > fixed:
-                self._hold(fixed, "back to fixed size: making up for its communication cost too much", elapsed_s)
+                self._hold(fixed, "back to fixed size: making up for overhead cost too much", elapsed_s)
         if self._latest and self._latest[0] != load.size:
             self._before = self._before or self._latest  # a second resize does not end the trial of the first
         self._latest = (load.size, sizes)
