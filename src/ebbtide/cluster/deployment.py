@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from ebbtide.client.access import ACCESS_FILE
 from ebbtide.cluster.config import ClusterConfig
@@ -34,7 +34,7 @@ class Deployment(Struct, frozen=True):
     name: str  # tags its machines in the cloud, and its processes
     config: ClusterConfig
     ports: list[int]  # the cloud's, then each controller's API and link
-    format: Literal[1] = 1
+    format: Literal[1, 2] = 2
 
     @property
     def directory(self) -> Path:
@@ -43,11 +43,15 @@ class Deployment(Struct, frozen=True):
 
 def read_deployment(directory: Path) -> Deployment | None:
     try:
-        return msgspec.json.decode((directory / RECORD).read_bytes(), type=Deployment)
+        deployment = msgspec.json.decode((directory / RECORD).read_bytes(), type=Deployment)
     except (FileNotFoundError, NotADirectoryError):
         return None
     except msgspec.DecodeError as error:
         raise ClusterError(f"cannot read {directory / RECORD}: {error}") from None
+    if deployment.format == 1:
+        config = structs.replace(deployment.config, tuning=deployment.config.tuning.without_old_defaults())
+        return Deployment(deployment.name, config, deployment.ports)
+    return deployment
 
 
 def plan_deployment(config: ClusterConfig) -> Deployment:

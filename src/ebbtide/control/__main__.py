@@ -1,5 +1,5 @@
-from ebbtide.control.settings import Settings
+from ebbtide.control.settings import StoredSettings
 from ebbtide.control.shell.server import serve
 from ebbtide.service import run_service
 
-run_service(Settings, serve)
+run_service(StoredSettings, serve)

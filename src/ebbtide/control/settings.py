@@ -1,11 +1,15 @@
 """What `python -m ebbtide.control SETTINGS.json` reads."""
 
-from msgspec import Struct
+from typing import Literal
+
+from msgspec import Struct, structs
 
 from ebbtide.cloud.spec import ProviderSpec
 from ebbtide.protocol.control import BEAT_S, SAVE_EVERY_S
 from ebbtide.store.blobs import BlobsSpec
 from ebbtide.store.records import RecordsSpec
+
+_OLD_DEFAULTS = {"retain_s": 7 * 86400.0, "max_ended_jobs": 10_000}
 
 
 class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
@@ -22,8 +26,9 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     suspend_s: float = 300.0  # how long a suspension waits for its checkpoint before it is called off
     save_every_s: float = SAVE_EVERY_S  # the least time between a job's checkpoints; `speed` shortens this one
     max_rollbacks: int = 10  # in a row without progress, and the job fails
-    retain_s: float = 7 * 86400.0  # how long ended jobs, their results and idempotency keys are kept
-    max_ended_jobs: int = 10_000  # beyond this the oldest go early
+    retain_s: float | None = None  # if set, a job is deleted this long after it ended, with all that it stores
+    max_ended_jobs: int | None = None  # if set, the jobs that ended first are deleted to keep to this number
+    store_capacity_gib: float | None = None  # what jobs may store in all, for a store that cannot tell its free space
     max_jobs: int = 10_000  # unfinished ones
     max_keys: int = 100_000  # idempotency keys; beyond this the oldest go early
     cost_period_s: int = 3600  # the finest period of the cost report
@@ -31,7 +36,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         for name in self.__struct_fields__:
-            if not getattr(self, name) > 0:
+            if getattr(self, name) is not None and not getattr(self, name) > 0:
                 raise ValueError(f"{name} must be above 0, not {getattr(self, name)}")
         if not self.report_every_s < self.quiet_s <= self.silence_s:
             raise ValueError(f"quiet_s must be above report_every_s ({self.report_every_s}), and at most silence_s")
@@ -41,6 +46,11 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     def bears(self, beats: int) -> bool:
         """Whether peers that report so seldom would still find a new leader before they are blamed."""
         return 7 * beats * BEAT_S <= min(self.redial_s, self.coordinator_s)
+
+    def without_old_defaults(self) -> "Tuning":
+        """For settings stored in format 1, which wrote out defaults that deleted jobs, though nobody chose them."""
+        unchosen = [name for name, value in _OLD_DEFAULTS.items() if getattr(self, name) == value]
+        return structs.replace(self, **dict.fromkeys(unchosen))
 
     @property
     def beats(self) -> int:
@@ -70,3 +80,14 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     tuning: Tuning = Tuning()
     speed: float = 1.0  # policy seconds to a real second
     history: str | None = None  # a directory
+    format: Literal[1, 2] = 2
+
+
+class StoredSettings(Settings, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Settings as read from a file. One that names no format is of format 1."""
+
+    format: Literal[1, 2] = 1
+
+    def __post_init__(self) -> None:
+        if self.format == 1:
+            structs.force_setattr(self, "tuning", self.tuning.without_old_defaults())

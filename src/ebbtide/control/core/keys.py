@@ -11,6 +11,7 @@ from ebbtide.control.settings import Tuning
 from ebbtide.protocol.api import ScaleStatus
 
 CLUSTER = "cluster"  # the write group, and the record, of requests that concern no job
+KEPT_S = 7 * 86400.0  # or `retain_s`, if that is shorter. A submission's key counts for as long as its job exists
 _EXPIRED_A_TICK = 100
 
 
@@ -55,7 +56,7 @@ class Keys:
     def expire(self, now: float) -> None:
         for _ in range(min(_EXPIRED_A_TICK, len(self.known))):
             key, record = next(iter(self.known.items()))
-            if now - record.at < self._tuning.retain_s and len(self.known) <= self._tuning.max_keys:
+            if now - record.at < min(self._tuning.retain_s or KEPT_S, KEPT_S) and len(self.known) <= self._tuning.max_keys:
                 return
             del self.known[key]
             if record.scale and record.scale.state == "queued":

@@ -1,5 +1,6 @@
 """What becomes of ended jobs: first tidied, which moves their diaries out of memory and the records; then forgotten."""
 
+import math
 from itertools import islice
 
 from ebbtide.control.core.diary import Diary
@@ -32,9 +33,9 @@ class Retention:
             if self._may_start(now, job, LINGER_S):
                 key = f"jobs/{job.id}/diary-{self._outbox.leader}-{self._outbox.serial()}"
                 self._start(Tidy(job.id, key, encode(job.diary.archive()), _keep_from(job)))
-        excess = len(self._tidy) - self._tuning.max_ended_jobs
+        excess = len(self._tidy) - (self._tuning.max_ended_jobs or math.inf)
         for place, job in enumerate(islice(self._tidy.values(), window)):
-            if self._may_start(now, job, 0.0 if place < excess else self._tuning.retain_s):
+            if self._may_start(now, job, 0.0 if place < excess else self._tuning.retain_s or math.inf):
                 self._start(Erase(job.id))
 
     def done(self, now: float, chore: Tidy | Erase, error: str | None) -> Job | None:

@@ -3,7 +3,7 @@
 import hmac
 import os
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 from aiohttp import web
@@ -29,6 +29,8 @@ class Office:
     settings: Settings
     timings: metrics.Timings
     spell: Spell | None = None  # while this controller leads
+    trouble: str | None = None  # why this controller cannot lead, if it is more than a standby
+    warnings: list[str] = field(default_factory=list)  # what the operator must mend, such as a full disk
 
 
 def application(office: Office) -> web.Application:
@@ -67,7 +69,7 @@ def application(office: Office) -> web.Application:
         async def handle(request: web.Request) -> web.Response:
             spell = office.spell
             if spell is None:
-                raise BusyError(f"{office.settings.name} is a standby")
+                raise BusyError("; ".join([office.trouble or f"{office.settings.name} is a standby", *office.warnings]))
             try:
                 answer = await route(Call(request, spell))
             except (UnknownError, ConflictError):
