@@ -29,7 +29,7 @@ def test_overhead_is_named():
 
 
 def test_an_outage_is_named():
-    assert "40.0 s to rollbacks" in told(ran(100), outage_s=40.0)
+    assert "40.0 s to rollbacks" in told(ran(100), outage_s=40.0, ended=True)
 
 
 def test_a_short_job_that_took_long_to_start_ends_late():

@@ -1,6 +1,6 @@
 """The baseline estimate: how long the job so far would have taken under `mpiexec`, at its fixed size.
 
-It is the solver's own computing, plus what an ideal MPI would spend on its messages. None of Ebbtide's overhead is in it.
+It is the solver's own computing, plus what an ideal MPI would spend on its messages. It leaves out all overhead.
 """
 
 import math
