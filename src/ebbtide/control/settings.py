@@ -80,6 +80,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     tuning: Tuning = Tuning()
     speed: float = 1.0  # policy seconds to a real second
     history: str | None = None  # a directory
+    kernels: dict[str, str] | None = None  # variables that force numerical kernels on every machine
     format: Literal[1, 2] = 2
 
 

@@ -54,9 +54,10 @@ class Keys:
         job.diary.decide(now, "request", f"the request for {request.workers} workers was {state}: {reason}")
 
     def expire(self, now: float) -> None:
+        kept_s = min(self._tuning.retain_s or KEPT_S, KEPT_S)
         for _ in range(min(_EXPIRED_A_TICK, len(self.known))):
             key, record = next(iter(self.known.items()))
-            if now - record.at < min(self._tuning.retain_s or KEPT_S, KEPT_S) and len(self.known) <= self._tuning.max_keys:
+            if now - record.at < kept_s and len(self.known) <= self._tuning.max_keys:
                 return
             del self.known[key]
             if record.scale and record.scale.state == "queued":
