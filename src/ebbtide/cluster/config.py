@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, structs
 
+from ebbtide.arithmetic.kernels import KERNEL_VARIABLES
 from ebbtide.cloud.spec import Ec2Spec
 from ebbtide.cluster.errors import ConfigError
 from ebbtide.cluster.tomlfile import read_toml
@@ -23,6 +24,7 @@ Seconds = Annotated[float, Meta(ge=0)]
 class PoolConfig(Struct, frozen=True):
     max_machines: Count | None = None  # a cap below the cloud's quota
     spare_machines: Count = 0  # idle machines to keep at the least
+    kernels: dict[str, str] | None = None  # variables that force numerical kernels; by default, those of this shell
 
 
 class CloudConfig(Struct, frozen=True):
@@ -127,6 +129,8 @@ def check(config: ClusterConfig) -> None:
         raise ConfigError(f"`pool.max_machines` is above `cloud.quota` ({cloud.quota}); raise the quota too")
     if pool.spare_machines > (cap := cloud.quota if pool.max_machines is None else pool.max_machines):
         raise ConfigError(f"`pool.spare_machines` is above the cap of {cap} machines; lower it")
+    if unknown := set(pool.kernels or ()).difference(KERNEL_VARIABLES):
+        raise ConfigError(f"`pool.kernels` has {', '.join(sorted(unknown))}; it takes {', '.join(KERNEL_VARIABLES)}")
     if stores.hosts and not config.replicated:
         raise ConfigError("`stores.hosts` needs `replicated = true` at the top of the file")
     if stores.hosts and len(stores.hosts) != STORE_MEMBERS:

@@ -1,11 +1,13 @@
 """Writes each service's folder from the cluster file. A folder holds only the secrets that its service needs."""
 
+import os
 import sys
 from pathlib import Path
 
 import msgspec
 from msgspec import structs
 
+from ebbtide.arithmetic.kernels import forced_kernels
 from ebbtide.client.access import ACCESS_FILE, Access
 from ebbtide.cloud import reaper
 from ebbtide.cloud.simulated import settings as simulated
@@ -156,6 +158,7 @@ class Layout:
                 tuning=config.tuning,
                 speed=config.speed,
                 history=config.history,
+                kernels=forced_kernels(os.environ if config.pool.kernels is None else config.pool.kernels),
             )
             self._service(name, "controller", host, "ebbtide.control", settings, _url(host, api_port))
         return [_url(host, api_port) for host, api_port, _ in places]
