@@ -41,7 +41,6 @@ def unpack(folder):
     }
     for path in directory.rglob("*.json"):
         path.write_text(re.sub(r"@(\w+)@", lambda found: str(values[found[1]]), path.read_text()))
-        path.write_text(path.read_text().replace("604800.0", "1e10"))
     return attach(directory)
 
 
