@@ -1,0 +1,57 @@
+"""Records which block and iteration the job's own code is working on, so that a crash or a stall can be placed.
+
+A worker keeps the record in memory that it shares with its agent. The agent can therefore read it after the worker has
+died, or while native code holds the worker's interpreter.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+ACTIVITIES = ("", "load", "setup", "step", "result", "cache")  # the empty one means that Ebbtide's own code runs
+RECORD_BYTES = 24
+BLOCK, _ITERATION, _ACTIVITY = range(3)
+_CODES = {activity: code for code, activity in enumerate(ACTIVITIES)}
+
+
+class Position(NamedTuple):
+    """What a worker is doing in the job's code."""
+
+    block: int
+    iteration: int
+    activity: str
+
+    @classmethod
+    def decode(cls, record: bytes) -> "Position | None":
+        """Returns None if the job's code is not running, or if faulty native code has overwritten the record."""
+        block, iteration, code = memoryview(record).cast("q")
+        return cls(block, iteration, ACTIVITIES[code]) if 0 < code < len(ACTIVITIES) else None
+
+    def __str__(self) -> str:
+        if self.activity == "load":
+            return "the job's import or constructor"
+        during = f"iteration {self.iteration}" if self.activity == "step" else f"its {self.activity} hook"
+        return f"block {self.block}, {during}"
+
+
+class Tracker:
+    """Is told whenever this process enters or leaves the job's code. The engine sets `words[BLOCK]` at each switch."""
+
+    def __init__(self) -> None:
+        self.on_enter: Callable[[], object] = lambda: None
+        self.on_leave: Callable[[], object] = lambda: None
+        self.record_in(memoryview(bytearray(RECORD_BYTES)))
+
+    def record_in(self, memory: memoryview) -> None:
+        self.words = memory.cast("q")
+
+    def enter(self, activity: str, iteration: int = -1, block: int = -1) -> None:
+        words = self.words
+        words[BLOCK], words[_ITERATION], words[_ACTIVITY] = block, iteration, _CODES[activity]
+        self.on_enter()
+
+    def leave(self) -> None:
+        self.words[_ACTIVITY] = 0
+        self.on_leave()
+
+
+tracker = Tracker()
