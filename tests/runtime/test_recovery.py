@@ -49,9 +49,10 @@ def test_a_damaged_checkpoint_is_never_restored(victim, inline_bytes, monkeypatc
     good, bad = stage.saves
     state = next(extent for extent in stage.shelf.manifest(bad).extents if extent.kind == "state")
     key = bad.key if victim == "manifest" else state.key
-    data = bytearray(stage.ground.blobs.objects[key])
-    data[len(data) // 2] ^= 1
-    stage.ground.blobs.objects[key] = bytes(data)
+    for copy in stage.ground.blobs.keys(key):  # a manifest has two
+        data = bytearray(stage.ground.blobs.objects[copy])
+        data[len(data) // 2] ^= 1
+        stage.ground.blobs.objects[copy] = bytes(data)
     stage.seats[stage.report.members[0]].kill()
     stage.finish_right()
     assert min(note["iteration"] for note in stage.notes("computed") if note["term"] == 3) == good.iteration

@@ -11,6 +11,7 @@ from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
 from ebbtide.job import collectives, values
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.engine import Emitted, Engine, Stage
+from ebbtide.job.mpi_guard import refuse_earlier_calls, refusing_mpi
 
 _WAITS_SHOWN = 12
 
@@ -78,7 +79,8 @@ def interruptible() -> Iterator[None]:
 def run(job: Job, max_iterations: int | None = None) -> Outcome:
     """Run the job to its end, or for `max_iterations` if that comes first."""
     # Workers run BLAS on one thread, and a dot product that is split among several rounds differently.
-    with threadpool_limits(1), interruptible(), closing(Engine(job, time.perf_counter)) as engine:
+    with threadpool_limits(1), interruptible(), refusing_mpi(), closing(Engine(job, time.perf_counter)) as engine:
+        refuse_earlier_calls(job)
         return _run(engine, max_iterations)
 
 

@@ -9,26 +9,59 @@ from msgspec import Struct
 Buffer = bytes | bytearray | memoryview
 
 UPLOADS_AT_ONCE = 2  # requests, for one large object to S3
+_FULL = "the checkpoint store is full"
 
 
 class BlobsError(Exception):
     """The store is full, unreachable or slow. Trying again is safe."""
 
 
+class StoreFullError(BlobsError):
+    """The store has no room for the object. Unlike an outage, deleting something ends this."""
+
+    def __init__(self, cause: str) -> None:
+        super().__init__(f"{_FULL}: {cause}")
+
+
+def means_full(trouble: str | None) -> bool:
+    """Whether this text, which another process reported, is that of a `StoreFullError`."""
+    return trouble is not None and trouble.startswith(_FULL)
+
+
 class MissingBlobError(Exception):
     """The store answered, and has no such object, or a shorter one."""
 
 
-class Blobs(Protocol):
-    """Calls block, release the GIL while they wait, end in bounded time and may come from any thread."""
+class Space(Struct, frozen=True):
+    """How large a store is, and how much of it is free."""
+
+    free_bytes: int
+    total_bytes: int
+
+
+class Objects(Protocol):
+    """Reading and writing by key, which is all that a client can do through a controller.
+
+    Calls block, release the GIL while they wait, end in bounded time and may come from any thread.
+    """
 
     def put(self, key: str, parts: Sequence[Buffer]) -> None:
         """Store the parts end to end. On return the object is whole and survives a power loss."""
 
     def get(self, key: str, offset: int = 0, length: int | None = None) -> Buffer: ...
 
+
+class Blobs(Objects, Protocol):
+    """The whole store, as the cluster's own processes see it."""
+
     def keys(self, prefix: str) -> list[str]:
         """Every key under a prefix that ends in a slash. One that was just deleted may linger for a moment."""
+
+    def sizes(self, prefix: str) -> dict[str, int]:
+        """As `keys`, with the number of bytes in each object."""
+
+    def space(self) -> Space | None:
+        """None if the store cannot tell."""
 
     def delete(self, keys: Sequence[str]) -> None:
         """Missing keys are no error."""

@@ -1,16 +1,21 @@
-"""A job's checkpoints, as they lie in the checkpoint store (format 1).
+"""A job's checkpoints, as they lie in the checkpoint store.
 
-    jobs/<id>/state/<iteration>-<term>-<nonce>     blocks' states and the result, end to end; also manifests
+    jobs/<id>/state/<iteration>-<term>-<nonce>     blocks' states end to end, or the result, or a manifest
     jobs/<id>/constant/...                         constant data: written once, and named by every later manifest
     jobs/<id>/output/...                           emitted output, and the chain of indexes that publishes it
 
 A manifest is indexed by block, so a job of any size can restore it. Nothing is read without checking its checksum,
-which is kept by whatever points to it, and in the end by the controller's record.
+which is kept by whatever points to it, and in the end by the controller's record. Blocks' states can be recomputed
+from an earlier checkpoint, and are stored once. Everything else is stored twice.
+
+Format 2 added the second copies, the `spares` of the chain of indexes, parts of arrays, and references to values that
+are stored in chunks. A checkpoint of format 1 is one of format 2 that has none of these.
 """
 
 import secrets
 import zlib
 from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from itertools import groupby
 from typing import Literal
 
@@ -18,19 +23,19 @@ import msgspec
 from msgspec import Struct
 
 from ebbtide.job import values
-from ebbtide.job.engine import Emitted
+from ebbtide.job.output import Emitted
 from ebbtide.protocol.jobs import CheckpointRef
-from ebbtide.store.blobs import Blobs, Buffer, MissingBlobError
+from ebbtide.store.blobs import Blobs, BlobsError, Buffer, MissingBlobError, Objects, StoreFullError
+from ebbtide.store.chunks import ChunkReader, referenced
+from ebbtide.store.redundancy import COPY_SUFFIX, get_checked, put_twice
+from ebbtide.store.redundancy import DamagedError as DamagedError
 
-FORMAT = 1
+FORMAT = 2
 READ_BYTES = 32 << 20  # neighbouring pieces are fetched together, up to about this much
+SPARE_LINKS = 3  # so many indexes in a row can be lost without losing the way to those before them
 
 Kind = Literal["state", "constant", "output", "result"]
 _FOLDERS: dict[Kind, str] = {"state": "state", "result": "state", "constant": "constant", "output": "output"}
-
-
-class DamagedError(Exception):
-    """Something that a checkpoint names is missing, or fails its checksum."""
 
 
 class Piece(Struct, frozen=True, array_like=True):
@@ -61,20 +66,30 @@ class OutputIndex(Struct, frozen=True):
 
     extents: list[Extent]
     earlier: Extent | None
+    spares: list[Extent] = []  # the few indexes before `earlier`, newest first, in case that one is lost
 
 
 class Manifest(Struct, frozen=True):
+    """All that one checkpoint consists of."""
+
     format: int
     iteration: int
     term: int
     extents: list[Extent]  # every block's state, the constant data of those that have any, and at the end the result
     output: Extent | None  # the newest `OutputIndex`
     gauge: bytes  # the shadow clock, so that a rollback counts no work twice
+    spares: list[Extent] = []  # the few indexes before `output`, newest first, in case that one is lost
 
     @property
     def digest(self) -> str:
         states = sorted((extent for extent in self.extents if extent.kind == "state"), key=lambda extent: extent.block)
         return values.digest([extent.checksum for extent in states])
+
+    def find(self, kind: Kind, block: int = 0) -> Extent:
+        for extent in self.extents:
+            if (extent.kind, extent.block) == (kind, block):
+                return extent
+        raise LookupError(f"the checkpoint of iteration {self.iteration} holds no {kind} for block {block}")
 
 
 class Draft(Struct, frozen=True):
@@ -87,48 +102,30 @@ class Draft(Struct, frozen=True):
     base: Manifest | None  # the checkpoint that this run has come from
     gauge: bytes
     final: bool
+    stopped: bool = False  # every block has voted to stop, and only the result is still to be computed
 
 
-class Shelf:
-    """One job's part of the checkpoint store. Calls block, and raise `BlobsError` when trying again may help."""
+class OutputBatch(Struct, frozen=True):
+    """The output that one checkpoint added, all of it from iterations `first` to `last`."""
 
-    def __init__(self, blobs: Blobs, job: str) -> None:
-        self._blobs = blobs
-        self._root = f"jobs/{job}/"
+    first: int
+    last: int
+    extents: list[Extent]
+    lost: str | None = None  # why the index of this batch cannot be read
 
-    def store(self, iteration: int, term: int, pieces: Sequence[Piece]) -> list[Extent]:
-        """Writes at most one object to each folder."""
-        extents = []
-        ordered = sorted(pieces, key=lambda piece: (_FOLDERS[piece.kind], piece.block))
-        for folder, grouped in groupby(ordered, key=lambda piece: _FOLDERS[piece.kind]):
-            group, offset = list(grouped), 0
-            key = f"{self._root}{folder}/{iteration:012d}-{term}-{secrets.token_hex(8)}"
-            for piece in group:
-                length = piece.data.nbytes
-                extents.append(Extent(piece.kind, piece.block, key, offset, length, values.checksum([piece.data])))
-                offset += length
-            self._blobs.put(key, [piece.data for piece in group])
-        return extents
 
-    def commit(self, draft: Draft) -> tuple[CheckpointRef, Manifest]:
-        """Stores the rest of a checkpoint, its manifest last. It is saved only once the controller records it."""
-        stored = [*draft.extents, *self.store(draft.iteration, draft.term, draft.pieces)]
-        extents = [extent for extent in stored if extent.kind != "output"]
-        output = None
-        if draft.base:
-            extents += [extent for extent in draft.base.extents if extent.kind == "constant"]
-            output = draft.base.output
-        if emitted := [extent for extent in stored if extent.kind == "output"]:
-            output = self._store_index(draft, "output", OutputIndex(emitted, output))
-        manifest = Manifest(FORMAT, draft.iteration, draft.term, extents, output, draft.gauge)
-        where = self._store_index(draft, "state", manifest)
-        return CheckpointRef(draft.iteration, draft.term, where.key, where.checksum, draft.final), manifest
+class CheckpointReader:
+    """Reads checkpoints. Calls block, and raise `BlobsError` when trying again may help."""
+
+    def __init__(self, objects: Objects) -> None:
+        self._objects = objects
+        self.chunks = ChunkReader(objects)
 
     def manifest(self, ref: CheckpointRef) -> Manifest:
-        data = zlib.decompress(_verified(self._get(ref.key), ref.key, ref.checksum))
+        data = zlib.decompress(get_checked(self._objects, ref.key, ref.checksum))
         found = msgspec.msgpack.decode(data, type=_Versioned).format
-        if found != FORMAT:
-            raise ValueError(f"checkpoint {ref.key} has format {found}, and this Ebbtide reads format {FORMAT}")
+        if not 1 <= found <= FORMAT:
+            raise ValueError(f"checkpoint {ref.key} has format {found}, and this Ebbtide reads formats 1 to {FORMAT}")
         return msgspec.msgpack.decode(data, type=Manifest)
 
     def reopen(self, ref: CheckpointRef, most_bytes: int) -> tuple[Manifest, list[Piece]]:
@@ -139,61 +136,162 @@ class Shelf:
 
     def read(self, extents: Sequence[Extent]) -> Iterator[Piece]:
         for run in _runs(extents):
-            start = run[0].offset
-            data = self._get(run[0].key, start, run[-1].offset + run[-1].length - start)
+            start, data = run[0].offset, memoryview(b"")
+            if len(run) > 1:
+                with suppress(MissingBlobError):
+                    data = memoryview(self._objects.get(run[0].key, start, run[-1].offset + run[-1].length - start))
             for extent in run:
-                part = data[extent.offset - start :][: extent.length]
-                yield Piece(extent.kind, extent.block, _verified(part, extent.key, extent.checksum))
+                part = data[extent.offset - start :][: extent.length].toreadonly()
+                intact = values.checksum([part]) == extent.checksum
+                yield Piece(extent.kind, extent.block, part if intact else self.piece(extent))
+
+    def piece(self, extent: Extent) -> memoryview:
+        return get_checked(self._objects, extent.key, extent.checksum, extent.offset, extent.length)
+
+    def resolve(self, value: Buffer) -> Buffer:
+        """The encoded value itself, given either that or a reference to it."""
+        span = referenced(value)
+        return value if span is None else self.chunks.read(span)
 
     def result(self, ref: CheckpointRef) -> bytes:
-        return bytes(self._piece(ref, "result", 0))
+        return bytes(self.resolve(self.piece(self.manifest(ref).find("result"))))
 
     def state(self, ref: CheckpointRef, block: int) -> Buffer:
-        return self._piece(ref, "state", block)
+        return self.piece(self.manifest(ref).find("state", block))
+
+    def batches(self, manifest: Manifest, since: int = -1) -> Iterator[OutputBatch]:
+        """The batches of output that the checkpoint publishes, newest first, as far back as iteration `since`."""
+        links = [manifest.output, *manifest.spares] if manifest.output else []
+        while links and (last := _name_of(links[0].key)[0]) >= since:
+            try:
+                index = msgspec.msgpack.decode(zlib.decompress(self.piece(links[0])), type=OutputIndex)
+                extents, lost, links = index.extents, None, [index.earlier, *index.spares] if index.earlier else []
+            except DamagedError as error:
+                extents, lost, links = [], str(error), links[1:]
+            yield OutputBatch(_name_of(links[0].key)[0] if links else -1, last, extents, lost)
+
+    def records(self, extent: Extent) -> list[Emitted]:
+        """What one worker added to a batch of output."""
+        return msgspec.msgpack.decode(self.piece(extent), type=list[Emitted])
 
     def outputs(self, ref: CheckpointRef) -> list[Emitted]:
-        """All that the checkpoint publishes: by iteration, then by block, then in the order emitted."""
+        """All that the checkpoint publishes, in memory: by iteration, then by block, then in the order emitted."""
         emitted: list[Emitted] = []
-        where = self.manifest(ref).output
-        while where:
-            (piece,) = self.read([where])
-            index = msgspec.msgpack.decode(zlib.decompress(piece.data), type=OutputIndex)
-            for piece in self.read(index.extents):
-                emitted += msgspec.msgpack.decode(piece.data, type=list[Emitted])
-            where = index.earlier
+        for batch in self.batches(self.manifest(ref)):
+            if batch.lost:
+                raise DamagedError(batch.lost)
+            emitted += (record for extent in batch.extents for record in self.records(extent))
+        for record in emitted:
+            record.value = bytes(self.resolve(record.value))
         return sorted(emitted, key=lambda record: (record.iteration, record.block))
 
+
+class Shelf(CheckpointReader):
+    """One job's part of the checkpoint store. With a `folder`, which ends in a slash, it writes and deletes there."""
+
+    def __init__(self, blobs: Blobs, job: str, folder: str = "") -> None:
+        super().__init__(blobs)
+        self.blobs = blobs
+        self._root = f"jobs/{job}/{folder}"
+
+    def new_key(self, kind: Kind, iteration: int, term: int) -> str:
+        """A key that was never used, for an object that no checkpoint before `iteration` will name."""
+        return f"{self._root}{_FOLDERS[kind]}/{iteration:012d}-{term}-{secrets.token_hex(8)}"
+
+    def store(self, iteration: int, term: int, pieces: Sequence[Piece]) -> list[Extent]:
+        """Writes one object for each kind of piece."""
+        with self._attempt(iteration, term) as attempt:
+            return attempt.store(pieces)
+
+    def commit(self, draft: Draft) -> tuple[CheckpointRef, Manifest]:
+        """Stores the rest of a checkpoint, its manifest last. It is saved only once the controller records it."""
+        with self._attempt(draft.iteration, draft.term) as attempt:
+            stored = [*draft.extents, *attempt.store(draft.pieces)]
+            extents = [extent for extent in stored if extent.kind != "output"]
+            output, spares = (draft.base.output, draft.base.spares) if draft.base else (None, [])
+            if draft.base:
+                extents += [extent for extent in draft.base.extents if extent.kind == "constant"]
+            if emitted := [extent for extent in stored if extent.kind == "output"]:
+                index = OutputIndex(emitted, output, spares)
+                output, spares = attempt.store_index("output", index), [output, *spares][:SPARE_LINKS] if output else []
+            manifest = Manifest(FORMAT, draft.iteration, draft.term, extents, output, draft.gauge, spares)
+            where = attempt.store_index("state", manifest)
+        ref = CheckpointRef(draft.iteration, draft.term, where.key, where.checksum, draft.final, stopped=draft.stopped)
+        return ref, manifest
+
+    def obsolete(self, keep_from: int) -> list[str]:
+        """The objects of checkpoints of strictly earlier iterations, finished or not, but for constants and output."""
+        return [key for key in self._keys("state") if _name_of(key)[0] < keep_from]
+
     def sweep(self, keep_from: int) -> None:
-        """Deletes the checkpoints of strictly earlier iterations, finished or not. Constant data and output stay."""
-        folder = f"{self._root}state/"
-        keys = self._blobs.keys(folder)
-        if old := [key for key in keys if int(key.removeprefix(folder).partition("-")[0]) < keep_from]:
-            self._blobs.delete(old)
+        self._delete(self.obsolete(keep_from))
+
+    def discard(self, iteration: int, term: int) -> None:
+        """Deletes the states and manifests of one checkpoint. Its constant data and output stay."""
+        self._delete([key for key in self._keys("state") if _name_of(key) == (iteration, term)])
+
+    def discard_rolled_back(self, term: int, restored: CheckpointRef | None) -> None:
+        """Deletes what earlier terms stored after the checkpoint from which `term` began. Nothing can name it again."""
+        kept = restored.iteration + restored.final if restored else -1
+        keys = [*self._keys("state"), *self._keys("output"), *([] if restored else self._keys("constant"))]
+        self._delete([key for key in keys if _name_of(key)[0] > kept and _name_of(key)[1] < term])
 
     def erase(self) -> None:
-        self._blobs.delete(self._blobs.keys(self._root))
+        self.blobs.delete(self.blobs.keys(self._root))
 
-    def _store_index(self, draft: Draft, kind: Kind, index: Struct) -> Extent:
-        data = zlib.compress(msgspec.msgpack.encode(index), 1)
-        return self.store(draft.iteration, draft.term, [Piece(kind, 0, memoryview(data))])[0]
+    def _keys(self, kind: Kind) -> list[str]:
+        return self.blobs.keys(f"{self._root}{_FOLDERS[kind]}/")
 
-    def _piece(self, ref: CheckpointRef, kind: Kind, block: int) -> memoryview:
-        extents = self.manifest(ref).extents
-        for piece in self.read([extent for extent in extents if (extent.kind, extent.block) == (kind, block)]):
-            return piece.data
-        raise LookupError(f"the checkpoint of iteration {ref.iteration} holds no {kind} for block {block}")
+    def _delete(self, keys: list[str]) -> None:
+        if keys:
+            self.blobs.delete(keys)
 
-    def _get(self, key: str, offset: int = 0, length: int | None = None) -> memoryview:
+    @contextmanager
+    def _attempt(self, iteration: int, term: int) -> Iterator["_Attempt"]:
+        """An attempt that finds the store full takes back what it wrote, or its retries would use up any room made."""
+        attempt = _Attempt(self, iteration, term)
         try:
-            return memoryview(self._blobs.get(key, offset, length)).toreadonly()
-        except MissingBlobError as error:
-            raise DamagedError(f"{key} is missing or cut short") from error
+            yield attempt
+        except StoreFullError:
+            with suppress(BlobsError):
+                self._delete([key + suffix for key in attempt.keys for suffix in ("", COPY_SUFFIX)])
+            raise
 
 
-def _verified(data: memoryview, key: str, checksum: str) -> memoryview:
-    if values.checksum([data]) != checksum:
-        raise DamagedError(f"{key} fails its checksum")
-    return data
+class _Attempt:
+    """One try at writing a part of a checkpoint. It remembers the keys that it has used."""
+
+    def __init__(self, shelf: Shelf, iteration: int, term: int) -> None:
+        self._shelf, self._iteration, self._term = shelf, iteration, term
+        self.keys: list[str] = []
+
+    def store(self, pieces: Sequence[Piece]) -> list[Extent]:
+        ordered = sorted(pieces, key=lambda piece: (piece.kind, piece.block))
+        groups = groupby(ordered, key=lambda piece: piece.kind)
+        return [extent for kind, group in groups for extent in self._put(list(group), twice=kind != "state")]
+
+    def store_index(self, kind: Kind, index: Struct) -> Extent:
+        data = zlib.compress(msgspec.msgpack.encode(index), 1)
+        return self._put([Piece(kind, 0, memoryview(data))], twice=True)[0]
+
+    def _put(self, pieces: list[Piece], twice: bool) -> list[Extent]:
+        key, offset, extents = self._shelf.new_key(pieces[0].kind, self._iteration, self._term), 0, []
+        for piece in pieces:
+            length = piece.data.nbytes
+            extents.append(Extent(piece.kind, piece.block, key, offset, length, values.checksum([piece.data])))
+            offset += length
+        self.keys.append(key)
+        if twice:
+            put_twice(self._shelf.blobs, key, [piece.data for piece in pieces])
+        else:
+            self._shelf.blobs.put(key, [piece.data for piece in pieces])
+        return extents
+
+
+def _name_of(key: str) -> tuple[int, int]:
+    """The iteration and the term in a key that `Shelf.new_key` made."""
+    iteration, term, _ = key.rpartition("/")[2].split("-", 2)
+    return int(iteration), int(term)
 
 
 def _runs(extents: Sequence[Extent]) -> Iterator[list[Extent]]:

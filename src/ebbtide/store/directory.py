@@ -1,7 +1,9 @@
 """The embedded checkpoint store: one file for each object, in a folder that every machine can reach."""
 
 import contextlib
+import errno
 import os
+import shutil
 import time
 import uuid
 from collections.abc import Iterator, Sequence
@@ -10,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from ebbtide.store import disk
-from ebbtide.store.blobs import BlobsError, Buffer, DirectorySpec, MissingBlobError
+from ebbtide.store.blobs import BlobsError, Buffer, DirectorySpec, MissingBlobError, Space, StoreFullError
 from ebbtide.store.keys import check_key, check_prefix, check_range
 
 # A writer that was only paused for this long finds its draft gone, and fails with an error that is safe to retry.
@@ -77,6 +79,19 @@ class DirectoryBlobs:
                 for name in names
             )
 
+    def sizes(self, prefix: str) -> dict[str, int]:
+        found = {}
+        with self._errors(f"list {prefix}"):
+            for key in self.keys(prefix):
+                with contextlib.suppress(FileNotFoundError):  # deleted meanwhile
+                    found[key] = (self._root / key).stat().st_size
+        return found
+
+    def space(self) -> Space | None:
+        with self._errors("measure the free space"):
+            usage = shutil.disk_usage(self._drafts)
+        return Space(usage.free, usage.total)
+
     def delete(self, keys: Sequence[str]) -> None:
         paths = [Path(check_key(key)) for key in keys]
         with self._errors("delete"):
@@ -114,4 +129,5 @@ class DirectoryBlobs:
         try:
             yield
         except OSError as error:
-            raise BlobsError(f"cannot {action} in {self._root}: {error}") from error
+            kind = StoreFullError if error.errno in (errno.ENOSPC, errno.EDQUOT) else BlobsError
+            raise kind(f"cannot {action} in {self._root}: {error}") from error

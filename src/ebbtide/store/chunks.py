@@ -1,0 +1,256 @@
+"""Stores data of any size in bounded memory, so that any range of it can be read, checked and repaired.
+
+A stream of bytes is cut into chunks, each an object of its own:
+
+    KEY.0, KEY.1, ...      chunks of `CHUNK_BYTES`; the last may be shorter
+    KEY.p0, KEY.p1, ...    for each stripe of `STRIPE_CHUNKS` chunks, the XOR of those chunks
+
+Each page of `PAGE_BYTES` has a checksum, which is kept in the `Span` that points to it. A page that is damaged or
+missing is rebuilt from the same page of the other objects of its stripe. So the parity of a single chunk is a plain
+second copy, and a long stream survives the loss of any one object in each stripe for an eighth more space.
+The three sizes are part of the stored format. See journal/bulk-data.md for the measurements behind them.
+"""
+
+import io
+import mmap
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from functools import lru_cache
+from types import TracebackType
+from typing import Any, Self, TypeVar
+
+import msgspec
+import numpy as np
+import xxhash
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from ebbtide.store.blobs import Buffer, MissingBlobError, Objects
+from ebbtide.store.redundancy import DamagedError
+
+PAGE_BYTES = 256 << 10
+CHUNK_BYTES = 8 << 20
+STRIPE_CHUNKS = 8
+TRANSFERS_AT_ONCE = 6
+_SUM_BYTES = 8
+_CACHED_PAGES = 256
+_REFERENCE = b"\0"  # an encoded value begins with its version, which is never 0
+
+T = TypeVar("T")
+
+
+class Span(Struct, frozen=True, array_like=True):
+    """A range of a stored stream, with all that is needed to read, check and repair it."""
+
+    key: str
+    stream_bytes: int
+    offset: int
+    length: int
+    checksums: bytes  # of each page that the range touches
+
+    def part(self, start: int, length: int) -> "Span":
+        """The `length` bytes from `start`, counted from the beginning of this span."""
+        offset, skipped = self.offset + start, self.offset // PAGE_BYTES
+        first, end = offset // PAGE_BYTES - skipped, -(-(offset + length) // PAGE_BYTES) - skipped
+        return Span(self.key, self.stream_bytes, offset, length, self.checksums[first * _SUM_BYTES : end * _SUM_BYTES])
+
+    def by_chunk(self) -> Iterator["Span"]:
+        """Cuts the span wherever a new chunk begins."""
+        start = 0
+        while start < self.length:
+            length = min(self.length - start, CHUNK_BYTES - (self.offset + start) % CHUNK_BYTES)
+            yield self.part(start, length)
+            start += length
+
+
+def as_reference(span: Span) -> bytes:
+    """What stands in a checkpoint for an encoded value that is stored already."""
+    return _REFERENCE + msgspec.msgpack.encode(span)
+
+
+def referenced(value: Buffer) -> Span | None:
+    """Where the value lies, or None if these bytes are the value itself."""
+    return msgspec.msgpack.decode(value[1:], type=Span) if value[:1] == _REFERENCE else None
+
+
+def in_background(tasks: Iterable[Callable[[], T]]) -> Iterator[T]:
+    """Yields the tasks' results in order, while the next few tasks run in threads."""
+    running: deque[Future[T]] = deque()
+    with ThreadPoolExecutor(TRANSFERS_AT_ONCE) as threads:
+        for task in tasks:
+            running.append(threads.submit(task))
+            if len(running) > TRANSFERS_AT_ONCE:
+                yield running.popleft().result()
+        while running:
+            yield running.popleft().result()
+
+
+class ChunkWriter:
+    """A file that can only be written, from start to end. After its `with` block, `span` points to all that it stored.
+
+    Chunks are stored in threads while the caller fills the next. It holds at most `TRANSFERS_AT_ONCE` + 2 of them.
+    """
+
+    span: Span
+
+    def __init__(self, objects: Objects, key: str) -> None:
+        self._objects, self._key = objects, key
+        self._threads = ThreadPoolExecutor(TRANSFERS_AT_ONCE)
+        self._storing: deque[tuple[Future[bytes], NDArray[np.uint8]]] = deque()
+        self._checksums = bytearray()
+        self._chunk, self._filled = self._free_buffer(), 0
+        self._parity, self._parity_bytes = self._free_buffer(), 0
+        self._chunks = self._written = 0
+
+    def write(self, data: Buffer, /) -> int:
+        rest = np.frombuffer(data, np.uint8)
+        size = len(rest)
+        while len(rest):
+            if self._filled == CHUNK_BYTES:
+                self._end_chunk(last=False)
+            count = min(len(rest), CHUNK_BYTES - self._filled)
+            self._chunk[self._filled : self._filled + count] = rest[:count]
+            self._filled, rest = self._filled + count, rest[count:]
+        self._written += size
+        return size
+
+    def flush(self) -> None:
+        """Does nothing, since only whole chunks can be stored. `zipfile` calls it."""
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
+        with self._threads:
+            if error is None:
+                if self._filled:
+                    self._end_chunk(last=True)
+                while self._storing:
+                    self._await_oldest()
+                self.span = Span(self._key, self._written, 0, self._written, bytes(self._checksums))
+
+    def _end_chunk(self, last: bool) -> None:
+        stripe, place = divmod(self._chunks, STRIPE_CHUNKS)
+        chunk, parity = self._chunk[: self._filled], self._parity[: self._filled]
+        if place:
+            np.bitwise_xor(parity, chunk, out=parity)
+        else:
+            parity[:], self._parity_bytes = chunk, self._filled
+        self._store(f"{self._key}.{self._chunks}", self._chunk, self._filled, summed=True)
+        self._chunk, self._filled, self._chunks = self._free_buffer(), 0, self._chunks + 1
+        if last or place == STRIPE_CHUNKS - 1:
+            self._store(f"{self._key}.p{stripe}", self._parity, self._parity_bytes, summed=False)
+            self._parity = self._free_buffer()
+
+    def _store(self, key: str, buffer: NDArray[np.uint8], length: int, summed: bool) -> None:
+        def store() -> bytes:
+            data = buffer.data[:length]
+            self._objects.put(key, [data])
+            return b"".join(map(xxhash.xxh3_64_digest, _pages(data))) if summed else b""
+
+        self._storing.append((self._threads.submit(store), buffer))
+
+    def _free_buffer(self) -> NDArray[np.uint8]:
+        if len(self._storing) >= TRANSFERS_AT_ONCE:
+            return self._await_oldest()
+        return np.frombuffer(mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE), np.uint8)
+
+    def _await_oldest(self) -> NDArray[np.uint8]:
+        stored, buffer = self._storing.popleft()
+        self._checksums += stored.result()
+        return buffer
+
+
+class ChunkReader:
+    """Reads spans, from any thread. Raises `DamagedError` only for a page that its stripe cannot rebuild."""
+
+    def __init__(self, objects: Objects) -> None:
+        self._objects = objects
+        # Many small values share a page, and are usually read one after another.
+        self._cached_pages = lru_cache(_CACHED_PAGES)(self._checked_pages)
+
+    def read(self, span: Span, start: int = 0, length: int | None = None) -> memoryview:
+        """The bytes of the span, or of a part of it."""
+        span = span.part(start, span.length - start if length is None else length)
+        if span.offset % CHUNK_BYTES + span.length <= CHUNK_BYTES:
+            return self._read_in_chunk(span)
+        whole, at = np.empty(span.length, np.uint8).data, 0
+        for data in self.stream(span):
+            whole[at : at + len(data)] = data
+            at += len(data)
+        return whole
+
+    def stream(self, span: Span) -> Iterator[memoryview]:
+        """The bytes of the span, a chunk at a time."""
+
+        def task(part: Span) -> Callable[[], memoryview]:
+            return lambda: self._read_in_chunk(part)
+
+        return in_background(map(task, span.by_chunk()))
+
+    def _read_in_chunk(self, span: Span) -> memoryview:
+        if not span.length:
+            return memoryview(b"")
+        skipped = span.offset % PAGE_BYTES
+        start = span.offset - skipped
+        length = min(len(span.checksums) // _SUM_BYTES * PAGE_BYTES, span.stream_bytes - start)
+        fetch = self._cached_pages if length <= PAGE_BYTES else self._checked_pages
+        return fetch(Span(span.key, span.stream_bytes, start, length, span.checksums))[skipped : skipped + span.length]
+
+    def _checked_pages(self, pages: Span) -> memoryview:
+        """`pages` is a run of whole pages within one chunk."""
+        chunk, offset = divmod(pages.offset, CHUNK_BYTES)
+        with suppress(MissingBlobError):
+            data = memoryview(self._objects.get(f"{pages.key}.{chunk}", offset, pages.length)).toreadonly()
+            if b"".join(map(xxhash.xxh3_64_digest, _pages(data))) == pages.checksums:
+                return data
+        if pages.length <= PAGE_BYTES:
+            return self._rebuild(pages)
+        starts = range(0, pages.length, PAGE_BYTES)
+        return memoryview(
+            b"".join(self._checked_pages(pages.part(at, min(PAGE_BYTES, pages.length - at))) for at in starts)
+        )
+
+    def _rebuild(self, page: Span) -> memoryview:
+        chunk, offset = divmod(page.offset, CHUNK_BYTES)
+        stripe = chunk // STRIPE_CHUNKS
+        lengths = {f"p{stripe}": page.length}
+        for other in {*range(stripe * STRIPE_CHUNKS, (stripe + 1) * STRIPE_CHUNKS)} - {chunk}:
+            lengths[str(other)] = min(page.length, page.stream_bytes - other * CHUNK_BYTES - offset)
+        rebuilt = np.zeros(page.length, np.uint8)
+        with suppress(MissingBlobError):
+            for name, length in lengths.items():
+                if length > 0:
+                    rebuilt[:length] ^= np.frombuffer(self._objects.get(f"{page.key}.{name}", offset, length), np.uint8)
+            if xxhash.xxh3_64_digest(rebuilt.data) == page.checksums:
+                return rebuilt.data.toreadonly()
+        raise DamagedError(f"{page.key}.{chunk} is damaged near byte {offset}, and its parity cannot rebuild it")
+
+
+class SpanFile(io.RawIOBase):
+    """A span as a file that can be read and sought in. Wrap it in an `io.BufferedReader` with a large buffer."""
+
+    def __init__(self, reader: ChunkReader, span: Span) -> None:
+        self._reader, self._span, self._position = reader, span, 0
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET, /) -> int:
+        self._position = max(0, offset + (0, self._position, self._span.length)[whence])
+        return self._position
+
+    def readinto(self, buffer: Any, /) -> int:
+        count = max(0, min(len(buffer), self._span.length - self._position))
+        buffer[:count] = self._reader.read(self._span, self._position, count)
+        self._position += count
+        return count
+
+
+def _pages(data: memoryview) -> Iterator[memoryview]:
+    return (data[start : start + PAGE_BYTES] for start in range(0, len(data), PAGE_BYTES))
