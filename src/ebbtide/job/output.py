@@ -3,7 +3,7 @@
 import operator
 import re
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec import Struct
@@ -32,9 +32,14 @@ class Emitted(Struct, array_like=True):
     part: Placement | None = None  # set if the value is a part of an array
 
 
-def place(
-    name: str, values: Any, region: slice | Sequence[slice], shape: int | Sequence[int]
-) -> tuple[NDArray[Any], Placement]:
+class ArrayPart(NamedTuple):
+    """What `Block.write` emits."""
+
+    values: NDArray[Any]
+    placement: Placement
+
+
+def array_part(name: str, values: Any, region: slice | Sequence[slice], shape: int | Sequence[int]) -> ArrayPart:
     """Checks the arguments of `Block.write`. Axes of `values` beyond those of `shape` are whole in every part."""
     if not isinstance(name, str) or not _NAME.fullmatch(name):
         raise JobError(f"an array's name is 1 to 100 letters, digits or _.-, not {name!r:.120}")
@@ -52,4 +57,4 @@ def place(
             f"{tuple(map(len, spans))}, not {array.shape}"
         )
     start = tuple(span.start for span in spans)
-    return array, Placement(name, lengths, start, tuple(map(operator.add, start, array.shape)))
+    return ArrayPart(array, Placement(name, lengths, start, tuple(map(operator.add, start, array.shape))))

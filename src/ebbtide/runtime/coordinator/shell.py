@@ -36,8 +36,6 @@ class CoordinatorShell(Shell):
         self._loop.call_later(BEAT_S, self._tick)
         if isinstance(seat.job, str):
             self._fail(seat.job)
-        elif seat.job.blocks != ticket.spec.blocks:
-            self._fail(f"the job has {seat.job.blocks} blocks, but was submitted with {ticket.spec.blocks}")
 
     def _tick(self) -> None:
         self._loop.call_later(BEAT_S, self._tick)
