@@ -1,10 +1,15 @@
-"""System calls that `os` and `signal` lack in a Python built for old systems, as conda's is. They need Linux 5.3."""
+"""What Linux 5.3 offers and `os` and `signal` lack, at least in a Python built for old systems, as conda's is."""
 
 import ctypes
 import os
+import signal
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _MFD_CLOEXEC = 1
+_PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 # The C library has wrapped these only since 2022. Their numbers are the same on x86, Arm, Power and RISC-V.
 _PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434
 
@@ -19,6 +24,38 @@ def pidfd_open(pid: int) -> int:
 
 def pidfd_send_signal(descriptor: int, number: int) -> None:
     _syscall(_PIDFD_SEND_SIGNAL, descriptor, number, 0, 0)
+
+
+def adopt_orphans() -> None:
+    """From now on, a descendant of this process whose parent dies becomes this process's child."""
+    _checked(_libc.prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
+
+
+def die_with_parent() -> None:
+    _checked(_libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0))
+
+
+def name_process(name: str) -> None:
+    """Sets the name that `ps` and `top` show."""
+    with suppress(OSError):
+        Path("/proc/self/comm").write_text(name)
+
+
+def children() -> Iterator[tuple[int, str]]:
+    """The pid and name of each child of this process. It reads a file for every process on the host, so it is slow."""
+    own = os.getpid()
+    for pid in filter(str.isdecimal, os.listdir("/proc")):
+        with suppress(OSError, IndexError):  # the process has just ended
+            head, _, tail = os.fsdecode(Path(f"/proc/{pid}/stat").read_bytes()).rpartition(") ")
+            if int(tail.split()[1]) == own:
+                yield int(pid), head.partition("(")[2]
+
+
+def out_of_memory_kills() -> int:
+    """How many processes the kernel has killed for lack of memory since it started."""
+    with suppress(OSError, IndexError):
+        return int(Path("/proc/vmstat").read_text().partition("\noom_kill ")[2].split()[0])
+    return 0
 
 
 def _syscall(*words: int) -> int:

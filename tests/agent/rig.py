@@ -105,7 +105,7 @@ class Rig:
         return next((seat for seat in self.report.seats if seat.seat == number), None) if self.report else None
 
     async def running(self, number: int) -> SeatStatus:
-        return await self.until(lambda: (seat := self.seat(number)) and seat.pid and seat)
+        return await self.until(lambda: (seat := self.seat(number)) and seat.port and seat)
 
     async def ended(self, number: int) -> str:
         return await self.until(lambda: (seat := self.seat(number)) and seat.ended)

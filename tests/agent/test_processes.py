@@ -34,7 +34,7 @@ async def test_seats_start_listen_and_leave_with_their_orders(rig):
     socket.create_connection(("127.0.0.1", first.port)).close()
     await rig.until(lambda: all("worker m-1 [" in rig.logs.get(seat, "") for seat in (1, 2)))
     assert "j.py" in rig.logs[2]
-    assert "".join(rig.logs.values()).count("loading") == 1
+    assert "".join(rig.logs.values()).count("loading") == 2
     assert (rig.folder / "machine" / ENLISTED_FILE).exists()
 
     rig.order(2)
@@ -46,7 +46,7 @@ async def test_seats_start_listen_and_leave_with_their_orders(rig):
 
     rig.order()
     await rig.until(lambda: not rig.report.tickets and not rig.family("ebb-template"))
-    assert not list((rig.folder / "machine" / "jobs").iterdir())
+    await rig.until(lambda: not list((rig.folder / "machine" / "jobs").iterdir()))
 
     (rig.folder / "machine" / PREEMPTED_FILE).touch()
     await rig.until(lambda: rig.report.preempted)
@@ -148,20 +148,25 @@ async def test_nothing_outlives_the_agent(rig, number):
     await rig.until(lambda: not rig.family())
 
 
+async def test_a_job_that_will_not_load_gives_its_workers_the_cause(rig):
+    rig.add_job(on_import="raise ValueError('no mesh')")
+    await rig.start()
+    rig.order(1)
+    assert await rig.ended(1) == "exited"
+    await rig.until(lambda: "ValueError: no mesh" in rig.logs.get(1, ""))
+
+
 @pytest.mark.parametrize(
     ("on_import", "cause"),
-    [
-        ("raise ValueError('no mesh')", "ValueError: no mesh"),
-        ("os.abort()", "died 3 times: killed by SIGABRT"),
-        ("time.sleep(600)", "still loading after 2 s"),
-    ],
+    [("os.abort()", "killed by SIGABRT"), ("time.sleep(600)", "stalled for 2 s (the job's stall_s)")],
 )
-async def test_a_job_that_will_not_load_gives_its_seats_the_cause(rig, on_import, cause):
+async def test_a_worker_that_dies_or_stalls_as_it_loads_is_reported_with_the_line(rig, on_import, cause):
     rig.add_job(on_import=on_import, stall_s=2 if "sleep" in on_import else 600)
     await rig.start()
-    rig.order(1, role="coordinator")
-    assert await rig.ended(1) == "exited"
-    await rig.until(lambda: cause in rig.logs.get(1, ""))
+    rig.order(1)
+    first, *_, last = (await rig.ended(1)).splitlines()
+    assert (first, last) == (f"{cause} in the job's import or constructor", '  File "j.py", line 4, in <module>')
+    assert (rig.seat(1).blame, rig.seat(1).port) == ("job", 0)
 
 
 async def test_a_damaged_bundle_is_never_run(rig):

@@ -1,16 +1,32 @@
 """`python -m ebbtide.agent SETTINGS.json`. Exiting is powering off: whatever started the agent does the rest."""
 
+import json
 import os
 import sys
+from pathlib import Path
 
+from ebbtide.arithmetic.kernels import with_kernels
 from ebbtide.job.environment import ENVIRONMENT
 
 __all__ = ["ENVIRONMENT", "main"]
 
 
+_RESTARTED = (
+    "EBBTIDE_AGENT_RESTARTED"  # or a `sitecustomize` that sets one of the variables would cause endless restarts
+)
+
+
+def _wanted_environment() -> dict[str, str]:
+    try:
+        kernels = json.loads(Path(sys.argv[1]).read_bytes())["enlistment"].get("kernels")
+    except (OSError, ValueError, LookupError, TypeError, AttributeError):  # `run_service` will say what is wrong
+        kernels = None
+    return (dict(os.environ) if kernels is None else with_kernels(os.environ, kernels)) | ENVIRONMENT
+
+
 def main() -> None:
-    if not ENVIRONMENT.items() <= os.environ.items():
-        os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], os.environ | ENVIRONMENT)
+    if not os.environ.pop(_RESTARTED, None) and (wanted := _wanted_environment()) != dict(os.environ):
+        os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], wanted | {_RESTARTED: "1"})
 
     # Only now, so that NumPy loads once, and under that environment.
     from ebbtide.agent.children import found_family

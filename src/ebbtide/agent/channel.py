@@ -17,17 +17,23 @@ class Preload(Struct, frozen=True):
 
 
 class Fork(Struct, frozen=True):
-    """Comes with the new process's channel and output pipe, and for a template with a file that holds its `Brief`."""
+    """Comes with the new process's channel, its output pipe and a file: a template's `Brief` or a seat's record."""
 
     order: SeatOrder | None = None
+    folder: str = ""  # a seat's own, which does not exist yet
+
+
+class End(Struct, frozen=True):
+    """Asks a seat's keeper to kill the seat."""
+
+    with_stack: bool
 
 
 class Brief(Struct, frozen=True):
     """All that one job's processes are told. It passes through the base unread, so no other job inherits it."""
 
     ticket: Ticket
-    failure: str | None
-    folder: str
+    folder: str  # for the shipped files
     machine: str
     host: str
     controllers: list[str]
@@ -35,12 +41,28 @@ class Brief(Struct, frozen=True):
 
 
 class Announce(Struct, frozen=True, tag=True):
+    """A process's first message. A seat sends it before it runs any of the job's code."""
+
     pid: int
-    port: int = 0
+    keeper: int = 0  # the pid of a seat's keeper
 
 
-class Loading(Struct, frozen=True, tag=True):
-    """The template is about to run the job's own code."""
+class Listening(Struct, frozen=True, tag=True):
+    """The seat has loaded the job, or knows why it cannot, and accepts links."""
+
+    port: int
+
+
+class Stopped(Struct, frozen=True, tag=True):
+    """From a keeper: a signal has stopped its seat, or continued it."""
+
+    stopped: bool
+
+
+class Ended(Struct, frozen=True, tag=True):
+    """From a keeper: its seat's process has ended."""
+
+    status: int  # as `waitpid` gives it
 
 
 class Ready(Struct, frozen=True, tag=True):
@@ -55,7 +77,7 @@ class Crashed(Struct, frozen=True, tag=True):
     error: str
 
 
-News = Announce | Loading | Ready | Serving | Crashed
+News = Announce | Listening | Stopped | Ended | Ready | Serving | Crashed
 
 news_decoder: msgspec.msgpack.Decoder[News] = msgspec.msgpack.Decoder(News)
 

@@ -2,24 +2,23 @@
 
 import asyncio
 import contextlib
-import ctypes
 import fcntl
 import os
 import signal
 import socket
 import sys
-from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
 import msgspec
 
 from ebbtide import linux
-from ebbtide.agent import channel, templates
-from ebbtide.agent.channel import Announce, Brief, Crashed, Fork, News, Preload
+from ebbtide.agent import channel, crashes, keeper, templates
+from ebbtide.agent.channel import Announce, Brief, Crashed, End, Ended, Fork, News, Preload, Stopped
+from ebbtide.agent.machine import Ending
+from ebbtide.job.position import Position
 from ebbtide.protocol.control import SeatOrder
 
-_PR_SET_CHILD_SUBREAPER = 36
 _READ_BYTES = 1 << 20  # the most that a pipe can hold
 
 Base = tuple[int, socket.socket]  # its pid, and our end of its channel
@@ -32,7 +31,7 @@ class Watcher(Protocol):
 
     def on_stopped(self, number: int, stopped: bool) -> None: ...
 
-    def on_gone(self, number: int, why: str) -> None:
+    def on_gone(self, number: int, ending: Ending) -> None:
         """The last that is said of a process. All its output has come before."""
 
 
@@ -44,10 +43,9 @@ def found_family() -> Base:
     """
     if os.getpgrp() != os.getpid():
         os.setpgid(0, 0)
-    if ctypes.CDLL(None, use_errno=True).prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0):
-        raise OSError(ctypes.get_errno(), "cannot adopt orphaned processes")
+    linux.adopt_orphans()
     # Only the agent holds this pipe's writing end. However it dies, the kernel then sends the reading end's signal,
-    # SIGKILL, to the whole group. That reaches stopped processes too, and whatever a job has started itself.
+    # SIGKILL, to the whole group. That reaches stopped processes too. Keepers, outside the group, end what is left.
     inherited, lifeline = os.pipe()
     fcntl.fcntl(inherited, fcntl.F_SETOWN, -os.getpid())
     fcntl.fcntl(inherited, fcntl.F_SETSIG, signal.SIGKILL)
@@ -78,18 +76,26 @@ def _spawn_base() -> Base:
 class _Child:
     channel: socket.socket
     output: int | None = None
+    record: crashes.CrashRecord | None = None  # only a seat has one
     pid: int = 0
+    keeper: int = 0
     doomed: bool = False
     error: str | None = None
 
 
 class Children:
+    """Bases and templates are the agent's own children. A seat is its keeper's child, and the keeper reports on it."""
+
     def __init__(self, watcher: Watcher, first_base: Base) -> None:
         self._watcher = watcher
         self._first_base: Base | None = first_base
         self._children: dict[int, _Child] = {}
-        self._numbers: dict[int, int] = {}  # by pid
+        self._numbers: dict[int, int] = {}  # of bases and templates, by pid
         self._loop = asyncio.get_running_loop()
+        self._out_of_memory_kills = linux.out_of_memory_kills()  # as of the last beat
+        self._strays: set[int] = set()  # killed, and not yet reaped
+        self._stray_search: asyncio.Task[None] | None = None
+        self._search_again = False
         # uvloop keeps SIGCHLD from add_signal_handler, for the sake of subprocesses that the agent never starts.
         signal.signal(signal.SIGCHLD, lambda *_: self._loop.call_soon_threadsafe(self.reap))
 
@@ -104,17 +110,32 @@ class Children:
         with open(linux.memfd_create("brief"), "w+b") as file:
             file.write(msgspec.msgpack.encode(brief))
             file.seek(0)
-            self._fork(number, base, Fork(), [file.fileno()])
+            self._fork(number, base, Fork(), file.fileno())
 
-    def start_seat(self, number: int, template: int, order: SeatOrder) -> None:
-        self._fork(number, template, Fork(order))
+    def start_seat(self, number: int, template: int, order: SeatOrder, folder: str) -> None:
+        record = crashes.CrashRecord(folder)
+        self._fork(number, template, Fork(order, folder), record.file)
+        self._children[number].record = record
 
-    def kill(self, number: int) -> None:
-        # The pid cannot have been reused: a child keeps it until we reap it.
+    def kill(self, number: int, with_stack: bool = False) -> None:
         child = self._children[number]
         child.doomed = True
-        if child.pid:
-            os.kill(child.pid, signal.SIGKILL)
+        if child.record:
+            with contextlib.suppress(OSError):  # the keeper has died, as we shall hear
+                channel.tell(child.channel, End(with_stack))
+                if child.keeper:
+                    os.kill(child.keeper, signal.SIGCONT)  # in case someone has stopped it
+        elif child.pid:
+            os.kill(child.pid, signal.SIGKILL)  # the pid cannot have been reused: a child keeps it until we reap it
+
+    def positions(self) -> dict[int, Position]:
+        """Where in the job's code each seat is, for those that are in it at this moment."""
+        records = {number: child.record for number, child in self._children.items() if child.record}
+        return {number: position for number, record in records.items() if (position := record.position())}
+
+    def beat(self) -> None:
+        self.reap()  # a process that was stopped before we adopted it raised no signal here
+        self._out_of_memory_kills = linux.out_of_memory_kills()
 
     def close(self) -> None:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
@@ -138,18 +159,37 @@ class Children:
                 for number in [number for number, child in self._children.items() if not child.pid]:
                     self._hear(number, reaped=pid if ended else 0)
             if pid in self._numbers and ended:
-                self._bury(self._numbers[pid], _describe(status))
+                number = self._numbers[pid]
+                self._hear(number, reaped=pid)
+                del self._numbers[pid]
+                self._bury(number, status)
             elif pid in self._numbers:
                 self._watcher.on_stopped(self._numbers[pid], os.WIFSTOPPED(status))
+            elif ended and (status or pid in self._strays):
+                self._strays.discard(pid)
+                self._search_again = True
+                self._stray_search = self._stray_search or self._loop.create_task(self._kill_strays())
 
-    def _fork(self, number: int, parent: int, request: Fork, files: Sequence[int] = ()) -> None:
+    async def _kill_strays(self) -> None:
+        """When a keeper is killed, the agent adopts its seat and whatever that seat has started."""
+        while self._search_again:
+            self._search_again = False
+            for pid, name in await asyncio.to_thread(list, linux.children()):
+                if pid not in self._numbers and name not in (templates.BASE_NAME, templates.TEMPLATE_NAME, keeper.NAME):
+                    with contextlib.suppress(ChildProcessError, PermissionError):
+                        os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)  # raises if it has been reaped
+                        os.kill(pid, signal.SIGKILL)
+                        self._strays.add(pid)
+        self._stray_search = None
+
+    def _fork(self, number: int, parent: int, request: Fork, file: int) -> None:
         ours, theirs = channel.pair()
         output, their_output = os.pipe()
         self._watch(number, _Child(ours, output))
         # If the request is lost, here or with its reader, the new channel closes unannounced.
         with theirs, contextlib.suppress(OSError):
             message = msgspec.msgpack.encode(request)
-            socket.send_fds(self._children[parent].channel, [message], [theirs.fileno(), their_output, *files])
+            socket.send_fds(self._children[parent].channel, [message], [theirs.fileno(), their_output, file])
         os.close(their_output)
 
     def _watch(self, number: int, child: _Child) -> None:
@@ -163,6 +203,8 @@ class Children:
     def _unwatch(self, child: _Child) -> None:
         self._loop.remove_reader(child.channel.fileno())
         child.channel.close()
+        if child.record:
+            os.close(child.record.file)
         if child.output is not None:
             self._loop.remove_reader(child.output)
             os.close(child.output)
@@ -174,19 +216,30 @@ class Children:
                 news = channel.news_decoder.decode(child.channel.recv(channel.MAX_MESSAGE_BYTES))
             except BlockingIOError:
                 return
-            except (ConnectionError, msgspec.DecodeError):  # closed, which reads as an empty message
-                self._loop.remove_reader(child.channel.fileno())
-                if not child.pid:
-                    self._bury(number, "it never started")
-                return
-            if isinstance(news, Crashed):
-                child.error = news.error
+            except ConnectionResetError:  # it has closed with a message of ours unread; its own are still to be read
                 continue
-            if isinstance(news, Announce):
-                child.pid, self._numbers[news.pid] = news.pid, number
-                if child.doomed and reaped != news.pid:
-                    self.kill(number)
-            self._watcher.on_news(number, news)
+            except msgspec.DecodeError:  # closed, which reads as an empty message
+                self._loop.remove_reader(child.channel.fileno())
+                if child.record or not child.pid:
+                    self._bury(number, signal.SIGKILL)  # a seat dies of that when its keeper does
+                return
+            match news:
+                case Crashed(error):
+                    child.error = error
+                case Stopped(stopped):
+                    self._watcher.on_stopped(number, stopped)
+                case Ended(status):
+                    self._bury(number, status)
+                    return
+                case Announce(pid, keeper_pid):
+                    child.pid, child.keeper = pid, keeper_pid
+                    if not child.record:
+                        self._numbers[pid] = number
+                        if child.doomed and reaped != pid:
+                            self.kill(number)
+                    self._watcher.on_news(number, news)
+                case _:
+                    self._watcher.on_news(number, news)
 
     def _read_output(self, number: int) -> None:
         output = self._children[number].output
@@ -197,18 +250,11 @@ class Children:
                 else:
                     self._loop.remove_reader(output)
 
-    def _bury(self, number: int, why: str) -> None:
+    def _bury(self, number: int, status: int) -> None:
         child = self._children[number]
-        if child.pid:
-            self._hear(number, reaped=child.pid)
-            del self._numbers[child.pid]
+        out_of_memory = not child.doomed and linux.out_of_memory_kills() > self._out_of_memory_kills
+        why, blame = crashes.describe(status, out_of_memory) if child.pid else ("it never started", "machine")
+        place = child.record.describe() if child.record else ""
         self._read_output(number)
         self._unwatch(self._children.pop(number))
-        self._watcher.on_gone(number, f"{why}: {child.error}" if child.error else why)
-
-
-def _describe(status: int) -> str:
-    code = os.waitstatus_to_exitcode(status)
-    if code >= 0:
-        return f"exited with status {code}" if code else "exited"
-    return f"killed by {signal.Signals(-code).name if -code in set(signal.Signals) else f'signal {-code}'}"
+        self._watcher.on_gone(number, Ending(f"{why}: {child.error}" if child.error else why, blame, place))

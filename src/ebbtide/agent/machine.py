@@ -3,25 +3,37 @@
 A machine runs three kinds of process, each named here by a number that is never used twice:
 
     base        has imported the runtime, and forks templates
-    template    one for each job: has loaded the job's code, and forks its seats
-    seat        a worker or a coordinator
+    template    one for each job: has fetched the job's files but run none of them, and forks the job's seats
+    seat        a worker, which loads the job for itself, or a coordinator
 
-Each is the agent's own child, so the loss of one takes no other with it. A process announces itself before it does
-anything else. One that is gone unannounced has therefore never run, and its seat may be tried again.
+The loss of one takes no other with it. A process announces itself before it does anything that could matter to a
+job. One that is gone unannounced has therefore never run, and its seat may be tried again.
 """
 
 import math
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Literal
 
 from ebbtide.agent.lease import Lease
 from ebbtide.agent.settings import Timeouts
-from ebbtide.protocol.control import BEAT_S, Orders, SeatOrder, SeatStatus, Ticket
+from ebbtide.job.position import Position
+from ebbtide.protocol.control import BEAT_S, Blame, Orders, SeatOrder, SeatStatus, Ticket
 
 MAX_TRIES = 3  # one death may be bad luck; three in a row are the code's or the machine's doing
 REMEMBERED_SEATS = 4096
 GATHER_S = 0.05  # ports are reported together, since each report makes the controller restate the job's whole directive
+SUSPECT_SHARE = 0.1  # of `stall_s`: a seat that has spent this long on one task leaves its stack in the log
 FROZEN_AFTER_S = 3 * BEAT_S  # a longer gap between ticks means that the agent itself was not running
+
+
+@dataclass(frozen=True)
+class Ending:
+    """How a process ended."""
+
+    why: str
+    blame: Blame = "kill"
+    place: str = ""  # if the job's code was running: " in block 2, iteration 3", and then the lines of its stack
 
 
 @dataclass(frozen=True)
@@ -35,7 +47,6 @@ class StartTemplate:
     base: int
     job: str
     ticket: Ticket
-    failure: str | None  # load nothing, and hand each seat this instead of a job
 
 
 @dataclass(frozen=True)
@@ -48,6 +59,7 @@ class StartSeat:
 @dataclass(frozen=True)
 class Kill:
     process: int
+    with_stack: bool = False  # the seat seems stuck, so it should first record where it is
 
 
 @dataclass(frozen=True)
@@ -74,8 +86,10 @@ class PowerOff:
     failed: bool = False
 
 
+_RAN_BEFORE = Ending("it has run before", "machine")
+
 Action = StartBase | StartTemplate | StartSeat | Kill | ForgetJob | Enlist | Note | PowerOff
-Stage = Literal["starting", "loading", "ready"]
+Stage = Literal["starting", "ready"]
 
 
 @dataclass(eq=False)
@@ -84,10 +98,11 @@ class _Process:
     owner: "_Seat | _Job | None"  # None for a base
     parent: "_Process | None"
     stage: Stage = "starting"
-    stage_since: float = 0.0
     pid: int = 0
     stopped_since: float | None = None
-    killed: str | None = None  # why we did
+    killed: Ending | None = None  # why we did
+    task: tuple[str, int] | None = None  # the hook and iteration in which a seat was last seen running the job's code
+    task_s: float = 0.0  # how long it has been seen running that task
 
 
 @dataclass(eq=False)
@@ -95,8 +110,6 @@ class _Job:
     ticket: Ticket
     wanted_at: float
     template: _Process | None = None
-    deaths: int = 0  # in a row, of templates that were running the job's code
-    failure: str | None = None
     retry_at: float = 0.0
 
 
@@ -108,10 +121,12 @@ class _Seat:
     tries: int = 0
     pid: int = 0
     port: int = 0
-    ended: str | None = None
+    ended: Ending | None = None
 
 
 class Machine:
+    """The processes of one machine, and the orders that they follow."""
+
     def __init__(self, incarnation: str, slots: int, timeouts: Timeouts, now: float, age_s: float = 0.0) -> None:
         """`age_s` is how long ago the machine was launched."""
         self._incarnation, self._slots, self._timeouts = incarnation, slots, timeouts
@@ -130,7 +145,10 @@ class Machine:
         self.changed = False  # a report is due; the caller clears this
 
     def seats(self) -> list[SeatStatus]:
-        return [SeatStatus(*key, seat.port, seat.pid, seat.ended) for key, seat in self._seats.items()]
+        return [
+            SeatStatus(*key, seat.port, seat.pid, *((seat.ended.why, seat.ended.blame) if seat.ended else ()))
+            for key, seat in self._seats.items()
+        ]
 
     def tickets(self) -> list[str]:
         return list(self._jobs)
@@ -154,7 +172,7 @@ class Machine:
                 self._dismiss(seat, now)
         for key, order in wanted.items():
             if key not in self._seats:
-                self._seats[key] = _Seat(order, ended="it has run before" if key in self._retired else None)
+                self._seats[key] = _Seat(order, ended=_RAN_BEFORE if key in self._retired else None)
             self._seats[key].ordered = True
         return self._advance(now)
 
@@ -163,23 +181,29 @@ class Machine:
         self._lease.renew(now)
 
     def announced(self, number: int, pid: int, port: int, now: float) -> list[Action]:
+        """`port` is 0 for a process that does not listen yet."""
         process = self._processes[number]
         process.pid = pid
         if isinstance(seat := process.owner, _Seat):
-            seat.pid, seat.port, order = pid, port, seat.order
-            # Should the last one hang, the next beat tells of the others.
-            more = any(other.process and not other.pid and job == order.job for (job, _), other in self._seats.items())
-            if not more or now - self._gathering_since >= GATHER_S:
-                self._gathering_since, self.changed = now, True
+            seat.pid, order = pid, seat.order
             self._note("seat_started", job=order.job, term=order.term, seat=order.seat, role=order.role, pid=pid)
+            if port:
+                self.listening(number, port, now)
         return self._advance(now)
+
+    def listening(self, number: int, port: int, now: float) -> None:
+        seat = self._processes[number].owner
+        assert isinstance(seat, _Seat)
+        seat.port, job = port, seat.order.job
+        # Should the last one hang, the next beat tells of the others.
+        more = any(other.process and not other.port and name == job for (name, _), other in self._seats.items())
+        if not more or now - self._gathering_since >= GATHER_S:
+            self._gathering_since, self.changed = now, True
 
     def reached(self, number: int, stage: Stage, now: float) -> list[Action]:
         process = self._processes[number]
-        process.stage, process.stage_since = stage, now
-        if stage == "ready" and isinstance(process.owner, _Job):
-            process.owner.deaths = 0
-        elif stage == "ready" and process is self._base:
+        process.stage = stage
+        if stage == "ready" and process is self._base:
             self._base_deaths = 0
             if not self._enlisted:
                 self._enlisted = True
@@ -189,34 +213,40 @@ class Machine:
     def stopped(self, number: int, stopped: bool, now: float) -> None:
         self._processes[number].stopped_since = now if stopped else None
 
-    def gone(self, number: int, why: str, now: float) -> list[Action]:
+    def gone(self, number: int, ending: Ending | str, now: float) -> list[Action]:
+        """A bare cause stands for a kill from outside."""
+        ending = Ending(ending) if isinstance(ending, str) else ending
         process = self._processes.pop(number)
-        if not process.pid and process.parent is not None:
+        if not process.pid and not process.killed and process.parent is not None:
             self._kill(process.parent, "it failed to fork")  # or it is dead already, and we have yet to hear
         match process.owner:
             case _Seat() as seat:
-                self._seat_gone(seat, process, why)
+                self._seat_gone(seat, process, ending)
             case _Job() as job if job.template is process:
-                self._template_gone(job, process, why, now)
+                job.template = None
+                if process.stage == "starting":
+                    job.retry_at = now + BEAT_S / 2  # the trouble is the machine's, and must not make it spin
             case None:
-                self._base_gone(why)
+                self._base_gone(ending.why)
         return self._advance(now)
 
-    def tick(self, now: float) -> list[Action]:
-        """Call at the start, and then every `BEAT_S`."""
+    def tick(self, now: float, positions: Mapping[int, Position] = {}) -> list[Action]:
+        """Call at the start, and then every `BEAT_S`, with the positions of the seats that are in the job's code."""
         if now - self._ticked_at > FROZEN_AFTER_S:
             self._thaw(now)
+        else:
+            for number, position in positions.items():
+                self._watch_for_stall(self._processes[number], position, now - self._ticked_at)
         self._ticked_at = now
         if now >= self._lease.ends_at:
             return [PowerOff("no controller has been heard and no live job served")]
         for process in self._processes.values():
             if process.stopped_since is not None and now - process.stopped_since >= self._timeouts.stopped_s:
-                self._kill(process, f"it stayed stopped for {self._timeouts.stopped_s:g} s")
+                self._kill(process, f"it stayed stopped for {self._timeouts.stopped_s:g} s", "kill")
         in_use = {name for name, _ in self._seats}
         for name, job in list(self._jobs.items()):
             if name in in_use:
                 job.wanted_at = now
-                self._limit_loading(job, now)
             elif now - job.wanted_at >= self._timeouts.linger_s:
                 self._forget(name)
         return self._advance(now)
@@ -225,7 +255,6 @@ class Machine:
         """What the agent could not see while frozen counts against nobody."""
         self._lease.hold(now)
         for process in self._processes.values():
-            process.stage_since += now - self._ticked_at
             if process.stopped_since is not None:
                 process.stopped_since = now
 
@@ -237,7 +266,7 @@ class Machine:
             for name, job in self._jobs.items():
                 if job.template is None and now >= job.retry_at:
                     job.template = self._new_process(job, base)
-                    self._actions.append(StartTemplate(job.template.number, base.number, name, job.ticket, job.failure))
+                    self._actions.append(StartTemplate(job.template.number, base.number, name, job.ticket))
         self._start_seats()
         actions, self._actions = self._actions, []
         return actions
@@ -272,24 +301,17 @@ class Machine:
             if len(self._retired) > REMEMBERED_SEATS:
                 del self._retired[next(iter(self._retired))]
 
-    def _seat_gone(self, seat: _Seat, process: _Process, why: str) -> None:
+    def _seat_gone(self, seat: _Seat, process: _Process, ending: Ending) -> None:
         seat.process, self.changed = None, True
         if process.pid:
-            seat.ended = process.killed or why
-            self._note("seat_ended", job=seat.order.job, seat=seat.order.seat, why=seat.ended)
+            # A crash keeps its own cause, even if the news of its broken links had the seat dismissed meanwhile.
+            cause = process.killed if process.killed and ending.blame != "job" else ending
+            seat.ended = Ending(cause.why + ending.place if cause.blame == "job" else cause.why, cause.blame)
+            self._note("seat_ended", job=seat.order.job, seat=seat.order.seat, why=seat.ended.why)
         elif seat.tries >= MAX_TRIES:
-            seat.ended = f"the machine could not start it in {MAX_TRIES} tries"
+            seat.ended = Ending(f"the machine could not start it in {MAX_TRIES} tries: {ending.why}", "machine")
         if not seat.ordered:
             self._retire(seat)
-
-    def _template_gone(self, job: _Job, process: _Process, why: str, now: float) -> None:
-        job.template = None
-        if process.stage == "loading" and not process.killed:
-            job.deaths += 1
-            if job.deaths >= MAX_TRIES:
-                job.failure = f"the process that was loading {job.ticket.spec.entry} died {MAX_TRIES} times: {why}"
-        elif process.stage == "starting":
-            job.retry_at = now + BEAT_S / 2  # the trouble is the machine's, and must not make it spin
 
     def _base_gone(self, why: str) -> None:
         self._base = None
@@ -297,12 +319,16 @@ class Machine:
         if self._base_deaths >= MAX_TRIES:
             self._actions.append(PowerOff(f"the runtime does not start: {why}", failed=True))
 
-    def _limit_loading(self, job: _Job, now: float) -> None:
-        spec, template = job.ticket.spec, job.template
-        loading_since = template.stage_since if template and template.stage == "loading" else math.inf
-        if template and now - loading_since > spec.stall_s:
-            job.failure = f"{spec.entry} was still loading after {spec.stall_s:g} s"
-            self._kill(template, job.failure)
+    def _watch_for_stall(self, process: _Process, position: Position, passed_s: float) -> None:
+        """Only time in the job's own code counts, so the worker that is ended is the one for which the others wait."""
+        task = (position.activity, position.block if position.activity == "cache" else position.iteration)
+        process.task_s = process.task_s + passed_s if task == process.task else 0.0
+        process.task = task
+        if process.task_s >= (stall_s := self._stall_s(process)):
+            self._kill(process, f"stalled for {stall_s:g} s (the job's stall_s)", "job")
+
+    def _stall_s(self, process: _Process) -> float:
+        return self._jobs[process.owner.order.job].ticket.spec.stall_s if isinstance(process.owner, _Seat) else math.inf
 
     def _forget(self, name: str) -> None:
         job, self.changed = self._jobs.pop(name), True
@@ -315,10 +341,13 @@ class Machine:
         process = self._processes[self._started] = _Process(self._started, owner, parent)
         return process
 
-    def _kill(self, process: _Process, why: str) -> None:
+    def _kill(self, process: _Process, why: str, blame: Blame = "machine") -> None:
         if process.number in self._processes and not process.killed:
-            process.killed = why
-            self._actions.append(Kill(process.number))
+            process.killed = Ending(why, blame)
+            # A stall that began late in its iteration is noticed by the coordinator first, and the seat is dismissed.
+            self._actions.append(
+                Kill(process.number, with_stack=process.task_s >= SUSPECT_SHARE * self._stall_s(process))
+            )
 
     def _note(self, event: str, **facts: object) -> None:
         self._actions.append(Note(event, facts))

@@ -1,21 +1,22 @@
 """The agent's shell: it feeds `Machine` what happens, carries out its actions and reports to the controller."""
 
 import asyncio
-import hashlib
 import logging
 import os
 import secrets
 import shutil
+import threading
 import time
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from ebbtide.agent import channel, machine
+from ebbtide.agent import channel, crashes, machine
 from ebbtide.agent.children import Base, Children
 from ebbtide.agent.logs import Logs
 from ebbtide.agent.settings import ENLISTED_FILE, PREEMPTED_FILE, Settings
+from ebbtide.arithmetic import probes
 from ebbtide.history import History
 from ebbtide.net import sockets
 from ebbtide.net.uplink import Uplink
@@ -42,11 +43,23 @@ async def serve(settings: Settings, first_base: Base) -> None:
         raise SystemExit(ending.why)
 
 
+def _remove_in_background(*folders: Path) -> None:
+    """Removing a large tree can take longer than the controller waits for a heartbeat."""
+
+    def remove() -> None:
+        for folder in folders:
+            shutil.rmtree(folder, ignore_errors=True)
+
+    threading.Thread(target=remove, name="remove", daemon=True).start()
+
+
 class Agent:
+    """Runs one machine's `Machine` on real processes, sockets and time."""
+
     def __init__(self, settings: Settings, first_base: Base) -> None:
         self._settings = settings
         self._loop = asyncio.get_running_loop()
-        self._directory = Path(settings.directory).absolute()
+        self._directory = Path(settings.directory).resolve()
         self._incarnation = secrets.token_hex(8)
         self._memory_bytes = settings.memory_bytes or os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
         age_s = time.time() - settings.launched_at if settings.launched_at else 0.0
@@ -55,6 +68,8 @@ class Agent:
         self._children = Children(self, first_base)
         self._logs = Logs()
         self._authors: dict[int, tuple[str, int]] = {}  # whose output each process's is
+        self._folders: dict[str, Path] = {}  # by job; a job that returns gets a new one, as the old may still be going
+        self._arithmetic = probes.measure()
         self._uplink: Uplink | None = None
         self._serial = self._beats = 0
         self._reported_at = 0.0
@@ -63,8 +78,8 @@ class Agent:
         self._off: asyncio.Future[machine.PowerOff] = self._loop.create_future()
 
     async def run(self) -> machine.PowerOff:
-        shutil.rmtree(self._directory / "jobs", ignore_errors=True)  # an earlier incarnation's
-        (self._directory / "jobs").mkdir(mode=0o700, parents=True)
+        (self._directory / "jobs").mkdir(mode=0o700, parents=True, exist_ok=True)
+        _remove_in_background(*(self._directory / "jobs").iterdir())  # an earlier incarnation's
         self._loop.set_exception_handler(self._crash)
         try:
             while not self._off.done():
@@ -83,10 +98,11 @@ class Agent:
     def on_news(self, number: int, news: channel.News) -> None:
         now = time.monotonic()
         match news:
-            case channel.Announce(pid, port):
-                self._act(self._machine.announced(number, pid, port, now))
-            case channel.Loading():
-                self._act(self._machine.reached(number, "loading", now))
+            case channel.Announce(pid):
+                self._act(self._machine.announced(number, pid, 0, now))
+            case channel.Listening(port):
+                self._machine.listening(number, port, now)
+                self._act([])
             case channel.Ready():
                 self._act(self._machine.reached(number, "ready", now))
             case channel.Serving():
@@ -99,10 +115,12 @@ class Agent:
     def on_stopped(self, number: int, stopped: bool) -> None:
         self._machine.stopped(number, stopped, time.monotonic())
 
-    def on_gone(self, number: int, why: str) -> None:
+    def on_gone(self, number: int, ending: machine.Ending) -> None:
+        if ending.place and (ending.blame == "job" or ending.why == crashes.SLOW):
+            self.on_output(number, f"ebbtide: this worker ended, {ending.why}{ending.place}\n".encode())
         if number in self._authors:
             self._logs.end(*self._authors.pop(number))
-        self._act(self._machine.gone(number, why, time.monotonic()))
+        self._act(self._machine.gone(number, ending, time.monotonic()))
 
     def _on_frame(self, frame: bytes) -> None:
         try:
@@ -122,8 +140,8 @@ class Agent:
         )
 
     def _beat(self) -> None:
-        self._act(self._machine.tick(time.monotonic()))
-        self._children.reap()  # a process that was stopped before we adopted it raised no signal here
+        self._act(self._machine.tick(time.monotonic(), self._children.positions()))
+        self._children.beat()
         if not self._preempted and (self._directory / PREEMPTED_FILE).exists():
             self._preempted = True
             self._history.note("preempted")
@@ -144,14 +162,13 @@ class Agent:
         match action:
             case machine.StartBase(process):
                 self._children.start_base(process, settings.seat_entry)
-            case machine.StartTemplate(process, base, job, ticket, failure):
-                # What the job prints as it loads counts as its first seat's.
+            case machine.StartTemplate(process, base, job, ticket):
+                # What is printed as the job's files are fetched counts as its first seat's.
                 self._authors[process] = (job, next((s.seat for s in self._machine.seats() if s.job == job), 0))
-                self._folder(job).mkdir(exist_ok=True)
+                folder = self._folders.setdefault(job, self._directory / "jobs" / secrets.token_hex(8))
                 brief = channel.Brief(
                     ticket,
-                    failure,
-                    folder=str(self._folder(job) / "code"),
+                    folder=str(folder / "code"),
                     machine=settings.machine,
                     host=settings.host,
                     controllers=settings.enlistment.controllers,
@@ -160,11 +177,14 @@ class Agent:
                 self._children.start_template(process, base, brief)
             case machine.StartSeat(process, template, order):
                 self._authors[process] = (order.job, order.seat)
-                self._children.start_seat(process, template, order)
-            case machine.Kill(process):
-                self._children.kill(process)
+                self._children.start_seat(
+                    process, template, order, str(self._folders[order.job] / f"process-{process}")
+                )
+            case machine.Kill(process, with_stack):
+                self._children.kill(process, with_stack)
             case machine.ForgetJob(job):
-                shutil.rmtree(self._folder(job), ignore_errors=True)
+                if job in self._folders:
+                    _remove_in_background(self._folders.pop(job))
             case machine.Enlist():
                 (self._directory / ENLISTED_FILE).touch()
                 controllers, identity = settings.enlistment.controllers, settings.enlistment.identity
@@ -173,9 +193,6 @@ class Agent:
                 self._history.note(event, **facts)
             case machine.PowerOff():
                 self._off.set_result(action)
-
-    def _folder(self, job: str) -> Path:
-        return self._directory / "jobs" / hashlib.sha256(job.encode()).hexdigest()[:24]
 
     def _report_change(self) -> None:
         self._report_due = False

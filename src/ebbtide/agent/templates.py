@@ -1,35 +1,38 @@
 """The agent's processes, from the inside: the base forks a template for each job, and a template forks its seats.
 
 A process that forks has one thread and no event loop. It holds no socket but its own channel, and no credentials but
-those of its own job, so that is all that its children can inherit.
+those of its own job. Above all it has run none of a job's code: each worker imports and builds the job for itself, so
+that no two workers share a file position or a random stream, and none inherits a thread pool without its threads.
 """
 
 import contextlib
+import ctypes
 import gc
 import importlib
 import os
 import pkgutil
-import selectors
 import signal
 import socket
 import sys
+import tempfile
 import time
 import traceback
 from collections.abc import Callable, Iterator
+from os import _exit as exit_at_once  # a seat wraps `os._exit`, to record where the job calls it
 from pathlib import Path
 from typing import NoReturn
 
 import msgspec
 
-from ebbtide import history
-from ebbtide.agent import code
+from ebbtide import history, linux
+from ebbtide.agent import code, crashes, keeper
 from ebbtide.agent.channel import (
     MAX_MESSAGE_BYTES,
     Announce,
     Brief,
     Crashed,
     Fork,
-    Loading,
+    Listening,
     Preload,
     Ready,
     Serving,
@@ -38,43 +41,57 @@ from ebbtide.agent.channel import (
 from ebbtide.job import loader
 from ebbtide.job.api import Job, JobError
 from ebbtide.net import identity, sockets
-from ebbtide.protocol.control import BEAT_S, SeatOrder
+from ebbtide.protocol.control import BEAT_S
+from ebbtide.runtime import loading
 from ebbtide.runtime.seat import Seat
 from ebbtide.store.blobs import DirectorySpec
 
 OOM_SCORE = 500  # when memory runs out, the kernel should take a job's process before the agent
+BASE_NAME, TEMPLATE_NAME = "ebb-base", "ebb-template"
+_LINE_BUFFERED = 1  # C's _IOLBF
 
 Entry = Callable[[Seat], None]
-_Request = tuple[bytes, list[int]]  # an encoded Fork, and its files
 
 
 def run_base(channel: socket.socket) -> NoReturn:
-    with _process(channel, "ebb-base"):
+    with _process(channel, BASE_NAME):
         signal.signal(signal.SIGINT, signal.SIG_DFL)
         tell(channel, Announce(os.getpid()))
         entry = pkgutil.resolve_name(msgspec.msgpack.decode(channel.recv(MAX_MESSAGE_BYTES), type=Preload).seat_entry)
-        _, channel, (brief,) = _fork_on_request(channel)
+        # The runtime would import these on first use, when a file of the job's might have taken a name that they need.
+        for module in ("concurrent.futures.thread", "encodings.idna", "numpy.random"):
+            importlib.import_module(module)
+        _, channel, brief = _fork_on_request(channel)
+        if os.fork():  # the agent adopts the orphaned template, and so hears of its end from the kernel itself
+            exit_at_once(0)
         _run_template(channel, brief, entry)
 
 
 def _run_template(channel: socket.socket, brief_file: int, entry: Entry) -> NoReturn:
-    with _process(channel, "ebb-template"):
+    with _process(channel, TEMPLATE_NAME):
         tell(channel, Announce(os.getpid()))
-        with contextlib.suppress(OSError):  # a container may forbid it
-            Path("/proc/self/oom_score_adj").write_text(str(OOM_SCORE))
         with open(brief_file, "rb") as file:
             brief = msgspec.msgpack.decode(file.read(), type=Brief)
         if brief.history:
             os.environ[history.DIRECTORY_VARIABLE] = brief.history
         _warm_up(brief)
-        job = brief.failure or _load(brief, channel)
-        request, channel, _ = _fork_on_request(channel)
-        assert request.order is not None
-        _run_seat(channel, request.order, brief, job, entry)
+        Path(brief.folder).parent.mkdir(exist_ok=True)
+        failure = "" if Path(brief.folder).is_dir() else _fetch_apart(brief)
+        request, channel, record = _fork_on_request(channel)
+        with _process(channel, keeper.NAME):
+            # Not in the seat's folder, whose path may be too long for the sockets that multiprocessing makes.
+            temporary = tempfile.mkdtemp(prefix="ebb-")
+            keeper_pid = keeper.fork_seat(channel, [request.folder, temporary])
+            os.environ["TMPDIR"] = tempfile.tempdir = temporary
+            crashes.record_in(record)
+            _run_seat(channel, keeper_pid, request, brief, failure, entry)
 
 
-def _run_seat(channel: socket.socket, order: SeatOrder, brief: Brief, job: Job | str, entry: Entry) -> NoReturn:
-    told_at = -BEAT_S
+def _run_seat(
+    channel: socket.socket, keeper_pid: int, request: Fork, brief: Brief, failure: str, entry: Entry
+) -> NoReturn:
+    order, told_at = request.order, -BEAT_S
+    assert order is not None
 
     def serving() -> None:
         nonlocal told_at
@@ -83,13 +100,30 @@ def _run_seat(channel: socket.socket, order: SeatOrder, brief: Brief, job: Job |
             with contextlib.suppress(OSError):
                 tell(channel, Serving(), socket.MSG_DONTWAIT)
 
-    with _process(channel, f"ebb-{order.role}"):
-        for number in (signal.SIGINT, signal.SIGTERM):  # whatever the job's code has set up on import
-            signal.signal(number, signal.SIG_DFL)
-        listener = sockets.listen(brief.host)
-        tell(channel, Announce(os.getpid(), listener.getsockname()[1]))
-        entry(Seat(order, brief.ticket, brief.machine, listener, brief.controllers, job, serving))
-        _exit(0)
+    linux.name_process(f"ebb-{order.role}")
+    with contextlib.suppress(OSError):  # a container may forbid it
+        Path("/proc/self/oom_score_adj").write_text(str(OOM_SCORE))
+    shipped, scratch, environment = Path(brief.folder), Path(request.folder), dict(os.environ)
+    builds_job = order.role == "worker" and not failure
+    if builds_job:  # before the announcement, so that a full disk counts against the machine and not the job
+        loader.copy_for_one_process(shipped, scratch / loading.CODE_FOLDER)
+    tell(channel, Announce(os.getpid(), keeper_pid))
+    began = time.monotonic()
+    job: Job | str | None = failure or None
+    if builds_job:
+        try:
+            job = loading.build_job(brief.ticket, scratch / loading.CODE_FOLDER)
+        except JobError as error:
+            job = str(error)
+    load_s = time.monotonic() - began
+    # These signals must end the worker, whatever the job has set up: a handler could stop a step halfway.
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, signal.SIG_DFL)
+    listener = sockets.listen(brief.host)
+    tell(channel, Listening(listener.getsockname()[1]))
+    known = (order, brief.ticket, brief.machine, listener, brief.controllers)
+    entry(Seat(*known, job, serving, shipped, scratch, environment, load_s))
+    _exit(0)
 
 
 def _warm_up(brief: Brief) -> None:
@@ -100,18 +134,6 @@ def _warm_up(brief: Brief) -> None:
     )
     identity.server_context(ticket.identity)
     identity.client_context(ticket.identity.ca_pem)
-
-
-def _load(brief: Brief, channel: socket.socket) -> Job | str:
-    folder, spec = Path(brief.folder), brief.ticket.spec
-    if not folder.is_dir() and (failure := _fetch_apart(brief)):
-        return failure
-    os.chdir(folder)
-    tell(channel, Loading())
-    try:
-        return loader.load(folder, spec.entry, spec.params)
-    except JobError as error:
-        return str(error)
 
 
 def _fetch_apart(brief: Brief) -> str:
@@ -133,65 +155,46 @@ def _fetch_apart(brief: Brief) -> str:
     return failure
 
 
-def _fork_on_request(channel: socket.socket) -> tuple[Fork, socket.socket, list[int]]:
-    """Returns only in each new process, with its request, its own channel and any further files."""
+def _fork_on_request(channel: socket.socket) -> tuple[Fork, socket.socket, int]:
+    """Returns only in each new process, with its request, its own channel and the file that came with them."""
     gc.freeze()  # or each collection in a child writes to, and so copies, the pages that it shares
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)
     _flush()
     tell(channel, Ready())
     while True:
-        requests = _receive_requests(channel)
+        message, files, _, _ = socket.recv_fds(channel, MAX_MESSAGE_BYTES, 3)
+        if not message:
+            _exit(0)
         if os.fork() == 0:
             break
-        _close_files(requests)
-    # This go-between forks the new processes and exits. The agent adopts the orphans, and so hears of their ends from
-    # the kernel itself.
+        for file in files:
+            os.close(file)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     channel.close()
-    while True:
-        if not requests:
-            os._exit(0)
-        request = requests.pop(0)
-        if os.fork() == 0:
-            break
-        _close_files([request])
-    _close_files(requests)
-    message, files = request
-    own_channel, output, *others = files
-    os.set_inheritable(own_channel, False)
+    own_channel, output, file = files
+    for private in (own_channel, file):
+        os.set_inheritable(private, False)
+    _print_to(output)
+    return msgspec.msgpack.decode(message, type=Fork), socket.socket(fileno=own_channel), file
+
+
+def _print_to(output: int) -> None:
+    """Python and C both write line by line, so that what a killed process has printed is not lost in its buffers."""
     os.dup2(output, 1)
     os.dup2(output, 2)
     os.close(output)
-    # Line by line, so that what a killed process has printed is not lost in its buffers.
-    sys.stdout, sys.stderr = (open(fd, "w", 1, "utf-8", "backslashreplace", closefd=False) for fd in (1, 2))  # noqa: SIM115
-    return msgspec.msgpack.decode(message, type=Fork), socket.socket(fileno=own_channel), others
-
-
-def _receive_requests(channel: socket.socket) -> list[_Request]:
-    """Waits for one, and takes with it all that are queued: a go-between costs more than the process that it forks."""
-    requests: list[_Request] = []
-    with selectors.PollSelector() as selector:
-        selector.register(channel, selectors.EVENT_READ)
-        while not requests or selector.select(0):
-            message, files, _, _ = socket.recv_fds(channel, MAX_MESSAGE_BYTES, 3)
-            if not message:
-                _exit(0)
-            requests.append((message, files))
-    return requests
-
-
-def _close_files(requests: list[_Request]) -> None:
-    for _, files in requests:
-        for file in files:
-            os.close(file)
+    for descriptor, name in ((1, "stdout"), (2, "stderr")):
+        stream = open(descriptor, "w", 1, "utf-8", "backslashreplace", closefd=False)  # noqa: SIM115
+        vars(sys).update({name: stream, f"__{name}__": stream})
+    libc = ctypes.CDLL(None)
+    libc.setvbuf(ctypes.c_void_p.in_dll(libc, "stdout"), None, _LINE_BUFFERED, ctypes.c_size_t(0))
 
 
 @contextlib.contextmanager
 def _process(channel: socket.socket | None, name: str) -> Iterator[None]:
     """No exception may unwind further, into the stack that this process has inherited."""
     try:
-        with contextlib.suppress(OSError):
-            Path("/proc/self/comm").write_text(name)
+        linux.name_process(name)
         yield
     except BaseException as error:
         try:
@@ -212,7 +215,7 @@ def _exit(status: int) -> NoReturn:
     try:
         _flush()
     finally:
-        os._exit(status)
+        exit_at_once(status)
 
 
 if __name__ == "__main__":

@@ -4,16 +4,15 @@ Two runs go in lockstep. The plain one keeps all blocks on one worker. In the mo
 iteration to a new worker with freshly loaded code, where it has other company and runs in the opposite order.
 """
 
-import sys
 import tempfile
 import time
 import zipfile
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import ExitStack, chdir, closing, contextmanager, redirect_stdout
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import ExitStack, closing, redirect_stdout
 from io import BytesIO, StringIO
 from itertools import count
 from pathlib import Path
-from types import ModuleType, SimpleNamespace
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -24,6 +23,8 @@ from ebbtide.job.advice import advise
 from ebbtide.job.api import JobError
 from ebbtide.job.collectives import when
 from ebbtide.job.engine import SLICE_S, Engine, Stage
+from ebbtide.job.mpi_guard import refusing_mpi
+from ebbtide.job.program import Program
 
 WORKERS = 8
 LIBRARY_COPIES = 64  # a process never unloads a compiled library, so its copies are reused after a while
@@ -49,39 +50,16 @@ class _Worker(Engine):
     """An engine with its own copy of the job's modules, as if it were a process of its own."""
 
     def __init__(self, folder: Path, entry: str, params: Mapping[str, Any]) -> None:
-        self._folder = folder
-        self._modules: dict[str, ModuleType] = {}
-        with self._own_modules():
-            super().__init__(loader.load(folder, entry, values.loads(values.dumps(dict(params)))), time.perf_counter)
-
-    @contextmanager
-    def _own_modules(self) -> Iterator[None]:
-        # They are swapped in for every stretch of the job's code, since a function may import as it runs.
-        path = sys.path[:]
-        sys.path.insert(0, str(self._folder))
-        sys.modules.update(self._modules)
-        before = len(sys.modules)
-        try:
-            with chdir(self._folder):  # as on a worker, so that a relative path finds only what was shipped
-                yield
-        finally:
-            if len(sys.modules) != before or not self._modules:
-                self._modules = {name: module for name, module in sys.modules.copy().items() if self._holds(module)}
-            for name in self._modules:
-                del sys.modules[name]
-            sys.path[:] = path
-
-    def _holds(self, module: ModuleType) -> bool:
-        spec = getattr(module, "__dict__", {}).get("__spec__")
-        places = [spec.origin] if spec and spec.origin else getattr(spec, "submodule_search_locations", None)
-        return any(place.startswith(f"{self._folder}/") for place in places or ())
+        self._program = Program(folder, entry)
+        with self._program:
+            super().__init__(self._program.build(values.loads(values.dumps(dict(params)))), time.perf_counter)
 
     def run(self, for_s: float = SLICE_S) -> None:
-        with self._own_modules():
+        with self._program:
             super().run(for_s)
 
     def stock(self, index: int, constant: Any) -> None:
-        with self._own_modules():
+        with self._program:
             super().stock(index, constant)
 
 
@@ -205,7 +183,7 @@ def check(
     Raises JobError if the job fails even in the plain run.
     """
     archive, entry = loader.bundle(target, include)
-    with local.interruptible(), ExitStack() as stack:
+    with local.interruptible(), refusing_mpi(), ExitStack() as stack:
         scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="ebbtide-check-")))
         runs = stack.enter_context(closing(_Lockstep(_hiring(archive, entry, params or {}, scratch))))
         difference = runs.advance(Stage.SETUP, -1)

@@ -1,147 +1,82 @@
-"""Packs a job's code into a zip, and builds the job from it wherever it is to run."""
+"""Packs a job's files into a zip, its *bundle*, and unpacks them wherever the job is to run."""
 
-import ast
-import importlib
 import importlib.util
-import inspect
 import io
 import os
-import sys
+import shutil
+import stat
 import zipfile
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
-from types import ModuleType
-from typing import Any
+from typing import IO, Any
 
-from ebbtide.job.api import Job, JobError, count_blocks
+from ebbtide.job.api import Job, JobError
+from ebbtide.job.program import Program, split_target
+from ebbtide.job.project import Plan, plan
 
-MAX_BUNDLE_BYTES = 64 << 20  # before compression
+__all__ = ["Plan", "bundle", "copy_for_one_process", "load", "plan", "split_target", "unpack", "write"]
 
-
-def split_target(target: str) -> tuple[str, str]:
-    source, _, name = target.rpartition(":")
-    if not source or not name.isidentifier():
-        raise JobError(f"name a job as FILE.py:Class, not {target!r}")
-    return source, name
+MAX_BUNDLE_BYTES = 64 << 20  # before compression, for a bundle that is held in memory
+SMALL_FILE_BYTES = 1 << 20  # a larger file is neither compressed, nor copied for each process
 
 
-def _files(path: Path) -> Iterator[Path]:
-    """The file itself, or the files in a folder, less caches and hidden ones."""
-    if path.is_file():
-        yield path
-    elif path.is_dir():
-        for child in path.iterdir():
-            if not child.name.startswith(".") and child.name != "__pycache__":
-                yield from _files(child)
-
-
-def _needs(file: Path, root: Path) -> Iterator[str]:
-    """What a Python file needs from the job's folder: what it imports from there, and its `BUNDLE` list."""
-    try:
-        tree = ast.parse(file.read_bytes(), str(file))
-    except (SyntaxError, ValueError) as error:
-        raise JobError(f"{file} is not valid Python: {error}") from None
-    for node in ast.walk(tree):
-        match node:
-            case ast.Import(names=aliases):
-                modules = [alias.name for alias in aliases]
-            case ast.ImportFrom(module=str(module), level=0):
-                modules = [module]
-            case ast.Assign(targets=[ast.Name(id="BUNDLE")], value=ast.List(elts=items) | ast.Tuple(elts=items)):
-                yield from (str(item.value) for item in items if isinstance(item, ast.Constant))
-                continue
-            case _:
-                continue
-        for top in {module.partition(".")[0] for module in modules} - {"ebbtide"}:
-            if (root / f"{top}.py").is_file():
-                yield f"{top}.py"
-            elif any((root / top).glob("*.py")):
-                yield top
+def write(chosen: Plan, file: IO[bytes]) -> None:
+    """Streams the bundle into a file, which need not be seekable. The same files always give the same bytes."""
+    with zipfile.ZipFile(file, "w") as zipped:
+        for path in chosen.files:
+            member = zipfile.ZipInfo(str(path.relative_to(chosen.root)))
+            try:
+                member.filename.encode()
+                source = open(path, "rb")  # noqa: SIM115
+            except (OSError, UnicodeError) as error:
+                raise JobError(f"cannot ship {path}: {error}") from None
+            with source:
+                status = os.fstat(source.fileno())
+                member.external_attr = (stat.S_IFREG | (status.st_mode & 0o777)) << 16
+                member.compress_type = zipfile.ZIP_STORED if status.st_size > SMALL_FILE_BYTES else zipfile.ZIP_DEFLATED
+                with zipped.open(member, "w", force_zip64=True) as destination:
+                    shutil.copyfileobj(source, destination, SMALL_FILE_BYTES)
 
 
 def bundle(target: str, include: Iterable[str | os.PathLike[str]] = ()) -> tuple[bytes, str]:
-    """Zip FILE.py, the modules beside it that it imports, and `include`. Return the zip and the entry within it.
-
-    `include` names files, folders or glob patterns in FILE's folder. The same files always give the same bytes.
-    """
-    source, name = split_target(target)
-    main = Path(os.path.abspath(source))
-    if main.suffix != ".py" or not main.is_file():
-        raise JobError(f"there is no Python file {source}")
-    root = main.parent
-    chosen: set[Path] = set()
-    wanted = [main.name, *(os.fspath(pattern) for pattern in include)]
-    size = 0
-    while wanted:
-        pattern = wanted.pop()
-        path = Path(os.path.abspath(root / pattern))
-        if not path.is_relative_to(root):
-            raise JobError(f"cannot ship {pattern}: it is outside the job's folder, {root}")
-        matches = [path] if path.exists() else list(root.glob(str(path.relative_to(root))))
-        if not matches:
-            raise JobError(f"cannot ship {pattern}: nothing in {root} matches it")
-        for file in {file for match in matches for file in _files(match)} - chosen:
-            chosen.add(file)
-            size += file.stat().st_size
-            if size > MAX_BUNDLE_BYTES:
-                raise JobError(f"with {file}, the job's code is over the limit of {MAX_BUNDLE_BYTES >> 20} MiB")
-            if file.suffix == ".py":
-                wanted += _needs(file, root)
-    archive = io.BytesIO()
-    with zipfile.ZipFile(archive, "w") as zipped:
-        for file in sorted(chosen):
-            zipped.writestr(zipfile.ZipInfo(str(file.relative_to(root))), file.read_bytes(), zipfile.ZIP_DEFLATED)
-    return archive.getvalue(), f"{main.name}:{name}"
+    """Returns the bundle of a job with small files, and the job's entry within it."""
+    chosen, archive = plan(target, include), io.BytesIO()
+    if chosen.size > MAX_BUNDLE_BYTES:
+        raise JobError(f"the job's code is over the limit of {MAX_BUNDLE_BYTES >> 20} MiB")
+    write(chosen, archive)
+    return archive.getvalue(), chosen.entry
 
 
-def unpack(archive: bytes | memoryview, folder: str | os.PathLike[str]) -> None:
+def unpack(archive: IO[bytes] | bytes | memoryview, folder: str | os.PathLike[str]) -> None:
+    """Extracts a bundle, from memory or from a seekable file, and gives each file the mode that it was shipped with."""
     try:
-        with zipfile.ZipFile(io.BytesIO(archive)) as zipped:
-            if sum(member.file_size for member in zipped.infolist()) > MAX_BUNDLE_BYTES:
-                raise JobError(f"the job's code is over the limit of {MAX_BUNDLE_BYTES >> 20} MiB")
-            zipped.extractall(folder)  # which strips ".." and a leading "/" from names
+        with zipfile.ZipFile(io.BytesIO(archive) if isinstance(archive, bytes | memoryview) else archive) as zipped:
+            for member in zipped.infolist():
+                path = zipped.extract(member, folder)  # which strips ".." and a leading "/" from the name
+                if stat.S_ISREG(mode := member.external_attr >> 16):  # older bundles record no file type, and no mode
+                    os.chmod(path, (mode & 0o777) | stat.S_IRUSR)
     except zipfile.BadZipFile as error:
         raise JobError(f"the job's code is not a valid zip: {error}") from None
 
 
-def _execute(file: Path) -> ModuleType:
-    # The prefix keeps a job called random.py or queue.py from replacing the module of that name.
-    spec = importlib.util.spec_from_file_location(f"ebbtide_job_{file.stem}", file)
-    assert spec is not None and spec.loader is not None
-    module = sys.modules[spec.name] = importlib.util.module_from_spec(spec)
-    if str(file.parent) not in sys.path:
-        sys.path.insert(0, str(file.parent))
-    spec.loader.exec_module(module)
-    return module
+def copy_for_one_process(shipped: Path, folder: Path) -> None:
+    """Makes a copy of the unpacked files, in which a process can write or compile without meeting any other."""
 
+    def copy(source: str, destination: str) -> None:
+        (os.link if os.path.getsize(source) > SMALL_FILE_BYTES else shutil.copy)(source, destination)
 
-def _check_params(kind: type[Job], params: Mapping[str, Any]) -> None:
-    signature = inspect.signature(kind)
-    try:
-        signature.bind(**params)
-    except TypeError as error:
-        raise JobError(f"{kind.__name__}: {error}; it takes {', '.join(signature.parameters) or 'none'}") from None
+    shutil.copytree(shipped, folder, copy_function=copy, dirs_exist_ok=True)
 
 
 def load(folder: str | os.PathLike[str] | None, entry: str, params: Mapping[str, Any]) -> Job:
-    """Build the job that `entry` names: FILE.py:Class in `folder` (None: the current one), or package.module:Class."""
-    source, name = split_target(entry)
-    file = Path(folder or ".", source).absolute()
-    if source.endswith(".py") and not file.is_file():
-        raise JobError(f"there is no Python file {source}")
-    try:
-        module = _execute(file) if source.endswith(".py") else importlib.import_module(source)
-    except BaseException as error:
-        raise JobError.caused_by(error, f"{source} failed to load") from error
-    jobs = {key: item for key, item in vars(module).items() if isinstance(item, type) and issubclass(item, Job)}
-    if name not in jobs:
-        others = ", ".join(key for key, item in jobs.items() if item is not Job) or "none"
-        raise JobError(f"{source} has no subclass of ebbtide.Job called {name} (it has: {others})")
-    _check_params(jobs[name], params)
-    try:
-        job = jobs[name](**params)
-    except BaseException as error:
-        arguments = ", ".join(f"{key}={value!r}" for key, value in params.items())
-        raise JobError.caused_by(error, f"{name}({arguments}) failed") from error
-    count_blocks(job)
-    return job
+    """Builds a job in this process, and then restores the process. To run any job faithfully, stay in its `Program`.
+
+    With no folder, `entry` is a target as a user would give it: FILE.py:Class, or installed.module:Class.
+    """
+    if folder is None:
+        source, name = split_target(entry)
+        spec = None if source.endswith(".py") else importlib.util.find_spec(source)
+        chosen = plan(f"{spec.origin}:{name}" if spec else entry)
+        folder, entry = chosen.root, chosen.entry
+    with Program(folder, entry) as program:
+        return program.build(params)

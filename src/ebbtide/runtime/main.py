@@ -1,11 +1,13 @@
 """Where a seat's process begins."""
 
 import asyncio
+from functools import partial
 from typing import Any
 
 import uvloop
 
 from ebbtide.history import History
+from ebbtide.job.position import tracker
 from ebbtide.protocol import peer
 from ebbtide.runtime.coordinator.shell import CoordinatorShell
 from ebbtide.runtime.mesh import Mesh
@@ -22,6 +24,9 @@ def run(seat: Seat) -> None:
         if not ended.done():
             ended.set_exception(context.get("exception") or RuntimeError(context["message"]))
 
+    # The job's code runs on this loop, but must not see it: `asyncio.run` in a step refuses to start within another.
+    tracker.on_enter = partial(asyncio._set_running_loop, None)
+    tracker.on_leave = partial(asyncio._set_running_loop, loop)
     loop.set_exception_handler(crash)
     loop.run_until_complete(_serve(seat, ended))
 
@@ -29,7 +34,7 @@ def run(seat: Seat) -> None:
 async def _serve(seat: Seat, ended: asyncio.Future[None]) -> None:
     order = seat.order
     history = History(order.role, job=order.job, term=order.term, seat=order.seat, machine=seat.machine)
-    if order.role == "coordinator":
+    if order.role == "coordinator" or seat.job is None:
         mesh = CoordinatorShell(seat, history).mesh
     elif isinstance(seat.job, str):
         mesh = _refusing(seat, seat.job)

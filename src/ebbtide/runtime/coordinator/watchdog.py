@@ -2,12 +2,13 @@
 
 from dataclasses import dataclass
 
-from ebbtide.protocol.control import ABANDONED_S, VOUCH_EVERY_S
+from ebbtide.protocol.control import ABANDONED_S, VOUCH_EVERY_S, Blame
 from ebbtide.protocol.peer import Blocked
 from ebbtide.runtime.coordinator.rounds import Round
 
 QUIET_S = 1.0, 10.0  # probing starts after two ordinary iterations without news, within these bounds
 UNDELIVERED_S = 30.0
+AGENTS_FIRST_S = 4.0  # a stuck worker's agent needs up to this much longer to end it, and can say where it was stuck
 OVERDUE_S = 20.0  # with the 90 s that an abandoned machine then waits, this keeps a leak under 2 minutes
 LONGEST_TICK_S = 3.0  # a longer gap is our own pause, in which we could not have heard anything
 
@@ -21,7 +22,10 @@ class Deadlock:
 
 @dataclass(frozen=True)
 class Stall:
+    """The term gets nowhere, and must begin again."""
+
     cause: str
+    blame: Blame
 
 
 class Watchdog:
@@ -66,8 +70,8 @@ class Watchdog:
         self._quiet_s += passed_s
         answers, self._answers = self._answers, {}
         answers = {seat: answer for seat, answer in answers.items() if answer.wave == self.wave}
-        if self._round_s > self._stall_s:
-            return Stall(f"no iteration has ended for {self._stall_s:g} s (the job's stall_s)")
+        if self._round_s > self._stall_s + AGENTS_FIRST_S:
+            return Stall(f"no iteration has ended for {self._stall_s:g} s (the job's stall_s)", "job")
         if current is None:
             return False
 
@@ -82,7 +86,7 @@ class Watchdog:
                 return Deadlock(waits)
             self._still_s += passed_s
             if self._still_s > UNDELIVERED_S:
-                return Stall(f"messages between workers have not arrived for {UNDELIVERED_S:g} s")
+                return Stall(f"messages between workers have not arrived for {UNDELIVERED_S:g} s", "machine")
         elif counts:  # a wave with a late answer proves nothing either way
             self._before, self._still_s = counts, 0.0
         self.wave += 1

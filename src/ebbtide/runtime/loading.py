@@ -1,0 +1,35 @@
+"""Builds a job in a process on a cluster's machine. The process belongs to that job from then on."""
+
+from pathlib import Path
+
+import numpy as np
+
+from ebbtide.job import loader
+from ebbtide.job.api import Job, JobError
+from ebbtide.job.mpi_guard import refuse_mpi
+from ebbtide.job.position import tracker
+from ebbtide.job.program import Program
+from ebbtide.protocol.control import Ticket
+
+CODE_FOLDER = "code"  # within a process's own folder: its copy of the shipped files
+
+
+def load_job(ticket: Ticket, shipped: Path, scratch: Path) -> Job:
+    """Copies the shipped files into `scratch`, which no other process may use, and builds the job from that copy."""
+    loader.copy_for_one_process(shipped, scratch / CODE_FOLDER)
+    return build_job(ticket, scratch / CODE_FOLDER)
+
+
+def build_job(ticket: Ticket, folder: Path) -> Job:
+    """Imports and builds the job from this process's own copy of its files. Raises JobError."""
+    spec = ticket.spec
+    refuse_mpi()
+    np.random.seed()  # a forked process would repeat its parent's stream; Python reseeds `random` by itself
+    tracker.enter("load")
+    try:
+        job = Program(folder, spec.entry).__enter__().build(spec.params)
+    finally:
+        tracker.leave()
+    if job.blocks != spec.blocks:
+        raise JobError(f"the job has {job.blocks} blocks, but was submitted with {spec.blocks}")
+    return job
