@@ -112,7 +112,7 @@ async def test_a_leader_stuck_inside_a_transaction_is_succeeded(tmp_path, monkey
     assert await new.load("") == {"key": b"confirmed", "other": b"new"}
     await first.close()
     await second.close()
-    assert sorted(os.listdir(tmp_path)) == ["2.claim", "2.sqlite"]
+    assert sorted(os.listdir(tmp_path)) == ["2.claim", "2.sqlite", sqlite.RESERVE]
 
 
 async def test_a_lone_controller_does_not_wait_out_the_lease(tmp_path):

@@ -16,6 +16,7 @@ from msgspec import Struct
 
 from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.processes import MARK_VARIABLE, Process, identify, marked
+from ebbtide.diskspace import full_disk_warning
 
 Kind = Literal["etcd", "garage", "cloud", "cloud-host", "controller", "reaper"]
 
@@ -24,6 +25,7 @@ MANIFEST = "service.json"
 SETTINGS = "settings.json"
 STOP_S = 10.0
 KILL_S = 10.0
+_RECORD_BYTES = 128  # every record of a process is padded to this length
 
 _children: dict[int, subprocess.Popen[bytes]] = {}  # those that this process started, and must reap
 
@@ -98,7 +100,11 @@ class Service:
                     start_new_session=True,
                 )
             _children[child.pid] = child
-            self._note(child.pid)
+            try:
+                self._note(child.pid)
+            except OSError as error:
+                child.kill()  # nothing could find it again
+                raise ClusterError(f"cannot start {self.name}: {self._record}: {error.strerror}") from None
 
     def become(self, *arguments: str) -> NoReturn:
         """Turns this process into the service, so that a launcher's signals and exit codes pass straight through."""
@@ -131,7 +137,12 @@ class Service:
         self.stop()
         self.start()
 
+    def disk_warning(self) -> str | None:
+        return full_disk_warning(self.name, {"log": self.folder})
+
     def last_words(self) -> str:
+        if warning := self.disk_warning():
+            return f"{warning} ({self.log})"
         with contextlib.suppress(FileNotFoundError), self.log.open("rb") as log:
             log.seek(max(0, log.seek(0, os.SEEK_END) - 2000))
             if lines := log.read().decode(errors="replace").strip().splitlines():
@@ -163,9 +174,9 @@ class Service:
         return environment
 
     def _note(self, pid: int) -> None:
-        draft = self._record.with_suffix(".new")
-        draft.write_bytes(msgspec.json.encode(identify(pid, zombies=True)))
-        draft.replace(self._record)
+        """Overwrites the record in place, which takes no new space, so that a service can start on a full disk."""
+        with open(os.open(self._record, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as record:
+            record.write(msgspec.json.encode(identify(pid, zombies=True)).ljust(_RECORD_BYTES))
 
 
 def stop_all(services: Sequence[Service]) -> None:

@@ -76,6 +76,7 @@ class _Members:
         self._current = 0
         self._session: aiohttp.ClientSession | None = None
         self._complained = float("-inf")
+        self.trouble: str | None = None
 
     async def transact(
         self, compare: list[Operation], success: list[Operation], failure: list[Operation]
@@ -88,7 +89,9 @@ class _Members:
             member = self._current
             seconds = min(ATTEMPT_S * (1 + attempt // count), LONGEST_ATTEMPT_S)
             try:
-                return await gateway.call(session, self._endpoints[member], "kv/txn", request, Transaction, seconds)
+                reply = await gateway.call(session, self._endpoints[member], "kv/txn", request, Transaction, seconds)
+                self.trouble = None
+                return reply
             except TooLargeError:
                 raise
             except RecordsError as error:
@@ -104,11 +107,12 @@ class _Members:
             await self._session.close()
 
     def _every_member_failed(self, last: RecordsError) -> None:
+        self.trouble = f"no etcd member accepts our requests (`ebbtide services` shows their state): {last}"
         if isinstance(last.__cause__, aiohttp.ClientConnectorCertificateError):
             raise last
         if time.monotonic() - self._complained > 10:
             self._complained = time.monotonic()
-            log.warning("no etcd member accepts our requests; still trying: %s", last)
+            log.warning("%s; still trying", self.trouble)
 
 
 class EtcdRecords:
@@ -117,6 +121,10 @@ class EtcdRecords:
         self._members = _Members(spec)
         self._leader_key = _key(spec, "leader")
         self._spell: _Spell | None = None
+
+    @property
+    def trouble(self) -> str | None:
+        return self._members.trouble
 
     async def lead(self, name: str) -> Leadership:
         while True:

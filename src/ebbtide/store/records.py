@@ -40,6 +40,10 @@ class Leadership(Protocol):
 
 
 class Records(Protocol):
+    @property
+    def trouble(self) -> str | None:
+        """Why the store cannot be used at present, if it cannot."""
+
     async def lead(self, name: str) -> Leadership:
         """Waits, as a standby, until this process leads."""
 

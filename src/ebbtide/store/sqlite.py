@@ -5,9 +5,13 @@ lock: each spell writes a database of its own, which starts as a copy of the las
 
     N.claim    made by whoever won spell N; locked while that process lives, and rewritten as its heartbeat
     N.sqlite   the records, complete once it has this name
+    reserve    no data: disk space set aside, so that commits and a change of leader go on when the disk is full
 
 A successor claims first and copies afterwards. A leader commits first, and afterwards checks that its claim is still
 the highest. So every confirmed write is in the copy, and a late write lands in a file that nobody reads again.
+
+A copy takes room, which a full disk lacks. So if nobody has the last database open, as after a crash or a restart, the
+successor only gives that file a new name.
 """
 
 import asyncio
@@ -18,17 +22,20 @@ import os
 import sqlite3
 import time
 import uuid
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
+from ebbtide.diskspace import Reserve, is_full
 from ebbtide.store import disk
 from ebbtide.store.records import DeposedError, Leadership, RecordsError, SqliteSpec
 from ebbtide.store.steps import Step, prefix_end, split
 
 FORMAT = 1
 POLL_S = 0.1
+RESERVE = "reserve"
+RESERVE_BYTES = 4 << 20
 
 T = TypeVar("T")
 
@@ -44,8 +51,18 @@ class SqliteRecords:
         self._folder = Path(spec.path).absolute()
         self._lease_s = spec.lease_s
         self._spell: _Spell | None = None
+        self.trouble: str | None = None
 
     async def lead(self, name: str) -> Leadership:
+        try:
+            leadership = await self._win(name)
+        except RecordsError as error:
+            self.trouble = str(error)
+            raise
+        self.trouble = None
+        return leadership
+
+    async def _win(self, name: str) -> Leadership:
         while True:
             try:
                 self._spell = spell = _Spell(self._folder, await self._vacancy() + 1, name)
@@ -79,6 +96,7 @@ class SqliteRecords:
                 seen, silent_polls = beat, silent_polls + 1 if beat == seen else 0
             if silent_polls * POLL_S >= self._lease_s:
                 break
+            self.trouble = None  # another controller leads
             await asyncio.sleep(POLL_S)
         return max(number, _highest(self._folder, ".sqlite") if number == 0 else 0)
 
@@ -87,7 +105,9 @@ class _Spell:
     def __init__(self, folder: Path, number: int, name: str) -> None:
         self.number = number
         self._folder = folder
-        self._claim = _claim(folder, number)
+        self._path = folder / f"{number}.sqlite"
+        self._reserve = Reserve(folder / RESERVE, RESERVE_BYTES, _means_full)
+        self._claim = self._reserve.spend_on(lambda: _claim(folder, number))
         self._over = asyncio.Event()
         self._resigned = False
         self._database: sqlite3.Connection | None = None
@@ -108,7 +128,8 @@ class _Spell:
         return await self._run(read)
 
     async def commit(self, *parts: Mapping[str, bytes | None]) -> None:
-        steps = itertools.chain(*map(split, parts))
+        steps = [split(writes) for writes in parts]
+
         await self._run(lambda: self._write(steps))
 
     async def deposed(self) -> None:
@@ -129,7 +150,9 @@ class _Spell:
         with contextlib.suppress(DeposedError, OSError):
             while True:
                 self._check_highest()
-                os.pwrite(self._claim, f"{time.monotonic():020.3f} {name}\n".encode(), 0)
+                self._reserve.spend_on(
+                    lambda: os.pwrite(self._claim, f"{time.monotonic():020.3f} {name}\n".encode(), 0)
+                )
                 await asyncio.sleep(POLL_S)
         self._over.set()
 
@@ -156,45 +179,98 @@ class _Spell:
             raise DeposedError(f"spell {self.number} was succeeded by spell {highest}")
 
     def _inherit(self) -> None:
-        draft, path = self._folder / f"{self.number}.draft", self._folder / f"{self.number}.sqlite"
+        # What earlier attempts left goes first, or a disk that stays full would collect one claim for each attempt.
+        self._delete_older(keep=".sqlite")
+        last = _highest(self._folder, ".sqlite")
+        source = self._folder / f"{last}.sqlite" if last else None
+        if source and self._reserve.spend_on(lambda: _is_abandoned(source)):
+            self._reserve.spend_on(lambda: os.link(source, self._path))
+        else:
+            _copy(source, self._path)
+        self._reserve.fill()
+        disk.sync(self._folder)
+        self._database = database = _open(self._path)
+        self._reserve.spend_on(lambda: database.execute("PRAGMA synchronous = FULL"))
+        self._reserve.spend_on(lambda: database.execute("SELECT 1 FROM records LIMIT 1").fetchall())  # opens the log
+        self._check_highest()
+        self._delete_older()
+
+    def _delete_older(self, keep: str | None = None) -> None:
+        for old in self._folder.iterdir():
+            spell = old.name.partition(".")[0]
+            if spell.isdigit() and int(spell) < self.number and not (keep and keep in old.name):
+                old.unlink(missing_ok=True)
+
+    def _write(self, parts: Sequence[Iterable[Step]]) -> None:
+        database = self._database
+        assert database is not None
+        try:
+            _transact(database, parts)
+        except sqlite3.Error as error:
+            if not _means_full(error):
+                raise
+            # Once the write-ahead log is merged into the database, SQLite reuses the space that the log has.
+            # The merge is paid for first, or the log would grow until it had swallowed the whole reserve.
+            self._reserve.spend_on(lambda: database.execute("PRAGMA wal_checkpoint").fetchall())
+            self._reserve.spend_on(lambda: _transact(database, parts))
+        self._reserve.fill()
+
+    def _release(self) -> None:
+        try:
+            if self._database is not None:
+                self._database.close()
+                self._reserve.fill()  # with the space of the log, before anybody else takes it
+        finally:
+            os.close(self._claim)
+
+
+def _transact(database: sqlite3.Connection, parts: Sequence[Iterable[Step]]) -> None:
+    with database:
+        for step in itertools.chain(*parts):
+            # Not a statement a row: after each, this thread must win the GIL back from a busy event loop.
+            if gone := [key.encode() for key, value in step if value is None]:
+                database.execute(f"DELETE FROM records WHERE key IN ({','.join('?' * len(gone))})", gone)
+            if cells := [cell for key, value in step if value is not None for cell in (key.encode(), value)]:
+                rows = ",".join(["(?, ?)"] * (len(cells) // 2))
+                database.execute(f"INSERT OR REPLACE INTO records VALUES {rows}", cells)
+
+
+def _is_abandoned(path: Path) -> bool:
+    """Whether nobody else has the database open. If so, its one file now holds all the records.
+
+    The last connection to close merges the write-ahead log into the database and deletes the log. An earlier leader
+    that opens the database after this will find our claim before it writes.
+    """
+    with contextlib.closing(_open(path)) as database:
+        if (found := database.execute("PRAGMA user_version").fetchone()[0]) != FORMAT:
+            raise RecordsError(f"{path.parent} holds records of format {found}; expected {FORMAT}")
+        database.execute("PRAGMA wal_checkpoint")  # unlike closing, this reports a full disk
+    return not Path(f"{path}-wal").exists()
+
+
+def _copy(source: Path | None, path: Path) -> None:
+    """Writes a copy of the source, or with no source an empty database. A copy that fails leaves no file."""
+    draft = path.with_suffix(".draft")
+    try:
         with contextlib.closing(sqlite3.connect(draft)) as copy:
-            if last := _highest(self._folder, ".sqlite"):
-                with contextlib.closing(_open(self._folder / f"{last}.sqlite")) as source:
-                    if (found := source.execute("PRAGMA user_version").fetchone()[0]) != FORMAT:
-                        raise RecordsError(f"{self._folder} holds records of format {found}; expected {FORMAT}")
-                    source.backup(copy)
+            if source:
+                with contextlib.closing(_open(source)) as original:
+                    original.backup(copy)
             else:
                 copy.execute("CREATE TABLE records (key BLOB PRIMARY KEY, value BLOB NOT NULL)")
                 copy.execute(f"PRAGMA user_version = {FORMAT}")
             copy.execute("PRAGMA journal_mode = WAL")
         disk.sync(draft)
         draft.rename(path)
-        disk.sync(self._folder)
-        self._database = _open(path)
-        self._database.execute("PRAGMA synchronous = FULL")
-        self._check_highest()
-        for old in self._folder.iterdir():
-            spell = old.name.partition(".")[0]
-            if spell.isdigit() and int(spell) < self.number:
-                old.unlink(missing_ok=True)
+    finally:
+        for leftover in draft.parent.glob(f"{draft.name}*"):
+            leftover.unlink(missing_ok=True)
 
-    def _write(self, steps: Iterable[Step]) -> None:
-        assert self._database is not None
-        with self._database as database:
-            for step in steps:
-                # Not a statement a row: after each, this thread must win the GIL back from a busy event loop.
-                if gone := [key.encode() for key, value in step if value is None]:
-                    database.execute(f"DELETE FROM records WHERE key IN ({','.join('?' * len(gone))})", gone)
-                if cells := [cell for key, value in step if value is not None for cell in (key.encode(), value)]:
-                    rows = ",".join(["(?, ?)"] * (len(cells) // 2))
-                    database.execute(f"INSERT OR REPLACE INTO records VALUES {rows}", cells)
 
-    def _release(self) -> None:
-        try:
-            if self._database is not None:
-                self._database.close()
-        finally:
-            os.close(self._claim)
+def _means_full(error: BaseException) -> bool:
+    """SQLite reports an exhausted quota as a failed write, and no room for the log's index with a code of its own."""
+    codes = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE, sqlite3.SQLITE_IOERR_WRITE)
+    return is_full(error) or getattr(error, "sqlite_errorcode", None) in codes
 
 
 def _open(path: Path) -> sqlite3.Connection:

@@ -13,6 +13,7 @@ from ebbtide.cloud.provider import Provider
 from ebbtide.cloud.spec import ProviderSpec, open_provider
 from ebbtide.control.settings import Settings
 from ebbtide.control.shell.errands import Outside
+from ebbtide.control.shell.health import watch_health
 from ebbtide.control.shell.http import Office, application
 from ebbtide.control.shell.metrics import Timings
 from ebbtide.control.shell.spell import Spell
@@ -54,6 +55,7 @@ async def serve(settings: Settings, open_cloud: Callable[[ProviderSpec, str], Pr
         stack.push_async_callback(records.close)
         outside = Outside(settings, authority, provider, open_blobs(settings.blobs), history, Lobby())
         office = Office(settings, Timings())
+        stack.callback(asyncio.create_task(watch_health(office, records)).cancel)
 
         identity = authority.issue(CONTROLLER, list(dict.fromkeys([api_host, *settings.hosts])))
         links = await link.serve(

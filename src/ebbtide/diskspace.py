@@ -1,0 +1,78 @@
+"""Living with a full disk: recognising one, testing for room, and keeping space in reserve for essential writes."""
+
+import contextlib
+import errno
+import os
+import tempfile
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import TypeVar
+
+PROBE_BYTES = 256 << 10  # a disk that cannot take this much counts as full
+SMALLEST_PIECE_BYTES = 16 << 10  # a reserve is taken and given up in pieces of at least this size
+
+T = TypeVar("T")
+
+
+def is_full(error: BaseException) -> bool:
+    """Whether the error says that a disk, or the user's quota on it, has no space left."""
+    return isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
+
+
+def lacks_room(folder: Path, needed_bytes: int = PROBE_BYTES) -> bool:
+    """Tries to allocate the space, since the free space that a file system reports ignores quotas and inodes."""
+    try:
+        with tempfile.TemporaryFile(dir=folder) as file:
+            os.posix_fallocate(file.fileno(), 0, needed_bytes)
+    except OSError as error:
+        return is_full(error)
+    return False
+
+
+def full_disk_warning(owner: str, folders: Mapping[str, Path]) -> str | None:
+    """A sentence for the operator if any folder is on a full disk. Each is named by what `owner` keeps there."""
+    full = [contents for contents, folder in folders.items() if lacks_room(folder)]
+    return f"the disk is full: {owner} has no space left for its {', '.join(full)}" if full else None
+
+
+class Reserve:
+    """A file that only holds disk space, and gives it up piece by piece to writes that find the disk full.
+
+    The pieces are small because other programs may be filling the disk, and would take whatever is left over.
+    Several threads and processes may share one reserve. If they race, it is only refilled later or spent sooner.
+    """
+
+    def __init__(self, path: Path, size_bytes: int, means_full: Callable[[BaseException], bool]) -> None:
+        self._path = path
+        self._size_bytes = size_bytes
+        self._means_full = means_full
+
+    def fill(self) -> None:
+        """Grows the reserve to its size, as far as the disk has room."""
+        with contextlib.suppress(OSError), self._path.open("ab") as file:
+            piece = self._size_bytes
+            while piece >= SMALLEST_PIECE_BYTES and (held := os.fstat(file.fileno()).st_size) < self._size_bytes:
+                try:
+                    os.posix_fallocate(file.fileno(), held, min(piece, self._size_bytes - held))
+                except OSError:
+                    piece //= 2
+
+    def spend_on(self, write: Callable[[], T]) -> T:
+        """Repeats `write` while it finds the disk full, freeing twice as much each time, until nothing is left."""
+        piece = SMALLEST_PIECE_BYTES
+        while True:
+            try:
+                return write()
+            except Exception as error:
+                if not (self._means_full(error) and self._release(piece)):
+                    raise
+            piece *= 2
+
+    def _release(self, size_bytes: int) -> bool:
+        """Returns whether there was anything left to release."""
+        try:
+            held = self._path.stat().st_size
+            os.truncate(self._path, max(0, held - size_bytes))
+        except OSError:
+            return False
+        return held > 0

@@ -1,0 +1,94 @@
+"""The history and the SQLite records on a file system that is really full."""
+
+import json
+import os
+
+import pytest
+
+from ebbtide import history
+from ebbtide.history import History
+from ebbtide.store import sqlite
+from ebbtide.store.records import DeposedError, RecordsError, open_records
+from tests.small_disk import SmallDisk, may_mount
+
+
+def events(folder):
+    (path,) = folder.glob("*.jsonl")
+    return [json.loads(line) for line in path.read_bytes().splitlines()]
+
+
+@may_mount
+def test_a_history_waits_for_room_and_loses_nothing(tmp_path):
+    disk = SmallDisk(tmp_path, 1)
+    early = History("early", tmp_path / "early")
+    with disk.kept_full():
+        late = History("late", tmp_path / "late")
+        for number in range(500):  # one of these lines is cut at the end of the file's last page
+            early.note("step", number=number)
+            late.note("step", number=number)
+    early.note("step", number=500)
+    late.close()
+    assert [event.get("number") for event in events(tmp_path / "early")] == [None, *range(501)]
+    assert [event.get("number") for event in events(tmp_path / "late")] == [None, *range(500)]
+
+
+@may_mount
+def test_a_history_that_has_waited_too_long_says_how_much_it_dropped(tmp_path, monkeypatch):
+    monkeypatch.setattr(history, "MAX_WAITING_BYTES", 1000)
+    with SmallDisk(tmp_path, 1).kept_full():
+        kept = History("any", tmp_path)
+        for number in range(500):
+            kept.note("step", number=number)
+    kept.note("last")
+    _, *steps, gap, last = events(tmp_path)
+    assert [step["number"] for step in steps] == list(range(len(steps))) and 0 < len(steps) < 30
+    assert (gap["e"], gap["events"], last["e"]) == ("gap", 500 - len(steps), "last")
+
+
+def test_a_history_folder_that_cannot_be_made_is_still_an_error(tmp_path):
+    (tmp_path / "file").touch()
+    with pytest.raises(NotADirectoryError):
+        History("any", tmp_path / "file/history")
+
+
+@may_mount
+async def test_commits_and_changes_of_leader_go_on_while_the_disk_is_kept_full(tmp_path):
+    disk = SmallDisk(tmp_path, 32)
+    spec = sqlite.found(tmp_path / "records")
+    expected = {f"old/{number}": os.urandom(10_000) for number in range(600)}  # more than the reserve could copy
+    records = open_records(spec)
+    await (await records.lead("first")).commit(expected)
+    with disk.kept_full():
+        for turn in range(4):
+            await records.close()
+            records = open_records(spec)
+            leadership = await records.lead("next")
+            assert await leadership.load("") == expected
+            for number in range(300):  # together these write several times what the reserve holds
+                await leadership.commit(write := {f"old/{number}": os.urandom(10_000), f"new/{turn}": b"x"})
+                expected |= write
+        assert await leadership.load("") == expected
+    await records.close()
+
+
+@may_mount
+async def test_with_the_reserve_spent_the_cause_is_named_and_nothing_confirmed_is_lost(tmp_path):
+    disk, confirmed = SmallDisk(tmp_path, 16), {}
+    records = open_records(sqlite.found(tmp_path / "records"))
+    leadership = await records.lead("only")
+    with disk.kept_full():
+        with pytest.raises(RecordsError, match="disk is full"):
+            for number in range(1000):
+                await leadership.commit(write := {f"key/{number}": os.urandom(50_000)})
+                confirmed |= write
+        assert len(confirmed) > 20
+        for _ in range(20):
+            await records.close()
+            with pytest.raises((RecordsError, DeposedError)):
+                await (await records.lead("only")).commit({"large": os.urandom(900_000)})
+        await records.close()
+        assert len(os.listdir(tmp_path / "records")) <= 6, "each attempt to lead left a file behind"
+    assert (await (await records.lead("only")).load("")).items() >= confirmed.items()
+    assert records.trouble is None
+    assert (tmp_path / "records/reserve").stat().st_size == sqlite.RESERVE_BYTES
+    await records.close()
