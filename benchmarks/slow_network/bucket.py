@@ -53,7 +53,7 @@ async def on_write(request: web.Request) -> web.Response:
 
 async def on_read(request: web.Request) -> web.Response:
     if (chunks := objects.get(request.match_info["key"])) is None:
-        return web.Response(status=404)
+        return web.Response(status=404, text="<Error><Code>NoSuchKey</Code></Error>")
     chunks[:] = [whole := b"".join(chunks)]
     if "Range" not in request.headers:
         return web.Response(body=whole, headers=STAMP)

@@ -57,6 +57,12 @@ class Blobs(Objects, Protocol):
     def keys(self, prefix: str) -> list[str]:
         """Every key under a prefix that ends in a slash. One that was just deleted may linger for a moment."""
 
+    def sizes(self, prefix: str) -> dict[str, int]:
+        """As `keys`, with the number of bytes in each object."""
+
+    def space(self) -> Space | None:
+        """None if the store cannot tell."""
+
     def delete(self, keys: Sequence[str]) -> None:
         """Missing keys are no error."""
 

@@ -5,6 +5,7 @@ import re
 _SEGMENT = r"[A-Za-z0-9_-][A-Za-z0-9_.=-]{0,199}"
 _KEY = re.compile(rf"{_SEGMENT}(/{_SEGMENT}){{0,15}}")
 MAX_KEY_LENGTH = 900
+SPACE_KEY = ".space"  # no object's key; our Garage nodes answer a read of it with their free space
 
 
 def check_key(key: str) -> str:

@@ -1,6 +1,14 @@
-"""The replicated checkpoint store: any S3 service, through obstore."""
+"""The replicated checkpoint store: any S3 service, through obstore.
 
+The spec alone decides where requests go and how they are signed; the environment has no say. An object counts as
+missing only if the server says just that, since a missing object makes a job give up a checkpoint.
+"""
+
+import contextlib
+import os
 import random
+import re
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -8,22 +16,29 @@ from datetime import timedelta
 from typing import TYPE_CHECKING, TypeVar
 from urllib.parse import urlsplit
 
+import msgspec
 import numpy as np
 import obstore
 from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
 from ebbtide.net.sockets import is_loopback
-from ebbtide.store.blobs import UPLOADS_AT_ONCE, BlobsError, Buffer, MissingBlobError, S3Spec
-from ebbtide.store.keys import check_key, check_prefix, check_range
+from ebbtide.store.blobs import UPLOADS_AT_ONCE, BlobsError, Buffer, MissingBlobError, S3Spec, Space, StoreFullError
+from ebbtide.store.keys import SPACE_KEY, check_key, check_prefix, check_range
 
 if TYPE_CHECKING:
+    from obstore import GetOptions, GetResult
     from obstore.store import ClientConfig
 
 # Objects move in requests of this size, so that one timeout suits every object and little memory is in flight.
 REQUEST_BYTES = 8 << 20
 DOWNLOADS_AT_ONCE = 4
 CONNECT_S = 3.0
+
+# obstore has no classes for these answers, so they are found in its messages. The codes are those of Ceph and MinIO.
+_FULL = re.compile(r"507 Insufficient Storage|<Code>(QuotaExceeded|XMinioAdminBucketQuotaExceeded)<")
+_OUTSIDE_SETTING = re.compile(r"AWS_.*|.*_PROXY", re.IGNORECASE)
+_hiding = threading.Lock()
 
 T = TypeVar("T")
 
@@ -70,11 +85,22 @@ class S3Blobs:
         return body.data
 
     def keys(self, prefix: str) -> list[str]:
+        return sorted(self.sizes(prefix))
+
+    def sizes(self, prefix: str) -> dict[str, int]:
         folder = check_prefix(prefix)
         return self._anywhere(
             f"list {prefix}",
-            lambda store: sorted(entry["path"] for page in obstore.list(store, folder) for entry in page),
+            lambda store: {entry["path"]: entry["size"] for page in obstore.list(store, folder) for entry in page},
         )
+
+    def space(self) -> Space | None:
+        """Only our own Garage nodes can tell. To any other server this is a read of an object that does not exist."""
+        try:
+            answer = self._anywhere("ask for free space", lambda store: bytes(_fetch(store, SPACE_KEY).bytes()))
+        except MissingBlobError:
+            return None
+        return msgspec.json.decode(answer, type=Space)
 
     def delete(self, keys: Sequence[str]) -> None:
         checked = [check_key(key) for key in keys]
@@ -85,21 +111,14 @@ class S3Blobs:
         def head(store: S3Store) -> int:
             try:
                 return obstore.head(store, key)["size"]
-            except FileNotFoundError:
-                raise MissingBlobError(f"no object {key}") from None
+            except FileNotFoundError:  # the answer to a HEAD has no body, which would say what is missing
+                return _fetch(store, key).meta["size"]
 
         return self._anywhere(f"read {key}", head)
 
     def _range(self, key: str, offset: int, length: int) -> memoryview:
         def fetch(store: S3Store) -> memoryview:
-            try:
-                result = obstore.get(store, key, options={"range": (offset, offset + length)})
-            except FileNotFoundError:
-                raise MissingBlobError(f"no object {key}") from None
-            except BaseError as error:
-                if "416 Range Not Satisfiable" in str(error):  # obstore has no class for it
-                    raise MissingBlobError(f"{key} has at most {offset} bytes") from None
-                raise
+            result = _fetch(store, key, {"range": (offset, offset + length)})
             if (size := result.meta["size"]) < offset + length:
                 raise MissingBlobError(f"{key} has only {size} bytes")
             return memoryview(result.bytes())
@@ -114,8 +133,12 @@ class S3Blobs:
                 return request(self._store(endpoint))
             except (BaseError, OSError) as error:
                 self._failed_at[endpoint] = time.monotonic()
-                causes.append(str(error).partition("\n\nDebug source")[0][:500])
-        raise BlobsError(f"cannot {action}: {'; '.join(causes)}")
+                cause = str(error).partition("\n\nDebug source")[0]
+                if "<Code>NoSuchBucket<" in cause:
+                    cause = f"the bucket {self._spec.bucket} does not exist at {endpoint}"
+                causes.append(cause)
+        kind = StoreFullError if any(map(_FULL.search, causes)) else BlobsError
+        raise kind(f"cannot {action}: {'; '.join(cause[:500] for cause in causes)}")
 
     def _store(self, endpoint: str) -> S3Store:
         if endpoint not in self._stores:
@@ -129,21 +152,52 @@ class S3Blobs:
                 options["root_certificate"] = spec.ca_pem
                 # Trust it alone, and spare each worker the loading. The key is object_store's; obstore's types lack it.
                 options["disable_system_certificates"] = True  # type: ignore[typeddict-unknown-key]
-            self._stores[endpoint] = S3Store(
-                spec.bucket,
-                endpoint=endpoint,
-                region=spec.region,
-                access_key_id=spec.access_key,
-                secret_access_key=spec.secret_key,
-                client_options=options,
-                # One quick retry covers a connection that had gone stale. After that, try another endpoint.
-                retry_config={
-                    "max_retries": 1,
-                    "retry_timeout": timedelta(seconds=1),
-                    "backoff": {"init_backoff": timedelta(milliseconds=10)},
-                },
-            )
+            with _environment_hidden():
+                self._stores[endpoint] = S3Store(
+                    spec.bucket,
+                    endpoint=endpoint,
+                    region=spec.region,
+                    access_key_id=spec.access_key,
+                    secret_access_key=spec.secret_key,
+                    client_options=options,
+                    # One quick retry covers a connection that had gone stale. After that, try another endpoint.
+                    retry_config={
+                        "max_retries": 1,
+                        "retry_timeout": timedelta(seconds=1),
+                        "backoff": {"init_backoff": timedelta(milliseconds=10)},
+                    },
+                )
         return self._stores[endpoint]
+
+
+@contextlib.contextmanager
+def _environment_hidden() -> Iterator[None]:
+    """Hides the AWS and proxy variables from obstore, which reads them whenever it makes a client.
+
+    Some of them outrank its arguments, and others, such as a session token or an encryption key, have no argument that
+    turns them off. `os.environ` keeps them all the while, so a job's own code still finds them.
+    """
+    with _hiding:
+        hidden = {name: value for name, value in os.environ.items() if _OUTSIDE_SETTING.fullmatch(name)}
+        for name in hidden:
+            os.unsetenv(name)
+        try:
+            yield
+        finally:
+            for name, value in hidden.items():
+                os.putenv(name, value)
+
+
+def _fetch(store: S3Store, key: str, options: "GetOptions | None" = None) -> "GetResult":
+    """A 404 may also mean that the bucket is missing, or that some other server has the address. Those are outages."""
+    try:
+        return obstore.get(store, key, options=options)
+    except (BaseError, FileNotFoundError) as error:
+        if "<Code>NoSuchKey<" in str(error):
+            raise MissingBlobError(f"no object {key}") from None
+        if "416 Range Not Satisfiable" in str(error):
+            raise MissingBlobError(f"{key} is shorter than expected") from None
+        raise
 
 
 def _delete(store: S3Store, keys: Sequence[str]) -> None:
