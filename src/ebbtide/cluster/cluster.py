@@ -22,6 +22,7 @@ from ebbtide.cluster.services import SETTINGS, Kind, Service, find_service, list
 from ebbtide.cluster.shutdown import Shutdown, shut_down
 from ebbtide.protocol.api import Health
 from ebbtide.store import disk
+from ebbtide.store.servers.settings import Standing
 
 READY_S = 90.0
 POLL_S = 0.05
@@ -70,6 +71,14 @@ class Cluster:
     def health(self, controller: Service, timeout_s: float = 1.0) -> Health | None:
         assert controller.address is not None
         return Transport(read_access(self.directory), 0).health(controller.address, timeout_s)
+
+    def warning(self, service: Service) -> str | None:
+        """What the operator should know of a service, such as a full disk or what a store member is waiting for."""
+        local = service in self.local_services()
+        if service.kind in ("etcd", "garage") and (service.running or not local):
+            standing = self._standing(service)
+            return standing.warning or (None if standing.ready else standing.detail)
+        return service.disk_warning() if local else None
 
     def leader(self, timeout_s: float = PATIENCE_S) -> Service:
         """The active controller. One that has just woken from a pause may not yet know that it was replaced."""
@@ -132,12 +141,14 @@ class Cluster:
         elif service.kind == "cloud":
             self._await(lambda: _listens(service), watched, service)
         elif service.kind in ("etcd", "garage"):
-            from ebbtide.cluster.layout import plan_store_members
-            from ebbtide.store.servers.ready import standing
+            self._await(lambda: self._standing(service).ready, watched, service)
 
-            stores = plan_store_members(self.config)
-            member = next(member for member in stores.members if member.name == service.name)
-            self._await(lambda: standing(stores, member).ready, watched, service)
+    def _standing(self, store_member: Service) -> Standing:
+        from ebbtide.cluster.layout import plan_store_members
+        from ebbtide.store.servers.ready import standing
+
+        stores = plan_store_members(self.config)
+        return standing(stores, next(member for member in stores.members if member.name == store_member.name))
 
     def _await_leader(self, watched: list[Service], report: Report) -> None:
         report("waiting for a controller to lead")
@@ -154,7 +165,10 @@ class Cluster:
             if done:
                 return
             if time.monotonic() >= deadline:
-                raise ClusterError(f"{subject.name} was not ready within {READY_S:g} s: {subject.last_words()}")
+                cause = subject.last_words()
+                if warning := self.warning(subject):
+                    cause = f"{warning}; {cause}"
+                raise ClusterError(f"{subject.name} was not ready within {READY_S:g} s: {cause}")
             time.sleep(POLL_S)
 
 
@@ -212,11 +226,12 @@ def up(config: ClusterConfig, report: Report = _quiet) -> Cluster:
 
 def _require_servers(config: ClusterConfig) -> None:
     """Before anything is written, since a deployment that was made replicated stays so."""
-    from ebbtide.store.servers.launcher import LaunchError, find_program
+    from ebbtide.store.servers.programs import LaunchError, find_etcd, find_garage
 
     try:
-        for program in ("etcd",) if config.stores.s3 else ("etcd", "garage"):
-            find_program(program)
+        find_etcd()
+        if not config.stores.s3:
+            find_garage()
     except LaunchError as error:
         raise ClusterError(str(error)) from None
 

@@ -21,12 +21,15 @@ import msgspec
 import uvloop
 from aiohttp import web
 
+from ebbtide.diskspace import is_full, lacks_room
 from ebbtide.net.identity import Identity, client_context
 from ebbtide.store import disk, gateway
+from ebbtide.store.servers.programs import LaunchError
 from ebbtide.store.servers.settings import MemberSettings, Peer, Standing
 
 STOP_S = 3.0
 LOCK_S = 10.0
+ROOM_POLL_S = 1.0
 FAILED_STARTS = 4  # in a row, before the launcher gives up
 _PR_SET_PDEATHSIG = 1
 
@@ -35,19 +38,10 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 
-class LaunchError(Exception):
-    """The member cannot run until somebody acts."""
-
-
-def find_program(program: str, programs: str | None = None, base: Path = Path()) -> str:
-    folder = programs or os.environ.get("EBBTIDE_SERVERS")
-    found = shutil.which(program, path=folder and base / folder)
-    if found is None:
-        raise LaunchError(
-            f"{program} is not in {folder or 'PATH'}. Install it (scripts/install-servers in Ebbtide's source "
-            "does), and put its folder on PATH or in EBBTIDE_SERVERS"
-        )
-    return os.path.abspath(found)
+def pass_on(line: str) -> None:
+    """Copies a line of the server's to our own log, unless the log's disk is full."""
+    with contextlib.suppress(OSError):
+        print(line, file=sys.stderr)
 
 
 def write_certificates(folder: Path, identity: Identity) -> list[Path]:
@@ -68,6 +62,7 @@ class Launcher(Generic[S]):
     """Subclasses say how one life of the server goes, and what the other launchers may ask."""
 
     program: str
+    room_to_start_bytes: int  # a server that exits with less than this free is taken to have died of a full disk
 
     def __init__(self, settings: S, folder: Path, accept_loss: bool) -> None:
         self.settings = settings
@@ -76,7 +71,7 @@ class Launcher(Generic[S]):
         self.accept_loss = accept_loss
         self.standing = Standing(False, "starting")
         self.failed_starts = 0
-        self.binary = self._find_binary()
+        self.programs = folder / settings.programs if settings.programs else None
         self._lock = self._lock_folder()
         self.certificates = write_certificates(folder, settings.identity)
         self.session = gateway.open_session(client_context(settings.identity.ca_pem, settings.identity))
@@ -88,9 +83,13 @@ class Launcher(Generic[S]):
         """Start the server once that is safe, and return when it has ended."""
         raise NotImplementedError
 
+    def warning(self) -> str | None:
+        """What the operator must mend, although the member may be serving. It may block on the disk."""
+        return self._disk_is_full if lacks_room(self.data) else None
+
     async def run(self) -> None:
         async def standing() -> Standing:
-            return self.standing
+            return msgspec.structs.replace(self.standing, warning=await asyncio.to_thread(self.warning))
 
         app = web.Application(client_max_size=1024)
         for name, answer in {"standing": standing, **self.answers()}.items():
@@ -101,13 +100,31 @@ class Launcher(Generic[S]):
         members_only.load_cert_chain(certificate, key)
         async with self.session, self.serving(app, self.settings.me.launcher_port, members_only):
             while self.failed_starts < FAILED_STARTS:
-                self._claim_disk()
                 self.failed_starts += 1  # until it serves
-                await self.live()
-                self.accept_loss = False
+                try:
+                    self._claim_disk()
+                    await self.live()
+                    self.accept_loss = False
+                except OSError as error:
+                    if not is_full(error):
+                        raise
                 self.tell(f"{self.program} has exited")
+                await self._wait_for_room()
                 await asyncio.sleep(0.2 * 2**self.failed_starts)
         raise LaunchError(f"{self.program} failed {FAILED_STARTS} times in a row; its own messages are above")
+
+    async def _wait_for_room(self) -> None:
+        """A start that fails on a full disk does not count: that would end in a sound disk being set aside."""
+        while await asyncio.to_thread(lacks_room, self.data, self.room_to_start_bytes):
+            self.failed_starts = 0
+            self.tell(
+                f"{self._disk_is_full}; {self.program} starts again with {self.room_to_start_bytes >> 20} MiB free"
+            )
+            await asyncio.sleep(ROOM_POLL_S)
+
+    @property
+    def _disk_is_full(self) -> str:
+        return f"the disk is full: no space is left in {self.data}"
 
     @property
     def disk_seems_unusable(self) -> bool:
@@ -150,12 +167,12 @@ class Launcher(Generic[S]):
 
     async def supervise(
         self,
-        arguments: Sequence[str],
+        command: Sequence[str],
         environment: Mapping[str, str],
         on_line: Callable[[str], None],
         *beside: Callable[[], Awaitable[object]],
     ) -> None:
-        """Run the server until it exits, or anything run beside it returns. It never outlives this process."""
+        """Run a program until it exits, or anything run beside it returns. It never outlives this process."""
         prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
 
         def die_with_parent() -> None:
@@ -164,8 +181,7 @@ class Launcher(Generic[S]):
                 os._exit(1)
 
         server = await asyncio.create_subprocess_exec(
-            self.binary,
-            *arguments,
+            *command,
             cwd=self.folder,
             env=environment,  # not ours, where a stray variable would override a setting
             stdin=asyncio.subprocess.DEVNULL,
@@ -189,9 +205,6 @@ class Launcher(Generic[S]):
                 task.cancel()
             await _stop(server)
             tasks[0].cancel()
-
-    def _find_binary(self) -> str:
-        return find_program(self.program, self.settings.programs, self.folder)
 
     def _lock_folder(self) -> int:
         lock = os.open(self.folder, os.O_RDONLY)

@@ -71,3 +71,4 @@ class Standing(Struct, frozen=True):
 
     ready: bool
     detail: str
+    warning: str | None = None  # what the operator must mend, such as a full disk

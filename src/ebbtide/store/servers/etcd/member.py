@@ -1,23 +1,33 @@
-"""Runs one etcd member under the rules of `admission`, and keeps its file small."""
+"""Runs one etcd member under the rules of `admission`, and keeps its file small.
+
+Compaction frees pages inside the file, and only defragmenting gives them back. Before 3.4.38, 3.5.23 and 3.6.5, etcd
+can corrupt the file if a snapshot arrives from the leader while it defragments, and nothing can hold a snapshot back.
+So a member is defragmented only while it is stopped, and stops only while the other two serve.
+"""
 
 import asyncio
 import contextlib
 import logging
-import sys
+import random
+import time
 from collections.abc import Awaitable, Callable, Mapping
+from pathlib import Path
 from typing import Any, TypeVar
 
+from ebbtide.diskspace import lacks_room
 from ebbtide.net.sockets import join_address
 from ebbtide.store import disk, gateway
 from ebbtide.store.gateway import Range, Status
 from ebbtide.store.records import RecordsError
 from ebbtide.store.servers.etcd import admission, wal
 from ebbtide.store.servers.etcd.admission import Report, Start, Wait
-from ebbtide.store.servers.launcher import Launcher
-from ebbtide.store.servers.settings import EtcdSettings, Peer
+from ebbtide.store.servers.launcher import Launcher, pass_on
+from ebbtide.store.servers.programs import find_etcd
+from ebbtide.store.servers.settings import EtcdSettings, Peer, Standing
 
 POLL_S = 0.1
 CALL_S = 3.0
+WASTEFUL_COMPACTIONS = 2  # a file's use swings with each compaction, so it must stay half empty for this many
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -27,8 +37,18 @@ class EtcdMember(Launcher[EtcdSettings]):
     """Runs one member of Ebbtide's etcd, which votes only when no disk, however old, could make that lose a write."""
 
     program = "etcd"
+    room_to_start_bytes = 160 << 20  # etcd allocates its log 64 MB at a time, one segment ahead
+    _defragment_due = False
     _running = False
     _answering = False  # until it has been in a quorum, etcd leaves its clients hanging
+
+    def __init__(self, settings: EtcdSettings, folder: Path, accept_loss: bool) -> None:
+        super().__init__(settings, folder, accept_loss)
+        self._etcd = find_etcd(self.programs)
+        log.info("%s", self._etcd.warning or f"running {self._etcd.server}")
+
+    def warning(self) -> str | None:
+        return super().warning() or self._etcd.warning
 
     def answers(self) -> Mapping[str, Callable[[], Awaitable[Any]]]:
         return {"report": self._report}
@@ -37,9 +57,12 @@ class EtcdMember(Launcher[EtcdSettings]):
         founded = await self._admission()
         self._running = True
         try:
-            await self.supervise(self._arguments(founded), {}, lambda line: print(line, file=sys.stderr), self._tend)
+            await self.supervise([self._etcd.server, *self._arguments(founded)], {}, pass_on, self._tend)
         finally:
             self._running = self._answering = False
+        if self._defragment_due:
+            self._defragment_due = False
+            await self.supervise([self._etcd.defragmenter, "defrag", f"--data-dir={self.data}"], {}, pass_on)
 
     async def _report(self) -> Report:
         leads = False
@@ -91,6 +114,8 @@ class EtcdMember(Launcher[EtcdSettings]):
         return False
 
     async def _tend(self) -> None:
+        """Returns when the server is to stop for its file to be defragmented."""
+        began = lean_at = time.monotonic()
         while True:
             try:
                 await self._read(self.settings.me)
@@ -98,28 +123,43 @@ class EtcdMember(Launcher[EtcdSettings]):
                 if not (self.folder / "has-served").exists():
                     disk.replace(self.folder / "has-served", b"")
                 self.tell("serving", ready=True)
-                await self._reclaim_space()
-                await asyncio.sleep(1.0)
+                status, now = await self._status(self.settings.me), time.monotonic()
+                if status.db_size - status.db_size_in_use <= max(
+                    self.settings.defragment_above_bytes, status.db_size // 2
+                ):
+                    lean_at = now
+                # A full store takes no writes, and without them its count of free pages is stale.
+                full = not await self._lift_alarm(status) and now - began > self.settings.keep_history_s
+                wasteful = now - lean_at > WASTEFUL_COMPACTIONS * self.settings.keep_history_s
+                if (full or wasteful) and await self._take_turn_to_stop(status):
+                    self._defragment_due = True
+                    return
+                await asyncio.sleep(random.uniform(0.5, 1.5))  # so that two members seldom want a turn at once
             except RecordsError:
                 self.tell("running, and waiting to catch up with a quorum")
                 await asyncio.sleep(POLL_S)
 
-    async def _reclaim_space(self) -> None:
-        """Compaction frees pages inside the file. Only defragmenting gives them back."""
-        me = self.settings.me
-        status = await self._status(me)
-        full = any("NOSPACE" in error for error in status.errors)
-        # A full store takes no writes, and without them its count of free pages is stale.
-        if full or status.db_size - status.db_size_in_use > max(
-            self.settings.defragment_above_bytes, status.db_size // 2
-        ):
-            log.info("defragmenting a file of %d bytes%s", status.db_size, ", since etcd is full" if full else "")
-            await gateway.call(self.session, me.client_url, "maintenance/defragment", {}, dict, 120)
-        if full and (await self._status(me)).db_size < 0.75 * self.settings.quota_bytes:
-            lift = {"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": str(status.header.member_id)}
-            await self._call(me, "maintenance/alarm", lift, dict)
-        elif full:
-            await asyncio.sleep(self.settings.keep_history_s)  # until the next compaction
+    async def _lift_alarm(self, status: Status) -> bool:
+        """Lets a store that had reached its quota take writes again. Returns False if our file is still too large."""
+        if not any("NOSPACE" in error for error in status.errors):
+            return True
+        if status.db_size >= 0.75 * self.settings.quota_bytes:
+            return False
+        lift = {"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": str(status.header.member_id)}
+        await self._call(self.settings.me, "maintenance/alarm", lift, dict)
+        return True
+
+    async def _take_turn_to_stop(self, status: Status) -> bool:
+        """We say that we are leaving before the look that decides, so two members never both find the other serving."""
+        needed_bytes = status.db_size_in_use + self.room_to_start_bytes
+        if not await self._others_serve() or await asyncio.to_thread(lacks_room, self.data, needed_bytes):
+            return False
+        self.tell(f"stopping to defragment a file of {status.db_size} bytes")
+        return await self._others_serve()
+
+    async def _others_serve(self) -> bool:
+        found = await asyncio.gather(*(self.ask(peer, "standing", Standing, CALL_S) for peer in self.settings.others))
+        return all(standing and standing.ready for standing in found)
 
     async def _status(self, peer: Peer) -> Status:
         return await self._call(peer, "maintenance/status", {}, Status)
@@ -134,6 +174,7 @@ class EtcdMember(Launcher[EtcdSettings]):
     def _arguments(self, founded: bool) -> list[str]:
         settings, me = self.settings, self.settings.me
         ca, certificate, key = self.certificates
+        experimental = "experimental-" if self._etcd.version < (3, 6) else ""  # 3.7 dropped every such flag
         flags: dict[str, object] = {
             "name": me.name,
             "data-dir": self.data,
@@ -152,7 +193,7 @@ class EtcdMember(Launcher[EtcdSettings]):
             "snapshot-count": 10_000,  # entries kept in memory
             "quota-backend-bytes": settings.quota_bytes,
             # The certificate proves a member; the address that it dials from need not be the one named there.
-            "experimental-peer-skip-client-san-verification": "true",
+            f"{experimental}peer-skip-client-san-verification": "true",
             "logger": "zap",
             "log-level": "error",
         }

@@ -5,9 +5,12 @@ from typing import Protocol
 from xml.sax.saxutils import escape
 
 import aiohttp
+import msgspec
 from aiohttp import web
 from yarl import URL
 
+from ebbtide.store.blobs import Space
+from ebbtide.store.keys import SPACE_KEY
 from ebbtide.store.servers.garage import evidence
 from ebbtide.store.servers.garage.admin import GarageError
 from ebbtide.store.servers.garage.evidence import Sighting
@@ -16,12 +19,19 @@ SILENCE_S = 60.0
 _HOP_BY_HOP = {"connection", "keep-alive", "transfer-encoding", "expect"}
 
 
+class NoRoomError(Exception):
+    """This node takes no new objects until its disk has more room."""
+
+
 class Nodes(Protocol):
     """The calls raise `GarageError` when they cannot."""
 
     def check_answering(self) -> None: ...
 
-    def check_room(self) -> None: ...
+    def check_room(self) -> None:
+        """Raises `NoRoomError`."""
+
+    async def space(self) -> Space: ...
 
     async def sight(self) -> Mapping[str, Sighting]: ...
 
@@ -54,10 +64,13 @@ class Front:
                 async with await self._forward(request) as answer:
                     if answer.status != 404:
                         return await _relay(request, answer)
+                if request.path.endswith(f"/{SPACE_KEY}"):  # Garage's 404 shows that the signature is good
+                    return web.Response(body=msgspec.json.encode(await self._nodes.space()))
             return await self._read_in_sight(request)
+        except NoRoomError as error:
+            return _refusal(507, "InsufficientStorage", error)
         except (GarageError, aiohttp.ClientError, OSError) as error:
-            body = f"<Error><Code>ServiceUnavailable</Code><Message>{escape(str(error))}</Message></Error>"
-            return web.Response(status=503, text=body, content_type="application/xml")
+            return _refusal(503, "ServiceUnavailable", error)
 
     async def _write(self, request: web.Request) -> web.StreamResponse:
         async with await self._forward(request) as answer:
@@ -83,6 +96,11 @@ class Front:
             data=request.content if request.body_exists else None,
             allow_redirects=False,
         )
+
+
+def _refusal(status: int, code: str, error: Exception) -> web.Response:
+    body = f"<Error><Code>{code}</Code><Message>{escape(str(error))}</Message></Error>"
+    return web.Response(status=status, text=body, content_type="application/xml")
 
 
 async def _relay(request: web.Request, answer: aiohttp.ClientResponse) -> web.StreamResponse:

@@ -7,7 +7,6 @@ import itertools
 import os
 import secrets
 import shutil
-import sys
 import time
 from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
@@ -17,11 +16,13 @@ import msgspec
 
 from ebbtide.net.identity import server_context
 from ebbtide.store import disk
+from ebbtide.store.blobs import Space
 from ebbtide.store.servers.garage import admin
 from ebbtide.store.servers.garage.admin import Admin, GarageError
 from ebbtide.store.servers.garage.evidence import TABLES, Connections, Push, Report, Sighting
-from ebbtide.store.servers.garage.front import Front
-from ebbtide.store.servers.launcher import Launcher
+from ebbtide.store.servers.garage.front import Front, NoRoomError
+from ebbtide.store.servers.launcher import Launcher, pass_on
+from ebbtide.store.servers.programs import find_garage
 from ebbtide.store.servers.settings import GarageSettings, Peer
 
 POLL_S = 0.1
@@ -37,9 +38,11 @@ class GarageNode(Launcher[GarageSettings]):
     """Runs one node of Ebbtide's Garage behind TLS. An empty or old disk is repaired, and hides no object meanwhile."""
 
     program = "garage"
+    room_to_start_bytes = 16 << 20
 
     def __init__(self, settings: GarageSettings, folder: Path, accept_loss: bool) -> None:
         super().__init__(settings, folder, accept_loss)
+        self._garage = find_garage(self.programs)
         sockets = f"/proc/self/fd/{os.open(folder, os.O_PATH)}"  # a socket's path must be short
         self._token = secrets.token_hex(32)
         self._admin = Admin(f"{sockets}/{admin.ADMIN_SOCKET}", self._token)
@@ -58,13 +61,28 @@ class GarageNode(Launcher[GarageSettings]):
         async def report() -> Report:
             return self._report
 
+        async def space() -> Space:
+            return self._own_space()
+
         return {
             "report": report,
+            "space": space,
             "look": self._look,
             "push": self._push_tables,
             "flush": self._flush,
             "layout": self._layout,
         }
+
+    def warning(self) -> str | None:
+        if self._own_space().free_bytes:
+            return None
+        return f"the disk is full: {self.data} has under {RESERVE_BYTES >> 20} MiB free, so it takes no new objects"
+
+    def _own_space(self) -> Space:
+        """What objects may take. Garage's tables and its blocks can each be a mount of their own."""
+        folders = [folder for folder in (self.data / "meta", self.data / "blocks") if folder.exists()] or [self.folder]
+        fullest = min(map(shutil.disk_usage, folders), key=lambda usage: usage.free)
+        return Space(max(0, fullest.free - RESERVE_BYTES), max(0, fullest.total - RESERVE_BYTES))
 
     async def run(self) -> None:
         front = self.serving(self._front.app, self.settings.me.client_port, server_context(self.settings.identity))
@@ -87,7 +105,11 @@ class GarageNode(Launcher[GarageSettings]):
         environment = {"RUST_LOG": "warn,garage_table::sync=debug,garage_net::netapp=info", "NO_COLOR": "1"}
         try:
             await self.supervise(
-                ["-c", "garage.toml", "server"], environment, self._on_line, self._tend, self._unreadable.wait
+                [self._garage, "-c", "garage.toml", "server"],
+                environment,
+                self._on_line,
+                self._tend,
+                self._unreadable.wait,
             )
         finally:
             self._report, self._push.failed, self._connections = Report(), True, Connections()
@@ -101,14 +123,19 @@ class GarageNode(Launcher[GarageSettings]):
         if "ERROR r2d2: file is not a database" in line:  # Garage would go on trying it for half a minute
             self._unreadable.set()
         if "garage_table::sync" not in line and "INFO garage_net" not in line:  # hundreds, for each sync or redial
-            print(line, file=sys.stderr)
+            pass_on(line)
 
     # What the front needs.
 
     def check_room(self) -> None:
         """On a full disk Garage cannot even delete, and an etcd member beside it dies."""
-        if (free := shutil.disk_usage(self.folder).free) < RESERVE_BYTES:
-            raise GarageError(f"the checkpoint store is full: {self.folder} has only {free >> 20} MiB free")
+        if warning := self.warning():
+            raise NoRoomError(warning)
+
+    async def space(self) -> Space:
+        """That of the fullest node that answers, since every node holds every object."""
+        others = await asyncio.gather(*(self.ask(peer, "space", Space, SILENT_S) for peer in self.settings.others))
+        return min([self._own_space(), *filter(None, others)], key=lambda space: space.free_bytes)
 
     def check_answering(self) -> None:
         if self._asked_at is not None and time.monotonic() - self._asked_at > SILENT_S:
