@@ -288,6 +288,7 @@ def _claim(folder: Path, number: int) -> int:
     descriptor = os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX)
+        os.write(descriptor, b"\n")  # takes the disk block that the heartbeat will overwrite
         os.link(draft, folder / f"{number}.claim")
     except BaseException:
         os.close(descriptor)
