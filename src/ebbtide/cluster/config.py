@@ -1,7 +1,9 @@
 """The cluster file: everything that describes one deployment. Every key has a default that runs on this host."""
 
 import ipaddress
+import os
 import re
+import sys
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -13,6 +15,7 @@ from ebbtide.cluster.errors import ConfigError
 from ebbtide.cluster.tomlfile import read_toml
 from ebbtide.control.settings import Tuning
 from ebbtide.net.sockets import is_loopback
+from ebbtide.store.blobs import check_endpoint
 
 LOOPBACK = "127.0.0.1"
 STORE_MEMBERS = 3
@@ -98,8 +101,9 @@ def is_ip(host: str) -> bool:
 
 def load_config(path: Path) -> ClusterConfig:
     """Reads a cluster file. Relative paths in it are relative to the file."""
-    config = anchored(read_toml(path, ClusterConfig), path.absolute().parent)
+    config = read_toml(path, ClusterConfig)
     try:
+        config = anchored(config, path.absolute().parent)
         check(config)
     except ConfigError as error:
         raise ConfigError(f"{path}: {error}") from None
@@ -109,12 +113,29 @@ def load_config(path: Path) -> ClusterConfig:
 def anchored(config: ClusterConfig, base: Path) -> ClusterConfig:
     """With every path made absolute, since services run from folders of their own."""
 
-    def whole(path: str) -> str:
-        return str((base / Path(path).expanduser()).resolve())
+    def whole(key: str, path: str) -> str:
+        if re.search(r"[\x00-\x1f]", path):
+            raise ConfigError(f"`{key}` is {path!r}, which holds a control character; write paths with / and not \\")
+        try:
+            found = str((base / Path(path).expanduser()).resolve())
+            found.encode()  # the services' settings are UTF-8
+        except UnicodeError:
+            raise ConfigError(
+                f"`{key}` is {str(base / path)!a}, which cannot be a path while file names are read as "
+                f"{sys.getfilesystemencoding()}; use a UTF-8 locale, or a path of ASCII characters"
+            ) from None
+        except (RuntimeError, OSError) as error:  # an unknown ~user, a loop of links, or too long a name
+            raise ConfigError(f"`{key}` is {path!r}: {error}") from None
+        if os.path.exists(found) and not os.path.isdir(found):
+            raise ConfigError(f"`{key}` is {found}, which is a file; name a folder")
+        return found
 
-    stores = structs.replace(config.stores, checkpoints=config.stores.checkpoints and whole(config.stores.checkpoints))
+    checkpoints = config.stores.checkpoints and whole("stores.checkpoints", config.stores.checkpoints)
     return structs.replace(
-        config, directory=whole(config.directory), history=config.history and whole(config.history), stores=stores
+        config,
+        directory=whole("directory", config.directory),
+        history=config.history and whole("history", config.history),
+        stores=structs.replace(config.stores, checkpoints=checkpoints),
     )
 
 
@@ -143,6 +164,23 @@ def check(config: ClusterConfig) -> None:
         raise ConfigError("controllers on several hosts cannot share SQLite; set `replicated = true`")
     _check_hosts(config)
     _check_ec2(config)
+    if stores.s3:
+        _check_bucket(stores.s3)
+
+
+def _check_bucket(s3: BucketConfig) -> None:
+    """A mistake here would otherwise show only when the first job is submitted."""
+    for endpoint in s3.endpoints:
+        try:
+            check_endpoint(endpoint)
+        except ValueError as error:
+            raise ConfigError(f"`stores.s3.endpoints`: {error}") from None
+    if not re.fullmatch(r"[\w.-]+", s3.bucket, re.A):
+        raise ConfigError(f"`stores.s3.bucket` is {s3.bucket!r}; write the bucket's name alone, with no s3:// or slash")
+    for key in ("region", "access_key", "secret_key"):
+        value = getattr(s3, key)
+        if value != value.strip() or not value.isprintable():
+            raise ConfigError(f"`stores.s3.{key}` has a space at one end, or an invisible character; paste it again")
 
 
 def _check_ec2(config: ClusterConfig) -> None:

@@ -11,6 +11,7 @@ import msgspec
 from msgspec import inspect
 
 from ebbtide.cluster.errors import ConfigError
+from ebbtide.syntax import explain_syntax_error
 
 T = TypeVar("T")
 
@@ -28,19 +29,30 @@ _TYPE_WORDS = {
 
 def read_toml(path: Path, kind: type[T]) -> T:
     try:
-        with path.open("rb") as file:
-            raw = file.read(MAX_FILE_BYTES + 1)
-        if len(raw) > MAX_FILE_BYTES:
+        with path.open(encoding="utf-8-sig") as file:
+            text = file.read(MAX_FILE_BYTES + 1)
+        if len(text) > MAX_FILE_BYTES:
             raise ConfigError("it is over 1 MiB, too large for a file of settings")
-        return from_table(tomllib.loads(raw.decode("utf-8-sig")), kind)
+        return from_table(_parse(text), kind)
     except OSError as error:
         raise ConfigError(f"{path}: {error.strerror}") from None
     except UnicodeDecodeError:
         raise ConfigError(f"{path}: not UTF-8 text, which TOML requires; save it as UTF-8") from None
-    except tomllib.TOMLDecodeError as error:
-        raise ConfigError(f"{path}: not valid TOML: {error}; {_SYNTAX}") from None
+    except RecursionError:
+        raise ConfigError(f"{path}: its lists or tables are nested too deeply") from None
     except ConfigError as error:
         raise ConfigError(f"{path}: {error}") from None
+
+
+def _parse(text: str) -> dict[str, Any]:
+    if "\0" in text:  # UTF-16 with no byte order mark passes for UTF-8
+        raise ConfigError("it holds NUL characters, as UTF-16 does; save it as UTF-8")
+    try:
+        return tomllib.loads(text)
+    except ValueError as error:  # not only TOMLDecodeError: Python refuses a number of thousands of digits
+        place = re.search(r"\(at line (\d+), column (\d+)\)$", str(error))
+        advice = explain_syntax_error(text, int(place[1]), int(place[2]), _SYNTAX) if place else _SYNTAX
+        raise ConfigError(f"not valid TOML: {error}; {advice}") from None
 
 
 def from_table(table: dict[str, Any], kind: type[T]) -> T:

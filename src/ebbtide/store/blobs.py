@@ -1,10 +1,13 @@
 """The checkpoint store: objects under keys that are never written twice."""
 
+import re
 from collections.abc import Sequence
 from typing import Protocol
 from urllib.parse import urlsplit
 
 from msgspec import Struct
+
+from ebbtide.net.sockets import is_loopback
 
 Buffer = bytes | bytearray | memoryview
 
@@ -83,6 +86,14 @@ class S3Spec(Struct, frozen=True, tag="s3", tag_field="kind"):
     @property
     def ports(self) -> set[int]:
         return {url.port or (443 if url.scheme == "https" else 80) for url in map(urlsplit, self.endpoints)}
+
+
+def check_endpoint(endpoint: str) -> None:
+    url = urlsplit(endpoint)
+    well_formed = re.fullmatch(r"[!-~]+", endpoint) and url.port != 0  # reading a bad port raises `ValueError` too
+    private = url.hostname and (url.scheme == "https" or (url.scheme == "http" and is_loopback(url.hostname)))
+    if not (well_formed and private):
+        raise ValueError(f"bad S3 endpoint {endpoint!r}: expected https://HOST:PORT (http:// only on this host)")
 
 
 BlobsSpec = DirectorySpec | S3Spec

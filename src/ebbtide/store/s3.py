@@ -14,7 +14,6 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from typing import TYPE_CHECKING, TypeVar
-from urllib.parse import urlsplit
 
 import msgspec
 import numpy as np
@@ -22,8 +21,16 @@ import obstore
 from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
-from ebbtide.net.sockets import is_loopback
-from ebbtide.store.blobs import UPLOADS_AT_ONCE, BlobsError, Buffer, MissingBlobError, S3Spec, Space, StoreFullError
+from ebbtide.store.blobs import (
+    UPLOADS_AT_ONCE,
+    BlobsError,
+    Buffer,
+    MissingBlobError,
+    S3Spec,
+    Space,
+    StoreFullError,
+    check_endpoint,
+)
 from ebbtide.store.keys import SPACE_KEY, check_key, check_prefix, check_range
 
 if TYPE_CHECKING:
@@ -48,7 +55,7 @@ class S3Blobs:
         if not spec.endpoints:
             raise ValueError("the S3 store needs at least one endpoint")
         for endpoint in spec.endpoints:
-            _check_endpoint(endpoint)
+            check_endpoint(endpoint)
         self._spec = spec
         self._stores: dict[str, S3Store] = {}  # made on first use, since each may load the system's certificates
         # Shuffled, so that a job's workers spread themselves over the endpoints.
@@ -217,9 +224,3 @@ def _slices(views: Sequence[memoryview]) -> Iterator[bytes]:
     for view in views:
         for start in range(0, len(view), 1 << 20):
             yield bytes(view[start : start + (1 << 20)])
-
-
-def _check_endpoint(endpoint: str) -> None:
-    url = urlsplit(endpoint)
-    if not url.hostname or not (url.scheme == "https" or (url.scheme == "http" and is_loopback(url.hostname))):
-        raise ValueError(f"bad S3 endpoint {endpoint!r}: expected https://HOST:PORT (http:// only on this host)")

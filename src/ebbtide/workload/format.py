@@ -4,22 +4,25 @@ import itertools
 import json
 from collections import Counter
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, get_args
 
 import msgspec
 from msgspec import Meta, Struct
 
 from ebbtide.protocol.jobs import Limits
+from ebbtide.syntax import explain_syntax_error
 
 MOST_BYTES = 256 * 2**20
 MOST_ITERATIONS = 10_000_000
 MOST_BLOCKS = 1_000_000
+_SYNTAX = "JSON has double quotes, no comments, and no comma before a closing bracket"
 
 Seconds = Annotated[float, Meta(ge=0, le=1e9)]
 Count = Annotated[int, Meta(ge=1, le=1_000_000)]
 Sigma = Annotated[float, Meta(ge=0, le=5)]
 Factor = Annotated[float, Meta(gt=0, le=1e6)]
 Kind = Literal["stencil", "relaxation", "sweep"]
+Moment = Literal["handoff"]
 FaultKind = Literal[
     "kill_worker",
     "kill_machine",
@@ -112,7 +115,7 @@ class Fault(_Strict, frozen=True):
     count: Count = 1
     for_s: Seconds = 0.0
     factor: Factor | None = None
-    during: Literal["handoff"] | None = None
+    during: Moment | None = None
 
     def __post_init__(self) -> None:
         if self.what in LASTING_FAULTS and not self.for_s:
@@ -140,6 +143,9 @@ class Workload(_Strict, frozen=True):
                 raise ValueError(f"job {job.name}: `workers` ({job.workers}) is more than `capacity` holds ({slots})")
 
 
+_CHOICES = {"kind": get_args(Kind), "what": get_args(FaultKind), "during": get_args(Moment)}
+
+
 def _without_repeats(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
     found = dict(pairs)
     if len(found) < len(pairs):
@@ -152,7 +158,9 @@ def parse(document: Any, source: str = "the workload") -> Workload:
     try:
         return msgspec.convert(document, Workload, strict=False)
     except msgspec.ValidationError as error:
-        raise WorkloadError(f"{source}: {error}") from None
+        choices = _CHOICES.get(str(error).rstrip("`").rpartition(".")[2], ())
+        advice = f"; choose from {', '.join(choices)}" if choices else ""
+        raise WorkloadError(f"{source}: {error}{advice}") from None
 
 
 def load(path: str | Path) -> Workload:
@@ -165,6 +173,9 @@ def load(path: str | Path) -> Workload:
         raise WorkloadError(f"{path} is larger than {MOST_BYTES // 2**20} MiB")
     try:
         document = json.loads(data, object_pairs_hook=_without_repeats)
+    except json.JSONDecodeError as error:
+        advice = explain_syntax_error(error.doc, error.lineno, error.colno, _SYNTAX)
+        raise WorkloadError(f"{path} is not valid JSON: {error}; {advice}") from None
     except (ValueError, RecursionError) as error:
         raise WorkloadError(f"{path} is not valid JSON: {error}") from None
     return parse(document, str(path))
