@@ -6,7 +6,7 @@ import sys
 
 import click
 
-from ebbtide.client import ClientError
+from ebbtide.client import ClientError, RefusedError
 from ebbtide.cluster.errors import ClusterError, ConfigError
 
 DEBUG_VARIABLE = "EBBTIDE_DEBUG"
@@ -89,7 +89,8 @@ def main() -> None:
         if os.environ.get(DEBUG_VARIABLE):
             raise
         click.echo(f"Error: {_describe(error)}", err=True)
-        sys.exit(2 if isinstance(error, ConfigError) else 1)
+        mistake = isinstance(error, ConfigError) or (isinstance(error, RefusedError) and error.status == 400)
+        sys.exit(2 if mistake else 1)
 
 
 def _describe(error: Exception) -> str:
