@@ -128,7 +128,7 @@ def test_the_pool_takes_a_cap_and_a_floor(ebbtide):
     [
         (["status", "nobody"], 1, "nobody"),
         (["submit", "missing.py:Job"], 1, "missing.py"),
-        (["submit", TALLY, "--policy", "clever"], 1, "unknown policy 'clever'"),
+        (["submit", TALLY, "--policy", "clever"], 2, "unknown policy 'clever'"),
         (["submit", "missing.toml"], 2, "missing.toml: No such file"),
     ],
 )
