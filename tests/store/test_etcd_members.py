@@ -17,6 +17,7 @@ from ebbtide.store import gateway
 from ebbtide.store.records import DeposedError, Leadership, RecordsError, open_records
 from ebbtide.store.servers.etcd import wal
 from ebbtide.store.servers.launcher import write_certificates
+from tests.small_disk import SmallDisk, may_mount
 from tests.store.rig import PATIENCE_S, Rig, eventually, running
 
 NO_ADMISSION = """
@@ -232,6 +233,55 @@ async def test_history_is_compacted_and_a_full_store_recovers(tmp_path):
                 eventually, lambda: all(f.stat().st_size < 3 << 20 for f in files), "the files shrink"
             )
             assert await spell.load("") == {"key": bytes([29]) * 500_000}
+
+
+async def test_a_member_is_defragmented_only_while_it_is_stopped_and_the_other_two_serve(tmp_path):
+    with running(tmp_path, "etcd", keep_history_s=1, defragment_above_bytes=1 << 20) as rig:
+        files = [member.data / "member/snap/db" for member in rig.members]
+
+        async def wasted_bytes():
+            await spell.commit({"small": b"x"})  # etcd counts its free pages only when it writes
+            status = await call(rig, 0, "maintenance/status", {}, gateway.Status)
+            return status.db_size - status.db_size_in_use
+
+        rig.kill(2)
+        servers = [rig.server_pid(0), rig.server_pid(1)]
+        async with leading(rig, lease_s=PATIENCE_S) as spell:
+            for turn in range(20):
+                await spell.commit({"key": bytes([turn]) * 500_000})
+            async with asyncio.timeout(PATIENCE_S):
+                while await wasted_bytes() < 6 << 20:
+                    await asyncio.sleep(0.2)
+            await asyncio.sleep(5)  # twice as long as a member lets its file stay half empty
+            assert await wasted_bytes() >= 6 << 20 and [rig.server_pid(0), rig.server_pid(1)] == servers
+            rig.start(2)
+            async with asyncio.timeout(PATIENCE_S):
+                while any(file.stat().st_size > 3 << 20 for file in files[:2]):
+                    await spell.commit({"small": b"x"})
+                    await asyncio.sleep(0.2)
+            assert not any(os.path.exists(f"/proc/{pid}") for pid in servers)
+            assert await spell.load("key") == {"key": bytes([19]) * 500_000}
+
+
+@may_mount
+async def test_a_member_whose_disk_is_full_says_so_keeps_its_data_and_returns_by_itself(tmp_path):
+    disk = SmallDisk(tmp_path / "small", 400)
+    rig = Rig(tmp_path, "etcd")
+    rig.members[0].data.symlink_to(disk.folder)
+    rig.start(0, 1, 2)
+    try:
+        rig.ready()
+        async with leading(rig, lease_s=PATIENCE_S) as spell:
+            with disk.kept_full():
+                for number in range(10):
+                    await spell.commit({f"key/{number}": os.urandom(500_000)})
+                await asyncio.to_thread(rig.says, 0, "the disk is full")
+            await asyncio.to_thread(rig.ready)
+        assert not list(disk.folder.glob("*.discarded"))
+        rig.kill(1)
+        assert len(await keys(rig)) == 10
+    finally:
+        rig.kill(*rig.processes)
 
 
 def test_members_named_by_host_refuse_each_others_disks(tmp_path):

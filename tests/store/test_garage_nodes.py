@@ -8,7 +8,9 @@ import msgspec
 import pytest
 
 from ebbtide.net.authority import Authority
-from ebbtide.store.blobs import Blobs, BlobsError, MissingBlobError, S3Spec, open_blobs
+from ebbtide.store.blobs import Blobs, BlobsError, MissingBlobError, S3Spec, StoreFullError, open_blobs
+from ebbtide.store.servers.ready import standing
+from tests.small_disk import SmallDisk, may_mount
 from tests.store.rig import Rig, eventually, running
 
 OBJECTS = {"job/inline": b"small", "job/blocks": os.urandom(9 << 20)}
@@ -178,3 +180,25 @@ shutil.disk_usage = lambda path: usage(path)._replace(free=1 << 20 if os.path.ex
         (tmp_path / "full").unlink()
         blobs.put("a/new", [b"y"])
         assert blobs.keys("a/") == ["a/new"]
+
+
+@may_mount
+def test_the_disk_that_is_guarded_and_measured_is_the_one_that_holds_the_data(tmp_path):
+    rig = Rig(tmp_path, "garage")
+    disk = SmallDisk(rig.members[0].data, 1024 + 20)  # the settings stay on a disk with plenty of room
+    rig.start(0, 1, 2)
+    try:
+        rig.ready()
+        assert 0 < through(rig, 1).space().free_bytes <= 20 << 20
+        with pytest.raises(BlobsError, match="403"):
+            through(rig, 1, secret_key="0" * 64).space()
+        (disk.folder / "filler").write_bytes(bytes(20 << 20))
+        with pytest.raises(StoreFullError):
+            through(rig, 0).put("a/new", [b"y"])
+        assert through(rig, 1).space().free_bytes == 0
+        assert "the disk is full" in standing(rig.stores, rig.members[0]).warning
+        disk.clear()
+        through(rig, 0).put("a/new", [b"yz"])
+        assert through(rig, 0).sizes("a/") == {"a/new": 2}
+    finally:
+        rig.kill(*rig.processes)

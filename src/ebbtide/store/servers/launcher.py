@@ -30,6 +30,7 @@ from ebbtide.store.servers.settings import MemberSettings, Peer, Standing
 STOP_S = 3.0
 LOCK_S = 10.0
 ROOM_POLL_S = 1.0
+FULL_DISK_RETRY_S = 60.0  # the server may need less room than we wait for, so it is tried this often anyway
 FAILED_STARTS = 4  # in a row, before the launcher gives up
 _PR_SET_PDEATHSIG = 1
 
@@ -115,11 +116,10 @@ class Launcher(Generic[S]):
 
     async def _wait_for_room(self) -> None:
         """A start that fails on a full disk does not count: that would end in a sound disk being set aside."""
-        while await asyncio.to_thread(lacks_room, self.data, self.room_to_start_bytes):
+        deadline = time.monotonic() + FULL_DISK_RETRY_S
+        while time.monotonic() < deadline and await asyncio.to_thread(lacks_room, self.data, self.room_to_start_bytes):
             self.failed_starts = 0
-            self.tell(
-                f"{self._disk_is_full}; {self.program} starts again with {self.room_to_start_bytes >> 20} MiB free"
-            )
+            self.tell(f"{self._disk_is_full}; {self.program} waits for {self.room_to_start_bytes >> 20} MiB")
             await asyncio.sleep(ROOM_POLL_S)
 
     @property
