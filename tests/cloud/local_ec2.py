@@ -21,11 +21,12 @@ from ebbtide.cloud.spec import Ec2Spec
 
 DUMMY = "testing"
 REGION = "us-east-1"
+STATUSES = {"RequestLimitExceeded": 503, "InternalError": 500, "UnauthorizedOperation": 403}
 
 
 def refusal(code):
     body = f"<Response><Errors><Error><Code>{code}</Code><Message>stubbed</Message></Error></Errors></Response>"
-    return Response(body, 503 if code == "RequestLimitExceeded" else 400)
+    return Response(body, STATUSES.get(code, 400))
 
 
 class LocalEc2:

@@ -14,7 +14,7 @@ from aiohttp.test_utils import TestServer as LocalServer
 
 from ebbtide.cloud.ec2 import provider as ec2_provider
 from ebbtide.cloud.ec2.launch import GuestSettings, user_data
-from ebbtide.cloud.provider import CloudError, Enlistment, NoCapacityError
+from ebbtide.cloud.provider import CloudError, Enlistment, NoCapacityError, RejectedError
 from ebbtide.cloud.spec import Ec2Spec, open_provider
 from ebbtide.net import link, sockets
 from ebbtide.protocol.control import MachineReport
@@ -62,7 +62,13 @@ async def test_a_token_repeated_under_changed_settings_finds_its_machines(ec2):
 
 
 @pytest.mark.parametrize(
-    ("code", "kind"), [("VcpuLimitExceeded", NoCapacityError), ("UnauthorizedOperation", CloudError)]
+    ("code", "kind"),
+    [
+        ("VcpuLimitExceeded", NoCapacityError),
+        ("UnauthorizedOperation", RejectedError),
+        ("InvalidAMIID.NotFound", RejectedError),
+        ("InternalError", CloudError),
+    ],
 )
 async def test_an_error_names_its_cause_and_is_not_retried_behind_the_callers_back(ec2, code, kind):
     ec2.errors["RunInstances"].append(code)

@@ -37,6 +37,7 @@ class Job:
     handoff_s: float = 2.0
     started_at: float | None = None
     grants: list[Grant] = field(default_factory=list)
+    arithmetic: str = ""
 
     @property
     def size(self) -> int:
@@ -55,7 +56,8 @@ class Job:
     def demand(self) -> Demand:
         pinned = [self.pending.coordinator] if self.pending else []
         facts = (self.wants, self.members, self.held, self.coordinator, pinned, self.pending is not None)
-        return Demand(self.name, self.limits, self.stage, self.submitted_at, *facts, **self.extra)
+        extra = {"arithmetic": self.arithmetic, **self.extra}
+        return Demand(self.name, self.limits, self.stage, self.submitted_at, *facts, **extra)
 
 
 class Pool:
@@ -77,6 +79,8 @@ class Pool:
         self.dead: set[str] = set()
         self.answer: Callable[[float, Ledger, Actions], None] = self.cloud.answer
         self.spells = 0
+        self.delivers: Callable[[], str] = lambda: ""  # the arithmetic of the next machine to come up
+        self.arithmetic: dict[str, str] = {}
         self.restart()
 
     def restart(self) -> None:
@@ -126,7 +130,9 @@ class Pool:
         self.cloud.boot(now)
         for machine in self.cloud.running.values():
             if machine.up_s is not None:
-                self.ledger.heard(now, machine.id, machine.token, SLOTS)
+                if machine.id not in self.arithmetic:
+                    self.arithmetic[machine.id] = self.delivers()
+                self.ledger.heard(now, machine.id, machine.token, SLOTS, arithmetic=self.arithmetic[machine.id])
         for job in self.jobs.values():
             if job.pending and now >= job.settles_at:
                 job.members, job.coordinator, job.pending = job.pending.workers, job.pending.coordinator, None
@@ -148,6 +154,9 @@ class Pool:
         assert all(count > 0 for count in grant.workers.values())
         assert grant.size >= min(job.limits.min_workers, job.wants)
         assert grant.size <= max(job.wants, job.size)
+        assert {self.arithmetic[machine] for machine in [*grant.workers, grant.coordinator]} == {grant.arithmetic}
+        assert job.arithmetic in ("", grant.arithmetic), "a job was moved to another arithmetic"
+        job.arithmetic = grant.arithmetic
         kept = job.held
         gains = [machine for machine, count in grant.workers.items() if count > kept.get(machine, 0)]
         for machine in gains + [grant.coordinator] * (grant.coordinator != job.coordinator):

@@ -20,6 +20,10 @@ class NoCapacityError(CloudError):
     """Refused for want of machines, and not carried out."""
 
 
+class RejectedError(CloudError):
+    """Refused for a reason that only an operator can mend, such as a missing permission, and not carried out."""
+
+
 class Enlistment(Struct, frozen=True):
     """Handed to each machine at launch, so that its agent can find the controllers and prove itself."""
 

@@ -3,21 +3,25 @@
 In order of rank: recoveries; workers on machines that are draining; new jobs, as far as machines on their way would
 not start them in time; growth, least slack first; the other new jobs; then moves that empty or dodge a machine.
 A job that cannot be served keeps the free slots from those behind it, so that small requests cannot starve it.
+A job sees only the free slots of machines with its own arithmetic; `matching` says which that is.
 """
 
 import bisect
 import functools
 import math
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 
 import msgspec
 
+from ebbtide.arithmetic.fingerprint import Fingerprint
 from ebbtide.pool.fleet import LEAST_STEP, Departures, Handoffs, SlowMachines, spare_slots, spares_a_machine
 from ebbtide.pool.ledger import Ledger
 from ebbtide.pool.machines import State
+from ebbtide.pool.matching import Matching
 from ebbtide.pool.placement import FreeSlots, give_up
 from ebbtide.pool.plan import Cause, Demand, Grant, Plan, Stage, Wait
-from ebbtide.pool.shares import admit, within_capacity, within_quota
+from ebbtide.pool.shares import within_capacity, within_quota
 from ebbtide.work import Work, finish
 
 START_LEAD_S = 8.0  # a new job counts on machines launched up to this long after its submission
@@ -34,6 +38,7 @@ class Allocator:
         self.slow = SlowMachines()
         self.departures = Departures()
         self.handoffs = Handoffs()
+        self.matching = Matching()
         self.planned_at = math.inf
 
     def plan(self, now: float, ledger: Ledger, demands: Sequence[Demand]) -> Plan:
@@ -51,8 +56,9 @@ class _Pass:
         self.memory, self.now, self.ledger, self.settings = memory, now, ledger, ledger.settings
         self.slots = self.settings.slots_per_machine
         self.up, self.draining = ledger.by_state[State.UP], ledger.by_state[State.DRAINING]
-        self.jobs, waits = admit(demands, self.settings.quota * self.slots)
-        self.plan = Plan(waits=waits, spare_slots=spare_slots(self.jobs, self.settings))
+        self.match = memory.matching.match(now, ledger, demands)
+        self.jobs = self.match.jobs
+        self.plan = Plan(waits=self.match.waits, spare_slots=spare_slots(self.jobs, self.settings))
 
         self.used: dict[str, int] = {}  # a machine with only a coordinator is here too, with 0
         self.size: dict[str, int] = {}
@@ -63,6 +69,8 @@ class _Pass:
         self.allowed = {d.job: size for d, size in zip(self.jobs, allowed, strict=True)}
 
         self.slow = memory.slow.update(now, self.jobs, self.up)
+        self.slow |= {d.barred: True for d in self.jobs if d.barred is not None and d.barred in self.up}
+        self.last_resort = set(self.slow).union(*(d.suspects for d in self.jobs))
         self.obstacle = ledger.obstacle(now)
         if self.obstacle or ledger.held >= self.settings.quota:
             self.slow = {}  # a slow slot is better than none
@@ -71,12 +79,13 @@ class _Pass:
         self.supply = sum(m.slots for m in self.up.values())
         for machine, replace in self.slow.items():
             self.supply -= self.up[machine].slots - (0 if replace else self.used.get(machine, 0))
-        self.wanted = sum(allowed) + self.stuck
+        self.wanted = sum(allowed) + self.stuck - self.match.hopeless
         self.trimmed: list[Wait] = []
         if not self.obstacle:
             self._spare_a_machine()
-        surplus = self.supply - self.wanted - self.plan.spare_slots
-        memory.departures.update(now, ledger, surplus // self.slots, self.used, self.jobs, memory.handoffs)
+        idle = self.match.idle if self.match.mixed else self.supply - self.wanted
+        surplus = (idle - self.plan.spare_slots) // self.slots
+        memory.departures.update(now, ledger, surplus, self.used, self.jobs, memory.handoffs, self.match.needed)
         self.closed = {*self.draining, *self.slow, *memory.departures.chosen}
 
         self.short = self.obstacle is not None and self.wanted > self.supply + self.coming
@@ -86,7 +95,7 @@ class _Pass:
             fair = within_capacity(self.jobs, sizes, allowed, self.supply + coming)
             self.fair = {d.job: size for d, size in zip(self.jobs, fair, strict=True)}
         self.queued = 0  # slots that jobs ahead in this pass wait for
-        self.gathered = 0  # free slots that are kept for them
+        self.gathered: Counter[Fingerprint] = Counter()  # free slots that are kept for them
         self.granted: set[str] = set()
 
     def _count_seats(self, demands: Sequence[Demand]) -> None:
@@ -147,44 +156,52 @@ class _Pass:
         self._launch()
         return self.plan
 
-    def _free_slots(self, closed: set[str]) -> FreeSlots:
+    def _free_slots(self, closed: set[str]) -> dict[Fingerprint, FreeSlots]:
         used, reachable = self.used, self.ledger.reachable
         spacious = [
             m for m in self.up.values() if used.get(m.id, 0) < m.slots and m.id in reachable and m.id not in closed
         ]
-        spacious.sort(key=lambda m: -self.ledger.paid_s(self.now, m))
-        return FreeSlots({m.id: m.slots for m in spacious}, used)
+        sizes: dict[Fingerprint, dict[str, int]] = defaultdict(dict)
+        for machine in sorted(spacious, key=lambda m: -self.ledger.paid_s(self.now, m)):
+            sizes[machine.arithmetic][machine.id] = machine.slots
+        return {kind: FreeSlots(sizes[kind], used, self.last_resort) for kind in {d.arithmetic for d in self.jobs}}
 
-    @property
-    def available(self) -> int:
-        return max(0, self.free.total - self.gathered)
+    def _available(self, demand: Demand, even_barred: bool = False) -> int:
+        free = self.free[demand.arithmetic]
+        barred = 0 if even_barred or demand.barred is None else free.free.get(demand.barred, 0)
+        return max(0, free.total - barred - self.gathered[demand.arithmetic])
+
+    def _take(self, demand: Demand, count: int, workers: dict[str, int]) -> None:
+        self.free[demand.arithmetic].take(count, workers, demand.barred)
 
     def _recover(self, demands: list[Demand]) -> None:
         """First the least that each needs to run, so that no job waits while another has more than that."""
         self.free = self._free_slots(set())
         workers: dict[str, dict[str, int]] = {}
         for demand in demands:
-            survivors = sum(min(count, self.free.free.get(m, 0)) for m, count in demand.members.items())
-            if survivors >= _least(demand):
-                workers[demand.job] = self.free.claim(demand.members, _least(demand))
+            free = self.free[demand.arithmetic]
+            if sum(free.claimable(demand.members).values()) >= _least(demand):
+                workers[demand.job] = free.claim(demand.members, _least(demand))
         for demand in demands:
             if demand.job in workers:
                 continue
-            if (least := _least(demand)) <= self.available:
-                got = workers[demand.job] = self.free.claim(demand.members, least)
-                self.free.take(least - sum(got.values()), got)
+            # A barred machine that cannot be replaced is better than none.
+            if (least := _least(demand)) <= self._available(demand, even_barred=demand.barred not in self.slow):
+                got = workers[demand.job] = self.free[demand.arithmetic].claim(demand.members, least)
+                self._take(demand, least - sum(got.values()), got)
             else:
                 self._wait(demand, least, least, gather=least)
         served = [d for d in demands if d.job in workers]
         for elsewhere in (False, True):
             for demand in served:
                 got = workers[demand.job]
-                more = min(max(self.fair[demand.job] - sum(got.values()), 0), self.available)
+                available = self._available(demand, even_barred=demand.barred in got)
+                more = min(max(self.fair[demand.job] - sum(got.values()), 0), available)
                 if elsewhere:
-                    self.free.take(more, got)
+                    self._take(demand, more, got)
                     continue
                 rest = {m: count - got.get(m, 0) for m, count in demand.members.items()}
-                for machine, count in self.free.claim(rest, more).items():
+                for machine, count in self.free[demand.arithmetic].claim(rest, more).items():
                     got[machine] = got.get(machine, 0) + count
         for demand in served:
             size = sum(workers[demand.job].values())
@@ -192,7 +209,8 @@ class _Pass:
 
     def _serve(self, new: list[Demand], running: list[Demand]) -> Work[None]:
         needs = sum(d.size for d in new) + sum(max(0, d.size - self.size[d.job]) for d in running)
-        ample = needs + self.plan.spare_slots <= self.free.total - self.gathered and self.closed.isdisjoint(self.used)
+        unclaimed = sum(free.total for free in self.free.values()) - self.gathered.total()
+        ample = needs + self.plan.spare_slots <= unclaimed and self.closed.isdisjoint(self.used)
         for demand in running:
             size, allowed = self.size[demand.job], self.allowed[demand.job]
             if allowed < size and demand.thrifty and ample:
@@ -212,7 +230,7 @@ class _Pass:
                 self._grow(demand)
                 yield
         for demand in later:
-            if demand.size <= self.available:
+            if demand.size <= self._available(demand):
                 self._start(demand)
             else:
                 self._wait(demand, demand.size, demand.size, gather=0 if starts_first else demand.size)
@@ -232,7 +250,7 @@ class _Pass:
             if self.now < due_at or in_time >= demand.size:
                 later.append(demand)
                 counted_on += demand.size
-            elif demand.size <= self.available:
+            elif demand.size <= self._available(demand):
                 self._start(demand)
             else:
                 self._wait(demand, demand.size, demand.size, gather=demand.size - in_time)
@@ -241,7 +259,7 @@ class _Pass:
 
     def _start(self, demand: Demand) -> None:
         workers: dict[str, int] = {}
-        self.free.take(demand.size, workers)
+        self._take(demand, demand.size, workers)
         self._grant(demand, workers, f"starts with {demand.size} workers: {demand.reason}")
 
     def _grow(self, demand: Demand) -> None:
@@ -260,7 +278,7 @@ class _Pass:
             self._wait(demand, demand.size, 0, gather=0)
             return
         goal = useful[min(bisect.bisect_left(useful, self.fair[demand.job]), len(useful) - 1)]
-        fits = [part for part in useful if part <= min(goal, size + self.available)]
+        fits = [part for part in useful if part <= min(goal, size + self._available(demand))]
         got = size
         if demand.job not in self.granted and fits and (fits[-1] == goal or self._worth_a_step(size, fits[-1], goal)):
             got = fits[-1]
@@ -288,27 +306,27 @@ class _Pass:
         if size < before:
             give_up(workers, before - size, self.closed, self.used)
         elif size > before:
-            self.free.take(size - before, workers)
+            self._take(demand, size - before, workers)
         if size != before:
             part = "" if size == demand.size else f" (of the {demand.size} that it wants)"
             reasons.append(f"{before} -> {size} workers{part}: {demand.reason}")
         closed = self._closed_to(demand)
         for machine in sorted(closed.intersection(workers), key=lambda m: (m not in self.draining, m)):
             count = workers[machine]
-            if count <= self.available:
+            if count <= self._available(demand):
                 del workers[machine]
-                self.free.take(count, workers)
+                self._take(demand, count, workers)
                 reasons.append(f"it moves {count} of its workers off {machine}: {self._why_closed(machine)}")
-            elif self._last_call(machine) and size - count + self.available >= demand.limits.min_workers:
-                moved = self.available
+            elif self._last_call(machine) and size - count + self._available(demand) >= demand.limits.min_workers:
+                moved = self._available(demand)
                 del workers[machine]
-                self.free.take(moved, workers)
+                self._take(demand, moved, workers)
                 size -= count - moved
                 reasons.append(f"it gives up {count - moved} of its workers: {machine} is preempted, with no slot free")
             elif machine in self.draining:
                 self._wait(demand, size, count, gather=count, what=f"to leave {machine}")
-        if reasons and self.supply >= self.wanted and not (self.gathered or demand.exact or demand.anchored):
-            self.free.tidy(workers)
+        if reasons and self.supply >= self.wanted and not (self.gathered.total() or demand.exact or demand.anchored):
+            self.free[demand.arithmetic].tidy(workers)
         coordinator = self._coordinator(demand, workers)
         # Alone, it moves only from where no worker must still follow: the job would be busy when their slots come.
         if not reasons and demand.coordinator not in (coordinator, *workers) and demand.coordinator is not None:
@@ -327,7 +345,7 @@ class _Pass:
         if machine in self.draining:
             return self.draining[machine].reason
         if machine in self.slow:
-            return "it is slow"
+            return "a job keeps failing there" if any(d.barred == machine for d in self.jobs) else "it is slow"
         if machine not in self.closed:
             return "no worker of the job is left there"
         return f"{self.supply - self.wanted} slots are idle, so it can be released"
@@ -343,7 +361,7 @@ class _Pass:
 
     def _grant(self, demand: Demand, workers: dict[str, int], reason: str) -> None:
         coordinator = self._coordinator(demand, workers)
-        self.plan.grants.append(Grant(demand.job, workers, coordinator, reason))
+        self.plan.grants.append(Grant(demand.job, workers, coordinator, reason, demand.arithmetic))
         self.granted.add(demand.job)
         kept = demand.members if demand.stage is Stage.RUNNING else {}
         for machine, count in workers.items():
@@ -352,11 +370,14 @@ class _Pass:
     def _wait(self, demand: Demand, size: int, missing: int, gather: int, what: str = "") -> None:
         quota, held = self.settings.quota, self.ledger.held
         self.queued += missing
-        free = self.free.total
+        free = self.free[demand.arithmetic].total
         numbers = f"{missing} slots {what or f'for {size} workers'}; {free} are free, {self.coming} are on their way"
+        if demand.barred in self.up:
+            numbers += f"; it does not use {demand.barred}, where it keeps failing"
         if ahead := self.queued - missing:
             numbers += f", and jobs ahead wait for {ahead}"
-        expected = free + self.freeing + self.coming
+        rejected = self.obstacle is not None and self.obstacle[0] is Cause.CLOUD_ERROR
+        expected = free + self.freeing + (len(self.booting) * self.slots if rejected else self.coming)
         if size > quota * self.slots:
             cause, reason = Cause.TOO_LARGE, f"it wants {size} slots, and the whole quota has {quota * self.slots}"
         elif not missing and self.obstacle and self.short:
@@ -373,8 +394,8 @@ class _Pass:
         elif self.queued > expected + max(0, quota - held) * self.slots:
             cause, reason = Cause.QUOTA, f"{held} machines of a quota of {quota} are held; it needs {numbers}"
         else:
-            cause, reason = Cause.BOOTING, f"it needs {numbers}"
-        self.gathered += gather
+            cause, reason = Cause.BOOTING, "; ".join([f"it needs {numbers}", *self.ledger.errors.describe()])
+        self.gathered[demand.arithmetic] += gather
         self.plan.waits.append(Wait(demand.job, cause, size, reason))
 
     def _release(self) -> None:
@@ -389,6 +410,8 @@ class _Pass:
                 release[machine] = f"empty, with {paid_s:.0f} s paid for: {self._why_closed(machine)}"
         leaving = sum(self.up[m].slots for m in self.memory.departures.chosen)
         surplus = self.supply - leaving + self.coming - self.wanted - self.plan.spare_slots
+        if self.match.mixed:
+            surplus = min(surplus, self.coming - self.match.missing)
         # While a job waits, any of the machines on their way may be the first to come.
         for booting in self.booting if not self.queued else ():
             if surplus >= self.slots and ledger.paid_s(self.now, booting) <= margin_s:
@@ -401,15 +424,20 @@ class _Pass:
         return max(self.settings.min_spare_slots, self.plan.spare_slots - self.slots // 2)
 
     def _missing(self) -> int:
-        return self.wanted + self._spare_to_buy - self.supply - self.coming
+        missing = self.wanted + self._spare_to_buy - self.supply
+        return (max(missing, self.match.missing) if self.match.mixed else missing) - self.coming
 
     def _launch(self) -> None:
         spare = self._spare_to_buy
-        if (missing := self._missing()) > 0:
+        missing = self._missing()
+        self.plan.too_many_coming = self.coming > 0 and missing <= -self.slots
+        if missing > 0:
             self.plan.launch = min(math.ceil(missing / self.slots), self.ledger.room(self.now))
             self.plan.launch_reason = (
                 f"jobs want {self.wanted} slots and {spare} spare; {self.supply} are up and {self.coming} on their way"
             )
+            if self.match.missing:
+                self.plan.launch_reason += f"; {self.match.missing} more of the right arithmetic are needed"
 
 
 def _by_slack(demand: Demand) -> tuple[float, float]:

@@ -5,7 +5,7 @@ both as placed and as waiting, and one that is withdrawn stops counting at once.
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 
 from ebbtide.pool.ledger import Ledger
 from ebbtide.pool.machines import Machine, State
@@ -98,6 +98,7 @@ class Departures:
         used: Mapping[str, int],
         demands: Sequence[Demand],
         handoffs: Handoffs,
+        needed: Container[str],
     ) -> None:
         count -= int(KEPT_PART * len(ledger.by_state[State.UP]))
         if count <= 0:
@@ -109,6 +110,7 @@ class Departures:
             for machine in ledger.by_state[State.UP].values()
             if (left := ledger.paid_s(now, machine) - settings.release_margin_s) <= EMPTYING_S
             and machine.id in ledger.reachable
+            and machine.id not in needed
         }
         takes_s: dict[str, float] = {}
         for demand in demands:

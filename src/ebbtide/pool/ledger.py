@@ -11,7 +11,7 @@ from collections.abc import Iterable, Mapping, Sequence
 import msgspec
 
 from ebbtide.arithmetic.fingerprint import Fingerprint
-from ebbtide.cloud.provider import CloudError, NoCapacityError, ThrottledError
+from ebbtide.cloud.provider import CloudError, NoCapacityError, RejectedError, ThrottledError
 from ebbtide.pool.machines import (
     LAUNCHES,
     MACHINES,
@@ -27,7 +27,7 @@ from ebbtide.pool.machines import (
     Totals,
     decode,
 )
-from ebbtide.pool.pacing import CallRate, Capacity, backing_off, next_trial_at
+from ebbtide.pool.pacing import CallErrors, CallRate, Capacity, backing_off, next_trial_at
 from ebbtide.pool.plan import Cause, Plan
 from ebbtide.pool.settings import PoolSettings
 
@@ -37,6 +37,7 @@ BOOT_SAMPLES = 32
 OVERDUE_S = 5.0  # past the longest boot, a replacement is asked for
 GIVE_UP_FACTOR = 1.25  # times the longest boot, after which a machine ends with the period that it has paid for
 MOST_OPEN_LAUNCHES = 8
+FRESH_LAUNCH_S = 30.0  # a new leader repeats a launch this young at once, before it knows what jobs want
 MERGE_S = 1.0  # needs that arise within this long of a launch call share the next one
 SERVING = (State.UP, State.DRAINING)
 
@@ -51,6 +52,7 @@ class Ledger:
         self.totals = Totals()
         self.reachable: set[str] = set()  # serving machines whose agents are in touch with this controller
         self.capacity = Capacity()
+        self.errors = CallErrors()
         self.closed: str | None = None
 
         self._stem, self._tokens_made = stem, 0
@@ -61,7 +63,7 @@ class Ledger:
         self._terminate_at: dict[str, float] = {}
         self._listed_at: dict[str, float] = {}  # when a listing last showed each machine
         self._list_at = self._merge_until = self._stepped_at = self._listening_since = now
-        self._error: str | None = None
+        self._unwanted: bool | None = None  # whether more machines are on their way than are wanted; None until a plan
         self._dirty: dict[str, Machine | Launch | Totals | None] = {}
         self._sighted: list[Machine] = []  # since the last step
         self._next = Actions()
@@ -103,6 +105,8 @@ class Ledger:
 
     def obstacle(self, now: float) -> tuple[Cause, str] | None:
         """What keeps machines from coming, other than the quota."""
+        if rejection := self.errors.rejection(now):
+            return Cause.CLOUD_ERROR, rejection
         if backing_off(self.totals):
             wait_s = max(0.0, next_trial_at(self.totals) - now)
             return Cause.BOOT_FAILURES, (
@@ -115,7 +119,8 @@ class Ledger:
 
     def trouble(self, now: float) -> str | None:
         obstacle = self.obstacle(now)
-        return obstacle[1] if obstacle else self._error
+        others = [obstacle[1]] if obstacle and obstacle[0] is not Cause.CLOUD_ERROR else []
+        return "; ".join(others + self.errors.describe()) or None
 
     def paid_s(self, now: float, machine: Machine) -> float:
         """What is left of the period that the machine is billed for."""
@@ -197,7 +202,7 @@ class Ledger:
 
     def launched(self, now: float, token: str, machines: Sequence[Sighting]) -> None:
         self._rate.answered()
-        self._error = None
+        self.errors.record(now, "launch", None)
         for sighting in machines:
             self._sight(now, sighting)
         launch = self._forget_launch(token)
@@ -210,15 +215,15 @@ class Ledger:
         if token not in self.launches:
             return
         self._called_at.pop(token, None)
+        self.errors.record(now, "launch", None if isinstance(error, NoCapacityError) else error)
         if isinstance(error, NoCapacityError):
             self._rate.answered()
             self._forget_launch(token)
             self._refused(now, f"the cloud has no machines: {error}")
             return
-        self._rate.failed(now)
-        self._error = f"launch calls fail: {error}"
+        self._rate.failed(now, error)
         self._note(now, None, "launch-failed", f"launch {token}: {error}")
-        if not isinstance(error, ThrottledError):
+        if not isinstance(error, ThrottledError | RejectedError):
             self._in_doubt[token] = now
         elif token not in self._in_doubt:
             self._forget_launch(token)  # the need is stated again if it lasts, merged with newer ones
@@ -237,10 +242,11 @@ class Ledger:
         if len(machines) < len(self.machines):
             for machine in [m for m in self.machines.values() if self._listed_at.get(m.id) != now]:
                 self._unlisted(now, machine)
-        if self.closed:
-            for token, at in list(self._in_doubt.items()):
-                if now - at > lag_s:
-                    self._forget_launch(token)
+        # By now the listing shows whatever such a launch started. Should it lag further, those are ended as orphans.
+        for token, at in list(self._in_doubt.items()):
+            dropped = token not in self._called_at and (self._unwanted or self.errors.rejection(now))
+            if (self.closed or dropped) and now - at > lag_s:
+                self._forget_launch(token)
 
     def terminated(self, now: float, ids: Iterable[str]) -> None:
         for machine in ids:
@@ -256,6 +262,7 @@ class Ledger:
     # What it decides
 
     def carry_out(self, now: float, plan: Plan) -> None:
+        self._unwanted = plan.too_many_coming
         for machine, reason in plan.release.items():
             self.lost(now, machine, reason)
         count = min(plan.launch, self.room(now)) if plan.launch else 0
@@ -303,10 +310,16 @@ class Ledger:
             if self.closed:
                 if token not in self._in_doubt:
                     self._forget_launch(token)
-            elif self._rate.ready(now, self.settings):
+            elif self._is_wanted(now, launch) and self._rate.ready(now, self.settings):
                 self._rate.spend()
                 self._called_at[token] = now
                 self._next.launch.append(launch)
+
+    def _is_wanted(self, now: float, launch: Launch) -> bool:
+        """A launch that has failed is not repeated once its need has passed, since the repeat could buy machines."""
+        if launch.token not in self._in_doubt or self._by_token[launch.token]:
+            return True
+        return now - launch.asked_at < FRESH_LAUNCH_S if self._unwanted is None else not self._unwanted
 
     def _judge_boots(self, now: float) -> None:
         longest_s, totals = max(self.settings.boot_s, self.settings.least_boot_wait_s), self.totals

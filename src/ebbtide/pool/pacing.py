@@ -1,13 +1,19 @@
-"""How fast, and how many, machines may be asked for: the cloud's rate limit, its capacity, and failing boots."""
+"""How fast, and how many, machines may be asked for: the cloud's rate limit, its capacity, and what fails."""
 
+from typing import Literal
+
+from ebbtide.cloud.provider import CloudError, RejectedError
 from ebbtide.pool.machines import Totals
 from ebbtide.pool.settings import PoolSettings
 
 PROBE_S = 5.0  # a refused call costs nothing, so capacity is tried again soon
 LONGEST_RETRY_S = 16.0
+LONGEST_REJECTED_RETRY_S = 60.0  # only a call can show that an operator has mended the cause
 FIRST_BACK_OFF_S = 30.0
 LONGEST_BACK_OFF_S = 600.0
 FREE_ROUNDS = 1  # one round of failed boots may be chance, and is replaced in full and at once
+
+Call = Literal["launch", "list", "terminate"]
 
 
 class CallRate:
@@ -30,8 +36,9 @@ class CallRate:
     def answered(self) -> None:
         self._pause_s = 0.0
 
-    def failed(self, now: float) -> None:
-        self._pause_s = min(LONGEST_RETRY_S, max(0.5, 2 * self._pause_s))
+    def failed(self, now: float, error: CloudError) -> None:
+        longest_pause_s = LONGEST_REJECTED_RETRY_S if isinstance(error, RejectedError) else LONGEST_RETRY_S
+        self._pause_s = min(longest_pause_s, max(0.5, 2 * self._pause_s))
         self._paused_until = now + self._pause_s
 
 
@@ -57,6 +64,28 @@ class Capacity:
     def limit(self, now: float, quota: int) -> int:
         probing = self.ceiling is None or now - self._refused_at >= PROBE_S
         return quota if probing else 0
+
+
+class CallErrors:
+    """The latest error of each kind of call to the cloud, for as long as it may still hold."""
+
+    def __init__(self) -> None:
+        self._latest: dict[Call, tuple[float, CloudError]] = {}
+
+    def record(self, now: float, call: Call, error: CloudError | None) -> None:
+        if error is None:
+            self._latest.pop(call, None)
+        else:
+            self._latest[call] = now, error
+
+    def rejection(self, now: float) -> str | None:
+        """Why launches are rejected. While machines are wanted, retries renew this; otherwise it lapses."""
+        at, error = self._latest.get("launch", (now, None))
+        recent = isinstance(error, RejectedError) and now - at <= 2 * LONGEST_REJECTED_RETRY_S
+        return f"the cloud rejects launches: {error}" if recent else None
+
+    def describe(self) -> list[str]:
+        return [f"{call} calls fail: {error}" for call, (_, error) in self._latest.items()]
 
 
 def backing_off(totals: Totals) -> bool:

@@ -95,5 +95,6 @@ class Plan(Struct):
     waits: list[Wait] = []  # every job that waits now; one that was granted part of its growth is in both lists
     launch: int = 0  # machines to ask for, beyond those on their way
     launch_reason: str = ""
+    too_many_coming: bool = False  # jobs could do without a whole machine of those on their way
     release: dict[str, str] = {}  # machine to reason; none of them holds a seat or is named by a grant
     spare_slots: int = 0  # the warm slots that it means to keep

@@ -3,14 +3,21 @@
 import asyncio
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from http import HTTPStatus
 from typing import TYPE_CHECKING, TypeVar
 
 import boto3
 from botocore.config import Config
-from botocore.exceptions import BotoCoreError, ClientError
+from botocore.exceptions import (
+    BotoCoreError,
+    ClientError,
+    CredentialRetrievalError,
+    NoCredentialsError,
+    ParamValidationError,
+)
 
 from ebbtide.cloud.ec2.launch import DEPLOYMENT_TAG, ENLISTED_TAG, TOKEN_TAG, run_request
-from ebbtide.cloud.provider import CloudError, Enlistment, Instance, NoCapacityError, ThrottledError
+from ebbtide.cloud.provider import CloudError, Enlistment, Instance, NoCapacityError, RejectedError, ThrottledError
 from ebbtide.cloud.spec import Ec2Spec
 
 if TYPE_CHECKING:
@@ -24,6 +31,7 @@ IDS_A_CALL = 100  # a request may have 200 filter values in all
 
 _REFUSALS: dict[str, type[CloudError]] = {
     "RequestLimitExceeded": ThrottledError,
+    "ThrottlingException": ThrottledError,
     "RequestResourceCountExceeded": ThrottledError,
     "InsufficientInstanceCapacity": NoCapacityError,
     "InsufficientCapacity": NoCapacityError,
@@ -65,7 +73,9 @@ class Ec2Provider:
         try:
             return await asyncio.get_running_loop().run_in_executor(self._threads, call)
         except ClientError as error:
-            raise _REFUSALS.get(_code(error), CloudError)(str(error)) from error
+            raise _kind(error)(str(error)) from error
+        except (NoCredentialsError, CredentialRetrievalError, ParamValidationError) as error:
+            raise RejectedError(f"no request could be made to EC2: {error}") from error
         except BotoCoreError as error:
             raise CloudError(f"no answer from EC2: {error}") from error
 
@@ -115,6 +125,13 @@ class Ec2Provider:
             if _code(error) != "InvalidInstanceID.NotFound":
                 return [error]
         return []
+
+
+def _kind(error: ClientError) -> type[CloudError]:
+    """EC2 answers 400 to 499 when the request itself is at fault, so repeating it will not help."""
+    status = error.response.get("ResponseMetadata", {}).get("HTTPStatusCode", 0)
+    rejected = 400 <= status < 500 and status not in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
+    return _REFUSALS.get(_code(error), RejectedError if rejected else CloudError)
 
 
 def _code(error: ClientError) -> str:
