@@ -8,6 +8,7 @@ from ebbtide.cloud.provider import Instance, NoCapacityError
 from ebbtide.policy.load import Curve, Load
 from ebbtide.protocol.control import (
     Assignment,
+    Blame,
     Broken,
     Change,
     Directive,
@@ -28,7 +29,7 @@ class StandInAgent:
     def __init__(self, machine: str, token: str, slots: int, incarnation: str = "first") -> None:
         self.machine, self.name, self.slots, self.incarnation = machine, f"launch-{token}", slots, incarnation
         self.seats: dict[tuple[str, int], SeatOrder] = {}
-        self.ended: dict[tuple[str, int], str] = {}
+        self.ended: dict[tuple[str, int], tuple[str, Blame]] = {}
         self.tickets: list[str] = []
         self.preempted = False
         self.changed = True
@@ -52,7 +53,9 @@ class StandInAgent:
     def report(self) -> MachineReport:
         self._serial += 1
         self.changed = False
-        seats = [SeatStatus(job, n, 20000 + n % 40000, 1000 + n, self.ended.get((job, n))) for job, n in self.seats]
+        seats = [
+            SeatStatus(job, n, 20000 + n % 40000, 1000 + n, *self.ended.get((job, n), ())) for job, n in self.seats
+        ]
         return MachineReport(
             self.machine,
             self.incarnation,

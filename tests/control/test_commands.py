@@ -191,7 +191,7 @@ def test_ended_jobs_and_keys_are_forgotten_and_their_spending_is_not() -> None:
     world.run(10)
     world.chores_fail = False
     world.run(80)
-    assert [(type(chore), chore.keep_from) for chore in world.chores] == [(Tidy, 15)] * 2
+    assert [(type(chore), chore.keep_from) for chore in world.chores] == [(Tidy, 10)] * 2
     assert sorted(key.partition("/")[0] for key in world.store if job in key) == ["jobs", "seats", "specs"]
     world.take_over()
     world.run(40)

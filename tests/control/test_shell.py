@@ -164,7 +164,12 @@ async def test_a_job_is_steered_and_every_view_matches_its_type(rig: Rig) -> Non
         s.name: s.value for f in text_string_to_metric_families(await rig.ok("GET", "/metrics")) for s in f.samples
     }
     assert (samples["ebbtide_slots_used"], samples["ebbtide_errors_total"], samples["ebbtide_leading"]) == (6, 0, 1)
-    assert await rig.ok("POST", "/v1/teardown?wait=40") == {"cancelled": [job], "machines_left": []}
+    assert await rig.ok("POST", "/v1/teardown?wait=40") == {
+        "cancelled": [],
+        "machines_left": [],
+        "suspended": [job],
+        "saving": [],
+    }
     assert not rig.provider.cloud.live
 
 

@@ -151,10 +151,10 @@ def test_rollbacks_without_progress_are_counted_across_leaders_and_end_the_job()
     world = World(max_rollbacks=4)
     job = world.start()
     for term in (2, 3, 4):
-        world.coordinator(job).broken = Broken("a segmentation fault")
+        world.coordinator(job).broken = Broken("a segmentation fault", blame="job")
         world.until(lambda term=term: recovered(world, job, term))
         world.take_over()
-    world.coordinator(job).broken = Broken("a segmentation fault")
+    world.coordinator(job).broken = Broken("a segmentation fault", blame="job")
     world.until(lambda: world.status(job).state == "failed")
     assert "4 rollbacks without progress; the last: a segmentation fault" in world.status(job).error
 
@@ -166,7 +166,7 @@ def test_a_job_that_is_given_up_names_a_death_of_which_the_broken_link_told_firs
     world.coordinator(job).broken = Broken("a link was closed")
     world.run(0.3)
     assert world.status(job).state == "running"
-    world.kill_seat(job, victim)
+    world.kill_seat(job, victim, blame="job")
     assert world.until(lambda: world.status(job).state == "failed") < 1.5
     assert f"a link was closed; seat {victim.seat} on {victim.machine}: killed by signal 9" in world.status(job).error
 
@@ -176,7 +176,7 @@ def test_progress_forgives_rollbacks() -> None:
     job = world.start()
     for term in range(2, 7):
         world.until(lambda term=term: world.status(job).saved == 5 * (term - 1))
-        world.coordinator(job).broken = Broken("bad luck")
+        world.coordinator(job).broken = Broken("bad luck", blame="job")
         world.until(lambda term=term: recovered(world, job, term))
 
 

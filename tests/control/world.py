@@ -14,7 +14,7 @@ from ebbtide.control.settings import PoolSettings, Tuning
 from ebbtide.net.identity import Identity
 from ebbtide.pool.machines import MACHINES
 from ebbtide.protocol import api
-from ebbtide.protocol.control import BEAT_S, Directive, Orders, SeatOrder
+from ebbtide.protocol.control import BEAT_S, Blame, Directive, Orders, SeatOrder
 from ebbtide.protocol.jobs import JobSpec, Limits
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.steps import split
@@ -85,9 +85,9 @@ class World:
     def noted(self, event: str) -> list[dict[str, object]]:
         return [facts for name, facts in self.notes if name == event]
 
-    def kill_seat(self, job: str, seat: api.SeatView) -> None:
+    def kill_seat(self, job: str, seat: api.SeatView, blame: Blame = "kill") -> None:
         if agent := self.agents.get(seat.machine):
-            agent.ended[job, seat.seat], agent.changed = "killed by signal 9", True
+            agent.ended[job, seat.seat], agent.changed = ("killed by signal 9", blame), True
 
     def kill_machine(self, machine: str, closing: bool = True, listed: bool = False) -> None:
         if self.agents.pop(machine, None) and closing and self.running:

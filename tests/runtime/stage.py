@@ -123,8 +123,8 @@ class Stage:
         if report.phase not in ("waiting", "succeeded"):
             if not self.report or (report.seat, report.serial) > (self.report.seat, self.report.serial):
                 self.report = report
-            if self.recording and report.offer and (not self.saved or report.offer.iteration > self.saved.iteration):
-                self.saves.append(report.offer)
+            if self.recording and report.offer and (not self.saved or report.offer.rank > self.saved.rank):
+                self.saves = [*(ref for ref in self.saves if ref.iteration < report.offer.iteration), report.offer]
             for seat, number in list(self._first_named.items()):
                 if number <= report.seen and seat not in report.holding:
                     del self._first_named[seat]

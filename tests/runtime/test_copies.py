@@ -99,6 +99,7 @@ def test_the_last_checkpoint_is_of_the_state_before_the_result_hook():
     copier = Copier(stage, 2)
     assert not stage.run(5)
     copier.rest()
+    assert stage.run()
     assert_saved_right(stage, 5)
     assert stage.saved.final
 

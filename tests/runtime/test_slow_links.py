@@ -5,6 +5,7 @@ import pytest
 
 import ebbtide
 from ebbtide.protocol import peer
+from ebbtide.protocol.jobs import CheckpointRef
 from ebbtide.runtime.actions import Send
 from ebbtide.runtime.coordinator import waves
 from ebbtide.runtime.coordinator.saving import Saving
@@ -55,7 +56,7 @@ def test_time_spent_crawling_does_not_put_off_the_next_checkpoint():
     saving.reach(100, b"")
     saving.urge(105, False, True, False, LARGE)
     saving.urge(165, False, False, False, LARGE)
-    saving.committed(170, None, None)
+    saving.committed(170, CheckpointRef(5, 1, "key", "checksum"), None)
     assert saving.due_at == pytest.approx(130)
 
 

@@ -2,10 +2,10 @@
 
 from ebbtide.control.core.commands import BusyError, Commands, Refusal
 from ebbtide.control.core.controller import Controller
-from ebbtide.control.core.outbox import Tidy
+from ebbtide.control.core.outbox import Erase
+from ebbtide.control.shell.errands import perform
 from ebbtide.control.shell.switchboard import Switchboard
 from ebbtide.store.blobs import BlobsError
-from ebbtide.store.checkpoint import Shelf
 from tests.sim.kernel import Process
 
 SKEW_S = 0.1
@@ -133,11 +133,10 @@ class Spell(Process):
             self.kernel.stream(self, client, client.answered, request, answer)
 
     def _do(self, chore):
-        blobs, error = self.world.ground.blobs, None
-        assert isinstance(chore, Tidy), "nothing is old enough to be erased"
+        error = found = None
+        assert not isinstance(chore, Erase), "nothing is old enough to be erased"
         try:
-            Shelf(blobs, chore.job).sweep(chore.keep_from)
-            blobs.put(chore.key, [chore.diary])
+            found = perform(self.world.ground.blobs, chore)
         except BlobsError as trouble:
             error = str(trouble)
-        self.core.chore_done(self.now(), chore, error)
+        self.core.chore_done(self.now(), chore, error, found)

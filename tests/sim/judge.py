@@ -135,7 +135,7 @@ class Judge:
 
     def deleted(self, keys):
         for name, job in self.jobs.items():
-            for ref in job.record.checkpoints[-1 if job.record.state in ENDED else 0 :] if job.record else ():
+            for ref in job.record.checkpoints if job.record else ():
                 demand(job.damaged or set(keys).isdisjoint(job.needs[ref.key]), "%s loses checkpoint %s", name, ref)
 
     def look_for_leaks(self):
@@ -156,8 +156,6 @@ class Judge:
     def conclude(self):
         for name, spec in self.world.client.jobs.items():
             job = self.jobs[name]
-            if job.record.state == "failed":
-                continue
             if job.record.state == "cancelled":
                 demand("cancel" in job.asked, "%s was cancelled unasked", name)
                 continue
@@ -230,7 +228,7 @@ class Judge:
                 seat.unacknowledged.update((iteration, block) for block in facts["blocks"])
             case "acknowledged":
                 seat.unacknowledged.remove((iteration, facts["block"]))
-            case "copied":
+            case "copied" | "finishing":
                 seat.unsaved.add(iteration)
                 term.in_last_round = iteration == self.world.client.jobs[order.job].params["iterations"]
             case "part":
@@ -282,8 +280,7 @@ class Judge:
     def _job_recorded(self, name, job, new):
         old, job.record = job.record, new
         job.terms.setdefault(new.term, Term(new.restore and new.restore.iteration))
-        gave_up = new.state == "failed" and new.term >= new.fruitless == self.world.setup.tuning.max_rollbacks
-        demand(gave_up or new.state != "failed", "%s failed: %s", name, new.error)
+        demand(new.state != "failed", "%s failed: %s", name, new.error)
         if new.request != job.requests[-1]:
             demand(new.request not in job.requests, "%s takes effect twice", new.request)
             job.requests.append(new.request)
@@ -298,8 +295,6 @@ class Judge:
         if new.term > old.term:
             restored = new.restore and new.restore.iteration
             demand(job.damaged or restored == new.saved, "%s saved %s, and restores %s", name, new.saved, restored)
-        elif gave_up and old.state != "failed":
-            self.world.marks["a job gives up after too many rollbacks"] += 1
         else:
             return
         seats = [(number, seat) for number, seat in job.seats.items() if seat.term == old.term and seat.vital]

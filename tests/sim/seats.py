@@ -11,6 +11,7 @@ from ebbtide.runtime import actions
 from ebbtide.runtime.coordinator.core import Coordinator
 from ebbtide.runtime.worker import copies
 from ebbtide.runtime.worker.core import Worker
+from ebbtide.store import offers
 from ebbtide.store.blobs import BlobsError, MissingBlobError
 from ebbtide.store.checkpoint import DamagedError, Shelf
 from tests.sim.kernel import Process
@@ -266,6 +267,14 @@ class CoordinatorShell(SeatShell):
                 )
             case actions.Commit():
                 self.errand(lambda: self.core.on_committed(self.kernel.now, *self.shelf.commit(action.draft)))
+            case actions.Announce():
+                self.errand(
+                    lambda: self.core.on_announced(
+                        offers.announce(self.ground.blobs, self.order.job, action.ref, action.replaced)
+                    )
+                )
+            case actions.DiscardRolledBack():
+                self.errand(lambda: self.shelf.discard_rolled_back(self.order.term, action.restored))
             case actions.Sweep():
                 self.errand(lambda: self.shelf.sweep(action.keep_from))
             case _:

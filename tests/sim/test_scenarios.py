@@ -79,7 +79,7 @@ def test_a_late_reply_to_a_launch_revives_no_machine():
 
 
 def test_with_no_controller_a_job_keeps_its_machines_while_it_iterates_and_no_longer():
-    """It runs on for minutes and ends. Then its machines go, and a later controller recomputes what was not saved."""
+    """It runs on for minutes and ends. Then its machines go, and a later controller adopts its final checkpoint."""
     with World(0, slots=2).running() as world:
         job = start(world, 4, 600)
         world.faults.lose_every_controller(400)
@@ -90,7 +90,7 @@ def test_with_no_controller_a_job_keeps_its_machines_while_it_iterates_and_no_lo
         world.run(120)
         assert not world.cloud.books.held
         world.finish()
-    assert record(world, job).term == 2
+    assert record(world, job).term == 1
 
 
 def test_a_term_that_cannot_begin_without_a_controller_keeps_no_machine():

@@ -14,7 +14,7 @@ from ebbtide.pool.machines import LAUNCHES, MACHINES
 from ebbtide.protocol.api import ENDED
 from ebbtide.runtime.actions import Note
 from ebbtide.runtime.coordinator import saving, waves
-from ebbtide.store import checkpoint
+from ebbtide.store import checkpoint, offers
 from ebbtide.store.blobs import DirectorySpec
 from tests.sim.aims import Aims
 from tests.sim.clients import Client
@@ -55,7 +55,7 @@ class World:
         """Takes the nonces from the seed, and may lower three limits of size so that small jobs meet them."""
         with ExitStack() as stack:
             nonces = SimpleNamespace(token_hex=lambda _: f"{next(self.numbers):x}")
-            changes = [(checkpoint, "secrets", nonces)]
+            changes = [(checkpoint, "secrets", nonces), (offers, "secrets", nonces)]
             changes += [(waves, "LOCAL_BYTES_PER_S", 300), (waves, "REMOTE_BYTES_PER_S", 300)] * in_waves
             changes += [(saving, "INLINE_BYTES", 0)] * large_parts
             changes += [(outbox, "MAX_STEP_WRITES", 1)] * small_commits

@@ -1,5 +1,6 @@
 """Commands about the services themselves: up, down, dashboard, services, restart, configure and serve."""
 
+import contextlib
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -8,7 +9,7 @@ from msgspec import structs
 
 from ebbtide.cli import output
 from ebbtide.cli.options import IN_FILE, Number, cluster_option, json_option, with_client
-from ebbtide.client import Client
+from ebbtide.client import Client, ClientError
 from ebbtide.client.access import CLUSTER_VARIABLE, find_cluster
 from ebbtide.cluster.services import Service, find_service
 
@@ -69,7 +70,8 @@ def up(file: Path | None, replicated: bool, speed: float | None, place: Path | N
     cloud = config.cloud
     shortest, longest = (seconds / config.speed for seconds in cloud.boot_s)
     with cluster.client() as client:
-        cap = client.pool().max_machines
+        fleet = client.fleet()
+    cap = fleet.limits.max_machines
     machines = f"up to {output.count(cap, 'machine')} of {output.count(cloud.slots_per_machine, 'slot')}"
     simulated = f"simulated on this host; {machines}, which boot in {shortest:.3g} to {longest:.3g} s"
     click.echo("The cluster is up.")
@@ -81,6 +83,8 @@ def up(file: Path | None, replicated: bool, speed: float | None, place: Path | N
             ("Cloud", simulated if cloud.kind == "simulated" else f"EC2; {machines}"),
         ]
     )
+    if waiting := sum(job.stop_cause == "shutdown" for job in fleet.jobs):
+        output.remark(f"`ebbtide down` suspended {output.count(waiting, 'job')}. To go on: ebbtide resume --all")
     if find_cluster().resolve() != cluster.directory:
         output.remark(f"For other commands to find it: export {CLUSTER_VARIABLE}={cluster.directory}")
     _note_outdated(cluster)
@@ -88,22 +92,28 @@ def up(file: Path | None, replicated: bool, speed: float | None, place: Path | N
 
 @click.command()
 @click.option("--erase", is_flag=True, help="Also delete its results, checkpoints, records and credentials.")
+@click.option("--now", is_flag=True, help="Do not wait for running jobs to save. They keep their last checkpoints.")
 @cluster_option
-def down(erase: bool, place: Path | None) -> None:
-    """Cancel running jobs, release machines and stop every service.
+def down(erase: bool, now: bool, place: Path | None) -> None:
+    """Save and suspend running jobs, release machines and stop every service.
 
-    Results and suspended jobs are kept, and are there again after `ebbtide up`.
+    Jobs and results are there again after `ebbtide up`, and `ebbtide resume --all` continues the jobs.
     """
     from ebbtide.cli.progress import Bar
+    from ebbtide.cluster.shutdown import LEADER_S
 
     cluster = _attach(place)
     was_up = any(service.running for service in cluster.services())
+    stopped: list[str] = []
     with Bar("Stopping") as bar:
+        if now and was_up:
+            with contextlib.suppress(ClientError), cluster.client(LEADER_S) as client:
+                stopped = client.teardown(0, save=False).suspended
         outcome = cluster.down(erase=erase, report=bar.show)
-    if outcome.cancelled:
-        click.echo(f"Cancelled {', '.join(outcome.cancelled)}.")
+    if (stopped := stopped or outcome.suspended) and not erase:
+        click.echo(f"Suspended {', '.join(stopped)}. After the next `ebbtide up`, run `ebbtide resume --all`.")
     if was_up and not outcome.heard and not erase:
-        click.echo("No controller answered, so no job was cancelled. Unfinished ones resume at the next `ebbtide up`.")
+        click.echo("No controller answered, so unfinished jobs go on from their checkpoints at the next `ebbtide up`.")
     if outcome.terminated:
         click.echo(f"Terminated {output.count(len(outcome.terminated), 'machine')} that no controller had released.")
     kept = "Its directory is erased." if erase else f"Its results stay in {cluster.directory}, for the next `up`."

@@ -1,6 +1,11 @@
 """Commands that change a job: scale, pin, unpin, limits, suspend, resume and cancel."""
 
+import math
+import re
 import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import click
 
@@ -9,6 +14,31 @@ from ebbtide.cli.options import WORKERS, Number, job_argument, json_option, with
 from ebbtide.client import Client, ClientError, RefusedError
 from ebbtide.protocol import api
 
+_REQUESTS_AT_ONCE = 32
+_SECONDS_IN = {"": 1, "s": 1, "m": 60, "h": 3600, "d": 86400}
+
+
+class Duration(click.ParamType[float]):
+    """Seconds, given as a number with an optional unit."""
+
+    name = "duration"
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> float:
+        match = re.fullmatch(r"(\d+\.?\d*|\.\d+)([smhd]?)", str(value), re.ASCII)
+        if match is None or not math.isfinite(seconds := float(match[1]) * _SECONDS_IN[match[2]]):
+            self.fail(f"{value!r:.50} is not a duration such as 90 (seconds), 30m, 12h or 2d.", param, ctx)
+        return seconds
+
+
+max_time_option = click.option(
+    "--max-time",
+    "max_time_s",
+    type=Duration(),
+    help="Suspend it once it has run for this long in all, such as 90 (seconds), 30m or 12h. 0 sets no limit.",
+)
+max_cost_option = click.option(
+    "--max-cost", type=Number(min=0), help="Suspend it once it has used this many machine-minutes. 0 sets no limit."
+)
 wait_option = click.option("--wait", is_flag=True, help="Return only once it has happened.")
 
 
@@ -66,16 +96,14 @@ def unpin(client: Client, job: str) -> None:
 @click.option("--min-workers", type=WORKERS, help="The smallest size that it may take.")
 @click.option("--max-workers", type=WORKERS, help="The largest.")
 @click.option("--stretch", type=Number(min=1), help="How much longer than at fixed size it may take, such as 1.10.")
+@max_time_option
+@max_cost_option
 @json_option
 @with_client
-def limits(
-    client: Client, job: str, min_workers: int | None, max_workers: int | None, stretch: float | None, as_json: bool
-) -> None:
+def limits(client: Client, job: str, as_json: bool, **given: Any) -> None:
     """Show or change the limits of a job, even while it runs."""
-    if min_workers or max_workers or stretch:
-        found = client.set_limits(job, min_workers=min_workers, max_workers=max_workers, stretch=stretch)
-    else:
-        found = client.job(job)
+    changes = any(value is not None for value in given.values())
+    found = client.set_limits(job, **given) if changes else client.job(job)
     now = found.limits
     if as_json:
         return output.print_json(now)
@@ -83,6 +111,12 @@ def limits(
         f"{found.id} may have {now.min_workers} to {now.max_workers} workers, "
         f"and take {now.stretch:.2f} times as long as with {now.workers}."
     )
+    if now.max_time_s is not None:
+        click.echo(
+            f"It has run for {output.duration(found.run_s)}, and is suspended at {output.duration(now.max_time_s)}."
+        )
+    if now.max_cost is not None:
+        click.echo(f"It has used {found.machine_minutes:.2f} machine-minutes, and is suspended at {now.max_cost:g}.")
 
 
 def _wait_while(client: Client, job: api.JobStatus, states: set[api.JobState], title: str) -> api.JobStatus:
@@ -110,32 +144,54 @@ def suspend(client: Client, job: str, wait: bool) -> None:
     click.echo(f"{found.id} is {found.state}, with {output.count(found.saved or 0, 'iteration')} saved.")
 
 
+def _each(jobs: Sequence[str], request: Callable[[str], api.JobStatus]) -> Iterator[api.JobStatus]:
+    """Makes the requests side by side. One mistyped name must not hold up the other jobs, so refusals come last."""
+    refusals = []
+    with ThreadPoolExecutor(_REQUESTS_AT_ONCE) as pool:
+        for answer in [pool.submit(request, job) for job in jobs]:
+            try:
+                yield answer.result()
+            except RefusedError as error:
+                refusals.append(str(error))
+    if refusals:
+        raise ClientError("; ".join(refusals))
+
+
 @click.command()
-@job_argument
+@click.argument("jobs", metavar="JOB...", nargs=-1)
+@click.option("--all", "all_stopped", is_flag=True, help="Every job that `ebbtide down` suspended.")
+@max_time_option
+@max_cost_option
+@click.option(
+    "--new-arithmetic",
+    is_flag=True,
+    help="Let the job go on with machines that compute differently from those that saved its state. "
+    "Its last digits may change.",
+)
 @wait_option
 @with_client
-def resume(client: Client, job: str, wait: bool) -> None:
-    """Continue a suspended job from where it was saved."""
-    found = client.resume(job)
-    if wait:
-        found = _wait_while(client, found, {"queued", "starting", "recovering"}, "Resuming")
-        if found.state not in ("running", "completed"):
-            raise ClientError(f"{found.id} did not resume; it is {found.state}: {found.reason}")
-    click.echo(f"{found.id} is {found.state}.")
+def resume(client: Client, jobs: tuple[str, ...], all_stopped: bool, wait: bool, **change: Any) -> None:
+    """Continue suspended, failed or cancelled jobs from where they were saved."""
+    if bool(jobs) == all_stopped:
+        raise click.UsageError("name the jobs to resume, or give --all")
+    chosen = jobs or [job.id for job in client.fleet().jobs if job.stop_cause == "shutdown"]
+    if not chosen:
+        click.echo("No job is left that `ebbtide down` suspended.")
+    for found in _each(chosen, lambda job: client.resume(job, **change)):
+        if wait:
+            found = _wait_while(client, found, {"queued", "starting", "recovering"}, "Resuming")
+            if found.state not in ("running", "completed"):
+                raise ClientError(f"{found.id} did not resume; it is {found.state}: {found.reason}")
+        click.echo(f"{found.id} is {found.state}.")
 
 
 @click.command()
 @click.argument("jobs", metavar="JOB...", nargs=-1, required=True)
 @with_client
 def cancel(client: Client, jobs: tuple[str, ...]) -> None:
-    """End jobs, and free their workers."""
-    refusals = []
-    for job in jobs:
-        try:
-            found = client.cancel(job)
-        except RefusedError as error:  # one mistyped name must not leave the other jobs running
-            refusals.append(str(error))
-        else:
-            click.echo(f"{found.id} is {found.state}.")
-    if refusals:
-        raise ClientError("; ".join(refusals))
+    """End jobs, and free their workers.
+
+    A running job saves first, for 15 s at most. It keeps its checkpoints, and `ebbtide resume` continues it.
+    """
+    for found in _each(jobs, client.cancel):
+        click.echo(f"{found.id} is {found.state}.")

@@ -22,6 +22,7 @@ from ebbtide.cli.options import (
     with_client,
 )
 from ebbtide.cli.results import format_value
+from ebbtide.cli.steer import max_cost_option, max_time_option
 from ebbtide.client import Client, ClientError
 from ebbtide.protocol import api
 
@@ -61,6 +62,15 @@ def _users_code() -> Iterator[None]:
 @click.option("--name", help="A name for the job. [default: that of the class]")
 @include_option
 @click.option("--stall-s", type=POSITIVE, help="An iteration that takes longer counts as hung. [default: 600]")
+@max_time_option
+@max_cost_option
+@click.option("--from", "from_job", metavar="JOB", help="Start from this job's saved state, instead of from `setup`.")
+@click.option(
+    "--keep-iterating/--result-only",
+    default=None,
+    help="With --from: take more steps, or only compute the result. [default: only the result if JOB had taken its "
+    "last step, unless it completed and the parameters are new]",
+)
 @click.option("--submission-id", help="Any name for this submission. Repeating it makes no second job.")
 @click.option("--wait", is_flag=True, help="Follow the job, print its result, and exit with 0 only if it completed.")
 @click.option("--parsable", is_flag=True, help="Print only the job's id.")
@@ -94,6 +104,13 @@ def submit(
             f"{output.count(limits.workers, 'worker')}, free to take {limits.min_workers} to {limits.max_workers}.",
             err=wait,
         )
+    if job.origin and not as_json:
+        follows = (
+            "computes only the result; --keep-iterating would take more steps"
+            if job.origin.result_only
+            else "iterates on"
+        )
+        output.remark(f"It starts from iteration {job.origin.iteration} of {job.from_job}, and {follows}.")
     if wait:
         _finish(client, job, as_json=as_json, show_result=not parsable)
     elif as_json:
@@ -155,6 +172,11 @@ def _finish(client: Client, job: api.JobStatus, *, as_json: bool, show_result: b
         output.print_json(job)
     if job.state != "completed":
         output.remark(f"{job.id} {job.state}: {output.plain((job.error or job.reason).rstrip())}")
+        if job.saved is not None:
+            output.remark(
+                f"{output.count(job.saved, 'iteration')} saved. Go on with `ebbtide resume {job.id}`, "
+                f"or with other code or parameters: `ebbtide submit --from {job.id} ...`."
+            )
         sys.exit(1)
     output.remark(
         f"{job.id} completed {output.count(job.iteration, 'iteration')} in {output.duration(elapsed_s(job))}, with "
@@ -174,7 +196,8 @@ def _follow(client: Client, job: api.JobStatus) -> api.JobStatus:
     with Bar(job.name) as bar:
         relay = threading.Thread(target=_relay_logs, args=(client, job.id, bar), daemon=True)
         relay.start()
-        while job.state not in api.ENDED:
+        # Nobody may be there to raise a job's limit, so a script must not wait for that.
+        while job.state not in api.ENDED and (job.state, job.stop_cause) != ("suspended", "limit"):
             running = f"iteration {job.iteration}, {size(job)} workers, load {output.number(job.load)}"
             bar.show(running if job.state == "running" else f"{job.state}: {job.reason}")
             job = client.job(job.id, wait_s=0.5)

@@ -23,6 +23,7 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 PATIENCE_S = 30.0  # three times what a standby may take to lead
+COPY_S = 1800.0  # for the controller to copy the state that a new job starts from
 POLL_S = 4.0  # short, since a poll of a controller that is paused meanwhile has to run out
 
 
@@ -64,6 +65,10 @@ class Client:
         policy: str | None = None,
         policy_options: Mapping[str, float] | None = None,
         stall_s: float | None = None,
+        max_time_s: float | None = None,
+        max_cost: float | None = None,
+        from_job: str | None = None,
+        keep_iterating: bool | None = None,
         include: Sequence[str] = (),
         submission_id: str | None = None,
     ) -> api.JobStatus:
@@ -81,13 +86,18 @@ class Client:
             policy=policy,
             policy_options=dict(policy_options or {}),
             stall_s=stall_s,
+            max_time_s=max_time_s,
+            max_cost=max_cost,
+            from_job=from_job,
+            keep_iterating=keep_iterating,
             include=list(include),
         )
         return self.send(prepare(config), submission_id)
 
     def send(self, submission: api.Submission, submission_id: str | None = None) -> api.JobStatus:
         """Submits code that is already bundled."""
-        return self._post("/v1/jobs", api.JobStatus, submission, submission_id, noted=submission.spec)
+        wait_s = 0.0 if submission.from_job is None else COPY_S
+        return self._post("/v1/jobs", api.JobStatus, submission, submission_id, noted=submission.spec, wait_s=wait_s)
 
     def jobs(self) -> list[api.JobSummary]:
         return self._get("/v1/jobs", list[api.JobSummary])
@@ -167,18 +177,31 @@ class Client:
         return self._post(_job(job, "unpin"), api.JobStatus)
 
     def set_limits(
-        self, job: str, *, min_workers: int | None = None, max_workers: int | None = None, stretch: float | None = None
+        self,
+        job: str,
+        *,
+        min_workers: int | None = None,
+        max_workers: int | None = None,
+        stretch: float | None = None,
+        max_time_s: float | None = None,
+        max_cost: float | None = None,
     ) -> api.JobStatus:
-        return self._post(_job(job, "limits"), api.JobStatus, api.LimitsChange(min_workers, max_workers, stretch))
+        """None leaves a limit as it is, and 0 removes the limit on time or cost."""
+        change = api.LimitsChange(min_workers, max_workers, stretch, max_time_s, max_cost)
+        return self._post(_job(job, "limits"), api.JobStatus, change)
 
     def suspend(self, job: str) -> api.JobStatus:
         return self._post(_job(job, "suspend"), api.JobStatus)
 
-    def resume(self, job: str) -> api.JobStatus:
-        return self._post(_job(job, "resume"), api.JobStatus)
+    def resume(
+        self, job: str, *, max_time_s: float | None = None, max_cost: float | None = None, new_arithmetic: bool = False
+    ) -> api.JobStatus:
+        """Continues a suspended, failed or cancelled job from its last checkpoint."""
+        return self._post(_job(job, "resume"), api.JobStatus, api.Resume(max_time_s, max_cost, new_arithmetic))
 
     def cancel(self, job: str) -> api.JobStatus:
-        return self._post(_job(job, "cancel"), api.JobStatus)
+        """A running job saves first, for `api.CANCEL_S` at most."""
+        return self._post(_job(job, "cancel"), api.JobStatus, wait_s=api.CANCEL_S)
 
     def machines(self) -> list[api.MachineView]:
         return self._get("/v1/machines", list[api.MachineView])
@@ -206,9 +229,9 @@ class Client:
         handoff: api.Handoff | None = msgspec.json.decode(reply, type=api.Handoff | None)
         return handoff
 
-    def teardown(self, wait_s: float) -> api.Teardown:
-        """Cancels every unfinished job, and waits up to `wait_s` for the cloud to list no machine."""
-        return self._post(f"/v1/teardown?wait={wait_s}", api.Teardown, wait_s=wait_s)
+    def teardown(self, wait_s: float, *, save: bool = True) -> api.Teardown:
+        """Suspends every unfinished job, and waits up to `wait_s` for the cloud to list no machine."""
+        return self._post(f"/v1/teardown?wait={wait_s}&save={save:d}", api.Teardown, wait_s=wait_s)
 
     def metrics(self) -> str:
         return self._transport.request("GET", "/metrics", None, None).decode()
@@ -216,6 +239,11 @@ class Client:
     def health(self, address: str, timeout_s: float = 1.0) -> api.Health | None:
         """Asks one controller, once. None if it does not answer."""
         return self._transport.health(address, timeout_s)
+
+    def warnings(self) -> list[str]:
+        """What the controller that answered last wants its operator to mend, such as a full disk."""
+        health = self.health(self._transport.leader)
+        return health.warnings if health else []
 
     def dashboard_url(self) -> str:
         """The live page on the leading controller. The token rides in the fragment, which browsers never send."""

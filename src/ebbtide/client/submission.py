@@ -39,6 +39,10 @@ class JobConfig(Struct, frozen=True):
     stretch: Annotated[float, Meta(ge=1)] | None = None
     policy: str | None = None
     stall_s: Annotated[float, Meta(gt=0)] | None = None
+    max_time_s: Annotated[float, Meta(ge=0)] | None = None  # it is suspended once it has run for this long
+    max_cost: Annotated[float, Meta(ge=0)] | None = None  # or has used this many machine-minutes
+    from_job: str | None = None  # start from this job's saved state
+    keep_iterating: bool | None = None  # with `from_job`; False computes only the result
     include: list[str] = []  # further files to ship, within the folder of the target
     params: dict[str, Any] = {}
     policy_options: dict[str, float] = {}
@@ -85,6 +89,8 @@ def as_sent(params: dict[str, Any]) -> dict[str, Any]:
 def prepare(config: JobConfig) -> api.Submission:
     """Builds the job once in this process, which finds its mistakes before a machine is paid for."""
     config = from_table(structs.asdict(config), JobConfig)
+    if config.keep_iterating is not None and config.from_job is None:
+        raise ConfigError("--keep-iterating and --result-only (`keep_iterating`) need --from (`from_job`)")
     params = as_sent(config.params)
     with _LOADING:
         code, entry = loader.bundle(as_file(config.target), config.include)
@@ -103,7 +109,9 @@ def prepare(config: JobConfig) -> api.Submission:
         policy=config.policy or DEFAULT_POLICY,
         policy_options=config.policy_options,
     )
-    return api.Submission(structs.replace(spec, stall_s=config.stall_s or spec.stall_s), code)
+    return api.Submission(
+        structs.replace(spec, stall_s=config.stall_s or spec.stall_s), code, config.from_job, config.keep_iterating
+    )
 
 
 def as_file(target: str) -> str:
@@ -136,5 +144,5 @@ def _limits(config: JobConfig, blocks: int) -> Limits:
     workers = config.workers or max(least, min(DEFAULT_WORKERS, most))
     if not least <= workers <= most:
         raise ConfigError(f"`workers` ({workers}) must lie from `min_workers` ({least}) to `max_workers` ({most})")
-    limits = Limits(workers, least, most)
+    limits = Limits(workers, least, most, max_time_s=config.max_time_s or None, max_cost=config.max_cost or None)
     return structs.replace(limits, stretch=config.stretch or limits.stretch)

@@ -24,10 +24,11 @@ SWEEP_S = 90.0
 SILENT_CLOUD_S = 15.0
 LISTING_LAG_S = 15.0  # a machine that has just been launched may be missing from the cloud's list for this long
 STRAY_S = 10.0
+POLL_S = 0.1
 
 
 class Shutdown(Struct):
-    cancelled: list[str] = []  # jobs
+    suspended: list[str] = []  # the jobs that it stopped, and that `resume` continues after the next `up`
     terminated: list[str] = []  # machines that no controller was there to release
     heard: bool = False  # a controller took part; if none did, unfinished jobs resume at the next `up`
 
@@ -43,10 +44,15 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
     own_cloud = any(service.kind == "cloud" for service in local)
     confirmed = False
     if any(service.running or service in elsewhere for service in cluster.services("controller")):
-        report("cancelling jobs and releasing machines")
         with contextlib.suppress(ClientError), cluster.client(LEADER_S) as client:
-            outcome.cancelled = client.teardown(0).cancelled
-            outcome.heard = True
+            teardown = client.teardown(0, save=not erase)
+            outcome.suspended, outcome.heard = teardown.suspended, True
+            if teardown.saving:
+                _await_saving(client, report)
+                # A job that could not save for a suspension on request has run on, and is stopped now.
+                outcome.suspended = list(dict.fromkeys(outcome.suspended + client.teardown(0, save=False).suspended))
+                _await_saving(client, report)
+            report("releasing machines")
             if own_cloud:
                 _await_terminations(client)
             else:
@@ -73,6 +79,14 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
     if erase:
         deployment.erase(cluster.directory)
     return outcome
+
+
+def _await_saving(client: Client, report: Callable[[str], None]) -> None:
+    """The controller bounds this wait, by `tuning.suspend_s`."""
+    while saving := [job for job in client.fleet().jobs if job.state == "suspending"]:
+        others = f" (and {len(saving) - 1} more)" if len(saving) > 1 else ""
+        report(f"{saving[0].id}{others}: {saving[0].reason}")
+        time.sleep(POLL_S)
 
 
 def _await_terminations(client: Client) -> None:

@@ -173,10 +173,7 @@ class Engine:
     def _perform(self, fiber: Fiber) -> None:
         job, index = self.job, fiber.index
         if self._stage is Stage.SETUP:
-            # Constant and state pass through the codec, so that they start out as they would be after any move.
-            parts = dump_parts(job.constant(Alone(index, self.blocks, None)), "constant")
-            self.held[index] = self._furnish(index, reloaded(parts))
-            del parts
+            self.held[index] = self._furnish(index, self._make_constant(index))
         held = self.held[index]
         fiber.constant, fiber.cache, fiber.iteration = held.constant, held.cache, self._iteration
         if self._stage is Stage.STEP:
@@ -194,6 +191,17 @@ class Engine:
         if self._stage is Stage.RESULT:
             raise JobError("the result hook cannot emit; return the value instead")
         self.held[index].outputs.append(Emitted(self._iteration, index, value))
+
+    def _make_constant(self, index: int) -> Any:
+        """Constant and state pass through the codec, so that they start out as they would be after any move."""
+        return reloaded(dump_parts(self.job.constant(Alone(index, self.blocks, None)), "constant"))
+
+    def new_constant(self, index: int) -> Any:
+        """For a block whose state comes from another job, and which is therefore never set up."""
+        try:
+            return self._make_constant(index)
+        except BaseException as error:
+            raise JobError.caused_by(error, f"block {index} failed in constant", index) from error
 
     def _furnish(self, index: int, constant: Any) -> Held:
         constant = freeze(constant)

@@ -20,8 +20,8 @@ repeated key takes no further effect. `{job}` is a job's id, or its name (the ne
     POST /v1/jobs/{job}/unpin                            -> JobStatus
     POST /v1/jobs/{job}/limits             LimitsChange  -> JobStatus
     POST /v1/jobs/{job}/suspend                          -> JobStatus
-    POST /v1/jobs/{job}/resume                           -> JobStatus
-    POST /v1/jobs/{job}/cancel                           -> JobStatus
+    POST /v1/jobs/{job}/resume             [Resume]      -> JobStatus          also a failed or cancelled job
+    POST /v1/jobs/{job}/cancel                           -> JobStatus          once it has saved, or after 15 s
     GET  /v1/machines                                    -> list[MachineView]
     POST /v1/machines/{machine}/drain                    -> MachineView
     GET  /v1/pool                                        -> PoolLimits
@@ -30,7 +30,7 @@ repeated key takes no further effect. `{job}` is a job's id, or its name (the ne
     GET  /v1/fleet                                       -> Fleet
     GET  /v1/fleet/series                                -> list[FleetSample]  since this controller took the lead
     GET  /v1/handoff?wait=S&resize=1&phase=switching     -> Handoff | null     the next one to begin within S
-    POST /v1/teardown?wait=S                             -> Teardown           spares suspended jobs
+    POST /v1/teardown?wait=S&save=0                      -> Teardown           suspends jobs, releases machines
     GET  /metrics                                        -> Prometheus text, from standbys too
     GET  /health                                         -> Health             no token; 200 from standbys too
 
@@ -50,11 +50,13 @@ MAX_KEY_CHARS = 128
 MAX_CODE_BYTES = 32 << 20
 MAX_SPEC_BYTES = 64 << 10
 MAX_WAIT_S = 60.0
+CANCEL_S = 15.0  # how long a cancellation waits for the job to save
 
 JobState = Literal[
     "queued", "starting", "running", "recovering", "suspending", "suspended", "completed", "failed", "cancelled"
 ]
 ENDED: frozenset[JobState] = frozenset({"completed", "failed", "cancelled"})
+StopCause = Literal["request", "limit", "shutdown", "full_store", "cancel"]
 
 
 class Problem(Struct, frozen=True):
@@ -64,6 +66,8 @@ class Problem(Struct, frozen=True):
 class Submission(Struct, frozen=True):
     spec: JobSpec
     code: bytes  # the zip that `loader.bundle` makes
+    from_job: str | None = None  # start from this job's saved state, instead of from `setup`
+    keep_iterating: bool | None = None  # with `from_job`; False computes only the result. See `Origin`
 
 
 class JobSummary(Struct, frozen=True, kw_only=True):
@@ -88,6 +92,8 @@ class JobSummary(Struct, frozen=True, kw_only=True):
     submitted_at: float
     started_at: float | None  # the start of its first iteration
     finished_at: float | None  # the end of its last, or when it failed or was cancelled
+    run_s: float = 0.0  # for how long it has held workers, which `Limits.max_time_s` limits
+    stop_cause: StopCause | None = None  # why it is suspending or suspended
 
 
 class ScaleStatus(Struct, frozen=True):
@@ -96,6 +102,13 @@ class ScaleStatus(Struct, frozen=True):
     state: Literal["queued", "granted", "refused"]  # granted: the job has run at exactly this size
     reason: str
     asked_at: float
+
+
+class Origin(Struct, frozen=True):
+    """Where a job that was submitted with `from_job` began."""
+
+    iteration: int
+    result_only: bool  # it takes no step. The default, if the other job had stopped and is not being extended
 
 
 class JobStatus(JobSummary, frozen=True, kw_only=True):
@@ -107,6 +120,9 @@ class JobStatus(JobSummary, frozen=True, kw_only=True):
     save_trouble: str | None
     request: ScaleStatus | None  # the newest
     shadow_s: float = 0.0  # the shadow clock: what its iterations so far would have taken at fixed size, in policy time
+    from_job: str | None = None
+    origin: Origin | None = None
+    arithmetic: dict[str, str] = {}  # the fingerprint of the machines that computed its saved state
 
 
 class LogLine(Struct, frozen=True):
@@ -204,6 +220,16 @@ class LimitsChange(Struct, frozen=True, forbid_unknown_fields=True):
     min_workers: int | None = None
     max_workers: int | None = None
     stretch: float | None = None
+    max_time_s: float | None = None  # 0 removes this limit, and likewise the next
+    max_cost: float | None = None
+
+
+class Resume(Struct, frozen=True, forbid_unknown_fields=True):
+    """What may change as a job is resumed. The limits are as in `LimitsChange`."""
+
+    max_time_s: float | None = None
+    max_cost: float | None = None
+    new_arithmetic: bool = False  # it may go on with machines that compute differently from those that saved it
 
 
 class MachineView(Struct, frozen=True):
@@ -216,6 +242,7 @@ class MachineView(Struct, frozen=True):
     launched_at: float
     draining: bool
     reason: str
+    arithmetic: dict[str, str] = {}  # its fingerprint
 
 
 class PoolLimits(Struct, frozen=True):
@@ -273,8 +300,10 @@ class Handoff(Struct, frozen=True):
 
 
 class Teardown(Struct, frozen=True):
-    cancelled: list[str]
+    cancelled: list[str]  # always empty, since a teardown suspends jobs
     machines_left: list[str]  # empty once the cloud lists none and no launch is in doubt
+    suspended: list[str] = []  # the jobs that this request stopped
+    saving: list[str] = []  # jobs that have yet to save; no machine is released before they have
 
 
 class Health(Struct, frozen=True):
@@ -282,3 +311,4 @@ class Health(Struct, frozen=True):
     leading: bool
     leader: int | None  # the number of its spell
     pid: int
+    warnings: list[str] = []  # what the operator must mend, such as a full disk

@@ -93,6 +93,7 @@ class MachineReport(Struct, frozen=True, tag=True):
     tickets: list[str]  # the jobs whose tickets it has
     preempted: bool = False  # the cloud has given notice
     logs: list[LogChunk] = []  # what jobs printed since the last report; best effort
+    arithmetic: str = ""  # the machine's fingerprint; see `ebbtide.arithmetic`
 
 
 class Assignment(Struct, frozen=True):
@@ -172,6 +173,7 @@ class JobReport(Struct, frozen=True, tag=True):
     load: Load | None = None
     changes: list[Change] = []  # the last few
     offer: CheckpointRef | None = None  # stored, and waiting to be recorded; a final one ends the job
+    has_newer: bool = False  # a checkpoint newer than `offer` is stored, and is offered once `offer` is recorded
     save_trouble: str | None = None  # why saving is delayed
     broken: Broken | None = None
     failed: str | None = None  # the job's own fault, with its traceback or cause: it ends

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 MAX_BLOCKS = 65_536
 MAX_WORKERS = 2048  # of one job, so that the record of its seats fits one write
+ORIGIN_TERM = 0  # a job's own terms are numbered from 1
 
 
 class Limits(Struct, frozen=True):
@@ -39,3 +40,13 @@ class CheckpointRef(Struct, frozen=True):
     checksum: str
     final: bool = False  # the job has ended, and the manifest holds its result
     stopped: bool = False  # every block has voted to stop, so only the result is left to compute
+
+    @property
+    def is_origin(self) -> bool:
+        """Whether this is another job's state, which no term of this job has made."""
+        return self.term == ORIGIN_TERM
+
+    @property
+    def rank(self) -> tuple[int, int, bool, bool]:
+        """A job's record moves only to a checkpoint of higher rank."""
+        return self.iteration, self.term, self.stopped, self.final

@@ -67,6 +67,8 @@ class Go(_Message, frozen=True):
     pieces: list[Piece] = []  # those very blocks, if they are small: opening the store costs more than reading them
     moving: bool = False  # a handoff is under way, so memory that is ready for arriving blocks is still wanted
     save_soon: bool = False  # have memory ready for a copy
+    stopped: bool = False  # with `restore`: the iterations are over, so wait for `Finish`
+    new_constants: bool = False  # with `restore`: the states come from another job, so call this job's `constant`
 
 
 class Resolve(_Message, frozen=True):
@@ -82,8 +84,15 @@ class Proceed(_Message, frozen=True):
     iteration: int
 
 
+class SaveFinalStates(_Message, frozen=True):
+    """Every block voted to stop, after `iteration` whole iterations. Save them before `result` has a chance to fail."""
+
+    iteration: int
+    save: SaveOrder
+
+
 class Finish(_Message, frozen=True):
-    """Every block voted to stop, after `iteration` whole iterations. Work out the result and save."""
+    """The final states are stored. Work out the result, and save it."""
 
     iteration: int
     save: SaveOrder
@@ -235,6 +244,7 @@ PeerMessage = (
     | Go
     | Resolve
     | Proceed
+    | SaveFinalStates
     | Finish
     | Urge
     | Probe

@@ -98,10 +98,25 @@ class Commit:
 
 
 @dataclass(slots=True)
+class Announce:
+    """Make a checkpoint findable in the store, and delete the one that it replaces. Answered by `on_announced`."""
+
+    ref: CheckpointRef
+    replaced: CheckpointRef | None
+
+
+@dataclass(slots=True)
+class DiscardRolledBack:
+    """Delete what earlier terms stored after the checkpoint that this term began from."""
+
+    restored: CheckpointRef | None
+
+
+@dataclass(slots=True)
 class Sweep:
     keep_from: int
 
 
 WorkerAction = Send | Connect | Note | Ship | Reserve | Copy | Store | Fetch
-CoordinatorAction = Send | Connect | Note | Report | FetchManifest | Commit | Sweep
+CoordinatorAction = Send | Connect | Note | Report | FetchManifest | Commit | Announce | DiscardRolledBack | Sweep
 Action = WorkerAction | CoordinatorAction

@@ -7,16 +7,19 @@ import re
 import msgspec
 from msgspec import structs
 
+from ebbtide.control.core import stopping
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.keys import CLUSTER
 from ebbtide.control.core.records import KeyRecord, SpecRecord
 from ebbtide.policy.registry import make_policy
-from ebbtide.protocol.api import MAX_SPEC_BYTES, LimitsChange, PoolChange, ScaleStatus
-from ebbtide.protocol.jobs import MAX_BLOCKS, MAX_WORKERS, JobSpec, Limits
+from ebbtide.protocol.api import MAX_SPEC_BYTES, LimitsChange, PoolChange, Resume, ScaleStatus
+from ebbtide.protocol.jobs import MAX_BLOCKS, MAX_WORKERS, CheckpointRef, JobSpec, Limits
 
 MAX_MACHINES = 1_000_000
 MAX_NAME_CHARS = 100
+_LIMITS_ON_USE = ("max_time_s", "max_cost")
+_NO_CHANGE = Resume()
 _MAX_UNCOMMITTED = 24  # writes for one job, so that they always fit one atomic step
 
 
@@ -56,29 +59,56 @@ class Commands:
             raise UnknownError(f"there is no job with the id or name {name!r}")
         return job
 
-    def vet(self, key: str, spec: JobSpec, code_checksum: str) -> Job | None:
+    def vet(self, key: str, spec: JobSpec, code_checksum: str, from_job: str | None = None) -> Job | None:
         """Checks a submission before its code is stored. Returns the job, if this key has already made one."""
         core = self._core
         if job := core.jobs.get(job_id(key)):
-            if (job.submitted.key, job.spec, job.submitted.code_checksum) != (key, spec, code_checksum):
+            known = job.submitted
+            # The name of the job that it started from may have passed to another job since, so that is not compared.
+            same_start = (known.from_job is None) == (from_job is None)
+            if (known.key, known.spec, known.code_checksum) != (key, spec, code_checksum) or not same_start:
                 raise ConflictError(f"the key {key!r} was used for a different job, {job.id}")
             return job
         _check_spec(spec)
         self._check_fits(spec.limits.workers)
-        if len(core.active) >= core.setup.tuning.max_jobs:
-            raise ConflictError(f"there are {len(core.active)} unfinished jobs already, which is the limit")
+        self._check_room_for_a_job()
         return None
 
-    def submit(self, now: float, key: str, spec: JobSpec, code_checksum: str, upload: str | None = None) -> Job:
-        """The code must already lie under `code_key(job_id(key), upload or code_checksum)`."""
+    def vet_source(self, spec: JobSpec, source: Job) -> None:
+        """Checks that a job of this spec can start from the saved state of `source`."""
+        if spec.blocks != source.spec.blocks:
+            raise InvalidError(
+                f"job {source.id} has {source.spec.blocks} blocks and the new job has {spec.blocks}; "
+                "a job can start only from one with as many blocks"
+            )
+        if source.resume_point is None:
+            raise ConflictError(f"job {source.id} has saved nothing to start from: it is {source.record.state}")
+
+    def submit(
+        self,
+        now: float,
+        key: str,
+        spec: JobSpec,
+        code_checksum: str,
+        upload: str | None = None,
+        source: Job | None = None,
+        origin: CheckpointRef | None = None,
+    ) -> Job:
+        """The code must already lie under `code_key(job_id(key), upload or code_checksum)`.
+
+        `origin` is the new job's own copy of the saved state of `source`.
+        """
         core = self._core
-        if job := self.vet(key, spec, code_checksum):
+        from_job = source.id if source else None
+        if job := self.vet(key, spec, code_checksum, from_job):
             return job
         if upload is not None and not core.uploads.claim(upload):
             raise BusyError("storing the job's code took so long that it was given up")
         core.machines.reopen()
-        job = core.add_job(job_id(key), SpecRecord(key, spec, code_checksum, now, upload))
-        core.outbox.note("request", key=key, action=f"submit {spec.name}", job=job.id)
+        job = core.add_job(job_id(key), SpecRecord(key, spec, code_checksum, now, upload, from_job, origin))
+        if source:
+            job.record.arithmetic = source.record.arithmetic
+        core.outbox.note("request", key=key, action=f"submit {spec.name}", job=job.id, origin=origin)
         return job
 
     def scale(self, now: float, key: str, name: str, workers: int) -> ScaleStatus:
@@ -119,13 +149,13 @@ class Commands:
         if job := self._repeated(key, action := f"limits {name} {change}"):
             return job
         job = self._unfinished(name)
-        given = {field: value for field, value in structs.asdict(change).items() if value is not None}
-        limits, pinned = structs.replace(job.record.limits, **given), job.record.pinned
-        _check_limits(limits, job.spec.blocks)
+        limits, pinned = _changed_limits(job, change), job.record.pinned
         if pinned is not None and not limits.min_workers <= pinned <= limits.max_workers:
             raise ConflictError(f"the job is pinned at {pinned} workers, outside these limits; unpin it first")
         job.record.limits = limits
         text = f"{limits.min_workers} to {limits.max_workers} workers, and a stretch of {limits.stretch:g}"
+        text += "" if limits.max_time_s is None else f"; at most {limits.max_time_s:g} s"
+        text += "" if limits.max_cost is None else f"; at most {limits.max_cost:g} machine-minutes"
         job.diary.decide(now, "request", f"its limits are now {text}")
         return self._done(now, key, action, job)
 
@@ -133,24 +163,56 @@ class Commands:
         if job := self._repeated(key, action := f"suspend {name}"):
             return job
         job = self._unfinished(name)
-        job.suspend(now)
+        stopping.begin(job, now, "request")
         return self._done(now, key, action, job)
 
-    def resume(self, now: float, key: str, name: str) -> Job:
-        if job := self._repeated(key, action := f"resume {name}"):
+    def resume(self, now: float, key: str, name: str, change: Resume = _NO_CHANGE) -> Job:
+        """Lets a job go on that is suspended, has failed or was cancelled. Any other unfinished job runs on."""
+        if job := self._repeated(key, action := f"resume {name}" + ("" if change == _NO_CHANGE else f" {change}")):
             return job
-        job = self._unfinished(name)
-        job.resume(now, "resumed on request")
+        job = self._writable(name)
+        record = job.record
+        if record.state == "completed":
+            raise ConflictError(f"job {job.id} has ended (completed); `submit --from` starts a new job from its state")
+        if job.ended:
+            self._check_room_for_a_job()
+        if change.new_arithmetic and job.seating.seats:
+            raise ConflictError(f"job {job.id} has workers; suspend it before moving it to new arithmetic")
+        limits = _changed_limits(job, LimitsChange(max_time_s=change.max_time_s, max_cost=change.max_cost))
+        if limit := stopping.limit_reached(job, now, limits):
+            raise ConflictError(f"job {job.id} has reached {limit}; resume it with a higher limit, or with 0 for none")
+        record.limits, job.retry_at = limits, 0.0
+        if change.new_arithmetic:
+            record.arithmetic = ""
+            job.diary.remark(now, "resume", "its owner lets it go on with machines that compute differently")
+        if job.ended:
+            job.reopen(now, "resumed on request")
+        else:
+            stopping.call_off(job, now, "resumed on request")
         self._core.machines.reopen()
         return self._done(now, key, action, job)
 
+    def recompute(self, now: float, name: str, damaged: CheckpointRef, cause: str, before: int | None = None) -> Job:
+        """Runs the end of a completed job again, if its final checkpoint is still the `damaged` one.
+
+        If the damage is in the output of some iteration, `before` names it, and no later checkpoint is used.
+        """
+        job = self._writable(name)
+        record = job.record
+        if record.state == "completed" and record.checkpoints[-1] == damaged:
+            record.checkpoints = [ref for ref in record.checkpoints[:-1] if before is None or ref.iteration <= before]
+            job.reopen(now, f"its stored result is damaged, and is being recomputed: {cause}")
+            self._core.machines.reopen()
+            self._changed(now, job)
+        return job
+
     def cancel(self, now: float, key: str, name: str) -> Job:
-        """A job that has ended stays as it ended."""
+        """A running job saves first, for `CANCEL_S` at most. A job that has ended stays as it ended."""
         if job := self._repeated(key, action := f"cancel {name}"):
             return job
         job = self._writable(name)
         if not job.ended:
-            job.end(now, "cancelled")
+            stopping.begin(job, now, "cancel")
         return self._done(now, key, action, job)
 
     def drain(self, now: float, key: str, machine: str) -> None:
@@ -180,17 +242,17 @@ class Commands:
         core.machines.set_limits(change.max_machines, change.spare_machines)
         core.keys.add(key, KeyRecord(action, now))
 
-    def tear_down(self, now: float, key: str) -> list[str]:
-        """Cancels every job that is not suspended, and releases every machine. New work opens the pool again."""
+    def tear_down(self, now: float, key: str, save: bool = True) -> list[str]:
+        """Suspends every unfinished job, and then releases every machine. New work opens the pool again."""
         core = self._core
         if self._repeats(key, "teardown"):
             return []
         self._check_backlog(CLUSTER)
         jobs = [job for job in core.active.values() if job.record.state != "suspended"]
         for job in jobs:
-            job.end(now, "cancelled")
+            stopping.begin(job, now, "shutdown", save)
             core.review(now, job)
-        core.machines.tear_down(now)
+        core.machines.tear_down()
         core.keys.add(key, KeyRecord("teardown", now))
         core.outbox.defer(CLUSTER)
         return [job.id for job in jobs]
@@ -238,6 +300,10 @@ class Commands:
             return f"{workers} workers cannot fit in the cap of {cap} machines with {slots} slots each"
         return None
 
+    def _check_room_for_a_job(self) -> None:
+        if (count := len(self._core.active)) >= self._core.setup.tuning.max_jobs:
+            raise ConflictError(f"there are {count} unfinished jobs already, which is the limit")
+
     def _check_fits(self, workers: int) -> None:
         if misfit := self._misfit(workers):
             raise InvalidError(misfit)
@@ -264,6 +330,14 @@ def _check_spec(spec: JobSpec) -> None:
         raise InvalidError(f"the job's parameters take {size} bytes, over the limit of {MAX_SPEC_BYTES}; ship a file")
 
 
+def _changed_limits(job: Job, change: LimitsChange) -> Limits:
+    given = {field: value for field, value in structs.asdict(change).items() if value is not None}
+    given |= {field: None for field in _LIMITS_ON_USE if given.get(field) == 0}
+    limits = structs.replace(job.record.limits, **given)
+    _check_limits(limits, job.spec.blocks)
+    return limits
+
+
 def _check_limits(limits: Limits, blocks: int) -> None:
     if not 1 <= limits.min_workers <= limits.workers <= limits.max_workers:
         raise InvalidError(
@@ -276,3 +350,6 @@ def _check_limits(limits: Limits, blocks: int) -> None:
         )
     if not 1 <= limits.stretch <= 100:
         raise InvalidError(f"stretch must be from 1 to 100, not {limits.stretch}")
+    for field in _LIMITS_ON_USE:
+        if (limit := getattr(limits, field)) is not None and not 0 < limit < math.inf:
+            raise InvalidError(f"{field} must be above 0, not {limit}")

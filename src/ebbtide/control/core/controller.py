@@ -20,7 +20,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 from ebbtide.control.core import records as stored
-from ebbtide.control.core import reports
+from ebbtide.control.core import reports, stopping
 from ebbtide.control.core.accounts import Accounts
 from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.beats import Beats
@@ -29,7 +29,7 @@ from ebbtide.control.core.hearing import TICK_S, Hearing
 from ebbtide.control.core.job import Job, Surroundings
 from ebbtide.control.core.keys import CLUSTER, Keys
 from ebbtide.control.core.machines import Machines
-from ebbtide.control.core.outbox import Batch, Chore, Discard, Outbox
+from ebbtide.control.core.outbox import Adopt, Batch, Chore, Discard, Outbox
 from ebbtide.control.core.planning import Planner
 from ebbtide.control.core.retention import Retention
 from ebbtide.control.core.rollcall import RollCalls
@@ -41,6 +41,7 @@ from ebbtide.net.sockets import join_address
 from ebbtide.pool.machines import Actions, State
 from ebbtide.protocol.api import FleetSample
 from ebbtide.protocol.control import Broken, JobReport, MachineReport, Ticket
+from ebbtide.protocol.jobs import CheckpointRef
 from ebbtide.store.blobs import BlobsSpec
 from ebbtide.work import Work, finish
 
@@ -85,7 +86,9 @@ class Controller:
         self.active: dict[str, Job] = {}
         self.planner = Planner(self.active, self.machines, outbox, self.hearing, speed, self.tick_s)
         self.fleet_series: Thinned[FleetSample] = Thinned()
-        self._around = Surroundings(outbox, self.agents, self.hearing, self.beats, tuning, speed, lambda: ledger.boot_s)
+        self._around = Surroundings(
+            outbox, self.agents, self.hearing, self.beats, tuning, speed, lambda: ledger.boot_s, self.accounts.minutes
+        )
         self._calls = RollCalls(outbox, self.hearing, tuning.roll_call_s)
         self._retention = Retention(outbox, tuning)
         self._tickets: dict[str, Ticket] = {}
@@ -128,8 +131,14 @@ class Controller:
         self.hearing.hung_up(machine)
         self._doubt(machine)
 
-    def chore_done(self, now: float, chore: Chore, error: str | None = None) -> None:
-        if isinstance(chore, Discard):
+    def chore_done(
+        self, now: float, chore: Chore, error: str | None = None, found: CheckpointRef | None = None
+    ) -> None:
+        if isinstance(chore, Adopt):
+            if job := self.active.get(chore.job):
+                job.adopt(now, chore, found, error)
+                self.review(now, job)
+        elif isinstance(chore, Discard):
             self.uploads.done(now, chore, error)
         elif job := self._retention.done(now, chore, error):
             self.accounts.forget(now, job)
@@ -137,7 +146,7 @@ class Controller:
             self.outbox.note("forgotten", job=job.id)
 
     def add_job(self, id: str, submitted: stored.SpecRecord) -> Job:
-        record, diary = stored.JobRecord(submitted.spec.limits), Diary(id, self.outbox)
+        record, diary = stored.JobRecord.new(submitted), Diary(id, self.outbox)
         job = self.jobs[id] = self.active[id] = Job(id, submitted, record, stored.SeatsRecord(), diary, self._around)
         self.outbox.write(id, f"specs/{id}", submitted)
         job.save()
@@ -149,14 +158,17 @@ class Controller:
         self.planner.stirred |= job.stirred
         job.stirred = False
         self.keys.review(now, job)
-        if job.broken is not None:
-            self._calls.open(job.id, job.seating.machines(), lingers=job.on_last_chance)
+        if job.broken is not None and not job.adoption.is_searching:
+            self._calls.open(job.id, job.seating.machines(), lingers=job.awaits_cause)
         elif not job.seating.seats:
             self._calls.cancel(job.id)
         if job.ended and job.id in self.active:
             del self.active[job.id]
             self._tickets.pop(job.id, None)
             self._retention.keep(job)
+        elif not job.ended and job.id not in self.active:
+            self.active[job.id] = job
+            self._retention.reopen(job)
 
     def tick(self, now: float) -> None:
         self._ticked_at, self._ticked = now, True
@@ -173,9 +185,9 @@ class Controller:
         for job in [self.active[id] for id in silence.jobs]:
             job.break_term(Broken("no coordinator in charge was heard from in time"))
             self.review(now, job)
-        for job in self.active.values():
-            if job.record.state == "suspending" and now - (job.record.suspending_at or now) > tuning.suspend_s:
-                job.resume(now, f"the suspension is called off, since nothing was saved in {tuning.suspend_s:g} s")
+        for job in [job for job in self.active.values() if job.seating.seats]:
+            if job.adoption.tick(now) | stopping.tick(job, now):
+                self.review(now, job)
         self._set_beats()
         self._retention.tick(now)
         self.uploads.tick(now)
@@ -195,6 +207,7 @@ class Controller:
         if now - self._ticked_at > 2 * self.tick_s:
             self.tick(now)
         self._close_roll_calls(now)
+        self.machines.close_if_idle(now, self.agents.all_idle)
         if self.planner.is_due(now):
             with self.outbox.containing("the allocator"):
                 yield from self.planner.plan(now)
@@ -251,6 +264,7 @@ class Controller:
                 saved=record.saved,
                 checkpoints=list(record.checkpoints),
                 restore=record.restore,
+                origin=job.submitted.origin,
                 assignment=assignment and assignment.number,
                 seats={number: seat.machine for number, seat in job.seating.seats.items()},
                 lost=[number for number, seat in job.seating.seats.items() if seat.lost is not None],
@@ -289,7 +303,9 @@ class Controller:
         if machine in self.agents.released:
             return self.ledger.is_releasing(machine, token)
         returning = machine not in self.ledger.reachable
-        if not self.ledger.heard(now * self.setup.speed, machine, token, report.slots, report.preempted):
+        if not self.ledger.heard(
+            now * self.setup.speed, machine, token, report.slots, report.preempted, report.arithmetic
+        ):
             return False
         self.planner.stirred |= returning
         self.hearing.heard(now, machine)
@@ -304,7 +320,7 @@ class Controller:
                 if status.port:
                     job.seating.addresses[status.seat] = join_address(report.host, status.port)
                 if status.ended is not None:
-                    job.lose_seat(status.seat, status.ended)
+                    job.lose_seat(status.seat, status.ended, status.blame)
                     self.review(now, job)
         for chunk in report.logs:
             if job := self.jobs.get(chunk.job):

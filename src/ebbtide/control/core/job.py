@@ -4,6 +4,8 @@
        ^                     |
        +---- suspended <- suspending
 
+A job that has ended keeps its checkpoints. It is queued again if its owner resumes it, or if its result is damaged.
+
 Whenever all of a job's seats are taken away, its term is raised or it ends, in the same atomic write. A term that has
 no seats yet is founded by the next grant.
 """
@@ -11,21 +13,29 @@ no seats yet is founded by the next grant.
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from msgspec import structs
+
+from ebbtide.control.core import setbacks
+from ebbtide.control.core.adoption import Adoption
 from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.beats import Beats
 from ebbtide.control.core.diary import Diary
 from ebbtide.control.core.hearing import Hearing
-from ebbtide.control.core.outbox import Outbox
+from ebbtide.control.core.outbox import Adopt, Outbox
 from ebbtide.control.core.records import JobRecord, SeatsRecord, SpecRecord
 from ebbtide.control.core.seating import Seating
 from ebbtide.control.core.sizing import Sizing
+from ebbtide.control.core.suspects import Suspects
 from ebbtide.control.settings import Tuning
 from ebbtide.pool.glue import demand_of
 from ebbtide.pool.plan import Demand, Grant, Stage
 from ebbtide.protocol.api import ENDED, JobState, Sample
-from ebbtide.protocol.control import Broken, Directive, LogChunk, Phase
+from ebbtide.protocol.control import BEAT_S, Blame, Broken, Directive, LogChunk, Phase
+from ebbtide.protocol.jobs import CheckpointRef
 
 _ERROR_CHARS = 16_000
+_REF_CHARS = 1000
+_CURRENT_BEATS = 3  # a coordinator that has missed this many reports may have saved more than the controller knows
 _HOSTS = 256  # former machines whose log lines are still taken
 
 
@@ -40,9 +50,12 @@ class Surroundings:
     tuning: Tuning
     speed: float
     boot_s: Callable[[], float]
+    machine_minutes: Callable[[float, "Job"], float]  # what a job has cost up to a time
 
 
 class Job:
+    """The controller's state of one job: its records, and what this leader has heard of its current term."""
+
     def __init__(
         self, id: str, submitted: SpecRecord, record: JobRecord, seats: SeatsRecord, diary: Diary, around: Surroundings
     ) -> None:
@@ -55,6 +68,7 @@ class Job:
         self.sizing = Sizing(self.spec)
         self.phase: Phase | None = None
         self.save_trouble: str | None = None
+        self.trouble_since: float | None = None  # since when saving has been delayed, in this phase
         self.broken: Broken | None = None  # the term is over, and is raised once the roll call ends
         self.former: dict[str, int] = {}  # where its workers were before its seats were last taken away
         self.stirred = False  # something has changed that the allocator should hear of soon
@@ -62,7 +76,10 @@ class Job:
         self._outbox = around.outbox
         self.serials: dict[int, int] = {}  # of each coordinator's newest report
         self.handoff: tuple[int, Phase | None] = (0, None)  # the last that was announced
-        self._suspects: list[str] = []
+        self.adoption = Adoption(id, around.outbox)
+        self.retry_at = 0.0  # after many setbacks it asks for no machines until then
+        self._crash: str | None = None  # the stack of this term's first crash, which is too long for the record
+        self._suspects = Suspects()
         self._hosts = self.seating.machines()
 
     @property
@@ -82,11 +99,29 @@ class Job:
         return min(max(size, limits.min_workers), limits.max_workers)
 
     @property
-    def on_last_chance(self) -> bool:
-        """If this term breaks the job is given up, so there is no hurry, and its error should say all it can."""
+    def awaits_cause(self) -> bool:
+        """Whether the job may be crashing again and again, and no agent has said yet why this term broke."""
+        is_repeated = self.record.setbacks + 1 >= min(2, self.around.tuning.max_rollbacks)
+        return is_repeated and all(seat.lost is None for seat in self.seating.seats.values())
+
+    @property
+    def resume_point(self) -> CheckpointRef | None:
+        """Where a new term would begin. None stands for the job's setup."""
+        return self.record.checkpoints[-1] if self.record.checkpoints else self.submitted.origin
+
+    @property
+    def saved_iteration(self) -> int:
+        return self.resume_point.iteration if self.resume_point else 0
+
+    def time_s(self, now: float) -> float:
+        """Real seconds from when it was first given workers until it ended, less any time suspended or ended."""
         record = self.record
-        fruitless = 0 if record.iteration > record.furthest else record.fruitless
-        return fruitless + 1 >= self.around.tuning.max_rollbacks
+        began = record.launched_at or record.started_at
+        until = record.suspended_at or record.ended_at or now
+        return 0.0 if began is None else max(0.0, until - began - record.suspended_s)
+
+    def heard_of_all_checkpoints(self, now: float) -> None:
+        self.adoption.keep_current(now + _CURRENT_BEATS * BEAT_S * self.around.beats.jobs)
 
     def save(self) -> None:
         self._outbox.write(self.id, f"jobs/{self.id}", self.record)
@@ -95,7 +130,7 @@ class Job:
 
     def demand(self, now: float) -> Demand | None:
         record, seating = self.record, self.seating
-        if record.state == "suspended":
+        if record.state == "suspended" or now < self.retry_at:
             return None
         wish, coordinator, others, members, busy = self.sizing.wish, None, [], self.former, False
         stage = Stage.NEW if record.state == "queued" else Stage.RECOVERING
@@ -119,9 +154,11 @@ class Job:
             busy=busy,
             size=record.pinned,
             anchored=not self.sizing.policy.rebalances,
+            memory_floor=record.memory_floor,
         )
-        if stage is Stage.RECOVERING and self._suspects:
-            demand.avoid = [*demand.avoid, *self._suspects]
+        demand.suspects, demand.barred = self._suspects.verdict(now)
+        if seating.seats or record.restore:  # a job that begins from its setup may begin on any arithmetic
+            demand.arithmetic = record.arithmetic
         return demand
 
     def grant(self, now: float, grant: Grant) -> None:
@@ -141,10 +178,16 @@ class Job:
             before=before,
             wanted=self.wanted,
         )
+        if self.record.arithmetic != grant.arithmetic:
+            self.record.arithmetic = grant.arithmetic
+            self.save()
         if not founding:
             self.diary.decide(now, "grant", grant.reason)
             return
         self.around.hearing.expect_job(self.id, now + self.around.tuning.start_s)
+        self.heard_of_all_checkpoints(now)
+        if self.record.launched_at is None and self.record.started_at is None:
+            self.record.launched_at, self.record.suspended_at = now, None
         if self.record.state == "queued":
             self.record.state = "starting"
         begins = f"iteration {self.record.restore.iteration}" if self.record.restore else "setup"
@@ -167,16 +210,19 @@ class Job:
             keep_from=record.keep_from,
             limits=record.limits,
             rebalance=self.sizing.policy.rebalances,
-            save_every_s=self.around.tuning.save_every_s,
+            save_every_s=setbacks.save_every_s(record, self.around.tuning.save_every_s),
             save_now=record.state == "suspending",
             beats=self.around.beats.jobs,
         )
 
-    def lose_seat(self, number: int, why: str) -> None:
+    def lose_seat(self, number: int, why: str, blame: Blame = "machine") -> None:
         seating = self.seating
-        if not seating.lose(number, why):
+        if not seating.lose(number, why, blame):
             return
         seat = seating.seats[number]
+        self._suspect([seat.machine])
+        if blame == "job" and self._crash is None and why != seat.lost:
+            self._crash = why
         self._outbox.note("lost", job=self.id, term=self.record.term, seat=number, machine=seat.machine, why=why)
         self.check_coordinator()
 
@@ -187,53 +233,84 @@ class Job:
 
     def printed(self, now: float, machine: str, chunk: LogChunk) -> None:
         """A machine speaks only for jobs that it has run. Their last lines come after their seats are freed."""
-        if machine in self._hosts and self.record.archive is None:
+        if machine in self._hosts:
             self.diary.log(now, chunk.seat, chunk.text)
 
     def break_term(self, broken: Broken) -> None:
         if self.broken is None or broken.damaged:
             self.broken = broken
 
+    def may_end_term(self, now: float) -> bool:
+        """False while the store is being searched for checkpoints of this term that have not been recorded."""
+        return self.adoption.may_end_term(now, self.record.term, self.resume_point)
+
     def roll_back(self, now: float) -> None:
         """Ends a broken term. One that never iterated lost no work, so it is no rollback."""
         record, broken = self.record, self.broken
         assert broken is not None
+        if not self.may_end_term(now):
+            return
         lost = [(number, seat) for number, seat in self.seating.seats.items() if seat.lost is not None]
+        lost.sort(key=lambda item: item[1].blame != "job")
         cause = "; ".join([broken.cause, *(f"seat {n} on {seat.machine}: {seat.lost}" for n, seat in lost[:3])])
         if broken.damaged and record.restore in record.checkpoints:
             record.checkpoints.remove(record.restore)
-        elif record.iteration > record.furthest:
-            record.furthest, record.fruitless = record.iteration, 1
+        elif broken.damaged and record.restore is not None and record.restore.is_origin:
+            self.end(now, "failed", f"its copy of the state of job {self.submitted.from_job} is damaged: {cause}")
+            return
         else:
-            record.fruitless += 1
+            setbacks.count(record, setbacks.most_to_blame((seat.blame for _, seat in lost), broken.blame))
+            if not lost:  # a stall or a broken link names no machine
+                self._suspect(self.seating.machines())
         record.rollbacks += record.term_began_at is not None
-        # A machine on which seats keep dying may be the cause, so the next term goes elsewhere if it can.
-        self._suspects = list(dict.fromkeys(seat.machine for _, seat in lost)) if record.fruitless > 1 else []
-        if record.fruitless >= self.around.tuning.max_rollbacks:
-            self.end(now, "failed", f"gave up after {record.fruitless} rollbacks without progress; the last: {cause}")
+        if reason := setbacks.reason_to_give_up(record, self.around.tuning.max_rollbacks):
+            self.end(now, "failed", f"{reason}; the last: {cause}" + (f"\n{self._crash}" if self._crash else ""))
             return
         self.diary.remark(now, "rollback", f"term {record.term} broke near iteration {record.iteration}: {cause}")
         if record.state == "suspending":
             self.stop(now, cause)
         else:
             self._raise_term(now, "recovering", cause)
+            self.retry_at = now + setbacks.delay_s(record) / self.around.speed
 
-    def suspend(self, now: float) -> None:
-        record = self.record
-        if record.state == "running":
-            record.state, record.suspending_at, record.suspend_from = "suspending", now, record.iteration
-            self.diary.remark(now, "suspend", "saving, in order to suspend")
-            self.save()
-        elif record.state not in ("suspending", "suspended"):
+    def record_checkpoint(self, now: float, ref: CheckpointRef, finished_at: float | None = None) -> None:
+        """Takes a checkpoint that a coordinator has offered or announced, if it advances the job's record."""
+        record, newest = self.record, self.resume_point
+        # A job runs its user's code, so it may neither point at another's data nor swell its record.
+        own = ref.key.startswith(f"jobs/{self.id}/") and len(ref.key + ref.checksum) <= _REF_CHARS
+        if ref.term != record.term or not own or (newest and ref.rank <= newest.rank):
+            return
+        record.checkpoints = [*(old for old in record.checkpoints if old.iteration < ref.iteration), ref][-2:]
+        # After a damaged checkpoint the job saves iterations again that it had saved before.
+        again = record.saved is not None and ref.iteration < record.saved
+        if record.saved is None or ref.iteration > record.saved:
+            record.saved = ref.iteration
+            setbacks.forgive(record)
+        record.iteration = max(record.iteration, ref.iteration)
+        self._outbox.note("resaved" if again else "saved", job=self.id, **structs.asdict(ref))
+        self.save()
+        if ref.final:
+            record.finished_at = finished_at
+            self.end(now, "completed")
+        elif record.state == "suspending" and ref.iteration >= record.suspend_from and self.adoption.is_current(now):
             self.stop(now, "suspended")
 
-    def resume(self, now: float, why: str) -> None:
+    def adopt(self, now: float, search: Adopt, found: CheckpointRef | None, error: str | None) -> None:
+        self.adoption.answered(now, search, error)
+        if found is not None and found.term == self.record.term:
+            self.diary.remark(now, "adopt", f"iteration {found.iteration} was saved while no controller was listening")
+            self.record_checkpoint(now, found)
+
+    def reopen(self, now: float, why: str) -> None:
+        """Queues a job that has ended, to go on from its newest checkpoint in a new term."""
         record = self.record
-        if record.state in ("suspending", "suspended"):
-            record.state = "running" if record.state == "suspending" else "queued"
-            record.suspending_at, self.stirred = None, True
-            self.diary.remark(now, "resume", why)
-            self.save()
+        self._outbox.note("reopened", job=self.id, was=record.state, why=why)
+        record.suspended_at = record.suspended_at or record.ended_at
+        record.error = record.ended_at = record.finished_at = record.late = None
+        setbacks.forgive(record)
+        self._raise_term(now, "queued", why)
+        record.furthest = record.iteration
+        self.diary.remark(now, "resume", why)
 
     def end(self, now: float, state: JobState, error: str | None = None) -> None:
         record = self.record
@@ -241,6 +318,7 @@ class Job:
             error = f"{error[: _ERROR_CHARS // 2]}\n...\n{error[-_ERROR_CHARS // 2 :]}"
         record.state, record.error, record.ended_at = state, error, now
         record.finished_at = record.finished_at or now
+        record.stop_cause = record.suspending_at = record.stop_by = None
         self.sample(now)
         self._vacate(now)
         self.diary.remark(now, state, f"{state} after {record.iteration} iterations" + (f": {error}" if error else ""))
@@ -255,8 +333,12 @@ class Job:
             self.diary.sample(Sample(now, record.iteration, self.size, *gauges, record.saved, record.rollbacks))
 
     def stop(self, now: float, cause: str) -> None:
+        """Takes the seats of a job that is being stopped. See `ebbtide.control.core.stopping`."""
         record = self.record
-        record.suspended_at, record.suspending_at = record.suspended_at or now, None
+        if record.stop_cause == "cancel":
+            self.end(now, "cancelled")
+            return
+        record.suspended_at, record.suspending_at, record.stop_by = record.suspended_at or now, None, None
         self._raise_term(now, "suspended", cause)
         self.diary.remark(now, "suspend", f"suspended at iteration {record.iteration}")
 
@@ -264,8 +346,7 @@ class Job:
         record = self.record
         self._vacate(now)
         record.state, record.term, record.term_began_at = state, record.term + 1, None
-        record.restore = record.checkpoints[-1] if record.checkpoints else None
-        record.iteration = record.restore.iteration if record.restore else 0
+        record.restore, record.iteration, self.retry_at = self.resume_point, self.saved_iteration, 0.0
         self._outbox.note(
             "term",
             job=self.id,
@@ -277,10 +358,15 @@ class Job:
         )
         self.save()
 
+    def _suspect(self, machines: list[str]) -> None:
+        if assignment := self.seating.record.assignment:
+            self._suspects.blame(assignment.number, machines)
+
     def _vacate(self, now: float) -> None:
         self.former = dict(self.seating.member_slots or self.seating.held)
         self.seating.vacate(now)
-        self.phase = self.broken = self.save_trouble = self.sizing.wait = None
+        self.phase = self.broken = self.save_trouble = self.sizing.wait = self._crash = self.trouble_since = None
+        self.adoption.forget_search()
         self.sizing.settle(now, None)
         self.serials.clear()
         self.stirred = True

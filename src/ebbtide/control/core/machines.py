@@ -42,8 +42,6 @@ class Machines:
         self._listed_at = -math.inf
         self._stranded_since = math.inf
         self._reopen_at = now + _STAYS_SHUT_S if cluster.torn_down else math.inf
-        if cluster.torn_down:
-            self.ledger.close(now * speed, _TEARDOWN)
 
     @property
     def limits(self) -> PoolLimits:
@@ -63,11 +61,16 @@ class Machines:
         self.ledger.settings = self._settings()
         self._save()
 
-    def tear_down(self, now: float) -> None:
+    def tear_down(self) -> None:
         """Durable, or a standby that took over while the cluster was being stopped would launch its warm spares."""
         self.cluster.torn_down, self._reopen_at = True, math.inf
-        self.ledger.close(now * self._speed, _TEARDOWN)
         self._save()
+
+    def close_if_idle(self, now: float, all_idle: bool) -> None:
+        """Completes a teardown, once its jobs have saved and given up their seats."""
+        if self.cluster.torn_down and all_idle and self.ledger.closed is None:
+            self.ledger.close(now * self._speed, _TEARDOWN)
+            self.stirred = True
 
     def hears_cloud(self, now: float) -> bool:
         return now - self._listed_at < _CLOUD_SILENT_S

@@ -8,6 +8,7 @@ from msgspec import Struct
 from ebbtide.control.core.records import Record, encode
 from ebbtide.pool.machines import Launch
 from ebbtide.protocol.control import Directive, Orders
+from ebbtide.protocol.jobs import CheckpointRef
 from ebbtide.store.steps import MAX_STEP_BYTES, MAX_STEP_WRITES
 
 Peer = str | tuple[str, int]  # a machine's agent, or a job's coordinator seat
@@ -30,14 +31,22 @@ class Erase(Struct, frozen=True):
 
 
 class Discard(Struct, frozen=True):
-    """Delete the code bundle of a submission that was cut short."""
+    """Delete the code bundle, and any copied state, of a submission that was cut short."""
 
     job: str
     upload: str
     key: str
 
 
-Chore = Tidy | Erase | Discard
+class Adopt(Struct, frozen=True):
+    """Look for a checkpoint that this term has stored, and that is newer than the last one recorded."""
+
+    job: str
+    term: int
+    after: CheckpointRef | None
+
+
+Chore = Tidy | Erase | Discard | Adopt
 
 
 class Batch(Struct):

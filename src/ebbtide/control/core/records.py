@@ -16,20 +16,19 @@ pulse                 rewritten to prove leadership after a pause
 
 from collections import defaultdict
 from collections.abc import Mapping
-from typing import Literal, Self, TypeVar
+from typing import Self, TypeVar
 
 import msgspec
 from msgspec import Struct
 
 from ebbtide.control.core.thinned import Thinned
-from ebbtide.protocol.api import Decision, JobState, LogLine, Resize, Sample, ScaleStatus
-from ebbtide.protocol.control import Assignment, Role
+from ebbtide.protocol.api import Decision, JobState, LogLine, Resize, Sample, ScaleStatus, StopCause
+from ebbtide.protocol.control import Assignment, Blame, Role
 from ebbtide.protocol.jobs import CheckpointRef, JobSpec, Limits
 
 FORMAT = 1
 
 NumberedLine = tuple[int, LogLine]
-StopCause = Literal["request", "limit", "shutdown", "cancel"]
 
 
 class Record(Struct, kw_only=True):
@@ -61,7 +60,9 @@ class JobRecord(Record):
     iteration: int = 0
     furthest: int = 0  # the most iterations that any broken term had done
     rollbacks: int = 0
-    fruitless: int = 0  # broken terms since it last made progress
+    setbacks: int = 0  # broken terms since it last saved
+    fruitless: int = 0  # terms that its own code has broken since it last made progress
+    kills: int = 0  # the same, for terms that a kill from an unknown source has broken
     shadow_s: float = 0.0
     launched_at: float | None = None  # when it was first given workers
     started_at: float | None = None
@@ -70,6 +71,7 @@ class JobRecord(Record):
     ended_at: float | None = None  # when the end was recorded
     stop_cause: StopCause | None = None  # why it is suspending or suspended
     suspending_at: float | None = None
+    stop_by: float | None = None  # it stops then, whether or not it has saved
     suspend_from: int = 0  # a checkpoint of this iteration or later completes the suspension
     suspended_at: float | None = None  # None once it iterates again
     suspended_s: float = 0.0
@@ -80,6 +82,8 @@ class JobRecord(Record):
     error: str | None = None
     archive: str | None = None  # where its diary lies in the checkpoint store, once it has ended
     late: str | None = None  # why it will end later than promised
+    arithmetic: str = ""  # the fingerprint of the machines that computed its checkpoints; if empty, it adopts the next
+    memory_floor: int = 0  # the fewest workers whose memory holds its state
 
     @classmethod
     def new(cls, submitted: SpecRecord) -> Self:
@@ -97,6 +101,7 @@ class SeatRecord(Struct, array_like=True, gc=False):
     role: Role
     named_by: int  # the first assignment that named it
     lost: str | None = None  # why
+    blame: Blame = "machine"  # for `lost`
 
 
 class SeatsRecord(Record):

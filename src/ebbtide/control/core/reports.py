@@ -1,16 +1,15 @@
 """What a coordinator's report does to its job."""
 
-from msgspec import structs
+import math
 
 from ebbtide.control.core.diary import RESIZES_A_PAGE
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.sizing import DECIDE_EVERY_S
 from ebbtide.policy.base import Situation
+from ebbtide.policy.sizes import smallest_size
 from ebbtide.protocol.api import Resize
 from ebbtide.protocol.control import BEAT_S, Change, JobReport
-from ebbtide.protocol.jobs import CheckpointRef
-
-_REF_CHARS = 1000
+from ebbtide.store.blobs import means_full
 
 
 def hear(job: Job, now: float, report: JobReport) -> bool:
@@ -37,7 +36,7 @@ def _hear_in_charge(job: Job, now: float, report: JobReport) -> None:
     if was_in_flight and not seating.in_flight:
         _settle(job, now, report)
     if report.phase != job.phase:
-        job.phase = report.phase
+        job.phase, job.trouble_since = report.phase, job.trouble_since and now
         job.stirred |= report.phase == "running" and job.wanted != job.size
     if (report.seen, report.phase) != job.handoff:
         job.handoff = (report.seen, report.phase)
@@ -46,7 +45,12 @@ def _hear_in_charge(job: Job, now: float, report: JobReport) -> None:
     if report.save_trouble != job.save_trouble:
         job.save_trouble = report.save_trouble
         news = f"saving is delayed: {job.save_trouble}" if job.save_trouble else "saving works again"
+        job.trouble_since = job.trouble_since or now if job.save_trouble else None
         job.diary.remark(now, "saving", news)
+    if means_full(job.save_trouble) and len(record.checkpoints) > 1 and report.offer is None:
+        del record.checkpoints[0]
+        job.diary.remark(now, "saving", "its older checkpoint is given up, to make room for the next")
+        job.save()
     record.iteration = max(record.iteration, report.iteration)
     if report.running_s is not None and record.term_began_at is None:
         _begin(job, now - report.running_s)
@@ -55,11 +59,16 @@ def _hear_in_charge(job: Job, now: float, report: JobReport) -> None:
             _resized(job, now, change)
     if report.load is not None:
         record.shadow_s = report.load.shadow_s
-    if report.failed is not None:
-        job.end(now, "failed", report.failed)
-        return
+    if report.has_newer:
+        job.adoption.keep_current(-math.inf)
+    else:
+        job.heard_of_all_checkpoints(now)
     if report.offer is not None:
-        _consider(job, now, report.offer, report.running_s)
+        began_at, running_s = record.term_began_at, report.running_s
+        finished_at = None if began_at is None or running_s is None else min(now, began_at + running_s)
+        job.record_checkpoint(now, report.offer, finished_at)
+    if report.failed is not None and record.term == report.term and not job.ended:
+        job.end(now, "failed", report.failed)
     if report.load and record.state == "running" and seating.members:
         _weigh(job, now, report)
 
@@ -76,10 +85,12 @@ def _settle(job: Job, now: float, report: JobReport) -> None:
 
 def _begin(job: Job, at: float) -> None:
     record = job.record
-    record.term_began_at, record.state, job.stirred = at, "running", True
+    record.term_began_at, job.stirred = at, True
+    if record.state != "suspending":
+        record.state = "running"
     if record.started_at is None:
         record.started_at = at
-    elif record.suspended_at is not None:
+    if record.suspended_at is not None:
         record.suspended_s += max(0.0, at - record.suspended_at)
     record.suspended_at = None
     job.save()
@@ -101,31 +112,6 @@ def _resized(job: Job, now: float, change: Change) -> None:
     job.save()
 
 
-def _consider(job: Job, now: float, offer: CheckpointRef, running_s: float | None) -> None:
-    record = job.record
-    newest = record.checkpoints[-1] if record.checkpoints else None
-    # A job runs its user's code, so it may neither point at another's data nor swell its record.
-    own = offer.key.startswith(f"jobs/{job.id}/") and len(offer.key + offer.checksum) <= _REF_CHARS
-    if offer.term != record.term or not own:
-        return
-    if newest and (offer.iteration, offer.term, offer.final) <= (newest.iteration, newest.term, newest.final):
-        return
-    record.checkpoints = [*(ref for ref in record.checkpoints if ref.iteration < offer.iteration), offer][-2:]
-    # After a damaged checkpoint the job saves iterations again that it had saved before.
-    again = record.saved is not None and offer.iteration < record.saved
-    if record.saved is None or offer.iteration > record.saved:
-        record.saved, record.fruitless = offer.iteration, 0
-    record.iteration = max(record.iteration, offer.iteration)
-    job.around.outbox.note("resaved" if again else "saved", job=job.id, **structs.asdict(offer))
-    job.save()
-    if offer.final:
-        if record.term_began_at is not None and running_s is not None:
-            record.finished_at = min(now, record.term_began_at + running_s)
-        job.end(now, "completed")
-    elif record.state == "suspending" and offer.iteration >= record.suspend_from:
-        job.stop(now, "suspended")
-
-
 def _weigh(job: Job, now: float, report: JobReport) -> None:
     record, sizing, around = job.record, job.sizing, job.around
     idle_s = now - sizing.decided_at
@@ -134,17 +120,18 @@ def _weigh(job: Job, now: float, report: JobReport) -> None:
         idle_s < 1.5 * BEAT_S * around.beats.jobs and report.load == sizing.load
     ):
         return
-    assert report.load is not None and record.started_at is not None
+    assert report.load is not None
     before = job.wanted
     situation = Situation(
         now=now * around.speed,
-        elapsed_s=(now - record.started_at - record.suspended_s) * around.speed,
+        elapsed_s=job.time_s(now) * around.speed,
         limits=record.limits,
         size=job.size,
         asked=before,
         boot_s=around.boot_s(),
         slot_memory_bytes=around.agents.slot_memory_bytes,
     )
+    record.memory_floor = smallest_size(report.load, situation)
     sizing.decide(now, report.load, situation, None if record.pinned else job.diary)
     job.stirred |= job.wanted != before
     if report.load.iterations and job.diary.sample_due(now, around.speed, report.load.work_s):

@@ -26,13 +26,18 @@ class Retention:
     def keep(self, job: Job) -> None:
         (self._tidy if job.record.archive else self._untidy)[job.id] = job
 
+    def reopen(self, job: Job) -> None:
+        self._untidy.pop(job.id, None)
+        self._tidy.pop(job.id, None)
+        job.record.archive = None
+
     def tick(self, now: float) -> None:
         # Looking past those that are held back keeps one job's trouble from stopping the rest.
         window = _AT_ONCE + len(self._retry_at)
         for job in islice(self._untidy.values(), window):
             if self._may_start(now, job, LINGER_S):
                 key = f"jobs/{job.id}/diary-{self._outbox.leader}-{self._outbox.serial()}"
-                self._start(Tidy(job.id, key, encode(job.diary.archive()), _keep_from(job)))
+                self._start(Tidy(job.id, key, encode(job.diary.archive()), job.record.keep_from))
         excess = len(self._tidy) - (self._tuning.max_ended_jobs or math.inf)
         for place, job in enumerate(islice(self._tidy.values(), window)):
             if self._may_start(now, job, 0.0 if place < excess else self._tuning.retain_s or math.inf):
@@ -49,6 +54,8 @@ class Retention:
             for folder in ("specs", "jobs", "seats"):
                 self._outbox.write(chore.job, f"{folder}/{chore.job}", None)
             return self._tidy.pop(chore.job)
+        if chore.job not in self._untidy:
+            return None  # it has been resumed meanwhile
         job = self._tidy[chore.job] = self._untidy.pop(chore.job)
         job.record.archive = chore.key
         job.diary.erase()
@@ -63,8 +70,3 @@ class Retention:
     def _start(self, chore: Tidy | Erase) -> None:
         self._under_way.add(chore.job)
         self._outbox.batch.chores.append(chore)
-
-
-def _keep_from(job: Job) -> int:
-    """The newest checkpoint stays, since it publishes the job's output and result."""
-    return job.record.checkpoints[-1].iteration if job.record.checkpoints else 0

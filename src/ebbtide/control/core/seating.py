@@ -9,7 +9,7 @@ from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import SeatRecord, SeatsRecord
 from ebbtide.pool.glue import reseat
 from ebbtide.pool.plan import Grant
-from ebbtide.protocol.control import Assignment, JobReport, Role, SeatOrder
+from ebbtide.protocol.control import Assignment, Blame, JobReport, Role, SeatOrder
 
 _WHY_CHARS = 160  # so that the record of the largest job fits one write, though it lose every seat
 
@@ -90,12 +90,12 @@ class Seating:
         if self.seats:
             self._free(now, list(self.seats))
 
-    def lose(self, number: int, why: str) -> bool:
+    def lose(self, number: int, why: str, blame: Blame) -> bool:
         """A lost seat keeps its slot, like any other, until it is freed."""
         seat = self.seats.get(number)
         if seat is None or seat.lost is not None:
             return False
-        seat.lost = why[:_WHY_CHARS]
+        seat.lost, seat.blame = why.partition("\n")[0][:_WHY_CHARS], blame
         self._withdraw(number, seat)
         self._save()
         return True

@@ -5,6 +5,8 @@ from typing import Literal
 
 from msgspec import structs
 
+from ebbtide.arithmetic.fingerprint import parts
+from ebbtide.control.core import setbacks, stopping
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.retention import LINGER_S
@@ -39,11 +41,13 @@ def summary(core: Controller, now: float, job: Job) -> api.JobSummary:
         submitted_at=job.submitted.submitted_at,
         started_at=record.started_at,
         finished_at=record.finished_at,
+        run_s=job.seating.run_seconds(now),
+        stop_cause=record.stop_cause,
     )
 
 
 def status(core: Controller, now: float, job: Job) -> api.JobStatus:
-    request = core.keys.request_of(job)
+    request, origin = core.keys.request_of(job), job.submitted.origin
     return api.JobStatus(
         **structs.asdict(summary(core, now, job)),
         spec=job.spec,
@@ -54,6 +58,9 @@ def status(core: Controller, now: float, job: Job) -> api.JobStatus:
         save_trouble=job.save_trouble,
         request=request and scale_status(job, request),
         shadow_s=job.record.shadow_s,
+        from_job=job.submitted.from_job,
+        origin=api.Origin(origin.iteration, origin.stopped) if origin else None,
+        arithmetic=parts(job.record.arithmetic),
     )
 
 
@@ -115,6 +122,7 @@ def machine(core: Controller, known: Machine) -> api.MachineView:
         launched_at=known.launched_at / core.setup.speed,
         draining=known.state is State.DRAINING,
         reason=known.reason,
+        arithmetic=parts(known.arithmetic),
     )
 
 
@@ -161,12 +169,12 @@ def _reason(job: Job) -> str:
 def _obstacle(job: Job) -> str | None:
     """What stands between the job and the size that it wants."""
     record, seating, sizing = job.record, job.seating, job.sizing
-    if record.state == "suspended":
-        return f"suspended at iteration {record.iteration}"
-    if record.state == "suspending":
-        return f"saving before it suspends{f': {job.save_trouble}' if job.save_trouble else ''}"
+    if stopped := stopping.explain(job):
+        return stopped
     if sizing.wait is not None:
         return sizing.wait.reason
+    if not seating.seats and setbacks.delay_s(record):
+        return f"{record.setbacks} terms in a row broke before they saved, so it pauses before each new one"
     if not seating.seats:
         return "waiting for the allocator's next pass"
     if record.state != "running":

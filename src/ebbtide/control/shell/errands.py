@@ -8,14 +8,17 @@ from typing import TypeVar
 
 from ebbtide.cloud.provider import CloudError, Enlistment, Provider
 from ebbtide.control.core.controller import Controller
-from ebbtide.control.core.outbox import Batch, Chore, Discard, Tidy
+from ebbtide.control.core.outbox import Adopt, Batch, Chore, Discard, Tidy
 from ebbtide.control.settings import Settings
 from ebbtide.history import History
 from ebbtide.net.authority import Authority
 from ebbtide.net.lobby import Lobby
 from ebbtide.pool.machines import Launch
+from ebbtide.protocol.jobs import CheckpointRef
+from ebbtide.store import offers
 from ebbtide.store.blobs import Blobs
 from ebbtide.store.checkpoint import Shelf
+from ebbtide.store.origin import origin_folder
 
 _CALL_S = 60.0  # the ledger tries again much sooner; this only keeps hung calls from piling up
 
@@ -69,7 +72,9 @@ class Errands:
 
     async def _launch(self, launch: Launch) -> None:
         outside, settings = self._outside, self._outside.settings
-        enlistment = Enlistment(settings.controllers, outside.authority.issue(f"launch-{launch.token}"), settings.speed)
+        enlistment = Enlistment(
+            settings.controllers, outside.authority.issue(f"launch-{launch.token}"), settings.speed, settings.kernels
+        )
         outside.history.note("launch", token=launch.token, count=launch.count)
         reply = await _ask(outside.provider.launch(launch.token, launch.count, enlistment))
         await self._apply(lambda now: self._core.machines.launched(now, launch.token, reply))
@@ -84,13 +89,13 @@ class Errands:
         await self._apply(lambda now: self._core.machines.listed(now, reply))
 
     async def _chore(self, chore: Chore) -> None:
-        error = None
+        error = found = None
         try:
-            await asyncio.to_thread(_do, self._outside.blobs, chore)
+            found = await asyncio.to_thread(perform, self._outside.blobs, chore)
         except Exception as trouble:
             error = repr(trouble)
-            log.warning("could not clear up after job %s, and will try again: %s", chore.job, error)
-        await self._apply(lambda now: self._core.chore_done(now, chore, error))
+            log.warning("could not do a chore in the store for job %s, and will try again: %s", chore.job, error)
+        await self._apply(lambda now: self._core.chore_done(now, chore, error, found))
 
 
 async def _ask(call: Awaitable[T]) -> T | CloudError:
@@ -105,7 +110,9 @@ async def _ask(call: Awaitable[T]) -> T | CloudError:
         return CloudError(repr(error))
 
 
-def _do(blobs: Blobs, chore: Chore) -> None:
+def perform(blobs: Blobs, chore: Chore) -> CheckpointRef | None:
+    if isinstance(chore, Adopt):
+        return offers.adopt(blobs, chore.job, chore.term, chore.after)
     shelf = Shelf(blobs, chore.job)
     if isinstance(chore, Tidy):
         # The sweep comes first, since it makes room in a store that is full.
@@ -113,5 +120,7 @@ def _do(blobs: Blobs, chore: Chore) -> None:
         blobs.put(chore.key, [chore.diary])
     elif isinstance(chore, Discard):
         blobs.delete([chore.key])
+        Shelf(blobs, chore.job, origin_folder(chore.upload)).erase()
     else:
         shelf.erase()
+    return None

@@ -11,6 +11,7 @@ from ebbtide.control.core.commands import Commands, ConflictError, InvalidError,
 from ebbtide.control.core.diary import Archive, lines_after
 from ebbtide.control.core.job import Job
 from ebbtide.control.shell.call import Call, TooLargeError
+from ebbtide.control.shell.origin import copy_origin
 from ebbtide.control.shell.turns import in_slices
 from ebbtide.job import values
 from ebbtide.protocol import api
@@ -19,6 +20,7 @@ from ebbtide.store.checkpoint import Shelf
 from ebbtide.work import each
 
 _SUBMISSION_BYTES = api.MAX_CODE_BYTES * 4 // 3 + 16 * api.MAX_SPEC_BYTES
+_CANCEL_MARGIN_S = 2.0
 
 Route = Callable[[Call], Awaitable[object]]
 
@@ -29,12 +31,18 @@ async def submit(call: Call) -> api.JobStatus:
     if len(submission.code) > api.MAX_CODE_BYTES:
         raise TooLargeError(f"the code takes {len(submission.code)} bytes, over the limit of {api.MAX_CODE_BYTES}")
     checksum = values.checksum([submission.code])
-    if job := commands.vet(key, submission.spec, checksum):
+    if job := commands.vet(key, submission.spec, checksum, submission.from_job):
         return _status(call, job)
+    source = None if submission.from_job is None else commands.find(submission.from_job)
+    if source:
+        commands.vet_source(submission.spec, source)
     upload = await call.spell.apply(lambda now: call.core.uploads.begin(now, job_id(key)))
     await call.spell.committed()
     await call.stored(lambda: call.spell.outside.blobs.put(records.code_key(job_id(key), upload), [submission.code]))
-    return await _changed(call, lambda now: commands.submit(now, key, submission.spec, checksum, upload))
+    origin = await copy_origin(call, submission, source, job_id(key), upload) if source else None
+    return await _changed(
+        call, lambda now: commands.submit(now, key, submission.spec, checksum, upload, source, origin)
+    )
 
 
 async def jobs(call: Call) -> list[api.JobSummary]:
@@ -117,6 +125,17 @@ async def limits(call: Call) -> api.JobStatus:
     return await _changed(call, lambda now: call.spell.commands.change_limits(now, key, call.name, change))
 
 
+async def resume(call: Call) -> api.JobStatus:
+    key, change = call.key, await call.body(api.Resume) if call.request.body_exists else api.Resume()
+    return await _changed(call, lambda now: call.spell.commands.resume(now, key, call.name, change))
+
+
+async def cancel(call: Call) -> api.JobStatus:
+    job = await call.spell.apply(lambda now: call.spell.commands.cancel(now, call.key, call.name))
+    await call.spell.until(job.id, lambda: job.record.stop_cause != "cancel", api.CANCEL_S + _CANCEL_MARGIN_S)
+    return _status(call, job)
+
+
 def _command(command: Callable[[Commands, float, str, str], Job]) -> Route:
     async def route(call: Call) -> api.JobStatus:
         return await _changed(call, lambda now: command(call.spell.commands, now, call.key, call.name))
@@ -177,11 +196,13 @@ async def handoff(call: Call) -> api.Handoff | None:
 
 async def teardown(call: Call) -> api.Teardown:
     deadline = call.now + call.wait_s
-    cancelled = await call.spell.apply(lambda now: call.spell.commands.tear_down(now, call.key))
+    key, save = call.key, bool(call.number("save", 1))
+    suspended = await call.spell.apply(lambda now: call.spell.commands.tear_down(now, key, save))
     while views.machines_left(call.core) and call.now < deadline:
         await call.spell.committed()
         await asyncio.sleep(0.05)
-    return api.Teardown(cancelled, views.machines_left(call.core))
+    saving = [job.id for job in call.core.active.values() if job.seating.seats]
+    return api.Teardown([], views.machines_left(call.core), suspended, saving)
 
 
 def _status(call: Call, job: Job) -> api.JobStatus:
@@ -232,8 +253,8 @@ ROUTES: list[tuple[str, str, Route]] = [
     ("POST", "/jobs/{job}/unpin", _command(Commands.unpin)),
     ("POST", "/jobs/{job}/limits", limits),
     ("POST", "/jobs/{job}/suspend", _command(Commands.suspend)),
-    ("POST", "/jobs/{job}/resume", _command(Commands.resume)),
-    ("POST", "/jobs/{job}/cancel", _command(Commands.cancel)),
+    ("POST", "/jobs/{job}/resume", resume),
+    ("POST", "/jobs/{job}/cancel", cancel),
     ("GET", "/machines", machines),
     ("POST", "/machines/{machine}/drain", drain),
     ("GET", "/pool", pool),

@@ -5,6 +5,9 @@ has one ready, and with an order to copy the blocks if `Saving` is due. It tells
 needs, and that word alone frees them. If a seat that it cannot do without is lost, it reports the term broken and does
 nothing more.
 
+Finishing takes two checkpoints. The first saves the final states. Only then does the job's `result` run, and the second
+adds what it returned. A term that is restored from the first goes straight to the result.
+
     waiting ──first directive, as founder──> starting ──> running ──> finishing
        └──Succeed──────────────────────────────────────────┘ └──> succeeded
 """
@@ -14,7 +17,7 @@ from ebbtide.job.collectives import Collector, when
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import Broken, Directive, SeatOrder
 from ebbtide.protocol.jobs import CheckpointRef, JobSpec
-from ebbtide.runtime.actions import Commit, Connect, CoordinatorAction, Note, Send, Sweep
+from ebbtide.runtime.actions import Commit, Connect, CoordinatorAction, DiscardRolledBack, Note, Send, Sweep
 from ebbtide.runtime.coordinator.meter import Meter
 from ebbtide.runtime.coordinator.reporting import Reporter, Standing
 from ebbtide.runtime.coordinator.rounds import Layout, Round
@@ -22,6 +25,7 @@ from ebbtide.runtime.coordinator.saving import Saving
 from ebbtide.runtime.coordinator.steering import Steering
 from ebbtide.runtime.coordinator.succession import Succession
 from ebbtide.runtime.coordinator.watchdog import Deadlock, Stall, Watchdog
+from ebbtide.store.blobs import means_full
 from ebbtide.store.checkpoint import Manifest, Piece
 
 UNLED_S = 5.0  # with no directive for this long, the controller is taken to be away
@@ -44,6 +48,7 @@ class Coordinator(Standing):
         self._first = 0  # our first round: until it is done, the workers may not hold their blocks
         self._round_began = now
         self._result_ordered = False
+        self._room_made_at: int | None = None  # the `keep_from` when it last found the store full
         self._predecessor: int | None = None  # held until every worker has turned to us
         self._ticks, self._beats = 0, 1
 
@@ -135,10 +140,13 @@ class Coordinator(Standing):
         self._review(now)
 
     def on_committed(self, now: float, ref: CheckpointRef, manifest: Manifest) -> None:
-        self.saving.committed(now, ref, manifest)
         facts = {"iteration": ref.iteration, "key": ref.key, "final": ref.final, "digest": manifest.digest}
         self._out.append(Note("offer", facts))
+        self._out += self.saving.committed(now, ref, manifest)
         self._review(now)
+
+    def on_announced(self, closed: bool) -> None:
+        self.saving.unrecorded.announced(closed)
 
     def on_store_delayed(self, now: float, cause: str) -> None:
         self.saving.trouble = cause
@@ -152,6 +160,7 @@ class Coordinator(Standing):
         """Called every `BEAT_S`."""
         if self.live:
             self._watch(now)
+        self._out += self.saving.unrecorded.tick()
         self._ticks += 1
         beat = self._ticks % self._beats == 0
         if beat and self.live and self.phase != "starting":
@@ -171,10 +180,17 @@ class Coordinator(Standing):
         self.saving.interval_s = directive.save_every_s / self._speed
         for seat in directive.lost:
             self._lose(seat, f"the process or machine of seat {seat} is gone", seat)
-        if self.saving.recorded(directive.saved):
+        if self.saving.unrecorded.recorded(directive.saved):
             self._out.append(Sweep(directive.keep_from))
         if self.live and self.phase == "starting" and (self.saving.base or not directive.restore):
             self._start(now)
+
+    def _make_room(self) -> None:
+        """The store is full. The controller then gives up the job's older checkpoint, and `keep_from` rises."""
+        directive = self._directive
+        if directive is not None and directive.keep_from != self._room_made_at:
+            self._room_made_at = directive.keep_from
+            self._out += DiscardRolledBack(directive.restore), Sweep(directive.keep_from)
 
     def _start(self, now: float) -> None:
         steering, base = self.steering, self.saving.base
@@ -201,7 +217,11 @@ class Coordinator(Standing):
         else:
             self._out.append(Send(layout.members, peer.Go(first, 0, epoch)))
         self.saving.due_at = now + self.saving.interval_s
-        self._name(now, first + 1)
+        if self.saving.has_final_states:
+            self.phase, self._reporter.ended_at = "finishing", now
+            self._rounds.clear()
+        else:
+            self._name(now, first + 1)
 
     def _take_charge(self, now: float, epoch: peer.Epoch) -> Layout:
         layout = self.steering.layout = Layout(epoch)
@@ -245,14 +265,15 @@ class Coordinator(Standing):
         old, directive = self.steering.layout, self._directive
         epoch = save = None
         if iteration > 0:
-            epoch = self.steering.next_epoch(iteration, self._meter, may_succeed=self.saving.idle)
+            epoch = self.steering.next_epoch(iteration, self._meter, may_succeed=self.saving.all_recorded)
         layout = self.steering.layout
         if layout.epoch.coordinator == self._seat:
             worker_bytes, handoff = self._meter.sizes.sum() / len(old.members), self.steering.handoff
             due = self.saving.due(
                 now, self.steering.resizing(iteration), worker_bytes, bool(handoff and handoff.lengthy)
             )
-            if directive and iteration > 0 and self.saving.idle and (due or directive.save_now):
+            asked = directive is not None and directive.save_now and self.saving.all_recorded
+            if directive and iteration > 0 and self.saving.idle and self.saving.unrecorded.has_room and (due or asked):
                 save = self.saving.order(iteration, old.members)
             self._rounds[iteration] = Round(layout, Collector(self._spec.blocks), disturbed=bool(epoch or save))
         if epoch:
@@ -317,13 +338,16 @@ class Coordinator(Standing):
         worker_bytes = self._meter.sizes.sum() / len(self.steering.layout.members)
         return not self.saving.holds_rebalance(now, worker_bytes, self._meter.iteration_s)
 
-    def _order_result(self, now: float) -> None:
+    def _finish(self, now: float) -> None:
+        """Orders the final states to be saved; or, once they are, the result to be worked out."""
         layout = self.steering.layout
-        self._result_ordered = True
-        self._rounds[self.iteration] = Round(layout, Collector(self._spec.blocks), final=True)
-        save = self.saving.order(self.iteration, layout.members, final=True)
+        self._result_ordered = self.saving.has_final_states
+        if self._result_ordered:
+            self._rounds[self.iteration] = Round(layout, Collector(self._spec.blocks), final=True)
+        save = self.saving.order(self.iteration, layout.members, stopped=True)
         self.saving.reach(now, self._meter.gauge.snapshot())
-        self._out.append(Send(layout.members, peer.Finish(self.iteration, save)))
+        order = peer.Finish if self._result_ordered else peer.SaveFinalStates
+        self._out.append(Send(layout.members, order(self.iteration, save)))
 
     def _note_epoch(self, layout: Layout) -> None:
         epoch = layout.epoch
@@ -344,7 +368,7 @@ class Coordinator(Standing):
                 verdict.waits
             )
         elif isinstance(verdict, Stall):
-            self.broken = Broken(verdict.cause)
+            self.broken = Broken(verdict.cause, blame=verdict.blame)
         elif verdict and current:
             self._out.append(
                 Send(current.layout.members, peer.Probe(self._watchdog.wave, self.iteration, self.serving))
@@ -380,7 +404,9 @@ class Coordinator(Standing):
             if self.phase == "running" and self.iteration > self._first:
                 steering.steer(now, self.iteration, self._meter)
             elif self.phase == "finishing" and self.saving.idle and not self._result_ordered:
-                self._order_result(now)
+                self._finish(now)
+            if means_full(self.saving.trouble):
+                self._make_room()
             awaited = self.phase == "finishing" or bool(self._directive and self._directive.save_now)
             self._out += self.saving.urge(now, awaited, steering.needs_roads, steering.lets_go, self._meter.sizes.sum())
             holding = self._needed() | (steering.wanted_seats() - steering.gone.keys())

@@ -52,8 +52,11 @@ class Reporter:
         if phase == "running" and steering.handoff:
             phase = "switching" if steering.handoff.step is Step.SWITCHING else "preparing"
         seen = max(steering.assignment.number if steering.assignment else 0, steering.settled)
-        trouble = saving.trouble, standing.broken, standing.failed
-        news = phase, since, seen, steering.settled, self.holding, saving.offer, trouble, self._loaded_at
+        offer, has_newer = saving.unrecorded.offer, saving.unrecorded.newest is not None
+        # A failure ends the job at once, so it waits until the newest checkpoint can be offered with it.
+        failed = None if has_newer else standing.failed
+        trouble = saving.trouble, standing.broken, failed
+        news = phase, since, seen, steering.settled, self.holding, offer, has_newer, trouble, self._loaded_at
         if news == self._reported:
             if not beat:
                 return
@@ -77,9 +80,10 @@ class Reporter:
             running_s=None if since is None else (now if self.ended_at is None else self.ended_at) - since,
             load=self._load,
             changes=list(steering.changes),
-            offer=saving.offer,
+            offer=offer,
+            has_newer=has_newer,
             save_trouble=saving.trouble,
             broken=standing.broken,
-            failed=standing.failed,
+            failed=failed,
         )
         self._out.append(Report(report))

@@ -3,11 +3,14 @@
 import math
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from ebbtide.net.pace import Urgency
 from ebbtide.protocol.control import SAVE_EVERY_S
-from ebbtide.protocol.jobs import CheckpointRef
+from ebbtide.protocol.jobs import ORIGIN_TERM, CheckpointRef
 from ebbtide.protocol.peer import Epoch, Go, Part, SaveOrder, Urge
-from ebbtide.runtime.actions import FetchManifest, Send
+from ebbtide.runtime.actions import Announce, FetchManifest, Send
+from ebbtide.runtime.coordinator.unrecorded import Unrecorded
 from ebbtide.store.checkpoint import Draft, Extent, Manifest, Piece
 
 COPY_SHARE = 0.005  # of a worker's core, that copying and storing may take
@@ -24,6 +27,7 @@ INLINE_BYTES = 16 << 20  # the most that passes through the coordinator
 class _Save:
     iteration: int
     final: bool
+    stopped: bool
     owing: set[int]
     gauge: bytes = b""
     began: float = 0.0
@@ -36,13 +40,14 @@ class _Save:
 
 
 class Saving:
-    """One checkpoint at a time, and none is given up while the term lasts: each holds output that no other does."""
+    """Makes one checkpoint at a time. Each builds on the one before, and so publishes that one's output too."""
 
     def __init__(self, term: int, speed: float) -> None:
         self.base: Manifest | None = None  # the checkpoint that this run has come from, or last took
         self.fetched: list[Piece] = []  # the pieces of a small one, until they are restored
         self.due_at = 0.0
-        self.offer: CheckpointRef | None = None
+        self.unrecorded = Unrecorded()
+        self.has_final_states = False  # `base` holds the states after the job's last iteration
         self.trouble: str | None = None
         self.interval_s = SAVE_EVERY_S / speed
         self._gap_s = 0.0  # from the last one to `due_at`
@@ -55,11 +60,16 @@ class Saving:
         return self._save is None
 
     @property
+    def all_recorded(self) -> bool:
+        return self.idle and self.unrecorded.offer is None
+
+    @property
     def owing(self) -> set[int]:
         """Workers whose part is not stored yet, and so cannot be released."""
         return self._save.owing if self._save else set()
 
     def fetch(self, ref: CheckpointRef) -> FetchManifest:
+        self.has_final_states = ref.stopped
         return FetchManifest(ref, INLINE_BYTES)
 
     def restore(self, epoch: Epoch) -> list[Send]:
@@ -71,7 +81,10 @@ class Saving:
         for piece in self.fetched:
             shares[epoch.owners[piece.block]][1].append(piece)
         self.fetched = []
-        return [Send([seat], Go(epoch.first, epoch.number, epoch, None, *share)) for seat, share in shares.items()]
+        go = Go(
+            epoch.first, epoch.number, epoch, stopped=self.has_final_states, new_constants=self.base.term == ORIGIN_TERM
+        )
+        return [Send([seat], replace(go, restore=where, pieces=pieces)) for seat, (where, pieces) in shares.items()]
 
     def due(self, now: float, resizing: bool, worker_bytes: float, lengthy: bool = False) -> bool:
         """A large one gives way to a resize, for one interval at most: it would crowd the roads and hold leavers.
@@ -99,9 +112,12 @@ class Saving:
         for_move_s = min(self._move_over_at - self.due_at, LONGEST_WAIT_S)
         return min(wanted_at, self.due_at + max(self.interval_s, self._gap_s, for_move_s))
 
-    def order(self, iteration: int, members: list[int], final: bool = False) -> SaveOrder:
-        self._save = _Save(iteration, final, set(members))
-        return SaveOrder(self.base is None, INLINE_BYTES // len(members))
+    def order(self, iteration: int, members: list[int], stopped: bool = False) -> SaveOrder:
+        """After the last iteration come two checkpoints: one of the states, and a final one that adds the result."""
+        final = self.has_final_states
+        self._save = _Save(iteration, final, stopped, set(members))
+        constants = not final and (self.base is None or self.base.term == ORIGIN_TERM)
+        return SaveOrder(constants, INLINE_BYTES // len(members))
 
     def urge(self, now: float, awaited: bool, moving: bool, leaving: bool, job_bytes: float) -> list[Send]:
         """A large upload yields to the job's messages, and all but stops for its moves, unless the job waits for it."""
@@ -138,20 +154,17 @@ class Saving:
         if save.owing:
             return None
         pieces, save.pieces = save.pieces, []
-        return Draft(save.iteration, self._term, pieces, save.extents, self.base, save.gauge, save.final)
+        if save.final:
+            assert self.base
+            save.extents += [extent for extent in self.base.extents if extent.kind == "state"]
+        return Draft(save.iteration, self._term, pieces, save.extents, self.base, save.gauge, save.final, save.stopped)
 
-    def committed(self, now: float, ref: CheckpointRef, manifest: Manifest) -> None:
+    def committed(self, now: float, ref: CheckpointRef, manifest: Manifest) -> list[Announce]:
         save = self._save
         assert save
         # After an outage the store's time says nothing about its load, and much is unsaved.
         store_s = 0.0 if self.trouble else now - save.began - save.crawled_s
         self._gap_s = max(self.interval_s, save.cpu_s / COPY_SHARE, store_s / STORE_SHARE)
         self.due_at = save.began + self._gap_s
-        self.offer, self.base, self.trouble = ref, manifest, None
-
-    def recorded(self, saved: CheckpointRef | None) -> bool:
-        """Whether this is the news that the controller has recorded the offer."""
-        if self.offer is None or saved != self.offer:
-            return False
-        self._save = self.offer = None
-        return True
+        self._save, self.base, self.trouble, self.has_final_states = None, manifest, None, ref.stopped
+        return self.unrecorded.add(ref)

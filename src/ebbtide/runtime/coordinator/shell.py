@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from collections.abc import Callable
 
 import msgspec
 
@@ -10,12 +11,13 @@ from ebbtide.net.uplink import Uplink
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import BEAT_S, Directive
 from ebbtide.protocol.jobs import CheckpointRef
-from ebbtide.runtime.actions import Action, Commit, FetchManifest, Report, Sweep
+from ebbtide.runtime.actions import Action, Announce, Commit, DiscardRolledBack, FetchManifest, Report, Sweep
 from ebbtide.runtime.coordinator.core import Coordinator
 from ebbtide.runtime.errands import Errands
 from ebbtide.runtime.mesh import target_name
 from ebbtide.runtime.seat import Seat
 from ebbtide.runtime.shell import Shell
+from ebbtide.store import offers
 from ebbtide.store.blobs import BlobsError
 from ebbtide.store.checkpoint import Draft, Manifest, Piece, Shelf
 
@@ -91,8 +93,13 @@ class CoordinatorShell(Shell):
                 self._fetch_manifest(action)
             case Commit():
                 self._commit(action.draft)
+            case Announce():
+                self._announce(action)
             case Sweep():
-                self._sweep(action.keep_from)
+                self._history.note("sweep", keep_from=action.keep_from)
+                self._delete(lambda shelf: shelf.sweep(action.keep_from))
+            case DiscardRolledBack():
+                self._delete(lambda shelf: shelf.discard_rolled_back(self._seat.order.term, action.restored))
 
     def _fetch_manifest(self, order: FetchManifest) -> None:
         self._errands.start(
@@ -102,10 +109,16 @@ class CoordinatorShell(Shell):
     def _commit(self, draft: Draft) -> None:
         self._errands.start(lambda shelf: self._errands.answer(self._on_committed, *shelf.commit(draft)))
 
-    def _sweep(self, keep_from: int) -> None:
-        def sweep(shelf: Shelf) -> None:
-            with contextlib.suppress(BlobsError):  # the next sweep takes what this one leaves
-                shelf.sweep(keep_from)
+    def _announce(self, order: Announce) -> None:
+        def announce(shelf: Shelf) -> None:
+            closed = offers.announce(shelf.blobs, self._seat.order.job, order.ref, order.replaced)
+            self._errands.answer(self._core.on_announced, closed)
 
-        self._history.note("sweep", keep_from=keep_from)
-        self._errands.start(sweep)
+        self._errands.start(announce)
+
+    def _delete(self, deletion: Callable[[Shelf], None]) -> None:
+        def delete(shelf: Shelf) -> None:
+            with contextlib.suppress(BlobsError):  # the next sweep takes what this one leaves
+                deletion(shelf)
+
+        self._errands.start(delete)

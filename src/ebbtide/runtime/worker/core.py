@@ -2,7 +2,7 @@
 
     IDLE ──Go──> COMPUTING ──a block goes on──> BETWEEN ──Go──> COMPUTING, or IDLE once it owns nothing
                      └──all vote to stop──> ASKING ──Proceed──> BETWEEN
-                                               └──Finish──> COMPUTING (the result) ──> ENDED
+                                               └──SaveFinalStates, then Finish──> COMPUTING (the result) ──> ENDED
 
 All that changes at a boundary happens in `_enter`, in this order: order the copies for a checkpoint, take up the new
 epoch, send away the blocks that leave, start the iteration. Blocks that are still being copied, or still on their way,
@@ -65,6 +65,7 @@ class Worker:
         self._describe_at = self._posted_bytes = 0
         self._restoring: dict[int, object] = {}  # constants that wait for their block's state
         self._snapshot: copies.Snapshot | None = None
+        self._new_constants = False  # the states that it restores come from another job
         self._final = False
         self._copy_s = 0.0
 
@@ -122,11 +123,14 @@ class Worker:
                         self._coordinator = sender
                     self._places |= message.places
                     self._cargo.prepare(sender, message)
-                case peer.Finish():
-                    self._final = True
+                case peer.SaveFinalStates():
                     self._copy(message.iteration, message.save, self._owners)
+                case peer.Finish():
+                    self._out.append(Note("finishing", {"iteration": message.iteration}))
+                    self._final, self._copy_s = True, 0.0
+                    self._snapshot = copies.Snapshot(message.iteration, message.save, [], 1)
                     self._relay.stand_alone()  # a worker that has ended could relay nothing
-                    self._begin(Stage.RESULT, message.iteration, copying=True)
+                    self._begin(Stage.RESULT, message.iteration, copying=False)
                 case peer.Probe():
                     self._on_probe(sender, message)
         except JobError as error:
@@ -163,7 +167,9 @@ class Worker:
         try:
             if piece.kind == "constant":
                 self._restoring[piece.block] = values.loads(piece.data)
-            elif self.state is State.COMPUTING:
+            elif self.state is not State.ENDED:
+                if self._new_constants:
+                    self._restoring[piece.block] = self._engine.new_constant(piece.block)
                 self._engine.stock(piece.block, self._restoring.pop(piece.block, None))
                 self._engine.adopt(piece.block, values.loads(piece.data), [])
         except JobError as error:
@@ -193,12 +199,16 @@ class Worker:
             self._take_up(go.new)
         assert self.epoch and self.epoch.number == go.epoch, "every change of epoch is named to each of its members"
         if go.restore is not None:
+            self._new_constants = go.new_constants
             keys = sorted({extent.key for extent in go.restore if extent.kind == "state"})
             self._out.append(Note("restoring", {"iteration": go.iteration, "blocks": self._mine, "keys": keys}))
             if not go.pieces:
                 self._out.append(Fetch(go.restore))
         if self._mine:
-            self._begin(Stage.SETUP if go.iteration == peer.SETUP else Stage.STEP, go.iteration, bool(go.save))
+            if go.stopped:
+                self.state = State.ASKING
+            else:
+                self._begin(Stage.SETUP if go.iteration == peer.SETUP else Stage.STEP, go.iteration, bool(go.save))
             for piece in sorted(go.pieces, key=lambda piece: piece.kind != "constant"):
                 self.on_fetched(piece)
         else:
@@ -329,7 +339,7 @@ class Worker:
         held = self._engine.held
         blocks = sorted(self._mine, key=lambda block: (owners[block] != self.seat, block not in self._outposts))
         copy = copies.order_copy(held, blocks, order.constants, sum(self.state_sizes()))
-        self._snapshot = copies.Snapshot(iteration, order, copies.take_outputs(held), len(copy.originals) + self._final)
+        self._snapshot = copies.Snapshot(iteration, order, copies.take_outputs(held), len(copy.originals))
         self._copy_s = 0.0
         self._out += Note("copied", {"iteration": iteration, "blocks": self._mine}), copy
 

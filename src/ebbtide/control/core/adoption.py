@@ -1,0 +1,58 @@
+"""Before a term is ended, finds any checkpoint that it stored while no controller was listening."""
+
+import math
+
+from ebbtide.control.core.outbox import Adopt, Outbox
+from ebbtide.protocol.jobs import CheckpointRef
+
+RETRY_S = 1.0
+PATIENCE_S = 60.0  # if the store cannot be searched for this long, the job goes on from its recorded checkpoint
+
+
+class Adoption:
+    """One job's search of the checkpoint store, which is skipped while the coordinator's reports are complete."""
+
+    def __init__(self, job: str, outbox: Outbox) -> None:
+        self._job = job
+        self._outbox = outbox
+        self._current_until = -math.inf
+        self._search: Adopt | None = None
+        self._is_answered = False
+        self._retry_at = self._give_up_at = math.inf
+
+    def is_current(self, now: float) -> bool:
+        """Whether the coordinator has just said that it has no checkpoint beyond what the controller knows of."""
+        return now < self._current_until
+
+    def keep_current(self, until: float) -> None:
+        self._current_until = until
+
+    @property
+    def is_searching(self) -> bool:
+        return self._search is not None and not self._is_answered
+
+    def may_end_term(self, now: float, term: int, newest: CheckpointRef | None) -> bool:
+        """If not, a search is under way. `newest` is the job's newest recorded checkpoint."""
+        if self._search is None and not self.is_current(now):
+            self._search, self._give_up_at = Adopt(self._job, term, newest), now + PATIENCE_S
+            self._outbox.batch.chores.append(self._search)
+        return not self.is_searching
+
+    def answered(self, now: float, search: Adopt, error: str | None) -> None:
+        if search == self._search:
+            self._is_answered = error is None
+            self._retry_at = math.inf if error is None else now + RETRY_S
+
+    def tick(self, now: float) -> bool:
+        """Returns True if the search has just been given up."""
+        if self._search is None or self._is_answered:
+            return False
+        self._is_answered = now >= self._give_up_at
+        if now >= self._retry_at and not self._is_answered:
+            self._retry_at = math.inf
+            self._outbox.batch.chores.append(self._search)
+        return self._is_answered
+
+    def forget_search(self) -> None:
+        """The term has ended, or it goes on after all and may store more."""
+        self._search, self._is_answered, self._retry_at = None, False, math.inf

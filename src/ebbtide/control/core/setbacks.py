@@ -1,0 +1,55 @@
+"""What follows when a job's terms keep breaking before they save anything.
+
+Only the job's own crashes fail it soon. Trouble with machines, the network or a store never does: the job waits a
+little longer before each new term, and saves sooner in it, so that it gets somewhere between the faults.
+"""
+
+from collections.abc import Iterable
+
+from ebbtide.control.core.records import JobRecord
+from ebbtide.protocol.control import Blame
+
+# A job may be killing itself, or a supervisor may end it each time that it uses too much memory. So kills from an
+# unknown source do fail it in the end, after this many times as many as its own crashes would.
+KILLS_PER_CRASH = 5
+PROMPT_RETRIES = 5
+DELAY_STEP_S = 0.5
+LONGEST_DELAY_S = 60.0
+_HASTE = 4  # each further setback divides the time to the next checkpoint by this
+_MOST_HASTY_STEPS = 4
+
+
+def most_to_blame(blames: Iterable[Blame], default: Blame) -> Blame:
+    """A crash counts against the job even if a machine was lost in the same term."""
+    order: tuple[Blame, ...] = ("job", "kill", "machine")
+    return min(blames, key=order.index, default=default)
+
+
+def count(record: JobRecord, blame: Blame) -> None:
+    """Counts one broken term. A job that got further than ever before is forgiven its earlier crashes."""
+    if record.iteration > record.furthest:
+        record.furthest, record.fruitless, record.kills = record.iteration, 0, 0
+    record.setbacks += 1
+    record.fruitless += blame == "job"
+    record.kills += blame == "kill"
+
+
+def forgive(record: JobRecord) -> None:
+    record.setbacks = record.fruitless = record.kills = 0
+
+
+def reason_to_give_up(record: JobRecord, max_rollbacks: int) -> str | None:
+    if record.fruitless >= max_rollbacks:
+        return f"gave up after {record.fruitless} rollbacks without progress"
+    if record.kills >= KILLS_PER_CRASH * max_rollbacks:
+        return f"gave up after its processes were killed {record.kills} times without progress"
+    return None
+
+
+def delay_s(record: JobRecord) -> float:
+    """How long the job waits, holding no machine, before its next term. In policy seconds."""
+    return min(max(record.setbacks - PROMPT_RETRIES, 0) * DELAY_STEP_S, LONGEST_DELAY_S)
+
+
+def save_every_s(record: JobRecord, usual_s: float) -> float:
+    return usual_s / float(_HASTE ** min(max(record.setbacks - 1, 0), _MOST_HASTY_STEPS))
