@@ -1,48 +1,55 @@
 """Brings a job's code bundle from the checkpoint store to the machine's disk."""
 
+import io
 import os
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
-from ebbtide.job import loader, values
+from ebbtide.job import loader
 from ebbtide.job.api import JobError
-from ebbtide.net import cable
 from ebbtide.protocol.control import Ticket
-from ebbtide.store.blobs import BlobsError, Buffer, MissingBlobError, open_blobs
+from ebbtide.runtime.patience import PatientStore
+from ebbtide.store.blobs import Objects
+from ebbtide.store.catalog import beside, read_catalog
+from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, SpanFile
+from ebbtide.store.redundancy import DamagedError, get_checked
 
-FIRST_RETRY_S = 0.05
-LAST_RETRY_S = 2.0
-BAD_ANSWERS = 7  # before giving up on a bundle that is missing or damaged: the next replica may have it whole
+# Before each try for a bundle that seems missing or damaged: the next replica may have it whole.
+PAUSES_S = 0, 0.05, 0.1, 0.2, 0.4, 0.8, 1.6
+READ_AHEAD_BYTES = 4 * CHUNK_BYTES
 
 
 def fetch(ticket: Ticket, folder: Path) -> None:
     """Waits for as long as the store is down. `folder` appears whole or not at all. Raises JobError."""
-    archive = _download(ticket)
-    staging = tempfile.mkdtemp(dir=folder.parent)
-    loader.unpack(memoryview(archive), staging)
+    asker, warned = os.getppid(), False
+
+    def on_trouble(cause: str) -> None:
+        nonlocal warned
+        if os.getppid() != asker:
+            raise JobError("nobody waits for the job's code any longer")
+        if not warned:
+            print(f"ebbtide: the job's code cannot be fetched for now: {cause}; trying again", file=sys.stderr)
+        warned = True
+
+    store, staging = PatientStore(ticket.blobs, on_trouble), Path(tempfile.mkdtemp(dir=folder.parent))
+    try:
+        loader.unpack(_download(store, ticket, on_trouble), staging)
+        if files := read_catalog(staging).files:
+            archive = SpanFile(ChunkReader(store), beside(ticket.code_key, files))
+            loader.unpack(io.BufferedReader(archive, READ_AHEAD_BYTES), staging)
+    except DamagedError as error:
+        raise JobError(f"the job's files are damaged: {error}") from None
     os.rename(staging, folder)
 
 
-def _download(ticket: Ticket) -> Buffer:
-    blobs, asker = open_blobs(ticket.blobs), os.getppid()
-    pause_s, bad_answers = FIRST_RETRY_S, 0
-    while os.getppid() == asker:
-        cable.wait()
-        try:
-            archive = blobs.get(ticket.code_key)
-            if values.checksum([memoryview(archive)]) == ticket.code_checksum:
-                return archive
-            trouble, bad_answers = "fails its checksum", bad_answers + 1
-        except MissingBlobError:
-            trouble, bad_answers = "is missing from the checkpoint store", bad_answers + 1
-        except BlobsError as error:
-            trouble = f"cannot be fetched for now: {error}"
-        if bad_answers >= BAD_ANSWERS:
-            raise JobError(f"the job's code, {ticket.code_key}, {trouble}")
-        if pause_s == FIRST_RETRY_S:
-            print(f"ebbtide: the job's code {trouble}; trying again", file=sys.stderr)
+def _download(store: Objects, ticket: Ticket, on_trouble: Callable[[str], None]) -> memoryview:
+    for pause_s in PAUSES_S:
         time.sleep(pause_s)
-        pause_s = min(2 * pause_s, LAST_RETRY_S)
-    raise JobError("nobody waits for the job's code any longer")
+        try:
+            return get_checked(store, ticket.code_key, ticket.code_checksum)
+        except DamagedError as error:
+            on_trouble(trouble := str(error))
+    raise JobError(f"the job's code, {ticket.code_key},{trouble.removeprefix(ticket.code_key)}")

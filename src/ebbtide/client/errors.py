@@ -1,5 +1,7 @@
 """What a call to a cluster can raise."""
 
+_LOSSES_SHOWN = 10
+
 
 class ClientError(Exception):
     """The call did not succeed. The message is fit to show to a user."""
@@ -15,3 +17,12 @@ class RefusedError(ClientError):
 
 class UnreachableError(ClientError):
     """No leading controller answered in time. The call may have taken effect; repeating its key is safe."""
+
+
+class DamagedDataError(ClientError):
+    """Some of what was asked for is damaged in every copy. `losses` names each such part, and `intact` is the rest."""
+
+    def __init__(self, losses: list[str], intact: object = None) -> None:
+        more = [f"and {len(losses) - _LOSSES_SHOWN} more"] if len(losses) > _LOSSES_SHOWN else []
+        super().__init__("\n  ".join(["stored data is damaged beyond repair:", *losses[:_LOSSES_SHOWN], *more]))
+        self.losses, self.intact = losses, intact

@@ -3,7 +3,7 @@
 import http.client
 import ssl
 import time
-from urllib.parse import urlsplit
+from urllib.parse import quote, urlsplit
 
 import msgspec
 
@@ -16,6 +16,16 @@ from ebbtide.protocol.api import KEY_HEADER, Health, Problem
 FIRST_TRY_S = 3.0
 ROUND_PAUSE_S = 0.2
 
+Body = bytes | bytearray | memoryview | None
+
+
+def job_path(job: str, part: str = "") -> str:
+    if not isinstance(job, str):
+        raise ClientError(f"name a job by its id or its name, as in `job.id`, not by a {type(job).__name__}")
+    if not job:
+        raise ClientError("a job's id or name cannot be empty")
+    return f"/v1/jobs/{quote(job, safe='')}/{part}".rstrip("/")
+
 
 class Transport:
     """Safe to share among threads: each request has a connection of its own."""
@@ -27,7 +37,7 @@ class Transport:
         secure = any(address.startswith("https:") for address in access.addresses)
         self._tls = ssl.create_default_context(cadata=access.ca_pem) if secure else None
 
-    def request(self, method: str, path: str, body: bytes | None, key: str | None, wait_s: float = 0.0) -> bytes:
+    def request(self, method: str, path: str, body: Body, key: str | None, wait_s: float = 0.0) -> bytes:
         """Tries every controller in turn, with the same key, until one that leads has answered."""
         deadline = time.monotonic() + self.patience_s + wait_s
         try_s = FIRST_TRY_S
@@ -64,7 +74,7 @@ class Transport:
             return None
 
     def _once(
-        self, address: str, method: str, path: str, body: bytes | None, key: str | None, timeout_s: float
+        self, address: str, method: str, path: str, body: Body, key: str | None, timeout_s: float
     ) -> tuple[int, bytes]:
         url = urlsplit(address)
         connection = (

@@ -10,6 +10,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from ebbtide.job.api import JobError
+from ebbtide.job.numerics import describe_dtype
 
 _NAME = re.compile(r"\w[\w.-]{0,99}", re.ASCII)
 
@@ -21,6 +22,7 @@ class Placement(Struct, frozen=True, array_like=True):
     shape: tuple[int, ...]  # of the whole array
     start: tuple[int, ...]
     stop: tuple[int, ...]
+    dtype: Any  # as `describe_dtype` gives it
 
 
 class Emitted(Struct, array_like=True):
@@ -57,4 +59,5 @@ def array_part(name: str, values: Any, region: slice | Sequence[slice], shape: i
             f"{tuple(map(len, spans))}, not {array.shape}"
         )
     start = tuple(span.start for span in spans)
-    return ArrayPart(array, Placement(name, lengths, start, tuple(map(operator.add, start, array.shape))))
+    stop = tuple(map(operator.add, start, array.shape))
+    return ArrayPart(array, Placement(name, lengths, start, stop, describe_dtype(array.dtype)))

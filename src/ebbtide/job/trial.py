@@ -21,6 +21,7 @@ from msgspec import Struct
 from ebbtide import linux
 from ebbtide.job.api import JobError
 from ebbtide.job.environment import ENVIRONMENT
+from ebbtide.job.inputs import InputFile, LocalFiles, use_source
 from ebbtide.job.mpi_guard import refuse_mpi
 from ebbtide.job.program import Program, is_within, lies_in
 from ebbtide.job.project import Plan, SeenImports, plan
@@ -34,6 +35,7 @@ class Built(Struct, frozen=True):
 
     blocks: int
     seen: SeenImports
+    inputs: list[InputFile]
 
 
 class _Request(Struct, frozen=True):
@@ -82,6 +84,8 @@ def _run_apart(request: _Request, folder: Path) -> Built:
 def _build_here(request: _Request) -> Built:
     refuse_mpi()
     program = Program(request.root, request.entry, request.unshipped).__enter__()
+    files = LocalFiles([Path.cwd(), Path(request.caller_folder)], [Path(request.root)])
+    use_source(files)
     path_before, modules_before = set(sys.path), set(sys.modules)
     blocks = program.build(request.params).blocks
     # A folder that the job puts on its path is part of its project if it lies nearby, as ../lib does.
@@ -94,7 +98,7 @@ def _build_here(request: _Request) -> Built:
         for name, module in sys.modules.copy().items()
         if name not in modules_before and any(lies_in(module, home) for home in homes)
     }
-    return Built(blocks, SeenImports(sorted(modules), [str(folder) for folder in folders]))
+    return Built(blocks, SeenImports(sorted(modules), [str(folder) for folder in folders]), list(files.opened))
 
 
 def _main(folder: Path) -> None:

@@ -6,10 +6,12 @@ import numpy as np
 
 from ebbtide.job import loader
 from ebbtide.job.api import Job, JobError
+from ebbtide.job.inputs import use_source
 from ebbtide.job.mpi_guard import refuse_mpi
 from ebbtide.job.position import tracker
 from ebbtide.job.program import Program
 from ebbtide.protocol.control import Ticket
+from ebbtide.runtime.inputs import StoredInputs
 
 CODE_FOLDER = "code"  # within a process's own folder: its copy of the shipped files
 
@@ -24,6 +26,7 @@ def build_job(ticket: Ticket, folder: Path) -> Job:
     """Imports and builds the job from this process's own copy of its files. Raises JobError."""
     spec = ticket.spec
     refuse_mpi()
+    use_source(StoredInputs(ticket, folder))
     np.random.seed()  # a forked process would repeat its parent's stream; Python reseeds `random` by itself
     tracker.enter("load")
     try:

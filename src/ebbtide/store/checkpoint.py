@@ -16,6 +16,7 @@ import secrets
 import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from itertools import groupby
 from typing import Literal
 
@@ -24,9 +25,10 @@ from msgspec import Struct
 
 from ebbtide.job import values
 from ebbtide.job.output import Emitted
+from ebbtide.job.tiles import ReadBytes, bytes_reader
 from ebbtide.protocol.jobs import CheckpointRef
 from ebbtide.store.blobs import Blobs, BlobsError, Buffer, MissingBlobError, Objects, StoreFullError
-from ebbtide.store.chunks import ChunkReader, referenced
+from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, in_background, referenced
 from ebbtide.store.redundancy import COPY_SUFFIX, get_checked, put_twice
 from ebbtide.store.redundancy import DamagedError as DamagedError
 
@@ -148,6 +150,25 @@ class CheckpointReader:
     def piece(self, extent: Extent) -> memoryview:
         return get_checked(self._objects, extent.key, extent.checksum, extent.offset, extent.length)
 
+    def ranges_of(self, extent: Extent) -> ReadBytes:
+        """Checks a piece of any size in bounded memory, and returns a call that reads it by offset and length."""
+        if extent.length <= READ_BYTES:
+            return bytes_reader(self.piece(extent))
+
+        def read(key: str, offset: int, length: int) -> Buffer:
+            try:
+                return self._objects.get(key, extent.offset + offset, length)
+            except MissingBlobError:
+                raise DamagedError(f"{key} is missing or cut short") from None
+
+        for key in (extent.key, extent.key + COPY_SUFFIX):
+            starts = range(0, extent.length, CHUNK_BYTES)
+            reads = (partial(read, key, start, min(CHUNK_BYTES, extent.length - start)) for start in starts)
+            with suppress(DamagedError):
+                if values.checksum(in_background(reads)) == extent.checksum:
+                    return partial(read, key)
+        raise DamagedError(f"{extent.key} is missing or fails its checksum, and has no intact copy")
+
     def resolve(self, value: Buffer) -> Buffer:
         """The encoded value itself, given either that or a reference to it."""
         span = referenced(value)
@@ -195,8 +216,7 @@ class Shelf(CheckpointReader):
         self._root = f"jobs/{job}/{folder}"
 
     def new_key(self, kind: Kind, iteration: int, term: int) -> str:
-        """A key that was never used, for an object that no checkpoint before `iteration` will name."""
-        return f"{self._root}{_FOLDERS[kind]}/{iteration:012d}-{term}-{secrets.token_hex(8)}"
+        return _new_key(self._root, kind, iteration, term)
 
     def store(self, iteration: int, term: int, pieces: Sequence[Piece]) -> list[Extent]:
         """Writes one object for each kind of piece."""
@@ -288,8 +308,17 @@ class _Attempt:
         return extents
 
 
+def output_key(job: str, iteration: int, term: int) -> str:
+    """For output that is stored ahead of the checkpoint that publishes it, which is of `iteration` or later."""
+    return _new_key(f"jobs/{job}/", "output", iteration, term)
+
+
+def _new_key(root: str, kind: Kind, iteration: int, term: int) -> str:
+    return f"{root}{_FOLDERS[kind]}/{iteration:012d}-{term}-{secrets.token_hex(8)}"
+
+
 def _name_of(key: str) -> tuple[int, int]:
-    """The iteration and the term in a key that `Shelf.new_key` made."""
+    """The iteration and the term in a key that `_new_key` made."""
     iteration, term, _ = key.rpartition("/")[2].split("-", 2)
     return int(iteration), int(term)
 

@@ -17,7 +17,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 from types import TracebackType
 from typing import Any, Self, TypeVar
 
@@ -108,13 +108,21 @@ class ChunkWriter:
         rest = np.frombuffer(data, np.uint8)
         size = len(rest)
         while len(rest):
-            if self._filled == CHUNK_BYTES:
-                self._end_chunk(last=False)
-            count = min(len(rest), CHUNK_BYTES - self._filled)
-            self._chunk[self._filled : self._filled + count] = rest[:count]
+            room = self._room()
+            count = min(len(rest), len(room))
+            room[:count] = rest[:count]
             self._filled, rest = self._filled + count, rest[count:]
         self._written += size
         return size
+
+    def write_from(self, file: io.RawIOBase, size: int) -> None:
+        """Copies `size` bytes from the file, or as many as it has."""
+        end = self._written + size
+        while self._written < end:
+            count = file.readinto(self._room().data[: end - self._written])
+            if not count:
+                return
+            self._filled, self._written = self._filled + count, self._written + count
 
     def flush(self) -> None:
         """Does nothing, since only whole chunks can be stored. `zipfile` calls it."""
@@ -130,6 +138,11 @@ class ChunkWriter:
                 while self._storing:
                     self._await_oldest()
                 self.span = Span(self._key, self._written, 0, self._written, bytes(self._checksums))
+
+    def _room(self) -> NDArray[np.uint8]:
+        if self._filled == CHUNK_BYTES:
+            self._end_chunk(last=False)
+        return self._chunk[self._filled :]
 
     def _end_chunk(self, last: bool) -> None:
         stripe, place = divmod(self._chunks, STRIPE_CHUNKS)
@@ -184,11 +197,7 @@ class ChunkReader:
 
     def stream(self, span: Span) -> Iterator[memoryview]:
         """The bytes of the span, a chunk at a time."""
-
-        def task(part: Span) -> Callable[[], memoryview]:
-            return lambda: self._read_in_chunk(part)
-
-        return in_background(map(task, span.by_chunk()))
+        return in_background(partial(self._read_in_chunk, part) for part in span.by_chunk())
 
     def _read_in_chunk(self, span: Span) -> memoryview:
         if not span.length:

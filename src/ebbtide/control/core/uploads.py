@@ -1,4 +1,4 @@
-"""Code bundles that no job owns yet. Each is recorded before it is stored, so one that is abandoned can be deleted.
+"""Code and inputs that no job owns yet. Each is recorded before it is stored, so one that is abandoned can be deleted.
 
 Every attempt has a key of its own in the checkpoint store, so a late deletion can never hit the bundle of a retry.
 """
@@ -9,6 +9,7 @@ from ebbtide.control.core.outbox import Discard, Outbox
 from ebbtide.control.core.records import UploadRecord, code_key
 
 ABANDONED_S = 3600.0
+RENEW_S = 60.0  # how often the record of an upload that is under way is rewritten
 _AT_ONCE = 4
 
 
@@ -25,6 +26,20 @@ class Uploads:
         self._outbox.write_last(f"uploads/{name}", self._open[name])
         return name
 
+    def renew(self, now: float, name: str) -> str | None:
+        """Notes that the upload is still under way. Returns its job, or None if it has been given up."""
+        record = self._open.get(name)
+        if record and now - record.at >= RENEW_S:
+            del self._open[name]  # so that the oldest stays first
+            self._open[name] = UploadRecord(record.job, now)
+            self._outbox.write_last(f"uploads/{name}", self._open[name])
+        return record.job if record else None
+
+    def abandon(self, name: str) -> None:
+        """Its client has given up, so the upload can be deleted at once."""
+        if name in self._open:
+            self._discard(name)
+
     def claim(self, name: str) -> bool:
         """Call it together with adding the job. False if the upload took so long that it was given up."""
         record = self._open.pop(name, None)
@@ -33,10 +48,13 @@ class Uploads:
         return record is not None
 
     def tick(self, now: float) -> None:
-        for name, record in list(islice(self._open.items(), _AT_ONCE - len(self._discarding))):
+        for name, record in list(islice(self._open.items(), max(0, _AT_ONCE - len(self._discarding)))):
             if now - record.at >= ABANDONED_S:
-                self._discarding[name] = self._open.pop(name)
-                self._outbox.batch.chores.append(Discard(record.job, name, code_key(record.job, name)))
+                self._discard(name)
+
+    def _discard(self, name: str) -> None:
+        record = self._discarding[name] = self._open.pop(name)
+        self._outbox.batch.chores.append(Discard(record.job, name, code_key(record.job, name)))
 
     def done(self, now: float, chore: Discard, error: str | None) -> None:
         del self._discarding[chore.upload]
