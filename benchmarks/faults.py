@@ -26,17 +26,13 @@ from ebbtide.audit import Verdict, audit
 from ebbtide.client import Client
 from ebbtide.client.access import read_access
 from ebbtide.cluster import CloudConfig, Cluster, ClusterConfig, attach, up
-from ebbtide.control.settings import Tuning
 from ebbtide.history import History
 
 GAP_S = 0.3
-MAX_ROLLBACKS = 50  # by chance alone, this many faults would strike some job ten times in a row
 QUIET_S = 240.0  # with no fault landing for this long, the cluster has stopped giving anything to aim at
 
 
-def start(
-    directory: Path, seed: int, replicated: bool = True, *, large: bool = False, max_rollbacks: int = MAX_ROLLBACKS
-) -> Cluster:
+def start(directory: Path, seed: int, replicated: bool = True, *, large: bool = False) -> Cluster:
     """At five times real speed a checkpoint is taken every 2 s. Failures are detected in real time all the same."""
     config = ClusterConfig(
         directory=str(directory / "cluster"),
@@ -44,7 +40,6 @@ def start(
         replicated=replicated,
         speed=5.0,
         cloud=CloudConfig(slots_per_machine=4, quota=32, boot_s=(1.0, 10.0), seed=seed),
-        tuning=Tuning(max_rollbacks=max_rollbacks),
     )
     return up_on_several_addresses(config) if large else up(config)
 
@@ -135,14 +130,13 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=10, help="at a time, of 2 to 8 workers each [10]")
     parser.add_argument("--gap", type=float, default=GAP_S, help="mean seconds between a lane's blows to seats [0.3]")
     parser.add_argument("--large", action="store_true", help="jobs of 25 to 70 MB, on hosts with their own addresses")
-    parser.add_argument("--max-rollbacks", type=int, default=MAX_ROLLBACKS, help="in a row, and a job fails [50]")
     parser.add_argument("-C", "--cluster", type=Path, help="its directory; without --faults, its client.json will do")
     parser.add_argument("--seconds", type=float, default=300.0, help="with -C, for how long to submit and scale [300]")
     given = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)
     directory = given.directory.absolute()
-    if given.cluster and (given.large or given.max_rollbacks != MAX_ROLLBACKS):
-        parser.error("--large and --max-rollbacks set up the campaign's own cluster, so they do not go with -C")
+    if given.cluster and given.large:
+        parser.error("--large sets up the campaign's own cluster, so it does not go with -C")
     elif given.cluster:
         faults = given.faults or 0
         troubles = load_alone(given.cluster, directory / "history", given.seed, faults, given.jobs, given.seconds)
@@ -150,7 +144,7 @@ def main() -> None:
         parser.error(f"{directory} is not empty")
     else:
         faults = given.faults or 1000
-        with start(directory, given.seed, large=given.large, max_rollbacks=given.max_rollbacks) as cluster:
+        with start(directory, given.seed, large=given.large) as cluster:
             troubles = campaign(cluster, given.seed, faults, jobs=given.jobs, gap_s=given.gap, large=given.large)
         verdict = audit(cluster.history)
         (directory / "verdict.json").write_bytes(msgspec.json.encode(verdict))

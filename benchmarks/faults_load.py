@@ -15,7 +15,6 @@ from benchmarks import faults_jobs
 from ebbtide.client import Client, ClientError, RefusedError
 from ebbtide.history import History
 from ebbtide.job import values
-from ebbtide.protocol.api import ENDED
 
 JOBS = Path(faults_jobs.__file__)
 BLOCKS = 24
@@ -133,13 +132,13 @@ class Load:
         expected = order.reference()
         self._history.note("expected", job=job, digest=expected.digest)
         asked: dict[str, int] = {}
-        while (status := self._insist(client.job, job, draw.uniform(0.1, 0.8))).state not in ENDED:
+        while (status := self._insist(client.job, job, draw.uniform(0.1, 0.8))).state not in ("completed", "failed"):
             if time.monotonic() > self._deadline:
                 self.troubles.append(f"job {job} is stuck: {status.state} at {status.iteration}: {status.reason}")
                 return
             if asked and status.pinned not in (None, asked[next(reversed(asked))]):
                 self.troubles.append(f"job {job} is pinned at {status.pinned}, which is not the last size asked for")
-            if status.state == "suspended":
+            if status.state in ("suspended", "cancelled"):
                 self._unless_ended(client.resume, job)
             elif status.state == "running" and not self._closing.is_set():
                 self._steer(job, status.workers, asked, draw)
@@ -153,6 +152,8 @@ class Load:
         client, chance = self._client, draw.random()
         if chance < 0.01:
             self._unless_ended(client.suspend, job)
+        elif chance < 0.015:
+            self._insist(client.cancel, job)
         elif chance < 0.06:
             self._unless_ended(client.unpin, job)
         elif chance < 0.2 and asked:

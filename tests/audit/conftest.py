@@ -42,6 +42,9 @@ def recorded(tmp_path_factory) -> Path:
         saves(1)
         injector.service("kill_controller", cluster.leader(), 0.0)
         scale(6, "again")
+        assert client.cancel(job).state == "cancelled"
+        assert client.job(job).state == "cancelled"
+        client.resume(job)
         assert client.wait(job, 120).state == "completed"
         expected = order.reference()
         assert differences(client, job, expected) == []

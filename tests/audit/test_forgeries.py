@@ -321,6 +321,37 @@ def a_client_is_given_another_answer(h):
     h.first("client", "result")["digest"] = "0" * 32
 
 
+@caught_by("reopened")
+def a_completed_job_is_reopened_with_no_damage(h):
+    h.first("controller", "ended")["state"] = h.first("controller", "reopened")["was"] = "completed"
+
+
+@caught_by("reopened")
+def a_running_job_is_reopened(h):
+    h.drop(h.first("controller", "ended"))
+
+
+@caught_by("rollback")
+def an_ended_job_gets_a_term_without_being_reopened(h):
+    h.drop(h.first("controller", "reopened"))
+
+
+@caught_by("told")
+def a_client_is_told_that_an_ended_term_runs(h):
+    cancelled = h.first("client", "status", state="cancelled")
+    h.put_after(cancelled, cancelled | {"state": "running", "asked": cancelled["t"] + 1e-6, "t": cancelled["t"] + 2e-6})
+
+
+@caught_by("saved-whole")
+def a_term_takes_steps_after_the_last(h):
+    h.first("controller", "term", term=3)["restore"]["stopped"] = True
+
+
+@caught_by("readable")
+def a_full_disk_leaves_a_gap(h):
+    h.put_after(h.first("coordinator", "epoch"), {"e": "gap", "t": h.first("coordinator", "epoch")["t"], "events": 3})
+
+
 @caught_by("right-answer")
 def one_process_finds_another_answer(h):
     h.first("injector", "expected")["digest"] = "0" * 32

@@ -62,7 +62,7 @@ def test_row_20_going_down_leaves_no_machine_whether_booting_working_or_draining
     scene.client.drain(scene.members()[0].machine)
     scene.client.scale(scene.job, 12)
     eventually(lambda: {"booting", "up", "draining"} <= {machine.state for machine in scene.client.machines()})
-    assert scene.cluster.down().cancelled == [scene.job]
+    assert scene.cluster.down().suspended == [scene.job]
     ended = {event["machine"] for event in scene.recorded("cloud", "ended", why="terminated")}
     assert ended == {event["machine"] for event in scene.recorded("cloud", "requested")}
     assert not any(process.alive for process in processes)

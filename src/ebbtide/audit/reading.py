@@ -73,6 +73,8 @@ class Archive:
             events = [event for event in events if event.get("t", 0) < self._opened_at]
         self.lines += len(events)
         self.last_t = max(self.last_t, events[-1].get("t", 0) if events else 0)
+        for gap in (event for event in events if event.get("e") == "gap"):
+            self._readable.expect(False, "%s lacks %d events, since its disk was full", file.path, gap["events"])
         return events[1:]
 
     def _enrol(self, path: Path, opener: Callable[[Path, str], Any]) -> None:

@@ -33,10 +33,14 @@ class JobRecord:
         self.placed: dict[int, str] = {}  # every seat's machine
         self.held: dict[int, str] = {}
         self.given_up: dict[int, float] = {}  # when each seat was freed or found lost
-        self.state: str | None = None  # once it has ended
+        self.state: str | None = None  # while it has ended
+        self.endings: dict[int, str] = {}  # by term, since a job that is resumed ends again
+        self.origin: Event | None = None  # its copy of the state of the job that it started from
 
     def add(self, event: Event) -> None:
         self.events.append(event)
+        if event.get("origin"):
+            self.origin = self.restores[1] = event["origin"]
         match event["e"]:
             case "assignment":
                 self._hold(seats_of(event))
@@ -66,11 +70,13 @@ class JobRecord:
     def _enter(self, event: Event) -> None:
         for term in range(self.term, event["term"]):
             self.closed.setdefault(term, event["t"])
+        if event["term"] > self.term:
+            self.state = None
         self.term = event["term"]
         self.restores.setdefault(self.term, event["restore"])
 
     def _end(self, event: Event) -> None:
-        self.state = event["state"]
+        self.state = self.endings[self.term] = event["state"]
         self.closed.setdefault(self.term, event["t"])
 
     def _hold(self, seats: dict[int, str]) -> None:

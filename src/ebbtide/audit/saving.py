@@ -14,7 +14,7 @@ from .verdict import Checks
 def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool) -> None:
     """`damaged`: an injector spoilt one of the job's checkpoints, which alone excuses going back past one."""
     term, assignment, ended = 1, 0, None
-    last: Event | None = None
+    last: Event | None = record.origin
     for event in record.events:
         match event["e"]:
             case "saved" | "resaved":
@@ -27,7 +27,8 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool) -> 
             case "term":
                 expect, restore = checks["rollback"].expect, event["restore"]
                 expect(event["term"] == term + 1 and not ended, "job %s: term %d is out of turn", job, event["term"])
-                older = damaged and _rank(restore) < _rank(last) and (not restore or restore["key"] in record.saved)
+                known = _key(restore) == _key(record.origin) or _key(restore) in record.saved
+                older = damaged and _rank(restore) < _rank(last) and known
                 expect(
                     _key(restore) == _key(last) or older,
                     "job %s: term %d was to begin from %s, but the last saved was %s",
@@ -38,8 +39,14 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool) -> 
                 assignment = event["number"]
             case "ended":
                 ended = event["state"]
+            case "reopened":
+                may = ended == event["was"] and (ended != "completed" or damaged)
+                checks["reopened"].expect(may, "job %s was reopened while it was %s", job, ended or "unfinished")
+                ended = None
             case "inherited":
-                newest = event["checkpoints"][-1] if event["checkpoints"] else None
+                newest = event["checkpoints"][-1] if event["checkpoints"] else record.origin
+                if event["term"] > term and (ended != "completed" or damaged):
+                    ended = None  # a leader has reopened it, and died before it could say so
                 whole = event["term"] >= term and (event["assignment"] or 0) >= assignment
                 checks["inherited"].expect(
                     whole and (_rank(newest) >= _rank(last) or damaged) and ended in (None, event["state"]),
@@ -58,6 +65,8 @@ def judge_takeovers(checks: Checks, events: list[Event]) -> None:
             # One that has ended may have been forgotten, with no time left to say so.
             lost = sorted(known.difference(event["jobs"]))
             checks["inherited"].expect(not lost, "leader %d knows nothing of jobs %s", event["leader"], lost)
+        elif event["e"] == "reopened":
+            known.add(event["job"])
         elif event["e"] in ("request", "inherited", "ended") and event["job"]:
             if event.get("state") in ENDED:
                 known.discard(event["job"])
@@ -68,13 +77,14 @@ def judge_takeovers(checks: Checks, events: list[Event]) -> None:
 def judge_terms(checks: Checks, job: str, record: JobRecord, terms: Mapping[int, Term], damaged: bool) -> None:
     for number in {ref["term"] for ref in record.saved.values()}:
         if checks["complete"].expect(number in terms, "job %s: term %d saved, and has left no record", job, number):
-            _checkpoints(checks, terms[number], [ref for ref in record.saved.values() if ref["term"] == number])
+            refs = [ref for ref in record.saved.values() if ref["term"] == number]
+            _checkpoints(checks, terms[number], refs, record.restores.get(number))
     swept = 0
     for number, term in sorted(terms.items()):
         if checks["complete"].expect(number in record.restores, "%s is in no controller's record", term):
             restore = record.restores[number]
             _beginning(checks, term, restore)
-            if restore and not damaged:
+            if restore and restore != record.origin and not damaged:
                 checks["kept"].expect(restore["iteration"] >= swept, "%s began from a deleted checkpoint", term)
         swept = max([swept, *(event["keep_from"] for event in term.said["sweep"])])
     if not damaged:
@@ -93,26 +103,25 @@ def judge_client(checks: Checks, events: list[Event], records: Mapping[str, JobR
         recorded = {None, *(ref["iteration"] for ref in record.saved.values())}
         answers.sort(key=lambda answer: answer["t"])
         times = [answer["t"] for answer in answers]
-        standings: list[tuple[int, ...]] = [
-            (answer["term"], answer["saved"] or 0, answer["state"] in ENDED) for answer in answers
-        ]
-        highest = list(accumulate([(0, 0, False), *standings], lambda old, new: tuple(map(max, old, new))))
+        # A job that has ended goes on only in a higher term.
+        standings = [((answer["term"], answer["state"] in ENDED), answer["saved"] or 0) for answer in answers]
+        highest = list(accumulate([((0, False), 0), *standings], lambda a, b: (max(a[0], b[0]), max(a[1], b[1]))))
         for answer, standing in zip(answers, standings, strict=True):
             true = answer["saved"] in recorded and answer["term"] <= record.term
             checks["told"].expect(
-                true and (answer["state"] not in ENDED or answer["state"] == record.state),
+                true and (answer["state"] not in ENDED or answer["state"] == record.endings.get(answer["term"])),
                 "job %s: a client was told %s, term %d and saved %s, which no controller recorded",
                 *(job, answer["state"], answer["term"], answer["saved"]),
             )
             before = highest[bisect_left(times, answer["asked"])]
             checks["told"].expect(
-                all(new >= old for new, old in zip(standing, before, strict=True)),
-                "job %s: a client that knew of (term, saved, ended) = %s was then told %s",
+                standing[0] >= before[0] and standing[1] >= before[1],
+                "job %s: a client that knew of ((term, ended), saved) = %s was then told %s",
                 *(job, before, standing),
             )
 
 
-def _checkpoints(checks: Checks, term: Term, refs: list[Event]) -> None:
+def _checkpoints(checks: Checks, term: Term, refs: list[Event], restore: Event | None) -> None:
     expect = checks["saved-whole"].expect
     offered = {(event["key"], event["iteration"], event["final"]) for event in term.said["offer"]}
     copies: defaultdict[int, dict[int, list[int] | None]] = defaultdict(dict)
@@ -123,6 +132,10 @@ def _checkpoints(checks: Checks, term: Term, refs: list[Event]) -> None:
     for ref in refs:
         iteration = ref["iteration"]
         expect((ref["key"], iteration, ref["final"]) in offered, "%s never stored %s", term, ref["key"])
+        if restore and restore.get("stopped"):
+            only_result = ref["final"] and iteration == restore["iteration"] and not term.said["iteration"]
+            expect(only_result, "%s took more steps, though it began after the job's last", term)
+            continue
         epoch = term.epoch_of(iteration - 1)
         expect(
             epoch and copies[iteration] == epoch.blocks,
@@ -150,8 +163,8 @@ def _beginning(checks: Checks, term: Term, restore: Event | None) -> None:
             expect(right, "%s: seat %d did not restore its blocks from %s alone", term, seat, restore["key"])
 
 
-def _rank(ref: Event | None) -> tuple[int, int, bool]:
-    return (ref["iteration"], ref["term"], ref["final"]) if ref else (SETUP, 0, False)
+def _rank(ref: Event | None) -> tuple[int, int, bool, bool]:
+    return (ref["iteration"], ref["term"], ref.get("stopped", False), ref["final"]) if ref else (SETUP, 0, False, False)
 
 
 def _key(ref: Event | None) -> str:

@@ -49,6 +49,12 @@ def _note_outdated(cluster: "Cluster") -> None:
         output.remark(f"These still run on their old settings. To apply the new ones: ebbtide restart {names}")
 
 
+def _note_warnings(warnings: dict[str, str | None]) -> None:
+    for name, warning in warnings.items():
+        if warning:
+            output.remark(f"Warning: {name}: {warning}")
+
+
 @click.command()
 @click.argument("file", metavar="[CLUSTER.toml]", type=IN_FILE, required=False)
 @replicated_option
@@ -88,6 +94,7 @@ def up(file: Path | None, replicated: bool, speed: float | None, place: Path | N
     if find_cluster().resolve() != cluster.directory:
         output.remark(f"For other commands to find it: export {CLUSTER_VARIABLE}={cluster.directory}")
     _note_outdated(cluster)
+    _note_warnings({service.name: cluster.warning(service) for service in cluster.services()})
 
 
 @click.command()
@@ -159,12 +166,14 @@ def services(place: Path | None, as_json: bool) -> None:
             "pid": service.pid,
             "address": service.address,
             "log": str(service.log) if service.log.exists() else None,
+            "warning": cluster.warning(service),
         }
         for service in cluster.services()
     ]
     if as_json:
         return output.print_json(rows)
-    output.print_table(["NAME", "STATE", "HOST", ">PID", "ADDRESS", "LOG"], (list(row.values()) for row in rows))
+    output.print_table(["NAME", "STATE", "HOST", ">PID", "ADDRESS", "LOG"], (list(row.values())[:-1] for row in rows))
+    _note_warnings({str(row["name"]): str(row["warning"] or "") for row in rows})
 
 
 @click.command()

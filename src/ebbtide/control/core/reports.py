@@ -2,6 +2,7 @@
 
 import math
 
+from ebbtide.control.core import timekeeping
 from ebbtide.control.core.diary import RESIZES_A_PAGE
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.sizing import DECIDE_EVERY_S
@@ -69,6 +70,8 @@ def _hear_in_charge(job: Job, now: float, report: JobReport) -> None:
         job.record_checkpoint(now, report.offer, finished_at)
     if report.failed is not None and record.term == report.term and not job.ended:
         job.end(now, "failed", report.failed)
+    if report.load and job.ended:
+        timekeeping.record_verdict(job, now, report.load)
     if report.load and record.state == "running" and seating.members:
         _weigh(job, now, report)
 
