@@ -16,9 +16,10 @@ import numpy as np
 
 from ebbtide import Block, Grid, Job
 from ebbtide.job import values
-from ebbtide.job.collectives import Collector, Contribution, Tree, contribute
+from ebbtide.job.collectives import WORLD, Call, Collector, Contribution
 from ebbtide.job.engine import Engine, Stage
 from ebbtide.job.local import perform
+from ebbtide.job.teams import Team
 
 WORKERS, EACH = 120, 8
 BLOCKS = WORKERS * EACH
@@ -54,8 +55,12 @@ def iteration_us(calls: Calling, workers: int) -> float:
 
 
 def collector_us(shares: list[range]) -> float:
-    tree, collector, decode = Tree(BLOCKS), Collector(BLOCKS), msgspec.msgpack.Decoder(Contribution).decode
-    frames = [msgspec.msgpack.encode(contribute(tree, "sum", 0, 0, own, [1.0] * len(own), False)) for own in shares]
+    collector, decode, frames = Collector(BLOCKS), msgspec.msgpack.Decoder(Contribution).decode, []
+    for own in shares:
+        team = Team(WORLD, range(BLOCKS), own)
+        for block in own:
+            team.offer(block, Call("sum"), 1.0)
+        frames.append(msgspec.msgpack.encode(team.contribute(0, 0.0)))
     return best_us(lambda: [collector.add(decode(frame)) for frame in frames], 50)
 
 

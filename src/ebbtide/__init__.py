@@ -3,7 +3,7 @@
 import importlib
 from typing import TYPE_CHECKING, Any
 
-from ebbtide.job.api import Block, Job, JobError
+from ebbtide.job.api import PROC_NULL, Block, Group, Job, JobError, Request
 
 if TYPE_CHECKING:
     from ebbtide.client import Client
@@ -12,7 +12,20 @@ if TYPE_CHECKING:
     from ebbtide.job.local import Outcome, run
     from ebbtide.job.sweep import Sweep
 
-__all__ = ["Block", "Client", "Graph", "Grid", "Job", "JobError", "Outcome", "Sweep", "run"]
+__all__ = [
+    "PROC_NULL",
+    "Block",
+    "Client",
+    "Graph",
+    "Grid",
+    "Group",
+    "Job",
+    "JobError",
+    "Outcome",
+    "Request",
+    "Sweep",
+    "run",
+]
 
 # Every process of a cluster imports this package, and most need neither NumPy nor an HTTP client.
 _LAZY = {

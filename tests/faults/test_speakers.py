@@ -1,7 +1,7 @@
-"""Kills and resizes, under a job with so many collectives that speakers settle most of them without the coordinator."""
+"""Kills and resizes, under a job with many collectives, which the machines' leaders settle."""
 
 from benchmarks import faults_load
-from ebbtide.runtime.relay import FEW_SPEAKERS, choose_relays
+from ebbtide.runtime.relay import FEW_LEADERS, choose_relays
 from tests.sim import tangle
 
 
@@ -20,12 +20,12 @@ def test_a_job_of_many_collectives_ends_right_while_its_speakers_die_and_change(
         scene.scale(workers)
         scene.saves()
         speakers, others = cast()
-        assert 1 < len(speakers) <= FEW_SPEAKERS
+        assert 1 < len(speakers) <= FEW_LEADERS
         assert scene.injector.seat(fault, scene.job, (speakers if speaks else others)[-1])
         scene.recovers(rollbacks)
 
     scene.scale(20)
     scene.saves()
-    assert len(cast()[0]) > FEW_SPEAKERS  # so the coordinator settles them all
+    assert len({member.machine for member in scene.members()}) > FEW_LEADERS  # so the first leader settles them all
     scene.scale(6)
     scene.ends_right(rollbacks=3)

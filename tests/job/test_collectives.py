@@ -6,13 +6,23 @@ import numpy as np
 import pytest
 
 from ebbtide import JobError
-from ebbtide.job.collectives import Collector, Contribution, Tree, Verdict, contribute, operand
+from ebbtide.job.collectives import WORLD, Call, Collector
+from ebbtide.job.reductions import operand
+from ebbtide.job.teams import Team
 from ebbtide.job.values import dumps
 from tests.job.rig import assert_same_bits_anywhere, each_block, job_of
 
 
 def over_the_wire(message):
     return msgspec.msgpack.decode(msgspec.msgpack.encode(message), type=type(message))
+
+
+def contribute(blocks, call, values, iteration=0):
+    """The contribution of a worker whose blocks pass these values."""
+    team = Team(WORLD, range(blocks), values)
+    for block, value in values.items():
+        team.offer(block, Call(call), value)
+    return team.contribute(iteration, 0.0)
 
 
 def pairwise_sum(items):
@@ -26,21 +36,21 @@ def pairwise_sum(items):
 def test_a_sum_is_the_same_for_any_layout_and_order_of_arrival(blocks, shape):
     numbers, chance = np.random.default_rng(blocks), random.Random(blocks)
     items = [numbers.normal(size=shape) * 10.0 ** chance.randint(-8, 8) for _ in range(blocks)]
-    tree, collector = Tree(blocks), Collector(blocks)
+    collector = Collector(blocks)
     for workers in (1, 2, 7, 120):
         shares = {}
         for block in chance.sample(range(blocks), blocks):
             shares.setdefault(chance.randrange(workers), []).append(block)
         *early, last = [
-            collector.add(over_the_wire(contribute(tree, "sum", 0, 0, own, [items[i] for i in own], False)))
+            collector.add(over_the_wire(contribute(blocks, "sum", {i: items[i] for i in own})))
             for own in shares.values()
         ]
         assert not any(early)
-        assert dumps(over_the_wire(last).value_for(0)) == dumps(pairwise_sum(items))
+        assert dumps(over_the_wire(last).reduced()) == dumps(pairwise_sum(items))
 
 
 def test_a_worker_sends_one_number_for_a_whole_subtree():
-    contribution = contribute(Tree(960), "sum", 0, 0, range(16, 24), [1.0] * 8, False)
+    contribution = contribute(960, "sum", dict.fromkeys(range(16, 24), 1.0))
     assert contribution.values == [8.0]
 
 
@@ -77,12 +87,6 @@ def test_broadcast_gather_and_allgather():
     assert each_block(3, calls) == [((2,), None, everyone), ((2,), [[0], [1], [2]], everyone), ((2,), None, everyone)]
 
 
-def test_a_hollow_verdict_serves_every_block_but_the_root():
-    verdict = Collector(1).add(Contribution("gather", 0, 0, 0, 1, [0], [dumps(7)]))
-    assert (verdict.only_for, verdict.value_for(0)) == (0, [7])
-    assert over_the_wire(verdict.hollow()) == Verdict(None, only_for=0)
-
-
 def test_mixed_types_and_layouts_reduce_alike_anywhere():
     def step(block, state):
         mixed = [0.1, np.float32(0.1), np.float64(0.1), 3, np.int8(3), True][(block.index + block.iteration) % 6]
@@ -117,6 +121,6 @@ def test_only_numbers_can_be_reduced():
 
 def test_workers_in_different_calls_are_named():
     collector = Collector(2)
-    collector.add(contribute(Tree(2), "sum", 0, 4, [0], [1.0], False))
+    collector.add(contribute(2, "sum", {0: 1.0}, 4))
     with pytest.raises(JobError, match=r'iteration 4: block 0 called allreduce\("sum"\), but block 1 called gather'):
-        collector.add(contribute(Tree(2), "gather", 0, 4, [1], [dumps(1)], False))
+        collector.add(contribute(2, "gather", {1: dumps(1)}, 4))

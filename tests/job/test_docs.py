@@ -43,18 +43,15 @@ def test_the_port_computes_the_same_bits_as_the_mpi_original(tmp_path):
 @pytest.mark.parametrize(
     ("row", "expected"),
     [
-        ("sendrecv", [3, 5, 4]),
         ("MINLOC", [(3, 2)] * 3),
-        ("scatter", [0, 1, 2]),
-        ("alltoall", [[0, 10, 20], [1, 11, 21], [2, 12, 22]]),
+        ("scan", [5, 9, 12]),
+        ("reduce", [12] * 3),
     ],
 )
 def test_the_table_of_equivalents(row, expected):
     (recipe,) = re.findall(rf"^\| `{row}.*\| `(.*)` \|$", TEXT, re.MULTILINE)
 
     def follow(block):
-        i = block.index
-        names = {"x": 5 - i, "dest": (i + 1) % 3, "src": (i - 1) % 3, "items": [10 * i + j for j in range(3)]}
-        return eval(recipe, {"block": block, **names})
+        return eval(recipe, {"block": block, "x": 5 - block.index})
 
     assert each_block(3, follow) == expected

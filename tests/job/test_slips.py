@@ -58,8 +58,8 @@ def test_sound_code_draws_no_warning(checked, step):
 
 
 def test_a_traceback_names_the_authors_file_and_what_a_block_has(checked):
-    with pytest.raises(JobError, match=r'(?s)File "solver.py", line 8.*a block has no `rank`; it has index \(MPI'):
-        checked("block.rank")
+    with pytest.raises(JobError, match=r'(?s)File "solver.py", line 8.*a block has no `comm`; it has index \(MPI'):
+        checked("block.comm")
 
 
 def test_an_unknown_parameter_is_answered_with_the_known_ones(checked):

@@ -9,7 +9,7 @@ from ebbtide.protocol import control, peer
 from ebbtide.runtime import relay
 from tests.net.ends import End, controller, on_uvloop, until
 
-SHAPES = {2: "b7c064bc21536bff"}
+SHAPES = {2: "b7c064bc21536bff", 3: "3cb2e30bfff411f8"}
 
 
 def shape(kind):
@@ -30,7 +30,7 @@ def test_a_change_to_any_message_comes_with_a_new_version():
         for _, each in sorted(vars(module).items())
         if isinstance(each, type) and issubclass(each, msgspec.Struct) and each.__module__ == module.__name__
     ]
-    agreed = [peer.SETUP, relay.FEW_COLLECTIVES, relay.FEW_SPEAKERS]
+    agreed = [peer.SETUP, relay.FEW_LEADERS]
     digest = hashlib.sha256(repr([*agreed, *map(shape, msgspec.inspect.multi_type_info(messages))]).encode())
     assert digest.hexdigest()[:16] == SHAPES[handshake.VERSION], "raise handshake.VERSION, and say so in the changelog"
 

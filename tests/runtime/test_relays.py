@@ -1,13 +1,14 @@
 """Collectives that pass through relays on each machine. The stage has three seats to a machine."""
 
+from collections import Counter
+
 import numpy as np
 import pytest
 
 import ebbtide
-from ebbtide.job.collectives import Verdict
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Send
-from ebbtide.runtime.relay import BRANCH_SEATS, FEW_COLLECTIVES, choose_relays, spread
+from ebbtide.runtime.relay import FEW_LEADERS, choose_relays
 from tests.runtime.stage import Stage
 
 
@@ -48,10 +49,10 @@ class Stray(ebbtide.Job):
 
 
 class LateStray(Stray):
-    """The same, after enough collectives for the speakers to leave the coordinator out."""
+    """The same, after several collectives that match."""
 
     def step(self, block, state):
-        for _ in range(FEW_COLLECTIVES + 1):
+        for _ in range(4):
             block.allreduce(1.0)
         return super().step(block, state)
 
@@ -79,7 +80,7 @@ def test_every_collective_gives_the_same_bits_while_the_relays_change(seed):
         stage.resize(workers)
         stage.settle()
     stage.finish_right()
-    assert (stage.term, speakers) == (1, {"worker", "coordinator"})
+    assert (stage.term, speakers) == (1, {"worker"})
 
 
 @pytest.mark.parametrize("others_call", [True, False])
@@ -109,18 +110,25 @@ def test_a_deadlock_is_found_in_a_collective_that_the_coordinator_never_hears_of
     assert f"block {stray} waits in exchange" in stage.report.failed
 
 
-@pytest.mark.parametrize(("workers", "answered"), [(2, FEW_COLLECTIVES), (11, FEW_COLLECTIVES), (13, 5)])
-def test_a_few_speakers_settle_an_iterations_later_collectives_alone(workers, answered):
-    stage, verdicts = Stage(Chatty(), workers), []
+@pytest.mark.parametrize("workers", [2, 11, 13])
+def test_a_collective_goes_from_one_machine_to_another_at_most_once_and_never_to_the_coordinator(workers):
+    stage, crossings = Stage(Chatty(), workers), Counter()
 
     def watch(seat, action):
-        word = action.message if seat.order.role == "coordinator" and isinstance(action, Send) else None
-        if isinstance(word, peer.Resolve) and word.iteration == 7 and word.verdict.payload is not None:
-            verdicts.append(word)
+        if isinstance(action, Send) and isinstance(action.message, peer.Contribute | peer.Resolve):
+            for other in map(stage.seats.get, action.seats):
+                assert seat.order.role == other.order.role == "worker"
+                if other.host != seat.host and action.message.iteration == 7:
+                    crossings[seat.host, other.host] += 1
 
     stage.ground.watchers.append(watch)
     stage.finish_right()
-    assert len(verdicts) == answered
+    assert set(crossings.values()) == ({5} if workers > 2 else set())  # the job makes five in an iteration
+
+
+def to_other_leaders(seat, action):
+    contributes = isinstance(action, Send) and isinstance(action.message, peer.Contribute)
+    return contributes and seat.places[action.seats[0]].machine != seat.host
 
 
 @pytest.mark.parametrize("blow", ["kill", "reset", "cut"])
@@ -130,7 +138,7 @@ def test_a_fault_between_speakers_costs_one_term_and_not_the_answer(seed, blow):
     at, struck = stage.kernel.random.randrange(60), []
 
     def strike(seat, action):
-        if seat.host == "host1" and isinstance(action, Send) and getattr(action.message, "turn", None) is not None:
+        if seat.host == "host1" and to_other_leaders(seat, action):
             struck.append(seat)
             if len(struck) == at + 1:
                 other = stage.seats[action.seats[-1]]  # on host2, so the coordinator still reaches both
@@ -146,15 +154,20 @@ def test_a_fault_between_speakers_costs_one_term_and_not_the_answer(seed, blow):
     assert stage.term == 2
 
 
-def test_a_relay_serves_its_own_machine_and_only_so_many():
-    machines = {seat: "large" if seat % 5 else "small" for seat in range(50)}
-    relays = choose_relays(machines)
-    assert all(machines[seat] == machines[relay] and relay not in relays for seat, relay in relays.items())
-    assert np.bincount(list(relays.values())).max() == BRANCH_SEATS - 1
-    assert len(machines) - len(relays) == 7
+def test_each_machine_has_one_leader_and_many_leaders_send_to_the_first():
+    assert choose_relays({3: "a", 1: "b", 2: "a", 4: "b"}) == {3: 2, 4: 1}
+    relays = choose_relays({seat: str(seat // 2) for seat in range(2 * FEW_LEADERS + 2)})
+    assert relays == {seat: seat - 1 if seat % 2 else 0 for seat in range(1, 2 * FEW_LEADERS + 2)}
 
 
 def test_what_one_block_gathers_goes_down_its_own_branch_alone():
-    epoch, verdict = peer.Epoch(0, 0, [1, 2, 3, 4], 0, {2: 1, 4: 3}), Verdict([b"all"], only_for=3)
-    assert list(spread(verdict, [1, 3], epoch)) == [([3], verdict), ([1], verdict.hollow())]
-    assert list(spread(verdict.hollow(), [2], epoch)) == [([2], verdict.hollow())]
+    stage, full = Stage(Chatty(), 13), Counter()
+
+    def watch(seat, action):
+        word = action.message if isinstance(action, Send) else None
+        if isinstance(word, peer.Resolve) and len(word.verdict.values) == Chatty.blocks:
+            full[word.iteration] += len(action.seats)
+
+    stage.ground.watchers.append(watch)
+    stage.finish_right()
+    assert {full[iteration] - 12 for iteration in range(13)} == {0, 1, 2}  # the allgather reaches the 12 others

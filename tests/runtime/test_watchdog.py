@@ -1,11 +1,10 @@
-from ebbtide.job.collectives import Collector
 from ebbtide.protocol.peer import Epoch
 from ebbtide.runtime.coordinator.rounds import Layout, Round
 from ebbtide.runtime.coordinator.watchdog import Watchdog
 
 
 def test_short_iterations_are_not_probed_until_one_goes_quiet():
-    current = Round(Layout(Epoch(0, 0, [0, 1], 9)), Collector(2))
+    current = Round(Layout(Epoch(0, 0, [0, 1], 9)))
     watchdog = Watchdog(0.0, stall_s=600)
     for now in range(1, 5):
         watchdog.stir()
@@ -16,7 +15,7 @@ def test_short_iterations_are_not_probed_until_one_goes_quiet():
 
 def test_a_long_round_is_probed_however_lively_it_is():
     """Or the machines of a job with many reductions to an iteration would power off while no controller runs."""
-    current = Round(Layout(Epoch(0, 0, [0, 1], 9)), Collector(2))
+    current = Round(Layout(Epoch(0, 0, [0, 1], 9)))
     watchdog, probed = Watchdog(0.0, stall_s=600), []
     for now in range(1, 101):
         watchdog.stir()

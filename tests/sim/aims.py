@@ -65,7 +65,7 @@ _BLOWS = {
 }
 # Only chatty jobs reach this step, so it takes no turn among the aims.
 SETTLING, SETTLING_PARTIES = "collective: telling the other speakers", _ANY
-_COMMONPLACE = {peer.Letters, peer.Contribute, peer.Resolve, peer.Done}
+_COMMONPLACE = {peer.Letters, peer.Returned, peer.Contribute, peer.Resolve, peer.Done}
 _NOTES = {
     "gave": "handoff: giving a block",
     "took": "handoff: acknowledging a block",
@@ -113,7 +113,7 @@ class Aims:
 
     def see_action(self, seat, action):
         if type(action) is actions.Send and type(action.message) in _COMMONPLACE:
-            if type(action.message) is peer.Contribute and action.message.turn is not None and action.seats:
+            if type(action.message) is peer.Contribute and seat.places[action.seats[0]].machine != seat.host:
                 self.world.marks[SETTLING] += 1
                 self._reach(SETTLING, seat.order.job, seat)
             return

@@ -197,6 +197,8 @@ class WorkerShell(SeatShell):
             case actions.Ship():
                 parcel = peer.Parcel(action.head, memoryview(b"".join(action.parts)))
                 self.send(action.seat, parcel, lane=self.kernel.random.randrange(2))
+            case actions.Stream():
+                self.stream_later(action)
             case actions.Reserve():
                 self.after(self.STRETCH_S / self.speed, lambda: self.core.on_reserved(action.plan))
             case actions.Copy():
@@ -210,6 +212,16 @@ class WorkerShell(SeatShell):
                 self.errand(lambda: self._fetch(action.extents))
             case _:
                 super().carry_out(action)
+
+    def stream_later(self, stream):
+        """Each fragment is read as late as it may be, so a buffer that is handed back too soon shows."""
+
+        def send():
+            if fragment := next(stream.fragments, None):
+                self.send(stream.seat, fragment)
+                self.stream_later(stream)
+
+        self.after(self.kernel.latency(), send)
 
     def copy_later(self, pieces):
         """Each original is read as late as it may be, so one that has changed since the boundary shows."""

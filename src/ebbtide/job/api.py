@@ -2,14 +2,24 @@
 
 import traceback
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, Literal, Self
+from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias
+
+from ebbtide.job.causes import PART_CHARS, clipped
+from ebbtide.protocol.jobs import MAX_BLOCKS
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
 
 Op = Literal["sum", "prod", "min", "max", "all", "any"]
 
-MAX_BLOCKS = 65_536
+Array: TypeAlias = "NDArray[Any]"
+Peer = int | None  # a block's number; or None or PROC_NULL, with which a send or a receive does nothing
+
+PROC_NULL = -1  # these two have the values that MPICH gives them
+ANY_SOURCE = -2  # always refused, because which message came first would depend on the number of workers
 
 
 class JobError(Exception):
@@ -17,17 +27,21 @@ class JobError(Exception):
 
     block: int | None = None  # the block whose code raised, if one did
 
+    def __init__(self, cause: str) -> None:
+        super().__init__(clipped(cause))
+
     @classmethod
     def caused_by(cls, error: BaseException, where: str, block: int | None = None) -> Self:
         """Report an exception from the job's code, without the frames that are Ebbtide's."""
-        if isinstance(error, AttributeError) and isinstance(error.obj, Block):
+        if isinstance(error, AttributeError) and isinstance(error.obj, Group):
             # Not in a `__getattr__`, which would slow every attribute of a block.
-            members = ", ".join(name for name in dir(Block) if name[0] != "_" and name not in ("index", "count"))
+            names = dir(Block if isinstance(error.obj, Block) else Group)
+            members = ", ".join(name for name in names if name[0] != "_" and name not in ("index", "count"))
             error.args = (f"a block has no `{error.name}`; it has index (MPI's rank), count (MPI's size), {members}",)
         report = traceback.TracebackException.from_exception(error)
         ours = (f"{Path(__file__).parent}/", "<frozen importlib")
         report.stack[:] = [frame for frame in report.stack if not frame.filename.startswith(ours)]
-        text = "".join(report.format()).rstrip()
+        text = "".join(clipped(part, PART_CHARS) for part in report.format()).rstrip()
         with suppress(OSError):  # a worker runs in its copy of the job's folder, whose path means nothing to the author
             text = text.replace(f'File "{Path.cwd()}/', 'File "')
         failure = cls(f"{where}:\n{text}")
@@ -35,35 +49,123 @@ class JobError(Exception):
         return failure
 
 
-class Block(ABC):
-    """One piece of a job, much as a rank is one piece of an MPI program.
+class Request:
+    """A send or a receive that is under way. Its buffer belongs to Ebbtide until `Wait` returns."""
 
-    Calls block until they are complete. Values are copied when sent, and what comes back is the caller's to keep.
-    Every block must make the same collective calls (all but `exchange` and `emit`) in the same order.
+    __slots__ = ()
+
+    def Wait(self) -> None:
+        """Return when the buffer of a send may be changed, or the buffer of a receive has been filled."""
+
+    @staticmethod
+    def Waitall(requests: Iterable["Request"]) -> None:
+        for request in requests:
+            request.Wait()
+
+
+class Group(ABC):
+    """Some blocks that communicate, as the ranks of an MPI communicator do. A `Block` is the group of all blocks.
+
+    The calls have mpi4py's names. Those in lower case take any value that can be sent, and return a value that is the
+    caller's to keep. Those with a capital take NumPy arrays, and receive into the caller's array.
+
+    Blocks are named by their numbers within the group. Messages with one source, destination and tag arrive in order,
+    and must be received in the iteration that sent them. A send never waits for the matching receive to be called.
+    Every block of the group must make the same collective calls (`allreduce` and all that follow) in the same order.
     """
 
-    __slots__ = ("cache", "constant", "count", "index", "iteration")
+    __slots__ = ("count", "index")
 
-    index: int
-    count: int  # the job's number of blocks, which never changes
-    iteration: int  # from 0; -1 before the first; in `result`, how many there were
-    constant: Any  # what `Job.constant` returned, read-only
-    cache: Any  # what `Job.cache` returned on this worker
+    index: int  # this block's number in the group
+    count: int  # how many blocks the group has
+
+    @property
+    def rank(self) -> int:
+        """The same as `index`. Unlike the number of a worker, it does not change when the job is resized."""
+        return self.index
+
+    @property
+    def size(self) -> int:
+        """The same as `count`."""
+        return self.count
+
+    def Get_rank(self) -> int:
+        return self.index
+
+    def Get_size(self) -> int:
+        return self.count
 
     @abstractmethod
     def exchange(self, outgoing: Mapping[int, Any], sources: Iterable[int] | None = None) -> dict[int, Any]:
-        """Send a value to each partner, then wait for one from each of `sources` (by default, the same partners).
+        """Send a value to each partner, then wait for one from each of `sources` (by default, the same partners)."""
 
-        Values between two blocks arrive in order, and must be received in the iteration that sent them.
-        """
+    @abstractmethod
+    def send(self, obj: Any, dest: Peer, tag: int = 0) -> None:
+        """Send a value, for `recv` or `sendrecv` to receive."""
+
+    @abstractmethod
+    def recv(self, buf: None = None, source: Peer = ANY_SOURCE, tag: int = 0) -> Any:
+        """Return the next value that `source` sent with this tag. `buf` is there only to match mpi4py."""
+
+    @abstractmethod
+    def sendrecv(
+        self,
+        sendobj: Any,
+        dest: Peer,
+        sendtag: int = 0,
+        recvbuf: None = None,
+        source: Peer = ANY_SOURCE,
+        recvtag: int = 0,
+    ) -> Any:
+        """Send one value and return another."""
+
+    @abstractmethod
+    def Isend(self, buf: Array, dest: Peer, tag: int = 0) -> Request:
+        """Start to send an array's bytes."""
+
+    @abstractmethod
+    def Irecv(self, buf: Array, source: Peer = ANY_SOURCE, tag: int = 0) -> Request:
+        """Start to receive into an array. A shorter message fills only the start of a contiguous array."""
+
+    @abstractmethod
+    def Send(self, buf: Array, dest: Peer, tag: int = 0) -> None:
+        """`Isend`, then `Wait`."""
+
+    @abstractmethod
+    def Recv(self, buf: Array, source: Peer = ANY_SOURCE, tag: int = 0) -> None:
+        """`Irecv`, then `Wait`."""
+
+    @abstractmethod
+    def Sendrecv(
+        self,
+        sendbuf: Array,
+        dest: Peer,
+        sendtag: int = 0,
+        recvbuf: "Array | None" = None,
+        source: Peer = ANY_SOURCE,
+        recvtag: int = 0,
+    ) -> None:
+        """Send one array while receiving into another."""
 
     @abstractmethod
     def allreduce(self, value: Any, op: Op = "sum") -> Any:
         """Combine all blocks' numbers or arrays (or tuples, lists or dicts of them) in an order that never varies."""
 
     @abstractmethod
+    def Allreduce(self, sendbuf: Array, recvbuf: Array, op: Op = "sum") -> None:
+        """Combine all blocks' arrays, in the order that `allreduce` uses. `sendbuf` may be `recvbuf` itself."""
+
+    @abstractmethod
     def broadcast(self, value: Any = None, root: int = 0) -> Any:
         """Return the value that block `root` passed."""
+
+    def bcast(self, obj: Any = None, root: int = 0) -> Any:
+        """The same as `broadcast`."""
+        return self.broadcast(obj, root)
+
+    @abstractmethod
+    def Bcast(self, buf: Array, root: int = 0) -> None:
+        """Fill every block's array from that of block `root`."""
 
     @abstractmethod
     def gather(self, value: Any, root: int = 0) -> list[Any] | None:
@@ -74,8 +176,50 @@ class Block(ABC):
         """Return all blocks' values, in block order, to every block."""
 
     @abstractmethod
+    def scatter(self, sendobj: Sequence[Any] | None = None, root: int = 0) -> Any:
+        """Return to block i item i of the list that block `root` passed."""
+
+    @abstractmethod
+    def alltoall(self, sendobj: Sequence[Any]) -> list[Any]:
+        """Send item i of the list to block i, and return what each block sent to this one, in block order."""
+
+    @abstractmethod
+    def Alltoall(self, sendbuf: Array, recvbuf: Array) -> None:
+        """Both arrays have `count` equal parts. Part j of block i's `sendbuf` fills part i of block j's `recvbuf`."""
+
+    @abstractmethod
+    def Barrier(self) -> None:
+        """Return when every block of the group has called it."""
+
+    @abstractmethod
+    def Split(self, color: int | None = 0, key: int = 0) -> "Group | None":
+        """Return the group of the blocks that pass the same `color`, in the order of their keys, then of their numbers.
+
+        A block that passes None joins no group. A group lasts until the hook that made it returns.
+        """
+
+
+class Block(Group):
+    """One piece of a job, much as a rank is one piece of an MPI program. The job's `count` of blocks never changes."""
+
+    __slots__ = ("cache", "constant", "iteration")
+
+    iteration: int  # from 0; -1 before the first; in `result`, how many there were
+    constant: Any  # what `Job.constant` returned, read-only
+    cache: Any  # what `Job.cache` returned on this worker
+
+    @abstractmethod
     def emit(self, value: Any) -> None:
         """Add a value to the job's output. It is published exactly once, whatever is rolled back."""
+
+    def write(self, name: str, values: Any, region: slice | Sequence[slice], shape: int | Sequence[int]) -> None:
+        """Publish `values` as the block's `region` of an array of `shape`, which no process ever holds whole.
+
+        The array belongs to this iteration, or to the result. Like `emit`, it is published exactly once.
+        """
+        from ebbtide.job.output import array_part  # it imports NumPy, which this module does without
+
+        self.emit(array_part(name, values, region, shape))
 
 
 class Job(ABC):

@@ -15,15 +15,21 @@ from typing import Any
 
 import numpy as np
 from greenlet import GreenletExit, getcurrent
-from msgspec import Struct
 from numpy.typing import NDArray
 
 from ebbtide.job import collectives
-from ebbtide.job.api import Job, JobError, count_blocks
-from ebbtide.job.collectives import Contribution, Verdict
-from ebbtide.job.fiber import Alone, Board, Fiber
+from ebbtide.job.api import Block, Job, JobError, count_blocks
+from ebbtide.job.collectives import WORLD, Contribution, Verdict
+from ebbtide.job.fiber import Alone, Board, Fiber, Letter
 from ebbtide.job.frozen import freeze
-from ebbtide.job.values import dump_parts, dump_state, dumps, loads, reloaded
+from ebbtide.job.loans import Loan
+from ebbtide.job.mailbox import SOURCE_MASK
+from ebbtide.job.output import ArrayPart, Emitted
+from ebbtide.job.position import BLOCK, tracker
+from ebbtide.job.teams import Team
+from ebbtide.job.values import dump_parts, dump_state, dumps, reloaded
+
+__all__ = ["MAX_PHASES", "SLICE_S", "Emitted", "Engine", "Held", "Stage"]
 
 SLICE_S = 0.001
 MAX_PHASES = 64
@@ -33,12 +39,6 @@ class Stage(Enum):
     SETUP = "setup"
     STEP = "step"
     RESULT = "result"
-
-
-class Emitted(Struct, array_like=True):
-    iteration: int
-    block: int
-    value: bytes
 
 
 @dataclass
@@ -70,17 +70,21 @@ class Engine:
         self.all_stop = False  # every owned block's step returned true; meaningful once finished
         self.collectives = 0
         self.result: bytes | None = None
+        # Encodes a block's output or the result. A worker replaces it, to send large values straight to the store.
+        self.encode_output: Callable[[int, Any, str], bytes] = lambda _, value, name: dumps(value, name)
         self._clock = clock
-        self._tree = collectives.Tree(self.blocks)
+        self.call_hook: Callable[[Stage, Block, Any], Any] | None = None  # if set, it stands in for the job's hooks
         self._stocked: dict[int, Held] = {}
-        self._stage, self._iteration = Stage.SETUP, -1
-        self._owned: list[int] = []
+        self.stage, self.iteration = Stage.SETUP, -1
+        self.owned: list[int] = []
         self._slots: list[Fiber] = []
         self._absent: set[int] = set()  # owned, but still on their way here
         self._withheld: dict[int, tuple[int, int]] = {}  # here, but not to run yet; with their places in the queue
         self._done: list[int] = []
         self._seconds: list[list[float]] = []
-        self._board = Board(self._emit)
+        self.board = Board(self._emit, clock)
+        self._world = Team(WORLD, range(self.blocks), ())
+        self.ideal = self.board.ideal
         self._outer_hook = sys.unraisablehook
         self._failure: JobError | None = None
 
@@ -92,39 +96,41 @@ class Engine:
         With `withhold`, those that are held start only when released.
         """
         if not self.finished:
-            raise RuntimeError(f"{collectives.when(self._iteration)} has not finished")
-        if list(owned) != self._owned:
+            raise RuntimeError(f"{collectives.when(self.iteration)} has not finished")
+        if list(owned) != self.owned:
             self._own([int(index) for index in owned])
-        self._stage, self._iteration = stage, -1 if stage is Stage.SETUP else iteration
+        self.stage, self.iteration = stage, -1 if stage is Stage.SETUP else iteration
         self.finished, self.all_stop, self.collectives, self.result = not self._slots, True, 0, None
-        self._done, self._board.urgent = [], False
+        self._done, self.board.urgent = [], False
         self._seconds = [[0.0] * len(self._slots)]
+        self.board.seconds = self._seconds[0]
+        self._world.turn, self.board.teams = 0, {WORLD: self._world}
         for fiber in self._slots:
-            fiber.calls = 0
-            fiber.sent.clear()
+            fiber.reset(self._world)
             turn = -(fiber.index in first), fiber.slot
             if stage is not Stage.SETUP and fiber.index not in self.held:
                 self._absent.add(fiber.index)
             elif withhold:
                 self._withheld[fiber.index] = turn
             else:
-                heappush(self._board.ready, turn)
+                heappush(self.board.ready, turn)
 
     def release(self, index: int) -> None:
         """Lets the block start, if it is withheld."""
         if turn := self._withheld.pop(index, None):
-            heappush(self._board.ready, turn)
+            heappush(self.board.ready, turn)
 
     def _own(self, owned: list[int]) -> None:
-        board = self._board
+        board = self.board
         former = board.fibers
         self._slots = [
             former.pop(index) if index in former else Fiber(board, index, self.blocks, self._serve) for index in owned
         ]
         for slot, fiber in enumerate(self._slots):
             fiber.slot = slot
-        self._owned, board.offers = owned, [None] * len(owned)
+        self.owned = owned
         board.fibers = dict(zip(owned, self._slots, strict=True))
+        self._world = Team(WORLD, range(self.blocks), board.fibers)
         for fiber in former.values():
             fiber.greenlet.throw()  # the collector cannot free a suspended greenlet that is part of a cycle
 
@@ -135,27 +141,27 @@ class Engine:
             self._own([])
         finally:
             sys.unraisablehook = self._outer_hook
-        self._board.ready.clear()
+        self.board.ready.clear()
 
     def _enter(self) -> None:
-        self._board.hub = getcurrent()
+        self.board.hub = getcurrent()
         self._outer_hook, sys.unraisablehook = sys.unraisablehook, self._on_unraisable
 
     def _on_unraisable(self, event: "sys.UnraisableHookArgs") -> None:
         # ctypes and cffi only print what a callback raises, and let the C code go on with a made-up return value.
         # No exception can cross its frames, so the block is left where it stands and never resumed.
-        running, hub, message = getcurrent(), self._board.hub, event.err_msg or ""
+        running, hub, message = getcurrent(), self.board.hub, event.err_msg or ""
         if event.exc_value and running.parent is hub and ("ctypes callback" in message or "cffi callback" in message):
             for fiber in self._slots:
                 if fiber.greenlet is running:
                     self._fail(fiber, event.exc_value)
             while True:
                 with suppress(GreenletExit):
-                    self._board.hub.switch()
+                    self.board.hub.switch()
         self._outer_hook(event)
 
     def _fail(self, fiber: Fiber, error: BaseException) -> None:
-        where = "result" if self._stage is Stage.RESULT else collectives.when(self._iteration)
+        where = "result" if self.stage is Stage.RESULT else collectives.when(self.iteration)
         self._failure = JobError.caused_by(error, f"block {fiber.index} failed in {where}", fiber.index)
 
     def _serve(self, fiber: Fiber) -> None:
@@ -166,31 +172,48 @@ class Engine:
             except BaseException as error:
                 self._fail(fiber, error)
                 return
-            fiber.constant = fiber.cache = None  # a block that moves away must leave no memory behind
+            fiber.block.constant = fiber.block.cache = None  # a block that moves away must leave no memory behind
             self._done.append(fiber.index)
-            self._board.hub.switch()
+            self.board.hub.switch()
 
     def _perform(self, fiber: Fiber) -> None:
-        job, index = self.job, fiber.index
-        if self._stage is Stage.SETUP:
+        index, block = fiber.index, fiber.block
+        fiber.leave()
+        if self.stage is Stage.SETUP:
             self.held[index] = self._furnish(index, self._make_constant(index))
         held = self.held[index]
-        fiber.constant, fiber.cache, fiber.iteration = held.constant, held.cache, self._iteration
-        if self._stage is Stage.STEP:
-            stop = job.step(fiber, held.state)
-            if stop is None or stop is False or not _vote(stop):
+        block.constant, block.cache, block.iteration = held.constant, held.cache, self.iteration
+        returned = (self.call_hook or self.call_job)(self.stage, block, held.state)
+        fiber.conclude()
+        if self.stage is Stage.STEP:
+            if returned is None or returned is False or not _vote(returned):
                 self.all_stop = False
-        elif self._stage is Stage.SETUP:
-            held.state = reloaded(dump_state(job.setup(fiber)))
-        else:
-            result = job.result(fiber, held.state)
-            if index == 0:
-                self.result = dumps(result, "result")
+        elif self.stage is Stage.SETUP:
+            held.state = reloaded(dump_state(returned))
+        elif index == 0:
+            self.result = self.encode_output(0, returned, "result")
 
-    def _emit(self, index: int, value: bytes) -> None:
-        if self._stage is Stage.RESULT:
+    def call_job(self, stage: Stage, block: Block, state: Any) -> Any:
+        """Call the job's hook for this stage."""
+        if stage is Stage.STEP:
+            return self.job.step(block, state)
+        return self.job.setup(block) if stage is Stage.SETUP else self.job.result(block, state)
+
+    def _emit(self, index: int, value: Any) -> None:
+        placement = None
+        if type(value) is ArrayPart:
+            value, placement = value
+        elif self.stage is Stage.RESULT:
             raise JobError("the result hook cannot emit; return the value instead")
-        self.held[index].outputs.append(Emitted(self._iteration, index, value))
+        encoded = self.encode_output(index, value, "output")
+        self.held[index].outputs.append(Emitted(self.iteration, index, encoded, placement))
+
+    def pause(self, index: int) -> None:
+        """Called on the block's own greenlet. The other blocks go on, and this one does when it is released."""
+        fiber = self.board.fibers[index]
+        self._withheld[index] = fiber.calls, fiber.slot
+        fiber.count_time()
+        self.board.hub.switch()
 
     def _make_constant(self, index: int) -> Any:
         """Constant and state pass through the codec, so that they start out as they would be after any move."""
@@ -209,10 +232,13 @@ class Engine:
 
     def stock(self, index: int, constant: Any) -> None:
         """Ahead of a move or a restore: keep the block's decoded constant, and build its cache."""
+        tracker.enter("cache", block=index)
         try:
             self._stocked[index] = self._furnish(index, constant)
         except BaseException as error:
             raise JobError.caused_by(error, f"block {index} failed to rebuild its cache", index) from error
+        finally:
+            tracker.leave()
 
     def unstock(self) -> None:
         """Forget the stocked blocks that never came."""
@@ -224,7 +250,7 @@ class Engine:
         held.state, held.outputs = state, list(outputs)
         if index in self._absent:
             self._absent.remove(index)
-            heappush(self._board.ready, (-1, self._board.fibers[index].slot))  # its neighbours have been waiting
+            heappush(self.board.ready, (-1, self.board.fibers[index].slot))  # its neighbours have been waiting
 
     def remove(self, index: int) -> Held:
         """Give up a block, between iterations."""
@@ -232,7 +258,13 @@ class Engine:
 
     @property
     def runnable(self) -> bool:
-        return bool(self._board.ready)
+        board = self.board
+        return bool(board.ready or board.gathered or board.borrowing)
+
+    @property
+    def waits(self) -> int:
+        """How often the first block has waited for others in this iteration."""
+        return self._slots[0].calls if self._slots else 0
 
     @property
     def expecting(self) -> bool:
@@ -245,26 +277,32 @@ class Engine:
         It returns early when letters wait and the next block is a call ahead, so that edges leave before the
         long computation that follows an exchange. After an urgent letter, `for_s` is at most `SLICE_S`.
         """
-        board, slots, clock = self._board, self._slots, self._clock
+        board, slots, clock = self.board, self._slots, self._clock
         ready = board.ready
+        while board.borrowing and not ready and not board.gathered:
+            # No send may depend on its receive, or a job could deadlock at one size and not at another.
+            board.borrowing.pop().return_loans()
         if not ready:
             return
-        seconds = self._seconds[self.collectives % MAX_PHASES]
-        started = clock()
-        deadline, soon = started + for_s, started + SLICE_S
+        started, gathered = clock(), board.gathered
+        deadline, soon = started + for_s, started + min(for_s, SLICE_S)
         self._enter()
+        tracker.enter(self.stage.value, self.iteration)
+        position = tracker.words
         try:
             while True:
                 calls, slot = heappop(ready)
-                slots[slot].greenlet.switch()
-                now = clock()
-                seconds[slot] += now - started
-                started = now
+                fiber = slots[slot]
+                position[BLOCK] = fiber.index
+                fiber.greenlet.switch()
                 if self._failure is not None:
                     raise self._failure
-                if not ready or now >= (soon if board.urgent else deadline) or (board.letters and ready[0][0] > calls):
+                if not ready or gathered or (board.letters and ready[0][0] > calls):
+                    break
+                if clock() >= (soon if board.urgent else deadline):
                     break
         finally:
+            tracker.leave()
             sys.unraisablehook = self._outer_hook
         if len(self._done) == len(slots):
             self._finish()
@@ -272,64 +310,72 @@ class Engine:
     def _finish(self) -> None:
         self.finished = True
         for fiber in self._slots:
-            if fiber.unread:
-                raise self._unreceived(min(source for source, box in fiber.mail.items() if box), fiber.index)
+            if fiber.mailbox.arrived:
+                raise self._unreceived(min(fiber.mailbox.arrived), fiber.index)
+        self.board.borrowing.clear()
 
-    def _unreceived(self, source: int, destination: int) -> JobError:
+    def _unreceived(self, key: int, destination: int) -> JobError:
         return JobError(
-            f"in {collectives.when(self._iteration)}, block {source} sent a message "
+            f"in {collectives.when(self.iteration)}, block {key & SOURCE_MASK} sent a message "
             f"that block {destination} never received"
         )
 
-    def take_letters(self) -> list[tuple[int, int, bytes]]:
-        """(source, destination, payload) for blocks on other workers, in the order sent."""
-        letters, self._board.letters = self._board.letters, []
-        return letters
+    def take_letters(self) -> list[Letter]:
+        """(key, destination, payload) for blocks on other workers, in the order sent."""
+        return self.take_timed_letters()[0]
 
-    def deliver(self, source: int, destination: int, payload: bytes) -> None:
+    def take_timed_letters(self) -> tuple[list[Letter], list[float]]:
+        """The letters, and what the ideal clock read when each was sent."""
+        board = self.board
+        taken = board.letters, board.sent_s
+        board.letters, board.sent_s = [], []
+        return taken
+
+    def deliver(self, key: int, destination: int, payload: bytes | Loan, arrival_s: float = 0.0) -> None:
         """Take in a letter of the current iteration."""
         if self.finished:
-            raise self._unreceived(source, destination)
-        self._board.fibers[destination].post(source, loads(payload))
+            raise self._unreceived(key, destination)
+        self.board.fibers[destination].mailbox.put_encoded(key, payload, arrival_s)
 
     def take_contribution(self) -> Contribution | None:
-        """This worker's part in a collective: given once, when every owned block waits in it."""
-        board, slots = self._board, self._slots
-        if not board.offered or (board.offered < len(slots) and not self._done):
-            return None
-        offer = slots[0].offer
-        for fiber in slots:
-            if fiber.offer != offer:
-                raise self._mismatch()
-        assert offer is not None
-        offers, boxed = board.offers, board.boxed
-        board.offers, board.offered, board.boxed = [None] * len(slots), 0, False
-        return collectives.contribute(self._tree, *offer, self._iteration, self._owned, offers, boxed)
+        """This worker's part in a collective: given once, when every owned block of the group waits in it."""
+        board, world = self.board, self._world
+        if board.gathered:
+            return board.gathered.pop().contribute(self.iteration, board.ideal.now_s)
+        if self._done and world.call:
+            raise collectives.mismatch(self.iteration, world.caller, world.call, self._done[0], None)
+        return None
 
-    def _mismatch(self) -> JobError:
-        deeds = {f"called {collectives.describe(*fiber.offer)}": fiber.index for fiber in self._slots if fiber.offer}
-        if self._done:
-            deeds["returned without calling it"] = self._done[0]
-        (deed, block), *_, (other_deed, other) = deeds.items()
-        return collectives.mismatch(self._iteration, block, deed, other, other_deed)
+    def members(self, group: int) -> Sequence[int]:
+        """The blocks of a group that this worker has contributed to."""
+        return self.board.teams[group].members
 
     def resolve(self, verdict: Verdict) -> None:
-        """End the collective that was contributed to."""
-        self._board.verdict = verdict
-        self.collectives += 1
-        if self.collectives < MAX_PHASES:
-            self._seconds.append([0.0] * len(self._slots))
-        for fiber in self._slots:
-            fiber.offer = None
-            heappush(self._board.ready, (fiber.calls, fiber.slot))
+        """End the collective that was contributed to, if this worker has any block in its group."""
+        board = self.board
+        if (team := board.teams.get(verdict.group)) is None:
+            return
+        team.resolve(verdict)
+        if team is self._world:
+            self.collectives += 1
+            if self.collectives < MAX_PHASES:
+                self._seconds.append([0.0] * len(self._slots))
+            board.seconds = self._seconds[self.collectives % MAX_PHASES]
+        for block in team.blocks:
+            fiber = board.fibers[block]
+            fiber.team = None
+            heappush(board.ready, (fiber.calls, fiber.slot))
 
     def timings(self) -> NDArray[np.float32]:
-        """Seconds in the job's code, by [phase, owned block]. Each collective ends a phase; p is in row p % 64."""
+        """Seconds in the job's code, by [phase, owned block]. Time within a block's calls is left out.
+
+        Each collective of all blocks ends a phase. Phase p is in row p % 64.
+        """
         return np.array(self._seconds, np.float32)
 
     def partners(self) -> dict[int, list[int]]:
         """Whom each block sent to in this iteration."""
-        return {fiber.index: sorted(map(int, fiber.sent)) for fiber in self._slots}
+        return {fiber.index: sorted(fiber.sent) for fiber in self._slots}
 
     def waiting(self) -> list[str]:
         """What each stopped block waits for, to explain a deadlock."""
@@ -337,9 +383,6 @@ class Engine:
         for fiber in self._slots:
             if fiber.index in self._absent:
                 lines.append(f"block {fiber.index} has not arrived")
-            elif fiber.missing:
-                sources = ", ".join(f"block {source}" for source in sorted(fiber.missing))
-                lines.append(f"block {fiber.index} waits in exchange for {sources}")
-            elif fiber.offer:
-                lines.append(f"block {fiber.index} waits in {collectives.describe(*fiber.offer)}")
+            elif line := fiber.waiting():
+                lines.append(line)
         return lines

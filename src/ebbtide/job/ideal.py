@@ -14,29 +14,48 @@ LINK_BYTES_PER_S = 10e9 / 8
 
 
 class IdealClock:
-    """`now_s` restarts from 0 with each epoch. Add to it the seconds spent in the job's code."""
+    """Its reading is the sum of two parts, so that each call of a block has to update only the first."""
 
-    __slots__ = ("_link_free_s", "now_s")
+    __slots__ = ("_link_free_s", "lag_s", "own_s")
 
     def __init__(self) -> None:
-        self.now_s = self._link_free_s = 0.0
+        self.own_s = 0.0  # spent in the job's own code
+        self.restart()
 
-    def send(self, network_bytes: int = 0) -> float:
-        """Returns the time at which a message to another worker would arrive there.
+    def restart(self) -> None:
+        """Sets the reading to 0, at the start of an epoch."""
+        self.lag_s = -self.own_s  # spent on messages and on waiting for them
+        self._link_free_s = 0.0
 
-        `network_bytes` is 0 within a machine. Between machines it is the message's size, times the number of workers
-        that share the link if they all send at once, as in an all-to-all.
+    @property
+    def now_s(self) -> float:
+        return self.own_s + self.lag_s
+
+    def send(self) -> float:
+        """Returns the time at which a message to another worker of this machine would arrive there."""
+        self.lag_s += CALL_S
+        return self.own_s + self.lag_s
+
+    def cross(self, sent_s: float, network_bytes: int) -> float:
+        """Returns the time at which a message that left at `sent_s` would arrive on another machine.
+
+        `network_bytes` is the message's size, times the number of workers that share the link if they all send at
+        once, as in an all-to-all.
         """
-        self.now_s += CALL_S
-        if not network_bytes:
-            return self.now_s
-        self._link_free_s = max(self._link_free_s, self.now_s) + network_bytes / LINK_BYTES_PER_S
+        self._link_free_s = max(self._link_free_s, sent_s) + network_bytes / LINK_BYTES_PER_S
         return self._link_free_s + NETWORK_S
 
-    def receive(self, arrival_s: float, copy_s: float = 0.0) -> None:
+    def receive(self, arrival_s: float, copy_s: float) -> None:
         """A block takes a message. `copy_s` is the measured time of the one copy that MPI would have made as well."""
-        self.now_s = max(self.now_s, arrival_s) + CALL_S + copy_s
+        lag_s = arrival_s - self.own_s
+        self.lag_s = (lag_s if lag_s > self.lag_s else self.lag_s) + CALL_S + copy_s
 
-    def collective(self, latest_s: float, workers: int, machines: int) -> None:
-        """A collective ends, which the last of its workers joined at `latest_s`. MPI would use recursive doubling."""
-        self.now_s = max(self.now_s, latest_s) + math.log2(workers) * CALL_S + math.log2(machines) * NETWORK_S
+    def collective(self, ended_s: float) -> None:
+        """A collective ends, `collective_s` after the last of its workers joined it."""
+        if (lag_s := ended_s - self.own_s) > self.lag_s:
+            self.lag_s = lag_s
+
+
+def collective_s(workers: int, machines: int) -> float:
+    """How long MPI would take for a small collective, by recursive doubling."""
+    return math.log2(workers) * CALL_S + math.log2(machines) * NETWORK_S

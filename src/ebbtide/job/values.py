@@ -8,7 +8,7 @@ else is a list that begins with a tag. Equal values give equal bytes, and decodi
 """
 
 import struct
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import lru_cache
 from itertools import pairwise
 from types import SimpleNamespace
@@ -235,16 +235,16 @@ def _array(buffer: Buffer, start: int, layout: tuple[Any, ...]) -> NDArray[Any]:
     return array.copy(order)
 
 
-def _build(node: Any, buffer: Buffer, start: int) -> Any:
+def _build(node: Any, buffer: Buffer, start: int, array: Callable[..., Any] = _array) -> Any:
     if type(node) is not list:
         return node
     tag, first = node[:2]
     if tag == _ARRAY:
-        return _array(buffer, start, _layout(*node[1:]))
+        return array(buffer, start, _layout(*node[1:]))
     if tag <= _DICT:
-        items = [_build(item, buffer, start) if type(item) is list else item for item in first]
+        items = [_build(item, buffer, start, array) if type(item) is list else item for item in first]
         if tag == _DICT:
-            return {key: _build(item, buffer, start) for key, item in zip(items, node[2], strict=True)}
+            return {key: _build(item, buffer, start, array) for key, item in zip(items, node[2], strict=True)}
         return items if tag == _LIST else tuple(items)
     if tag == _SCALAR:
         return np.ndarray((), numerics.build_dtype(first), bytearray(node[2]))[()]
@@ -256,7 +256,7 @@ def _build(node: Any, buffer: Buffer, start: int) -> Any:
         return complex(first, node[2])
     if tag == _BYTEARRAY:
         return bytearray(first)
-    inner = _build(node[-1], buffer, start)
+    inner = _build(node[-1], buffer, start, array)
     if tag == _NAMESPACE:
         return SimpleNamespace(**inner)
     if tag in (_SLICE, _RANGE):
@@ -268,17 +268,24 @@ def _build(node: Any, buffer: Buffer, start: int) -> Any:
     raise ValueError(f"unknown tag {tag} in an encoded value")
 
 
-def dumps(value: Any, name: str = "value") -> bytes:
-    """Encode a copy of the value. If it cannot be sent, the JobError calls it `name`."""
+def encoded_if_under(limit: int, value: Any, name: str) -> bytes | Parts:
+    """What `dumps` gives if that is under about `limit` bytes, and else what `dump_parts` gives."""
     kind = type(value)
-    if kind is np.ndarray and (value.ndim == 1 or not value.flags.fnc):
+    if kind is np.ndarray and value.nbytes < limit and (value.ndim == 1 or not value.flags.fnc):
         head = _plain_array_head(value.dtype, value.shape)
         if head is not None:
             body: bytes = value.tobytes()
             return head + body
-    elif kind is float or (kind is bytes and len(value) < _PLAIN_BYTES):
+    elif kind is float or (kind is bytes and len(value) < min(limit, _PLAIN_BYTES)):
         return _head(value, _TREE)
-    return b"".join(dump_parts(value, name))
+    parts = dump_parts(value, name)
+    return b"".join(parts) if sum(map(len, parts)) < limit else parts
+
+
+def dumps(value: Any, name: str = "value") -> bytes:
+    """Encode a copy of the value. If it cannot be sent, the JobError calls it `name`."""
+    encoded = encoded_if_under(_VIEW_BYTES * 16, value, name)
+    return encoded if isinstance(encoded, bytes) else b"".join(encoded)
 
 
 def dump_parts(value: Any, name: str = "value") -> Parts:
@@ -309,6 +316,23 @@ def loads(buffer: Buffer) -> Any:
     return _build(_decode(tree), buffer, start)
 
 
+def head_length(prefix: Buffer) -> int:
+    """How many bytes of an encoded value precede its first array. `prefix` is its first 6 bytes or more."""
+    end: int = _PREFIX.size + _PREFIX.unpack_from(prefix)[2]
+    return end + -end % ALIGNMENT
+
+
+def outline(head: Buffer, stand_in: Callable[[np.dtype[Any], tuple[int, ...], str, int], Any]) -> Any:
+    """What `loads` gives, but each array is `stand_in(dtype, shape, order, its offset in the whole value)`."""
+
+    def array(_: Buffer, start: int, layout: tuple[Any, ...]) -> Any:
+        dtype, shape, order, offset = layout
+        return stand_in(dtype, shape, order, start + offset)
+
+    tree = head[_PREFIX.size : _PREFIX.size + _PREFIX.unpack_from(head)[2]]
+    return _build(_decode(tree), head, head_length(head), array)
+
+
 def as_received(value: Any, name: str = "value") -> Any:
     """What `loads(dumps(value))` gives, with fewer copies for the usual messages."""
     kind = type(value)
@@ -320,6 +344,11 @@ def as_received(value: Any, name: str = "value") -> Any:
             copy = np.empty(value.shape, value.dtype.str)
             copy[...] = value
             return copy
+    if kind is list or kind is tuple:  # as `Grid.exchange` sends several arrays
+        if all(type(item) is np.ndarray and not item.dtype.hasobject for item in value):
+            return kind([as_received(item, name) for item in value])
+    elif value is None or kind is int or kind is bool:
+        return value
     return loads(dumps(value, name))
 
 

@@ -18,7 +18,7 @@ import msgspec
 
 from ebbtide.net.identity import Identity
 
-VERSION = 2  # of all that travels over a link, since ends that read a message differently would fail their job
+VERSION = 3  # of all that travels over a link, since ends that read a message differently would fail their job
 MAX_GREETING_BYTES = 1024
 LENGTH = struct.Struct("<I")  # precedes each frame, greetings included
 

@@ -47,6 +47,7 @@ class Link(asyncio.Protocol):
         self.label = label
         self.on_frame: Callable[[bytes], None] = _ignore
         self.on_close: Callable[[str], None] = _ignore
+        self.on_room: Callable[[], None] | None = None  # called when `has_room` may have become true
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport | None = None
         self._tunnel: Tunnel | None = None
@@ -67,6 +68,15 @@ class Link(asyncio.Protocol):
         """Bytes that the kernel has not yet taken. `send` never refuses, so a sender that can skip should look."""
         return self._transport.get_write_buffer_size() if self._transport and not self._closed else 0
 
+    @property
+    def has_room(self) -> bool:
+        """Whether a frame that is sent now goes straight to the kernel, as all earlier ones have."""
+        return self._open and not (self._held or self.backlog)
+
+    def resume_writing(self) -> None:
+        if self.on_room:
+            self.on_room()
+
     def send(self, frame: bytes) -> None:
         """Does nothing once the link is closed."""
         size = len(frame)
@@ -86,7 +96,7 @@ class Link(asyncio.Protocol):
         if self._closed:
             return
         self._open, self._closed = False, True
-        self._queued = []
+        self._queued, self.on_room = [], None
         self.on_frame = self.on_close = _ignore  # they mostly lead back here, and a cycle would keep its TLS buffers
         self._through_cable(self._hang_up)
 
@@ -120,6 +130,7 @@ class Link(asyncio.Protocol):
         queued, self._queued = self._queued, []
         for frame in queued:
             self.send(frame)
+        self.resume_writing()
 
     def _write(self, data: bytes) -> None:
         if self._tunnel is not None:
@@ -214,6 +225,7 @@ class Link(asyncio.Protocol):
         finally:
             if self._held:
                 self._loop.call_later(cable.POLL_S, self._release_held)
+        self.resume_writing()
 
 
 class _Dialled(Link):

@@ -35,7 +35,6 @@ class Epoch(Struct, frozen=True, array_like=True):
     first: int
     owners: list[int]
     coordinator: int
-    relays: dict[int, int] = {}  # the member through which a member's collectives pass, if any
 
 
 class SaveOrder(Struct, frozen=True, array_like=True):
@@ -69,13 +68,6 @@ class Go(_Message, frozen=True):
     save_soon: bool = False  # have memory ready for a copy
     stopped: bool = False  # with `restore`: the iterations are over, so wait for `Finish`
     new_constants: bool = False  # with `restore`: the states come from another job, so call this job's `constant`
-
-
-class Resolve(_Message, frozen=True):
-    """Relays pass it on, as they do `Contribute` the other way."""
-
-    iteration: int
-    verdict: Verdict
 
 
 class Proceed(_Message, frozen=True):
@@ -117,12 +109,6 @@ class Ready(_Message, frozen=True):
     plan: int
 
 
-class Contribute(_Message, frozen=True):
-    iteration: int
-    contribution: Contribution
-    turn: int | None = None  # from one speaker to another: how many of the iteration's collectives came before
-
-
 class Done(_Message, frozen=True):
     iteration: int
     epoch: int
@@ -134,6 +120,8 @@ class Done(_Message, frozen=True):
     sizes: dict[int, int] | None = None  # bytes of state
     edge_bytes: int = 0  # with `partners`: what one block sent to one partner on another worker, on average
     queued_s: float = 0.0  # spent waiting for a core, since the last iteration
+    ideal_s: float = 0.0  # the worker's ideal clock, which restarts with each epoch
+    cpu_s: float = 0.0  # used by the worker's main thread, since the last iteration
 
 
 class Blocked(_Message, frozen=True):
@@ -181,10 +169,75 @@ class Failed(_Message, frozen=True):
 # Worker to worker.
 
 
+class Large(Struct, frozen=True, array_like=True, gc=False):
+    """Stands for a large message. The sender keeps its memory unchanged until the receiver has the bytes."""
+
+    number: int
+    nbytes: int
+    table: bytes  # where the receiver is to read them in the sender's memory; if empty, they follow as fragments
+
+
 class Letters(_Message, frozen=True):
     iteration: int
     epoch: int
-    letters: list[tuple[int, int, bytes]]  # source block, destination block, value
+    letters: list[tuple[int, int, bytes | Large, float]]  # key, destination block, payload, ideal time of arrival
+
+
+class Fragment(_Message, frozen=True):
+    """The next bytes of large message `number`."""
+
+    iteration: int
+    number: int
+    pieces: list[memoryview]
+
+
+class Returned(_Message, frozen=True):
+    """These large messages have been read from their sender's memory."""
+
+    iteration: int
+    numbers: list[int]
+
+
+class Contribute(_Message, frozen=True):
+    """A part in a collective, on its way to the worker that merges it."""
+
+    iteration: int
+    contribution: Contribution
+
+
+class Resolve(_Message, frozen=True):
+    """A collective's result, on its way back."""
+
+    iteration: int
+    verdict: Verdict
+
+
+class OfferRing(_Message, frozen=True):
+    """Offers a queue in shared memory for the sender's further traffic. `worker.neighbours` explains the steps."""
+
+    pid: int
+    descriptor: int
+    name: str
+    address: int  # of a byte in the sender's memory, for the receiver to try reading
+
+
+class AcceptRing(_Message, frozen=True):
+    reads_memory: bool
+
+
+class UseRing(_Message, frozen=True):
+    """The sender's further traffic is in the ring."""
+
+
+class Wake(_Message, frozen=True):
+    """There is a message in the ring, for a reader that has said it would sleep."""
+
+
+class Slice(_Message, frozen=True):
+    """The next bytes of an encoded message that is too long to send whole."""
+
+    data: memoryview
+    last: bool
 
 
 class Stock(_Message, frozen=True):
@@ -259,6 +312,13 @@ PeerMessage = (
     | Damaged
     | Failed
     | Letters
+    | Fragment
+    | Returned
+    | OfferRing
+    | AcceptRing
+    | UseRing
+    | Wake
+    | Slice
     | Parcel
     | Acknowledge
     | BulkPort

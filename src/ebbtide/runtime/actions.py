@@ -4,12 +4,12 @@ A shell carries actions out in order. In particular a `Note` is written before a
 """
 
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from ebbtide.protocol.control import JobReport
 from ebbtide.protocol.jobs import CheckpointRef
-from ebbtide.protocol.peer import Move, PeerMessage, Place, Stock
+from ebbtide.protocol.peer import Fragment, Move, PeerMessage, Place, Stock
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import Draft, Extent, Kind, Piece
 
@@ -20,6 +20,17 @@ class Send:
 
     seats: Sequence[int]
     message: PeerMessage
+
+
+@dataclass(slots=True)
+class Stream:
+    """Send these in order, as fast as the link takes them. Each must be encoded before the next is asked for.
+
+    Asking for one more than there are lets the sending block go on.
+    """
+
+    seat: int
+    fragments: Iterator[Fragment]
 
 
 @dataclass(slots=True)
@@ -117,6 +128,6 @@ class Sweep:
     keep_from: int
 
 
-WorkerAction = Send | Connect | Note | Ship | Reserve | Copy | Store | Fetch
+WorkerAction = Send | Stream | Connect | Note | Ship | Reserve | Copy | Store | Fetch
 CoordinatorAction = Send | Connect | Note | Report | FetchManifest | Commit | Announce | DiscardRolledBack | Sweep
 Action = WorkerAction | CoordinatorAction

@@ -8,16 +8,15 @@ from functools import partial
 import msgspec
 
 from ebbtide.net.handshake import only
-from ebbtide.net.link import MAX_FRAME_BYTES, Link, dial, serve
-from ebbtide.protocol.peer import PeerMessage, Place
+from ebbtide.net.link import Link, dial, serve
+from ebbtide.protocol.peer import PeerMessage, Place, Slice
 from ebbtide.runtime.seat import Seat
+from ebbtide.runtime.slices import Joiner, sliced
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(list[PeerMessage]).decode
 
-
-class TooLargeError(Exception):
-    pass
+SLICE_BYTES = 64 << 20  # a longer message is cut up, since a link limits its frames
 
 
 def target_name(term: int, seat: int) -> str:
@@ -46,6 +45,8 @@ class Mesh:
         self._open: set[int] = set()
         self._lost: set[int] = set()
         self._outbox: defaultdict[int, list[bytes]] = defaultdict(list)
+        self._joiner = Joiner()
+        self.on_room: Callable[[], None] | None = None  # called when `has_room` may have become true for some seat
 
     async def listen(self) -> None:
         identity = self._seat.ticket.identity
@@ -61,18 +62,33 @@ class Mesh:
         """Queues the message until `flush`, so that all for one seat take one system call."""
         encoded = _encode(message)
         for seat in seats:
-            self._outbox[seat].append(encoded)
+            self.post_encoded(seat, encoded)
+
+    def post_encoded(self, seat: int, encoded: bytes) -> None:
+        self._outbox[seat] += sliced(encoded, SLICE_BYTES)
 
     def flush(self) -> None:
         if not self._outbox:
             return
         outbox, self._outbox = self._outbox, defaultdict(list)
         for seat, messages in outbox.items():
-            frame = b"\x91" + messages[0] if len(messages) == 1 else _encode([*map(msgspec.Raw, messages)])
-            if len(frame) > MAX_FRAME_BYTES:
-                raise TooLargeError(f"{len(frame)} bytes for one worker at once is over the limit of {MAX_FRAME_BYTES}")
-            if link := self._link(seat):
-                link.send(frame)
+            if not (link := self._link(seat)):
+                continue
+            if len(messages) > 1 and sum(map(len, messages)) < SLICE_BYTES:
+                link.send(_encode([*map(msgspec.Raw, messages)]))
+            else:
+                for message in messages:
+                    link.send(b"\x91" + message)
+
+    def send_now(self, seat: int, message: PeerMessage) -> None:
+        """Sends ahead of what is queued, if there is a link. It needs no running event loop."""
+        if link := self._links.get(seat):
+            link.send(_encode([message]))
+
+    def has_room(self, seat: int) -> bool:
+        """Whether a message for the seat would leave at once."""
+        link = self._link(seat)
+        return link is not None and link.has_room
 
     def _link(self, seat: int) -> Link | None:
         link = self._links.get(seat)
@@ -89,6 +105,7 @@ class Mesh:
                 on_open=partial(self._opened, seat),
                 machine_local=place.machine == self._seat.machine,
             )
+            link.on_room = self.on_room
         return link
 
     def _accept(self, link: Link) -> None:
@@ -97,6 +114,7 @@ class Mesh:
             link.close()
             return
         link.on_frame, link.on_close = partial(self._receive, seat), partial(self._close, seat)
+        link.on_room = self.on_room
         if self._links.setdefault(seat, link) is link:
             self._opened(seat)
 
@@ -105,12 +123,17 @@ class Mesh:
         self._on_connected(seat)
 
     def _receive(self, seat: int, frame: bytes) -> None:
-        self._on_messages(seat, _decode(frame))
+        messages = _decode(frame)
+        if type(piece := messages[0]) is not Slice:
+            self._on_messages(seat, messages)
+        elif whole := self._joiner.add(seat, piece):
+            self._on_messages(seat, [whole])
 
     def _close(self, seat: int, cause: str) -> None:
         if seat not in self._lost:
             self._lost.add(seat)
             self._open.discard(seat)
+            self._joiner.forget(seat)
             with contextlib.suppress(KeyError):
                 self._links.pop(seat).close()
             self._on_lost(seat, cause)

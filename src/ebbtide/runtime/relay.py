@@ -1,95 +1,60 @@
-"""Collectives reach the coordinator through a few workers on each machine, and their verdicts return the same way.
+"""The route of a collective among the workers that hold its blocks. The coordinator has no part in it.
 
-Those workers are the speakers. In an iteration of many collectives, a few speakers leave the coordinator out: each
-sends its branch's part to all the others, and works out the same verdict for itself.
+On each machine the oldest of those workers is the leader. It merges the contributions of the others, so that one
+message leaves the machine, and passes the result back to them. A few leaders send to each other, and each works out the
+same result for itself. More leaders than that send to the first, which answers them.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
-from itertools import groupby
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
 
-from ebbtide.job import collectives
-from ebbtide.job.collectives import REDUCTIONS, Collector, Contribution, Tree, Verdict
-from ebbtide.protocol.peer import Epoch
+from ebbtide.job.ideal import collective_s
 
-BRANCH_SEATS = 8  # a relay and those below it, all on one machine
-FEW_COLLECTIVES = 3  # an iteration's first ones, whose latency is not worth more links or CPU
-FEW_SPEAKERS = 4  # their messages grow as the square
+FEW_LEADERS = 4  # their messages grow as the square
 
 
-def spread(verdict: Verdict, seats: Sequence[int], epoch: Epoch) -> Iterator[tuple[Sequence[int], Verdict]]:
-    """What to send to which of `seats`. What one block gathers goes down its own branch alone."""
-    if verdict.only_for is not None:
-        branch: int | None = epoch.owners[verdict.only_for]
-        while branch is not None and branch not in seats:
-            branch = epoch.relays.get(branch)
-        if branch is not None:
-            yield [branch], verdict
-        seats, verdict = [seat for seat in seats if seat != branch], verdict.hollow()
-    yield seats, verdict
+@dataclass(frozen=True, slots=True)
+class Route:
+    """One worker's place in the collectives of one group."""
 
+    above: int | None  # it sends its merged contribution there, and gets the result from there
+    below: list[int]  # it merges their contributions, and sends them the result
+    others: list[int]  # the other leaders, if it is one of a few
+    relays: Mapping[int, int]  # `above`, for every worker that has one
+    ideal_s: float  # how long MPI would take
 
-class Relay:
-    """Merges a worker's contribution with those of the workers below it. The order of additions is the blocks' own."""
-
-    def __init__(self, blocks: int) -> None:
-        self.heard: list[Contribution] = []
-        self._tree = Tree(blocks)
-        self._tallies = Collector(blocks), Collector(blocks)  # another speaker can be one collective ahead
-        self.stand_alone()
-
-    def stand_alone(self) -> None:
-        self.above: int | None = None
-        self.below: list[int] = []
-        self.fellows: list[int] | None = None  # the other speakers, if this is one of a few
-
-    def take_up(self, epoch: Epoch, seat: int) -> None:
-        self.above = epoch.relays.get(seat)
-        self.below = [other for other, relay in epoch.relays.items() if relay == seat]
-        self.fellows = None
-        if self.above is None and len(speakers := set(epoch.owners) - epoch.relays.keys()) <= FEW_SPEAKERS:
-            self.fellows = sorted(speakers - {seat})
-
-    @property
-    def unanswered(self) -> Contribution | None:
-        return self.heard[0] if self.heard else self._tallies[0].pending or self._tallies[1].pending
-
-    def tally(self, turn: int, branch: Contribution) -> Verdict | None:
-        """Returns the verdict, once every speaker has been heard."""
-        return self._tallies[turn % 2].add(branch)
-
-    def add(self, contribution: Contribution) -> Contribution | None:
-        """Returns the whole branch's, once all of it has been heard."""
-        if not self.below:
-            return contribution
-        heard = self.heard
-        heard.append(contribution)
-        first = heard[0]
-        call, root, iteration = first.call, first.root, first.iteration
-        if contribution.call != call or contribution.root != root:
-            raise collectives.mismatch(iteration, first.block, deed(first), contribution.block, deed(contribution))
-        if len(heard) <= len(self.below):
-            return None
-        self.heard = []
-        keys, values, count, boxed = [], [], 0, False
-        for one in heard:
-            keys += one.keys
-            values += one.values
-            count += one.count
-            boxed |= one.boxed
-        if call in REDUCTIONS:
-            self._tree.add(call, iteration, keys, values)
-            keys, values = self._tree.drain()
-        return Contribution(call, root, iteration, first.block, count, keys, values, boxed)
-
-
-def deed(contribution: Contribution) -> str:
-    return f"called {collectives.describe(contribution.call, contribution.root)}"
+    def towards(self, seat: int | None) -> int | None:
+        """The worker in `below` through which the result reaches `seat`, if there is one."""
+        while seat is not None and seat not in self.below:
+            seat = self.relays.get(seat)
+        return seat
 
 
 def choose_relays(machines: Mapping[int, str]) -> dict[int, int]:
-    """For each of these seats that does not speak to the coordinator itself, the seat through which it speaks."""
-    relays: dict[int, int] = {}
-    for _, group in groupby(sorted(machines, key=lambda seat: (machines[seat], seat)), machines.__getitem__):
-        seats = list(group)  # the oldest leads, so that growth seldom changes who does
-        relays |= {seat: seats[at - at % BRANCH_SEATS] for at, seat in enumerate(seats) if at % BRANCH_SEATS}
+    """Given each worker's machine, the worker to which it sends its contributions. Those at the top are left out."""
+    leaders: dict[str, int] = {}
+    for seat in sorted(machines):  # the oldest leads, so that growth seldom changes who does
+        leaders.setdefault(machines[seat], seat)
+    relays = {seat: leaders[machine] for seat, machine in machines.items() if seat != leaders[machine]}
+    if len(leaders) > FEW_LEADERS:
+        first, *rest = leaders.values()
+        relays |= dict.fromkeys(rest, first)
     return relays
+
+
+def route_of(seat: int, machines: Mapping[int, str]) -> Route:
+    relays = choose_relays(machines)
+    # Other machines come first, since the result takes longest to reach them.
+    below = sorted(
+        (one for one in relays if relays[one] == seat), key=lambda one: (machines[one] == machines[seat], one)
+    )
+    others = [] if seat in relays else sorted(machines.keys() - relays.keys() - {seat})
+    return Route(relays.get(seat), below, others, relays, collective_s(len(machines), len(set(machines.values()))))
+
+
+def collective_links(machines: Mapping[int, str]) -> Iterator[tuple[int, int]]:
+    """The pairs of workers that talk in a collective of them all. The younger of each pair comes first."""
+    relays = choose_relays(machines)
+    yield from relays.items()
+    tops = machines.keys() - relays.keys()
+    yield from ((seat, other) for seat in tops for other in tops if other < seat)

@@ -8,7 +8,7 @@ from typing import Protocol
 from ebbtide.history import History
 from ebbtide.protocol.peer import PeerMessage
 from ebbtide.runtime.actions import Action, Connect, Note, Send
-from ebbtide.runtime.mesh import Mesh, TooLargeError
+from ebbtide.runtime.mesh import Mesh
 from ebbtide.runtime.seat import Seat
 
 
@@ -36,12 +36,12 @@ class Shell(ABC):
     def _perform(self, action: Action) -> None:
         """Carries out an action that only this kind of seat asks for."""
 
-    @abstractmethod
-    def _fail(self, cause: str) -> None: ...
-
     def _on_connected(self, seat: int) -> None:
         self._core.on_connected(seat)
         self._act()
+
+    def _send(self, action: Send) -> None:
+        self.mesh.post(action.seats, action.message)
 
     def _act(self) -> None:
         """Called after every event."""
@@ -49,7 +49,7 @@ class Shell(ABC):
             for action in actions:
                 match action:
                     case Send():
-                        self.mesh.post(action.seats, action.message)
+                        self._send(action)
                     case Note():
                         self._history.note(action.event, **action.facts)
                     case Connect():
@@ -58,8 +58,4 @@ class Shell(ABC):
                             self._core.on_connected(seat)
                     case _:
                         self._perform(action)
-        try:
-            self.mesh.flush()
-        except TooLargeError as error:
-            self._fail(str(error))
-            self._act()
+        self.mesh.flush()

@@ -12,8 +12,9 @@ adds what it returned. A term that is restored from the first goes straight to t
        └──Succeed──────────────────────────────────────────┘ └──> succeeded
 """
 
-from ebbtide.job.api import JobError
-from ebbtide.job.collectives import Collector, when
+from collections import deque
+
+from ebbtide.job.collectives import when
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import Broken, Directive, SeatOrder
 from ebbtide.protocol.jobs import CheckpointRef, JobSpec
@@ -47,6 +48,8 @@ class Coordinator(Standing):
         self._rounds: dict[int, Round] = {}
         self._first = 0  # our first round: until it is done, the workers may not hold their blocks
         self._round_began = now
+        # The last few iterations' times. One alone can seem very short, if word of the one before it came late.
+        self._recent_s: deque[float] = deque(maxlen=3)
         self._result_ordered = False
         self._room_made_at: int | None = None  # the `keep_from` when it last found the store full
         self._predecessor: int | None = None  # held until every worker has turned to us
@@ -85,9 +88,6 @@ class Coordinator(Standing):
             self._on_message_out_of_charge(now, sender, message)
             return
         match message:
-            case peer.Contribute():
-                self._on_contribute(now, message)
-                return
             case peer.Done():
                 if not self._on_done(now, sender, message):
                     return
@@ -227,7 +227,7 @@ class Coordinator(Standing):
         layout = self.steering.layout = Layout(epoch)
         self.phase, self.iteration, self._round_began = "running", epoch.first, now
         self._first = epoch.first
-        self._rounds[epoch.first] = Round(layout, Collector(self._spec.blocks), disturbed=True)
+        self._rounds[epoch.first] = Round(layout, disturbed=True)
         self._watchdog = Watchdog(now, self._spec.stall_s)
         return layout
 
@@ -275,20 +275,13 @@ class Coordinator(Standing):
             asked = directive is not None and directive.save_now and self.saving.all_recorded
             if directive and iteration > 0 and self.saving.idle and self.saving.unrecorded.has_room and (due or asked):
                 save = self.saving.order(iteration, old.members)
-            self._rounds[iteration] = Round(layout, Collector(self._spec.blocks), disturbed=bool(epoch or save))
+            self._rounds[iteration] = Round(layout, disturbed=bool(epoch or save))
         if epoch:
             self._note_epoch(layout)
         seats = sorted({*old.members, *layout.members}) if epoch else old.members
         moving, save_soon = self.steering.handoff is not None, self.saving.near(now)
         go = peer.Go(iteration, layout.epoch.number, epoch, save, moving=moving, save_soon=save_soon)
         self._out.append(Send(seats, go))
-
-    def _on_contribute(self, now: float, message: peer.Contribute) -> None:
-        self._watchdog.stir()
-        try:
-            self._out += self._rounds[message.iteration].contribute(message)
-        except JobError as error:
-            self.fail(now, str(error))
 
     def _on_done(self, now: float, sender: int, done: peer.Done) -> bool:
         """Returns whether that ended a round."""
@@ -306,6 +299,7 @@ class Coordinator(Standing):
             return
         steering, iteration = self.steering, self.iteration
         wall_s, self._round_began, self._predecessor = now - self._round_began, now, None
+        self._recent_s.append(wall_s)
         self.iteration += 1
         if iteration == peer.SETUP:
             self._reporter.running_since = now
@@ -336,14 +330,14 @@ class Coordinator(Standing):
         if not self._directive or not self._directive.rebalance or self.steering.pending:
             return False
         worker_bytes = self._meter.sizes.sum() / len(self.steering.layout.members)
-        return not self.saving.holds_rebalance(now, worker_bytes, self._meter.iteration_s)
+        return not self.saving.holds_rebalance(now, worker_bytes, max(self._recent_s))
 
     def _finish(self, now: float) -> None:
         """Orders the final states to be saved; or, once they are, the result to be worked out."""
         layout = self.steering.layout
         self._result_ordered = self.saving.has_final_states
         if self._result_ordered:
-            self._rounds[self.iteration] = Round(layout, Collector(self._spec.blocks), final=True)
+            self._rounds[self.iteration] = Round(layout, final=True)
         save = self.saving.order(self.iteration, layout.members, stopped=True)
         self.saving.reach(now, self._meter.gauge.snapshot())
         order = peer.Finish if self._result_ordered else peer.SaveFinalStates

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from ebbtide.protocol.control import Assignment
 from ebbtide.protocol.peer import Place, Prepare
 from ebbtide.runtime.coordinator.rounds import Layout
-from ebbtide.runtime.relay import choose_relays
+from ebbtide.runtime.relay import collective_links
 
 
 class Step(Enum):
@@ -66,9 +66,10 @@ class Handoff:
                 if len(pair) == 2 and pair not in linked:
                     linked.add(pair)
                     peers[target[block]].append(target[partner])
-        for seat, relay in choose_relays({seat: places[seat].machine for seat in self.workers}).items():
-            if layout.epoch.relays.get(seat) != relay and frozenset((seat, relay)) not in linked:
-                peers[seat].append(relay)
+        before = set(collective_links({seat: places[seat].machine for seat in layout.members}))
+        for seat, other in collective_links({seat: places[seat].machine for seat in self.workers}):
+            if (seat, other) not in before and frozenset((seat, other)) not in linked:
+                peers[seat].append(other)
 
         members = set(layout.members)
         everyone = {seat: places[seat] for seat in sorted(members | self.workers.keys())}

@@ -5,10 +5,8 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
-from ebbtide.job.collectives import Collector
-from ebbtide.protocol.peer import Contribute, Done, Epoch, Proceed, Resolve
+from ebbtide.protocol.peer import Done, Epoch, Proceed
 from ebbtide.runtime.actions import Send
-from ebbtide.runtime.relay import spread
 
 
 class Layout:
@@ -20,7 +18,6 @@ class Layout:
         self._by_seat = np.argsort(self.owners, kind="stable")
         seats, self._starts = np.unique(self.owners[self._by_seat], return_index=True)
         self.members: list[int] = seats.tolist()
-        self.speakers = [seat for seat in self.members if seat not in epoch.relays]  # in collectives
 
     def timings(self, dones: dict[int, Done]) -> tuple[NDArray[np.float32], float]:
         """Seconds by phase and block; and the sum, over the phases, of the busiest worker's."""
@@ -34,7 +31,6 @@ class Layout:
 @dataclass
 class Round:
     layout: Layout
-    collector: Collector
     disturbed: bool = False  # by a handoff, a checkpoint's copy or a restore
     final: bool = False  # it works out the result
     dones: dict[int, Done] = field(default_factory=dict)
@@ -44,14 +40,6 @@ class Round:
     @property
     def complete(self) -> bool:
         return len(self.dones) == len(self.layout.members)
-
-    def contribute(self, message: Contribute) -> list[Send]:
-        """Returns the answers, once the collective is whole. Raises JobError if the blocks' calls do not match."""
-        verdict, layout = self.collector.add(message.contribution), self.layout
-        if verdict is None:
-            return []
-        words = spread(verdict, layout.members if self.final else layout.speakers, layout.epoch)
-        return [Send(seats, Resolve(message.iteration, word)) for seats, word in words]
 
     def finish(self, sender: int, done: Done) -> list[Send]:
         """Returns the answer to those that voted to stop, once it is known that the job goes on."""

@@ -14,7 +14,6 @@ from ebbtide.runtime.coordinator.handoff import Handoff, Step
 from ebbtide.runtime.coordinator.meter import Meter
 from ebbtide.runtime.coordinator.rounds import Layout
 from ebbtide.runtime.coordinator.waves import SHORTEST_WAVE_S, Roads
-from ebbtide.runtime.relay import choose_relays
 
 PREPARE_S = 20.0  # plus a few iterations; doubled after each miss, since constant data and caches may take long
 CHANGES_KEPT = 8
@@ -116,9 +115,7 @@ class Steering:
             self._settle(reason)
 
     def epoch(self, number: int, first: int, owners: NDArray[np.int32]) -> peer.Epoch:
-        seats: list[int] = owners.tolist()
-        relays = choose_relays({seat: self.places[seat].machine for seat in set(seats)})
-        return peer.Epoch(number, first, seats, self._seat, relays)
+        return peer.Epoch(number, first, owners.tolist(), self._seat)
 
     def next_epoch(self, iteration: int, meter: Meter, may_succeed: bool) -> peer.Epoch | None:
         """The epoch that begins at `iteration`, if any does. It is final once returned."""
@@ -142,7 +139,7 @@ class Steering:
             epoch = self.epoch(old.epoch.number + 1, iteration, owners)
         elif may_succeed and not self.unacknowledged:
             handoff.last = iteration
-            epoch = peer.Epoch(old.epoch.number + 1, iteration, old.epoch.owners, handoff.coordinator, old.epoch.relays)
+            epoch = peer.Epoch(old.epoch.number + 1, iteration, old.epoch.owners, handoff.coordinator)
         else:
             return None
         handoff.step = Step.SWITCHING

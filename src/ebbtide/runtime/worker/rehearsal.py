@@ -11,7 +11,6 @@ import msgspec
 import numpy as np
 
 from ebbtide.job.api import Block, Job
-from ebbtide.job.collectives import Collector
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Send, Ship
 from ebbtide.runtime.worker.core import Worker
@@ -40,26 +39,25 @@ def rehearse() -> list[peer.PeerMessage]:
     """Returns what the toy's coordinator was told."""
     workers = {seat: Worker(Toy(), seat, time.perf_counter) for seat in (GIVER, TAKER)}
     places = dict.fromkeys(workers, peer.Place("", ""))
-    gives, collector = dict.fromkeys(range(1, BLOCKS, 2), TAKER), Collector(BLOCKS)
+    gives = dict.fromkeys(range(1, BLOCKS, 2), TAKER)
     before = peer.Epoch(0, peer.SETUP, [GIVER] * BLOCKS, COORDINATOR)
-    after = peer.Epoch(1, 0, [GIVER, TAKER] * (BLOCKS // 2), COORDINATOR, {TAKER: GIVER})
+    after = peer.Epoch(1, 0, [GIVER, TAKER] * (BLOCKS // 2), COORDINATOR)
     told = []
 
     def send(sender: int, seat: int, message: peer.PeerMessage) -> None:
         (message,) = _decode(msgspec.msgpack.encode([message]))
-        if seat != COORDINATOR:
+        if seat == COORDINATOR:
+            told.append(message)
+        else:
             workers[seat].on_message(sender, message)
-            return
-        told.append(message)
-        if isinstance(message, peer.Contribute) and (verdict := collector.add(message.contribution)):
-            send(COORDINATOR, GIVER, peer.Resolve(message.iteration, verdict))
 
     def play(seat: int) -> bool:
         if running := workers[seat].runnable:
             workers[seat].compute()
         for action in (actions := workers[seat].take_actions()):
             if isinstance(action, Send):
-                send(seat, action.seats[0], action.message)
+                for other in action.seats:
+                    send(seat, other, action.message)
             elif isinstance(action, Ship):
                 send(seat, action.seat, peer.Parcel(action.head, memoryview(b"".join(action.parts))))
         return running or bool(actions)

@@ -1,6 +1,5 @@
 """Runs a worker's state machine on sockets."""
 
-import os
 import threading
 import time
 from functools import partial
@@ -8,26 +7,20 @@ from functools import partial
 from ebbtide.history import History
 from ebbtide.job.api import Job, JobError
 from ebbtide.protocol import peer
-from ebbtide.runtime.actions import Action, Copy, Fetch, Reserve, Ship, Store
+from ebbtide.runtime.actions import Action, Copy, Fetch, Reserve, Ship, Store, Stream
 from ebbtide.runtime.errands import Errands
-from ebbtide.runtime.relay import FEW_COLLECTIVES
 from ebbtide.runtime.seat import Seat
 from ebbtide.runtime.shell import Shell
 from ebbtide.runtime.worker import copies
 from ebbtide.runtime.worker.buffers import Buffers
 from ebbtide.runtime.worker.core import Worker
+from ebbtide.runtime.worker.driver import Driver
 from ebbtide.runtime.worker.freight import Freight
+from ebbtide.runtime.worker.neighbours import Neighbours
 from ebbtide.runtime.worker.queueing import Queueing
 from ebbtide.runtime.worker.rehearsal import rehearse
 from ebbtide.runtime.worker.vouching import Vouching
 from ebbtide.store.checkpoint import Extent, Piece, Shelf
-
-# How long blocks that can run keep the worker from its sockets. User code leaves the processor's caches cold, so a look
-# costs about 0.2 ms, and nothing that it could find is needed while there is work in hand.
-UNATTENDED_S = 0.1
-# Waking an idle core costs about as much as a whole reduction. So from an iteration's fourth collective on, a worker
-# polls for a while before it sleeps, and gives way to any other process that wants its core.
-SPIN_S = 0.002
 
 
 class WorkerShell(Shell):
@@ -38,17 +31,21 @@ class WorkerShell(Shell):
     def __init__(self, seat: Seat, job: Job, history: History) -> None:
         super().__init__(seat, history)
         self._for_copies, self._for_arrivals = Buffers(), Buffers()
-        self._core = Worker(job, seat.order.seat, time.perf_counter, Queueing().take_s)
+        self._neighbours = Neighbours(self.mesh, seat.machine)
+        self._core = Worker(job, seat.order.seat, time.perf_counter, Queueing().take_s, time.thread_time, seat.load_s)
         self._freight = Freight(seat, self.mesh, self._for_arrivals.take, self._on_messages, self._on_lost)
         self._errands = Errands(seat, self._on_store_delayed, self._on_damaged)
         self._vouching = Vouching(seat.serving, time.perf_counter())
-        self._scheduled = False
-        self._spin_until = 0.0
+        self._neighbours.attach(self._core)
+        self._driver = Driver(self._core, self._neighbours, super()._act, self._vouching.computed)
+        self.mesh.on_room = self._driver.schedule
 
     def _on_messages(self, sender: int, messages: list[peer.PeerMessage]) -> None:
         for message in messages:
             if type(message) is peer.BulkPort:
                 self._freight.on_port(sender, message.port)
+                continue
+            if self._neighbours.on_message(sender, message):
                 continue
             if type(message) is peer.Go:
                 self._on_go(message)
@@ -74,6 +71,7 @@ class WorkerShell(Shell):
 
     def _on_lost(self, seat: int, cause: str) -> None:
         self._freight.forget(seat)
+        self._neighbours.forget(seat)
         self._core.on_link_lost(seat, cause)
         self._act()
 
@@ -103,23 +101,10 @@ class WorkerShell(Shell):
         self._core.on_damaged(cause)
         self._act()
 
-    def _compute(self) -> None:
-        self._scheduled = False
-        if self._core.runnable:
-            began = time.perf_counter()
-            self._core.compute(UNATTENDED_S)
-            self._vouching.computed(time.perf_counter() - began)
-            self._act()
-            if self._core.collectives >= FEW_COLLECTIVES:
-                spinning, self._spin_until = self._spin_until, time.perf_counter() + SPIN_S
-                if not spinning:
-                    self._loop.call_soon(self._spin)
-
-    def _fail(self, cause: str) -> None:
-        self._core.fail(cause)
-
     def _perform(self, action: Action) -> None:
         match action:
+            case Stream():
+                self._driver.streams.append(action)
             case Ship(bulk=True):
                 self._freight.ship(action)
             case Ship():
@@ -141,16 +126,7 @@ class WorkerShell(Shell):
 
     def _act(self) -> None:
         super()._act()
-        if self._core.runnable and not self._scheduled:
-            self._scheduled = True
-            self._loop.call_soon(self._compute)
-
-    def _spin(self) -> None:
-        if self._scheduled or time.perf_counter() > self._spin_until:
-            self._spin_until = 0.0
-        else:
-            os.sched_yield()
-            self._loop.call_soon(self._spin)
+        self._driver.schedule()
 
     def _copy(self, action: Copy) -> None:
         try:

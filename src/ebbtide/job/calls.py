@@ -1,0 +1,179 @@
+"""The collective calls of a group of blocks. `api.Group` documents them.
+
+Every collective takes one round of contributions, which also finds blocks whose calls do not match. Small values ride
+in that round. Large ones, and those that differ for each receiver, go from block to block as messages.
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import Any, cast
+
+import numpy as np
+
+from ebbtide.job import alltoall, arrays, reductions
+from ebbtide.job.api import Array, Group, JobError, Op
+from ebbtide.job.collectives import ALLGATHER, BROADCAST, GATHER, SCATTER, Call, Verdict, call_on
+from ebbtide.job.mailbox import COLLECTED, MAX_CONTEXT, Pending
+from ebbtide.job.messages import Messages
+from ebbtide.job.teams import Team
+from ebbtide.job.values import dumps, encoded_if_under, loads
+
+# The sizes from which a value goes as a message. One for many blocks stays in the round for longer, since the round
+# carries it to each machine only once.
+FOR_ONE_BYTES, FOR_ALL_BYTES = 64 << 10, 1 << 30
+FEW_FLOATS = 16  # Python adds so few faster than NumPy does
+_AS_MESSAGE = b""  # stands in the round for a value that goes as a message; no encoded value is empty
+
+_REDUCTIONS = {op: Call(op) for op in reductions.REDUCTIONS}
+_FLOATS = frozenset({float, np.float64})
+_FLOAT64 = np.dtype(np.float64)
+
+
+class Calls(Messages):
+    """All the calls of a group."""
+
+    __slots__ = ()
+    SLOTS = ("_channel", "_fiber", "_members", "_team")
+
+    _team: Team
+
+    def _unknown(self, op: Any) -> JobError:
+        return JobError(f"{op!r} is not a reduction: choose from {', '.join(map(repr, _REDUCTIONS))}")
+
+    def allreduce(self, value: Any, op: Op = "sum") -> Any:
+        fiber, team, kind = self._fiber, self._team, type(value)
+        fiber.enter()
+        if type(op) is not str or op not in _REDUCTIONS:
+            raise self._unknown(op)
+        if kind is np.float64:
+            value = float(value)
+            team.boxed |= 1
+        elif kind is tuple and op == "sum" and len(value) <= FEW_FLOATS and _FLOATS.issuperset(map(type, value)):
+            team.boxed |= sum([1 << at for at, item in enumerate(value) if type(item) is not float])
+            value = tuple(map(float, value))
+        elif kind is not float:
+            value = reductions.operand(value, op)
+        result = fiber.collect(team, _REDUCTIONS[op], value).reduced()
+        fiber.leave()
+        return result
+
+    def Allreduce(self, sendbuf: Array, recvbuf: Array, op: Op = "sum") -> None:
+        fiber = self._fiber
+        fiber.enter()
+        if type(op) is not str or op not in _REDUCTIONS:
+            raise self._unknown(op)
+        given, filled = arrays.checked(sendbuf).reshape(-1), arrays.writable(recvbuf)
+        dtype, size = given.dtype, given.size
+        if dtype != filled.dtype or size != filled.size or dtype.kind not in "biufc":
+            raise JobError(
+                f"Allreduce takes two numeric arrays of one size and type, not {size} of {dtype} "
+                f"and {filled.size} of {filled.dtype}"
+            )
+        operand: Any = given
+        if dtype is _FLOAT64 and 0 < size <= FEW_FLOATS and op in ("sum", "min", "max"):
+            operand = given.item() if size == 1 else tuple(given.tolist())
+        result = fiber.collect(self._team, call_on(op, 0, dtype, size), operand).reduced()
+        filled[...] = result if type(result) is float else np.asarray(result).reshape(filled.shape)
+        fiber.leave()
+
+    def _share(self, call: Call, value: Any, gives: bool, sources: Sequence[int], takers: Sequence[int]) -> list[Any]:
+        """Take the values of blocks `sources` to blocks `takers`. `gives` says whether this block is a source."""
+        fiber = self._fiber
+        fiber.enter()
+        offer = (
+            encoded_if_under(FOR_ONE_BYTES if len(takers) == 1 else FOR_ALL_BYTES, value, "value") if gives else None
+        )
+        large = isinstance(offer, list)
+        offers = cast(list[bytes], fiber.collect(self._team, call, _AS_MESSAGE if large else offer).values)
+        if self.index not in takers:
+            sources, offers = [], []
+        far = [source for source, offer in zip(sources, offers, strict=True) if not offer]
+        carried = iter(self._carry(dict.fromkeys(takers, value) if large else {}, far) if large or far else ())
+        values = [loads(offer) if offer else next(carried) for offer in offers]
+        fiber.leave()
+        return values
+
+    def _carry(self, outgoing: dict[int, Any], sources: Iterable[int]) -> list[Any]:
+        """Send and receive the values of a collective whose round is over."""
+        fiber, members, channel = self._fiber, self._members, self._channel | COLLECTED
+        receives = [fiber.receive(channel | members[source]) for source in sources]
+        requests: list[Pending] = [*receives]
+        for taker, value in outgoing.items():
+            if loan := fiber.send_value(members[taker], channel | fiber.index, value, True):
+                requests.append(loan)
+        fiber.wait(requests)
+        return [receive.take() for receive in receives]
+
+    def broadcast(self, value: Any = None, root: int = 0) -> Any:
+        root = self._rank(root)
+        return self._share(Call(BROADCAST, root), value, root == self.index, [root], range(self.count))[0]
+
+    def Bcast(self, buf: Array, root: int = 0) -> None:
+        root = self._rank(root)
+        gives = root == self.index
+        array = arrays.checked(buf) if gives else arrays.writable(buf)
+        call = call_on("Bcast", root, array.dtype, array.size)
+        (value,) = self._share(call, array.reshape(-1) if gives else None, gives, [root], range(self.count))
+        if not gives:
+            array[...] = value.reshape(array.shape)
+
+    def gather(self, value: Any, root: int = 0) -> list[Any] | None:
+        root = self._rank(root)
+        values = self._share(Call(GATHER, root), value, True, range(self.count), [root])
+        return values if root == self.index else None
+
+    def allgather(self, value: Any) -> list[Any]:
+        return self._share(Call(ALLGATHER), value, True, range(self.count), range(self.count))
+
+    def _deal(self, call: Call, items: Any, gives: bool, sources: Sequence[int]) -> list[Any]:
+        """If this block `gives`, send one of its items to each block. Returns the items that `sources` sent to it."""
+        fiber, count = self._fiber, self.count
+        fiber.enter()
+        if gives and not (isinstance(items, Sequence | np.ndarray) and len(items) == count):
+            raise JobError(f"{call.name} takes a list with one item for each of the {count} blocks")
+        fiber.collect(self._team, call)
+        order = [(self.index + step) % count for step in range(count if gives else 0)]  # not all to one block first
+        values = self._carry({taker: items[taker] for taker in order}, sources)
+        fiber.leave()
+        return values
+
+    def scatter(self, sendobj: Sequence[Any] | None = None, root: int = 0) -> Any:
+        root = self._rank(root)
+        return self._deal(Call(SCATTER, root), sendobj, root == self.index, [root])[0]
+
+    def alltoall(self, sendobj: Sequence[Any]) -> list[Any]:
+        return self._deal(Call("alltoall"), sendobj, True, range(self.count))
+
+    def Alltoall(self, sendbuf: Array, recvbuf: Array) -> None:
+        self._fiber.enter()
+        alltoall.transpose(self._fiber, self._team, self._channel, sendbuf, recvbuf)
+        self._fiber.leave()
+
+    def Barrier(self) -> None:
+        self._fiber.enter()
+        self._fiber.collect(self._team, Call("Barrier"))
+        self._fiber.leave()
+
+    def Split(self, color: int | None = 0, key: int = 0) -> Group | None:
+        fiber, team = self._fiber, self._team
+        fiber.enter()
+        if not isinstance(key, int | np.integer) or not isinstance(color, int | np.integer | None):
+            raise JobError(f"Split takes an int or None as the color, and an int as the key, not {color!r} and {key!r}")
+        color = None if color is None else int(color)
+        verdict = fiber.collect(team, Call("Split"), dumps((color, int(key), fiber.contexts)))
+        if team.shared is None:
+            team.shared = _groups(verdict, self._members)
+        fiber.contexts, groups = team.shared
+        group = None if color is None else fiber.group(fiber.contexts, groups[color])
+        fiber.leave()
+        return group
+
+
+def _groups(verdict: Verdict, members: Sequence[int]) -> tuple[int, dict[int | None, tuple[int, ...]]]:
+    """From what each block passed to `Split`: a context that none of them has used, and the blocks of each color."""
+    colors, keys, contexts = zip(*map(loads, cast(list[bytes], verdict.values)), strict=True)
+    if max(contexts) >= MAX_CONTEXT:
+        raise JobError(f"a block can call Split at most {MAX_CONTEXT} times in one iteration")
+    groups: dict[int | None, list[int]] = {}
+    for rank in sorted(range(len(members)), key=keys.__getitem__):
+        groups.setdefault(colors[rank], []).append(members[rank])
+    return max(contexts) + 1, {color: tuple(blocks) for color, blocks in groups.items()}

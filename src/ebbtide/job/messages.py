@@ -1,0 +1,165 @@
+"""The calls with which one block sends to another. `api.Group` documents them."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from heapq import heappush
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from ebbtide.job.api import ANY_SOURCE, PROC_NULL, Array, Group, JobError, Peer, Request
+from ebbtide.job.arrays import bytes_to_fill, bytes_to_send, checked
+from ebbtide.job.mailbox import BYTES, EXCHANGED, MAX_TAG, SENT, TAG_SHIFT, VALUE, Pending, Receive
+
+if TYPE_CHECKING:
+    from ebbtide.job.fiber import Fiber
+
+
+class Messages(Group):
+    """The point-to-point half of a group."""
+
+    __slots__ = ()
+
+    if TYPE_CHECKING:  # the slots are in the concrete classes, because `Block` has slots too
+
+        def __setattr__(self, name: str, value: Any) -> None: ...
+
+    _fiber: "Fiber"
+    _members: Sequence[int]  # the job's blocks that make up the group, in its order
+    _channel: int  # the group's part of a message's key
+
+    def _rank(self, number: Any) -> int:
+        if not isinstance(number, int | np.integer) or not 0 <= number < self.count:
+            whose = "group's" if self._channel else "job's"
+            raise JobError(f"{number!r} is not a block: this {whose} blocks are 0 to {self.count - 1}")
+        return int(number)
+
+    def _block(self, peer: Any) -> int | None:
+        """The job's block that has this number in the group, or None for no block."""
+        if type(peer) is int and 0 <= peer < self.count:
+            return self._members[peer]
+        if peer is None or (isinstance(peer, int | np.integer) and peer == PROC_NULL):
+            return None
+        if type(peer) is int and peer == ANY_SOURCE:
+            raise JobError("name the block: with any source, the answer would depend on the number of workers")
+        return self._members[self._rank(peer)]
+
+    def _key(self, kind: int, tag: Any) -> int:
+        """A message's key, but for its source."""
+        if not (type(tag) is int or isinstance(tag, np.integer)) or not 0 <= tag <= MAX_TAG:
+            raise JobError(f"a tag is an int from 0 to {MAX_TAG}, not {tag!r}")
+        return self._channel | int(tag) << TAG_SHIFT | kind
+
+    def exchange(self, outgoing: Mapping[int, Any], sources: Iterable[int] | None = None) -> dict[int, Any]:
+        fiber = self._fiber
+        fiber.enter()
+        members, count, channel = self._members, self.count, self._channel | EXCHANGED
+        key, mutual = channel | fiber.index, sources is None
+        requests: list[Pending] = []
+        for partner, value in outgoing.items():
+            if type(partner) is not int or not 0 <= partner < count:
+                partner = self._rank(partner)
+            # A partner that sends back is about to read the loan. Any other might keep this block waiting.
+            if loan := fiber.send_value(members[partner], key, value, mutual):
+                requests.append(loan)
+        wanted = outgoing
+        if sources is not None:
+            wanted, fiber.board.urgent = dict.fromkeys(map(self._rank, sources)), True
+        receives = [fiber.receive(channel | members[source]) for source in wanted]
+        fiber.wait(requests + receives if requests else receives, always=True)
+        received = dict(zip(wanted, [receive.take() for receive in receives], strict=True))
+        fiber.leave()
+        return received
+
+    def send(self, obj: Any, dest: Peer, tag: int = 0) -> None:
+        self.sendrecv(obj, dest, tag, source=None)
+
+    def recv(self, buf: None = None, source: Peer = ANY_SOURCE, tag: int = 0) -> Any:
+        return self.sendrecv(None, None, 0, buf, source, tag)
+
+    def sendrecv(
+        self,
+        sendobj: Any,
+        dest: Peer,
+        sendtag: int = 0,
+        recvbuf: None = None,
+        source: Peer = ANY_SOURCE,
+        recvtag: int = 0,
+    ) -> Any:
+        fiber = self._fiber
+        fiber.enter()
+        if recvbuf is not None:
+            raise JobError("this call takes no buffer: pass the block as source=, or use Recv to fill an array")
+        origin = self._block(source)
+        if (destination := self._block(dest)) is not None:
+            fiber.send_value(destination, self._key(VALUE, sendtag) | fiber.index, sendobj, False)
+            fiber.board.urgent = True
+        receives = [] if origin is None else [fiber.receive(self._key(VALUE, recvtag) | origin)]
+        fiber.wait(receives)
+        fiber.leave()
+        return receives[0].take() if receives else None
+
+    def _start_send(self, buf: Array, dest: Peer, tag: int) -> Request:
+        fiber = self._fiber
+        if type(dest) is int and type(tag) is int and 0 <= dest < self.count and 0 <= tag <= MAX_TAG:
+            destination, key = self._members[dest], self._channel | tag << TAG_SHIFT | BYTES
+        elif (block := self._block(dest)) is None:
+            return SENT
+        else:
+            destination, key = block, self._key(BYTES, tag)
+        return fiber.send_bytes(destination, key | fiber.index, bytes_to_send(buf)) or SENT
+
+    def _start_receive(self, buf: "Array | None", source: Peer, tag: int) -> Request:
+        fiber = self._fiber
+        if type(source) is int and type(tag) is int and 0 <= source < self.count and 0 <= tag <= MAX_TAG:
+            key = self._channel | tag << TAG_SHIFT | BYTES | self._members[source]
+        elif (origin := self._block(source)) is None:
+            return SENT
+        else:
+            key = self._key(BYTES, tag) | origin
+        receive = Receive(fiber, False, False, key, *bytes_to_fill(buf))
+        fiber.open_receives += 1
+        fiber.mailbox.start(receive)
+        return receive
+
+    def Isend(self, buf: Array, dest: Peer, tag: int = 0) -> Request:
+        fiber = self._fiber
+        fiber.enter()
+        request, board = self._start_send(buf, dest, tag), fiber.board
+        if board.letters and not board.ready:
+            # The message must travel while this block computes, since the worker has no other block to run meanwhile.
+            heappush(board.ready, (fiber.calls, fiber.slot))
+            fiber.suspend()
+        fiber.leave()
+        return request
+
+    def Irecv(self, buf: Array, source: Peer = ANY_SOURCE, tag: int = 0) -> Request:
+        fiber = self._fiber
+        fiber.enter()
+        request = self._start_receive(buf, source, tag)
+        fiber.leave()
+        return request
+
+    def Send(self, buf: Array, dest: Peer, tag: int = 0) -> None:
+        self._fiber.board.urgent = True
+        self.Sendrecv(buf, dest, tag, source=None)
+
+    def Recv(self, buf: Array, source: Peer = ANY_SOURCE, tag: int = 0) -> None:
+        self.Sendrecv(buf, None, 0, buf, source, tag)
+
+    def Sendrecv(
+        self,
+        sendbuf: Array,
+        dest: Peer,
+        sendtag: int = 0,
+        recvbuf: "Array | None" = None,
+        source: Peer = ANY_SOURCE,
+        recvtag: int = 0,
+    ) -> None:
+        fiber = self._fiber
+        fiber.enter()
+        if dest is not None and isinstance(recvbuf, np.ndarray) and np.may_share_memory(sendbuf, recvbuf):
+            sendbuf = checked(sendbuf).copy()
+        requests = self._start_receive(recvbuf, source, recvtag), self._start_send(sendbuf, dest, sendtag)
+        fiber.wait([request for request in requests if isinstance(request, Pending)])
+        fiber.leave()
+        requests[0].Wait()

@@ -1,0 +1,65 @@
+"""The blocks of one group that are on one worker. They enter each collective one by one, and leave it together."""
+
+from collections.abc import Container, Sequence
+from typing import Any
+
+from ebbtide.job import collectives
+from ebbtide.job.collectives import WORLD, Call, Contribution, Verdict
+
+_BLOCKS_NAMED = 6
+
+
+class Team:
+    """Gathers what this worker's blocks pass to a collective of their group, and holds the verdict for them."""
+
+    def __init__(self, number: int, members: Sequence[int], here: Container[int]) -> None:
+        self.number, self.members = number, members
+        self.ranks = [rank for rank, block in enumerate(members) if block in here]  # their numbers in the group
+        self.blocks = [members[rank] for rank in self.ranks]
+        self.places = {block: place for place, block in enumerate(self.blocks)}
+        self.turn = 0  # how many collectives it has completed in this iteration
+        self.call: Call | None = None  # the one under way
+        self.caller = 0  # the first block that entered it
+        self.stray: tuple[int, Call] | None = None  # a block that made another call
+        self.boxed = 0
+        self.verdict = Verdict(number, [])
+        self.shared: Any = None  # what the first block to read the verdict has worked out for the others
+        self.buffers: dict[int, Any] = {}  # by block, what it passed to the `Alltoall` under way
+        self._nodes = collectives.leaves(self.ranks, len(members))
+        self._offers: list[Any] = [None] * len(self.ranks)
+        self._offered = 0
+
+    def offer(self, block: int, call: Call, value: Any) -> bool:
+        """Returns whether the engine must now take the team's contribution."""
+        if not self._offered:
+            self.call, self.caller = call, block
+        elif call is not self.call and call != self.call:
+            self.stray = block, call
+            return True
+        self._offers[self.places[block]] = value
+        self._offered += 1
+        return self._offered == len(self._offers)
+
+    def contribute(self, iteration: int, now_s: float) -> Contribution:
+        call, count, size, boxed = self.call, self._offered, len(self.members), self.boxed
+        assert call is not None
+        if self.stray:
+            raise collectives.mismatch(iteration, self.caller, call, *self.stray)
+        offers, self._offers, self._offered, self.boxed = self._offers, [None] * count, 0, 0
+        if count == 1 and type(offers[0]) is float:  # the usual reduction, on a worker with one block
+            keys, values = self._nodes, offers
+        else:
+            keys, values = collectives.pack(call, iteration, size, self.ranks, self._nodes, offers)
+        return Contribution(
+            call, iteration, self.number, self.turn, size, self.caller, count, keys, values, boxed, now_s
+        )
+
+    def resolve(self, verdict: Verdict) -> None:
+        self.call, self.verdict, self.shared = None, verdict, None
+        self.turn += 1
+
+    def describe(self) -> str:
+        if self.number == WORLD:
+            return str(self.call)
+        more = ", ..." if len(self.members) > _BLOCKS_NAMED else ""
+        return f"{self.call} of the group of blocks {', '.join(map(str, self.members[:_BLOCKS_NAMED]))}{more}"

@@ -1,0 +1,59 @@
+"""Gives a simulated worker the real rings, and real reads of "another" worker's memory, which is this process's own.
+
+When a worker looks at its rings and when it goes to sleep are drawn from the seed. A wake-up that is lost leaves the
+job stuck.
+"""
+
+import types
+
+import msgspec
+
+from ebbtide.protocol import peer
+from ebbtide.runtime.worker.neighbours import Neighbours
+
+
+class WithRings:
+    """Goes ahead of `seats.WorkerShell` among a class's bases."""
+
+    def __init__(self, *args):
+        super().__init__(*args)
+        mesh = types.SimpleNamespace(
+            places=self.places,
+            post=lambda seats, message: self.send(seats[0], message),
+            post_encoded=lambda seat, data: self.send(seat, msgspec.Raw(data)),
+            send_now=self.send,
+        )
+        self.neighbours, self._looking = Neighbours(mesh, self.host), False
+        self.neighbours.attach(self.core)
+        self.core.engine.board.attend = lambda: self._coin() and self.core.attend(self.neighbours.poll)
+        self.on_message = self._on_message
+
+    def _coin(self):
+        return self.kernel.random.random() < 0.5
+
+    def _on_message(self, sender, message):
+        if not self.neighbours.on_message(sender, message):
+            self.core.on_message(sender, message)
+
+    def on_link_lost(self, seat):
+        self.neighbours.forget(seat)
+        super().on_link_lost(seat)
+
+    def send(self, seat, message, lane=0):
+        if isinstance(message, peer.Fragment):
+            self.neighbours.send([seat], message)
+        else:
+            super().send(seat, message, lane)
+
+    def act(self):
+        super().act()
+        if not self._looking:
+            self._looking = True
+            self.after(self.kernel.latency() / 4, self._look)
+        elif self._looking == "no more":
+            self._looking = False
+
+    def _look(self):
+        self.neighbours.awake()
+        busy = self.neighbours.poll() or self.neighbours.backlogs or self._coin()
+        self._looking = "no more" if not busy and self.neighbours.may_sleep() else False
