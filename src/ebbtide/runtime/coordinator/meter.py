@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from ebbtide.policy.gauge import Gauge
+from ebbtide.policy.gauge import TINY_S, Gauge
 from ebbtide.protocol.jobs import JobSpec
 from ebbtide.protocol.peer import Done, Place
 from ebbtide.runtime.coordinator.rounds import Layout, Round
@@ -24,6 +24,7 @@ class Meter:
         self._timings = np.ones((1, spec.blocks), np.float32)
         self._overhead_s: float | None = None
         self._placed: Layout | None = None
+        self._ideal_s: float | None = None  # the latest of the workers' ideal clocks, at the end of the last round
 
     @property
     def costs(self) -> NDArray[np.float32]:
@@ -40,21 +41,41 @@ class Meter:
             self.edge_bytes[list(done.sizes)] = done.edge_bytes
             self.gauge.describe(done.partners, done.sizes)
 
+    def observe_setup(self, current: Round) -> None:
+        """Takes the round of the job's setup or of its result, which `mpiexec` would have had to run as well."""
+        ideal_s = self._read_ideal_clocks(current)
+        self.gauge.add_setup(ideal_s * self._speed, len(current.layout.members))
+
     def observe(self, current: Round, wall_s: float, places: Mapping[int, Place]) -> float:
         """Returns by how much the iteration's overhead exceeded the usual."""
-        layout = current.layout
-        if layout is not self._placed:
+        layout, before, speed = current.layout, self._placed, self._speed
+        if layout is not before:
             self._placed = layout
             self.gauge.place(layout.owners, {seat: places[seat].machine for seat in layout.members})
+        cold = layout is not before and not set(before.members if before else ()).issuperset(layout.members)
         timings, busiest_s = layout.timings(current.dones)
-        queued_s = max(done.queued_s for done in current.dones.values()) * self._speed
-        self.gauge.observe(wall_s * self._speed, timings * np.float32(self._speed), current.disturbed, queued_s)
+        ideal_s = self._read_ideal_clocks(current) or busiest_s
+        # A worker that computes all the time has been timed while it waited for a core. One that sleeps may not have.
+        longest = max(current.dones.values(), key=lambda done: done.queued_s)
+        timed_wait_s = longest.queued_s * min((longest.cpu_s + longest.queued_s) / max(wall_s, TINY_S), 1.0)
+        messages_s = max(ideal_s - timed_wait_s, ideal_s / 2) - busiest_s
+        queued_s = longest.queued_s - timed_wait_s
+        scaled = timings * np.float32(speed)
+        doubted_s = self.gauge.observe(
+            wall_s * speed, scaled, current.disturbed, queued_s * speed, messages_s * speed, cold
+        )
         self._timings, self.iteration_s = timings, wall_s
-        overhead_s = wall_s - busiest_s
+        overhead_s = wall_s - busiest_s + doubted_s / speed
         usual_s = overhead_s if self._overhead_s is None else self._overhead_s
         if not current.disturbed:
             self._overhead_s = usual_s + SMOOTHING * (overhead_s - usual_s)
         return overhead_s - usual_s
+
+    def _read_ideal_clocks(self, current: Round) -> float:
+        """What the round would have taken under an ideal MPI, on the same workers. 0 if that is not known."""
+        epoch, done = current.layout.epoch, max(current.dones.values(), key=lambda done: done.ideal_s)
+        before_s, self._ideal_s = 0.0 if done.iteration == epoch.first else self._ideal_s, done.ideal_s
+        return 0.0 if before_s is None else max(done.ideal_s - before_s, 0.0)
 
     def moved(self, pause_s: float, blocks: int) -> None:
         self.gauge.moved(pause_s * self._speed, blocks)
