@@ -1,5 +1,6 @@
 """Shares out the nodes of a sparse graph, or the rows of a sparse matrix, and fetches the values that they read."""
 
+import math
 from types import SimpleNamespace
 from typing import Any
 
@@ -7,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.job.api import Block
+from ebbtide.job.gathering import ROUND_CELLS, gather_regions
 
 
 class Graph:
@@ -18,9 +20,10 @@ class Graph:
         self.size, self.blocks = size, blocks
         self._starts = np.arange(blocks + 1) * size // blocks
 
-    def region(self, block: Block) -> slice:
+    def region(self, block: Block | int) -> slice:
         """The block's nodes within the whole graph."""
-        return slice(int(self._starts[block.index]), int(self._starts[block.index + 1]))
+        index = block.index if isinstance(block, Block) else block
+        return slice(int(self._starts[index]), int(self._starts[index + 1]))
 
     def nodes(self, block: Block) -> NDArray[np.int64]:
         region = self.region(block)
@@ -70,8 +73,16 @@ class Graph:
 
     def gather(self, block: Block, values: NDArray[Any], root: int = 0) -> NDArray[Any] | None:
         """Every node's value, in block `root`; None in the others."""
+        values = np.asarray(values)
+        shape = self.size, *values.shape[1:]
+        if math.prod(shape) > ROUND_CELLS and block.allreduce(len(values) == len(self.nodes(block)), "all"):
+            return gather_regions(block, values, shape, lambda index: (self.region(index),), root)
         pieces = block.gather(values, root)
         return None if pieces is None else np.concatenate(pieces)
+
+    def write(self, block: Block, name: str, values: NDArray[Any]) -> None:
+        """Publish a value (or a row) for each of the block's nodes, as its part of an array of all nodes."""
+        block.write(name, values, self.region(block), self.size)
 
     def _owners(self, nodes: NDArray[Any]) -> NDArray[np.intp]:
         return np.searchsorted(self._starts, nodes, side="right") - 1

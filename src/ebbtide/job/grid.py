@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from ebbtide.job.api import Block
+from ebbtide.job.gathering import gather_regions
 
 Region = tuple[slice, ...]
 _Routes = dict[int, list[Region]]  # by partner, which a periodic grid may have on several sides
@@ -91,13 +92,12 @@ class Grid:
 
     def gather(self, block: Block, array: NDArray[Any], root: int = 0) -> NDArray[Any] | None:
         """The whole grid, without ghost cells, in block `root`; None in the others."""
-        pieces = block.gather(array[self.interior], root)
-        if pieces is None:
-            return None
-        whole = np.empty(self.shape + array.shape[len(self.shape) :], array.dtype)
-        for index, piece in enumerate(pieces):
-            whole[self.region(index)] = piece
-        return whole
+        shape = self.shape + array.shape[len(self.shape) :]
+        return gather_regions(block, array[self.interior], shape, self.region, root)
+
+    def write(self, block: Block, name: str, array: NDArray[Any]) -> None:
+        """Publish the block's own cells as its part of the whole grid, which no process has to hold."""
+        block.write(name, array[self.interior], self.region(block), self.shape)
 
     def _plan(self, index: int) -> tuple[tuple[int, ...], _Routes, _Routes]:
         if index not in self._plans:

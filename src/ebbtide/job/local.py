@@ -3,15 +3,18 @@
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
+from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
 
 from ebbtide.job import collectives, values
 from ebbtide.job.api import Job, JobError
-from ebbtide.job.engine import Emitted, Engine, Stage
+from ebbtide.job.engine import Engine, Stage
 from ebbtide.job.mpi_guard import refuse_earlier_calls, refusing_mpi
+from ebbtide.job.output import Emitted, Placement
+from ebbtide.job.tiles import ReadBytes, TiledArray, bytes_reader, whole
 
 _WAITS_SHOWN = 12
 
@@ -29,6 +32,9 @@ class Outcome:
     outputs: list[Output]  # by iteration, then block, then the order emitted
     states: list[Any]  # by block, as they were after the last iteration
     digest: str  # of those states; a run on a cluster reports the same one
+    arrays: dict[str, dict[int, NDArray[Any]]] = field(
+        default_factory=dict
+    )  # from `Block.write`, by name and iteration
 
 
 def perform(stage: Stage, iteration: int, crew: Mapping[Engine, Sequence[int]]) -> bool:
@@ -62,7 +68,21 @@ def encode_state(state: Any, block: int, iteration: int) -> bytearray:
 
 def decode_outputs(emitted: Iterable[Emitted]) -> list[Output]:
     ordered = sorted(emitted, key=lambda item: (item.iteration, item.block))
-    return [Output(item.iteration, item.block, values.loads(item.value)) for item in ordered]
+    return [Output(item.iteration, item.block, values.loads(item.value)) for item in ordered if item.part is None]
+
+
+def assemble_arrays(emitted: Iterable[Emitted]) -> dict[str, dict[int, NDArray[Any]]]:
+    """The arrays that blocks have written in parts: by name, and then by iteration."""
+    parts: dict[tuple[str, int], list[tuple[Placement, ReadBytes, int]]] = {}
+    for item in sorted(emitted, key=lambda item: (item.iteration, item.block)):
+        if item.part:
+            part = item.part, bytes_reader(item.value), len(item.value)
+            parts.setdefault((item.part.name, item.iteration), []).append(part)
+    arrays: dict[str, dict[int, NDArray[Any]]] = {}
+    for (name, iteration), its_parts in parts.items():
+        array = TiledArray.from_parts(iteration, its_parts)
+        arrays.setdefault(name, {})[iteration] = array.read(whole(array.shape))
+    return arrays
 
 
 @contextmanager
@@ -99,5 +119,6 @@ def _run(engine: Engine, max_iterations: int | None) -> Outcome:
     digest = values.digest(values.checksum([state]) for state in encoded)
     perform(Stage.RESULT, iterations, crew)
     assert engine.result is not None
-    outputs = decode_outputs(item for held in engine.held.values() for item in held.outputs)
-    return Outcome(values.loads(engine.result), iterations, outputs, [values.loads(state) for state in encoded], digest)
+    emitted = [item for held in engine.held.values() for item in held.outputs]
+    result, states = values.loads(engine.result), [values.loads(state) for state in encoded]
+    return Outcome(result, iterations, decode_outputs(emitted), states, digest, assemble_arrays(emitted))

@@ -8,14 +8,13 @@ import time
 from collections.abc import Callable
 from typing import ParamSpec
 
-from ebbtide.net import cable
 from ebbtide.net.pace import Pace
 from ebbtide.net.throttle import throttled
+from ebbtide.runtime.patience import keep_trying
 from ebbtide.runtime.seat import Seat
-from ebbtide.store.blobs import UPLOADS_AT_ONCE, BlobsError, S3Spec, open_blobs
+from ebbtide.store.blobs import UPLOADS_AT_ONCE, S3Spec, open_blobs
 from ebbtide.store.checkpoint import DamagedError, Shelf
 
-RETRY_S = 0.2, 5.0
 AFTER_BOUNDARY_S = 0.02  # an upload lets the workers get into the iteration first, since there all wait for the slowest
 
 P = ParamSpec("P")
@@ -53,21 +52,12 @@ class Errands:
         return Shelf(open_blobs(self._seat.ticket.blobs), self._seat.order.job)
 
     def _run(self, errand: Callable[[Shelf], None]) -> None:
-        wait_s = RETRY_S[0]
-        while True:
-            cable.wait()
-            try:
-                errand(self._shelf)
-            except BlobsError as error:
-                self.answer(self._on_delayed, str(error))
-                time.sleep(wait_s)
-                wait_s = min(2 * wait_s, RETRY_S[1])
-                continue
-            except DamagedError as error:
-                self.answer(self._on_damaged, str(error))
-            except Exception as error:
-                self.answer(_reraise, error)
-            return
+        try:
+            keep_trying(lambda: errand(self._shelf), lambda cause: self.answer(self._on_delayed, cause))
+        except DamagedError as error:
+            self.answer(self._on_damaged, str(error))
+        except Exception as error:
+            self.answer(_reraise, error)
 
 
 def _reraise(error: Exception) -> None:

@@ -233,9 +233,11 @@ class Shelf(CheckpointReader):
                 extents += [extent for extent in draft.base.extents if extent.kind == "constant"]
             if emitted := [extent for extent in stored if extent.kind == "output"]:
                 index = OutputIndex(emitted, output, spares)
-                output, spares = attempt.store_index("output", index), [output, *spares][:SPARE_LINKS] if output else []
+                spares = [output, *spares][:SPARE_LINKS] if output else []
+                # What the job's `result` wrote counts as the output of one more iteration.
+                output = attempt.store_index("output", index, draft.iteration + draft.final)
             manifest = Manifest(FORMAT, draft.iteration, draft.term, extents, output, draft.gauge, spares)
-            where = attempt.store_index("state", manifest)
+            where = attempt.store_index("state", manifest, draft.iteration)
         ref = CheckpointRef(draft.iteration, draft.term, where.key, where.checksum, draft.final, stopped=draft.stopped)
         return ref, manifest
 
@@ -287,15 +289,17 @@ class _Attempt:
 
     def store(self, pieces: Sequence[Piece]) -> list[Extent]:
         ordered = sorted(pieces, key=lambda piece: (piece.kind, piece.block))
-        groups = groupby(ordered, key=lambda piece: piece.kind)
-        return [extent for kind, group in groups for extent in self._put(list(group), twice=kind != "state")]
+        extents = []
+        for kind, group in groupby(ordered, key=lambda piece: piece.kind):
+            extents += self._put(list(group), self._iteration, twice=kind != "state")
+        return extents
 
-    def store_index(self, kind: Kind, index: Struct) -> Extent:
+    def store_index(self, kind: Kind, index: Struct, iteration: int) -> Extent:
         data = zlib.compress(msgspec.msgpack.encode(index), 1)
-        return self._put([Piece(kind, 0, memoryview(data))], twice=True)[0]
+        return self._put([Piece(kind, 0, memoryview(data))], iteration, twice=True)[0]
 
-    def _put(self, pieces: list[Piece], twice: bool) -> list[Extent]:
-        key, offset, extents = self._shelf.new_key(pieces[0].kind, self._iteration, self._term), 0, []
+    def _put(self, pieces: list[Piece], iteration: int, twice: bool) -> list[Extent]:
+        key, offset, extents = self._shelf.new_key(pieces[0].kind, iteration, self._term), 0, []
         for piece in pieces:
             length = piece.data.nbytes
             extents.append(Extent(piece.kind, piece.block, key, offset, length, values.checksum([piece.data])))

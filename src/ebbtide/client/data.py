@@ -1,0 +1,104 @@
+"""The client's calls that read what a job has saved: its result, its output, its arrays and its blocks' states."""
+
+import hashlib
+from abc import ABC, abstractmethod
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from ebbtide.client.errors import ClientError
+from ebbtide.client.transport import Transport
+from ebbtide.history import History
+from ebbtide.protocol import api
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
+    from ebbtide.client.saved import SavedData
+
+Iterations = range | slice | int | None
+
+
+class ArrayInfo(NamedTuple):
+    """An array that blocks have written. Its shape and dtype are those of the last of its iterations."""
+
+    shape: tuple[int, ...]
+    dtype: str
+    iterations: list[int]
+
+
+class DataCalls(ABC):
+    """Part of `Client`. All but `result` work on any job that has a checkpoint, and read the newest.
+
+    `iterations` is one iteration, a range or a slice. What is damaged in every copy raises `DamagedDataError`, which
+    holds all the rest. If that is the result or final state of a completed job, the call waits while it is recomputed.
+    """
+
+    _transport: Transport
+    _history: History
+
+    @abstractmethod
+    def wait(self, job: str) -> api.JobStatus: ...
+
+    def answer(self, job: str) -> api.Result:
+        """The result still encoded, with the digest of the final state."""
+        value, digest, iterations = self._answer(job)
+        return api.Result(bytes(value), digest, iterations)
+
+    def result(self, job: str) -> Any:
+        """What block 0 returned from the job's `result`."""
+        from ebbtide.job.values import loads
+
+        return loads(self._answer(job)[0])
+
+    def result_size(self, job: str) -> int:
+        """How many bytes `result` would fetch."""
+        return self._saved(job).result_size()
+
+    def digest(self, job: str) -> str:
+        """The checksum of a completed job's final state."""
+        return self._saved(job).final(lambda published: published.manifest.digest)
+
+    def state(self, job: str, block: int) -> Any:
+        """The last saved state of one block."""
+        return self._saved(job).state(block, lambda value: value.load())
+
+    def outputs(self, job: str, iterations: Iterations = None) -> list[tuple[int, int, Any]]:
+        """(iteration, block, value) for all that the job has emitted, up to its last saved iteration."""
+        return self._saved(job).outputs(iterations)
+
+    def arrays(self, job: str, iterations: Iterations = None) -> dict[str, ArrayInfo]:
+        """The arrays that the job's blocks have written, by name."""
+        return self._saved(job).describe_arrays(iterations)
+
+    def array(self, job: str, name: str, iteration: int | None = None, region: Any = ...) -> "NDArray[Any]":
+        """An array that blocks have written, by default the last of that name. Only its `region` is fetched."""
+        return self._saved(job).array(name, iteration, region)
+
+    def save(
+        self,
+        job: str,
+        path: Path | str,
+        *,
+        array: str | None = None,
+        outputs: bool = False,
+        block: int | None = None,
+        iterations: Iterations = None,
+    ) -> None:
+        """Streams the result, or else an array, the outputs or a block's state, to a .npy, .npz or .h5 file."""
+        if (array is not None) + outputs + (block is not None) > 1:
+            raise ClientError("give only one of `array`, `outputs` and `block`")
+        if iterations is not None and array is None and not outputs:
+            raise ClientError("`iterations` goes with `array` or `outputs`")
+        self._saved(job).save(Path(path), array, outputs, block, iterations)
+
+    def _answer(self, job: str) -> tuple[bytes | bytearray | memoryview, str, int]:
+        value, digest, iterations = self._saved(job).answer()
+        self._history.note(
+            "result", job=job, digest=digest, iterations=iterations, value=hashlib.sha256(value).hexdigest()
+        )
+        return value, digest, iterations
+
+    def _saved(self, job: str) -> "SavedData":
+        from ebbtide.client.saved import SavedData  # brings in NumPy, which most commands do without
+
+        return SavedData(self._transport, job, self.wait)

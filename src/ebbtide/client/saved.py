@@ -1,0 +1,230 @@
+"""Reads one job's newest checkpoint for the client, and deals with any damage that it meets."""
+
+import logging
+import secrets
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+from numpy.typing import NDArray
+
+from ebbtide.client import files
+from ebbtide.client.data import ArrayInfo, Iterations
+from ebbtide.client.errors import ClientError, DamagedDataError, RefusedError
+from ebbtide.client.relay import STORE_S, Relay
+from ebbtide.client.transport import Transport, job_path
+from ebbtide.job.api import JobError
+from ebbtide.job.tiles import TiledArray
+from ebbtide.protocol import api
+from ebbtide.protocol.data import Damage, SavedCheckpoint
+from ebbtide.store.blobs import Buffer
+from ebbtide.store.checkpoint import CheckpointReader
+from ebbtide.store.chunks import in_background
+from ebbtide.store.published import ALL_ITERATIONS, Published, Record, StoredValue
+from ebbtide.store.redundancy import DamagedError
+
+ATTEMPTS = 4  # a running job may delete a checkpoint while it is being read, and a recomputed one may be damaged too
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+
+class SavedData:
+    """Serves one call of `DataCalls`. `wait` returns a job's status once it has ended."""
+
+    def __init__(self, transport: Transport, job: str, wait: Callable[[str], api.JobStatus]) -> None:
+        self._transport, self._job, self._wait = transport, job, wait
+        self._newest = self._checkpoint()
+        self._job = self._newest.job  # its name may pass to a newer job
+
+    def final(self, use: Callable[[Published], T]) -> T:
+        """Reads from the checkpoint that holds the result."""
+
+        def use_final(published: Published) -> T:
+            return use(published) if self._newest.state == "completed" else self._refuse_result()
+
+        return self._recomputing(use_final) if self._newest.state == "completed" else self._refuse_result()
+
+    def answer(self) -> tuple[Buffer, str, int]:
+        def read(published: Published) -> tuple[Buffer, str, int]:
+            value = published.result()
+            return value.read(0, value.size), published.manifest.digest, published.manifest.iteration
+
+        return self.final(read)
+
+    def result_size(self) -> int:
+        return self.final(lambda published: published.result().size)
+
+    def state(self, block: int, use: Callable[[StoredValue], T]) -> T:
+        try:
+            return self._recomputing(lambda published: use(published.state(block)))
+        except DamagedDataError as error:
+            earlier = self._checkpoint(back=1)
+            try:
+                intact = use(self._open(earlier).state(block))
+            except (DamagedError, RefusedError):
+                raise error from None
+            assert earlier.ref
+            loss = (
+                f"block {block}'s newest state ({error.losses[0]}); that of iteration {earlier.ref.iteration} is intact"
+            )
+            raise DamagedDataError([loss], intact) from None
+
+    def outputs(self, iterations: Iterations) -> list[tuple[int, int, Any]]:
+        def read(published: Published) -> list[tuple[int, int, Any]]:
+            loaded = _each(published, iterations, lambda record: record.value.load())
+            return [(record.iteration, record.block, value) for record, value in loaded]
+
+        return self._output(read) if self._newest.ref else []
+
+    def describe_arrays(self, iterations: Iterations) -> dict[str, ArrayInfo]:
+        def read(published: Published) -> dict[str, ArrayInfo]:
+            found = published.arrays(_as_range(iterations))
+            last = {name: series[max(series)] for name, series in found.items()}
+            return {name: ArrayInfo(one.shape, str(one.dtype), list(found[name])) for name, one in last.items()}
+
+        return self._output(read) if self._newest.ref else {}
+
+    def array(self, name: str, iteration: int | None, region: Any) -> NDArray[Any]:
+        array: NDArray[Any] = self._output(lambda published: self._series(published, name, iteration)[0][1][region])
+        return array
+
+    def save(self, path: Path, array: str | None, outputs: bool, block: int | None, iterations: Iterations) -> None:
+        if path.suffix not in files.SUFFIXES:
+            raise ClientError(f"the name of the file must end in one of {', '.join(files.SUFFIXES)}")
+        if array is not None:
+            self._output(partial(self._save_array, path, array, iterations))
+        elif outputs:
+            self._output(partial(_save_outputs, path, iterations))
+        elif block is not None:
+            self.state(block, lambda value: files.save(value.outline(), path))
+        else:
+            self.final(partial(_save_result, path))
+
+    def _save_array(self, path: Path, name: str, iterations: Iterations, published: Published) -> Path:
+        """A range of iterations adds a first axis. One iteration, or none, does not."""
+        numbers, arrays = map(list, zip(*self._series(published, name, iterations), strict=True))
+        pick = slice(None) if isinstance(iterations, range | slice) else 0
+        labelled = {name: arrays[pick], f"{name}.iteration": numbers[pick]}
+        return files.save(arrays[pick] if path.suffix == ".npy" else labelled, path)
+
+    def _series(self, published: Published, name: str, iterations: Iterations) -> list[tuple[int, TiledArray]]:
+        found = (
+            published.newest_array(name)
+            if iterations is None
+            else published.arrays(_as_range(iterations), name).get(name)
+        )
+        if found:
+            return list(found.items())
+        if published.losses:
+            raise DamagedDataError(list(published.losses))
+        known = published.arrays()
+        there = "; ".join(f"{each} in iterations {min(known[each])} to {max(known[each])}" for each in known) or "none"
+        where = "" if iterations is None else " in those iterations"
+        raise ClientError(f"job {self._job} has saved no array called {name}{where}. It has: {there}")
+
+    def _output(self, use: Callable[[Published], T]) -> T:
+        """Reads output, which is never recomputed unless it belongs to the result."""
+        try:
+            return self._recomputing(use)
+        except DamagedDataError as error:
+            if self._newest.manifest or not (earlier := self._checkpoint(back=1)).manifest:
+                raise
+            published = self._open(earlier)
+            loss = f"the output after iteration {earlier.manifest.iteration}: {error.losses[0]}"
+            intact = use(published)
+            raise DamagedDataError([loss, *published.losses], intact) from None
+
+    def _recomputing(self, use: Callable[[Published], T]) -> T:
+        for attempts_left in reversed(range(ATTEMPTS)):
+            try:
+                published = self._open(self._newest)
+                value = use(published)
+                if published.result_loss and self._newest.state == "completed":
+                    raise DamagedError(published.result_loss)
+                break
+            except DamagedError as error:
+                if not attempts_left or not self._renew(str(error)):
+                    raise DamagedDataError([str(error)]) from None
+            except (LookupError, JobError) as error:
+                raise RefusedError(404 if isinstance(error, LookupError) else 409, str(error)) from None
+        if published.losses:
+            raise DamagedDataError(list(published.losses), value)
+        return value
+
+    def _renew(self, cause: str) -> bool:
+        """Turns to a checkpoint that replaces the damaged one, if there is one or can be. Returns whether it did."""
+        damaged, self._newest = self._newest, self._checkpoint()
+        assert damaged.ref
+        if damaged.state == "completed":
+            log.warning("Job %s is being recomputed from an earlier checkpoint, because %s", self._job, cause)
+            body = msgspec.json.encode(Damage(damaged.ref, cause[:1000]))
+            self._transport.request("POST", job_path(self._job, "recompute"), body, secrets.token_hex(12))
+            self._wait(self._job)
+            self._newest = self._checkpoint()
+        return self._newest.ref != damaged.ref
+
+    def _checkpoint(self, back: int = 0) -> SavedCheckpoint:
+        reply = self._transport.request("GET", job_path(self._job, f"checkpoint?back={back}"), None, None, STORE_S)
+        return msgspec.json.decode(reply, type=SavedCheckpoint)
+
+    def _open(self, saved: SavedCheckpoint) -> Published:
+        if saved.damage:
+            raise DamagedError(saved.damage)
+        if saved.manifest is None:
+            raise RefusedError(409, f"job {saved.job} has saved nothing: it is {saved.state}")
+        return Published(CheckpointReader(Relay(self._transport, "/v1/objects")), saved.manifest)
+
+    def _refuse_result(self) -> Any:
+        hint = "; its saved states and output can be read" if self._newest.ref else ""
+        raise RefusedError(409, f"job {self._job} has no result: it is {self._newest.state}{hint}")
+
+
+def _save_result(path: Path, published: Published) -> Path:
+    """A job that returns nothing has as its result the arrays that its blocks wrote in their `result`."""
+    value, end = published.result().outline(), published.manifest.iteration
+    if value is None and (found := published.arrays(range(end, end + 1))):
+        arrays = {name: series[end] for name, series in found.items()}
+        value = arrays.popitem()[1] if path.suffix == ".npy" and len(arrays) == 1 else arrays
+    return files.save(value, path)
+
+
+def _save_outputs(path: Path, iterations: Iterations, published: Published) -> Path:
+    outlines = _each(published, iterations, lambda record: record.value.outline(published.forgiving(record)))
+    columns = {
+        "iteration": [record.iteration for record, _ in outlines],
+        "block": [record.block for record, _ in outlines],
+        "value": [value for _, value in outlines],
+    }
+    return files.save(columns["value"] if path.suffix == ".npy" else columns, path)
+
+
+def _each(published: Published, iterations: Iterations, read: Callable[[Record], T]) -> list[tuple[Record, T]]:
+    """Reads each emitted value, but for those that are lost."""
+
+    def attempt(records: list[Record]) -> list[tuple[Record, T]]:
+        found = []
+        for record in records:
+            try:
+                found.append((record, read(record)))
+            except DamagedError as error:
+                published.note_loss(f"{record}: {error}", record.iteration)
+        return found
+
+    groups = published.emitted_in_groups(_as_range(iterations))
+    return [pair for found in in_background(partial(attempt, group) for group in groups) for pair in found]
+
+
+def _as_range(iterations: Iterations) -> range:
+    """The numbers are those of iterations, so -1 is the setup and not the last."""
+    if iterations is None:
+        return ALL_ITERATIONS
+    if isinstance(iterations, range | slice):
+        step = 1 if iterations.step is None else iterations.step
+        if step < 1:
+            raise ClientError(f"a range of iterations must rise, unlike {iterations}")
+        start = (ALL_ITERATIONS.start if step == 1 else 0) if iterations.start is None else iterations.start
+        return range(start, ALL_ITERATIONS.stop if iterations.stop is None else iterations.stop, step)
+    return range(iterations, iterations + 1)

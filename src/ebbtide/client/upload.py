@@ -1,0 +1,118 @@
+"""Uploads what is too large to go inside a submission: the job's inputs, and its files if they are many or large."""
+
+import io
+import os
+import zipfile
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import IO, cast
+
+import msgspec
+import numpy as np
+from msgspec import Struct, structs
+
+from ebbtide.client.errors import ClientError
+from ebbtide.client.relay import Relay
+from ebbtide.client.transport import Transport
+from ebbtide.job import loader
+from ebbtide.job.inputs import InputFile, open_array
+from ebbtide.job.numerics import describe_dtype
+from ebbtide.job.project import Plan
+from ebbtide.job.tiles import as_slices, slabs, whole
+from ebbtide.protocol import api
+from ebbtide.protocol.data import Upload, UploadRequest
+from ebbtide.store.blobs import Buffer, Objects
+from ebbtide.store.catalog import MEMBER, Catalog, StoredInput
+from ebbtide.store.chunks import CHUNK_BYTES, STRIPE_CHUNKS, ChunkWriter
+
+INLINE_BYTES = CHUNK_BYTES  # files that come to no more than this go inside the submission
+
+
+class LargeFiles(Struct, frozen=True):
+    files: Plan | None  # None if they are in the submission's `code`
+    inputs: Sequence[InputFile]
+
+
+class LargeSubmission(api.Submission, frozen=True, kw_only=True):
+    """A submission whose large files are still on this computer. `Client.send` uploads them first."""
+
+    large: LargeFiles
+
+
+class _Nowhere:
+    """Takes the place of the store when only the files' checksums are needed."""
+
+    def put(self, key: str, parts: Sequence[Buffer]) -> None:
+        pass
+
+    def get(self, key: str, offset: int = 0, length: int | None = None) -> Buffer:
+        raise LookupError(key)
+
+
+def with_files(submission: api.Submission, files: Plan, inputs: Sequence[InputFile]) -> api.Submission:
+    """Adds the job's files and inputs to a submission that has no code yet."""
+    code, inline = io.BytesIO(), files.size <= INLINE_BYTES
+    if inline:
+        loader.write(files, code)
+    submission = structs.replace(submission, code=code.getvalue())
+    if inline and not inputs:
+        return submission
+    return LargeSubmission(**structs.asdict(submission), large=LargeFiles(None if inline else files, inputs))
+
+
+def upload(transport: Transport, submission: api.Submission, key: str) -> api.Submission:
+    """Stores the submission's large files, if it has any, and returns what is left to send with this key."""
+    if not isinstance(submission, LargeSubmission):
+        return submission
+    large = submission.large
+    size = (large.files.size if large.files else 0) + sum(map(_size, large.inputs))
+    request = msgspec.json.encode(UploadRequest(submission.spec, size + size // STRIPE_CHUNKS))
+    name = msgspec.json.decode(transport.request("POST", "/v1/uploads", request, key), type=Upload).name
+    try:
+        catalog = _store(Relay(transport, f"/v1/uploads/{name}") if name else _Nowhere(), large)
+    except BaseException:
+        with suppress(ClientError):  # the controller gives an upload up by itself, but only after an hour
+            Transport(transport.access, 0).request("POST", f"/v1/uploads/{name}/abandon", None, key)
+        raise
+    code = io.BytesIO(submission.code)
+    with zipfile.ZipFile(code, "a") as zipped:
+        zipped.writestr(zipfile.ZipInfo(MEMBER), msgspec.msgpack.encode(catalog))
+    fields = {field: getattr(submission, field) for field in api.Submission.__struct_fields__}
+    return structs.replace(api.Submission(**fields), code=code.getvalue(), upload=name)
+
+
+def _size(source: InputFile) -> int:
+    with open_array(Path(source.path), source.dataset) as array:
+        return int(array.nbytes)
+
+
+def _store(objects: Objects, large: LargeFiles) -> Catalog:
+    inputs = [_store_input(objects, f"input-{number}", source) for number, source in enumerate(large.inputs)]
+    if large.files is None:
+        return Catalog(inputs)
+    with ChunkWriter(objects, "files") as writer:
+        loader.write(large.files, cast(IO[bytes], writer))
+    return Catalog(inputs, writer.span)
+
+
+def _store_input(objects: Objects, key: str, source: InputFile) -> StoredInput:
+    before = _version(source.path)
+    with open_array(Path(source.path), source.dataset) as array, ChunkWriter(objects, key) as writer:
+        shape, dtype, transposed = tuple(array.shape), array.dtype, False
+        if isinstance(array, np.memmap):  # read as a file, since mapped pages would count as this process's memory
+            transposed = array.flags.fnc
+            with open(source.path, "rb", buffering=0) as file:
+                file.seek(array.offset)
+                writer.write_from(file, array.nbytes)
+        else:
+            for slab in slabs(shape, dtype.itemsize, whole(shape)):
+                writer.write(np.ascontiguousarray(array[as_slices(slab)], dtype).reshape(-1).view(np.uint8).data)
+    if _version(source.path) != before:
+        raise ClientError(f"the input {source.path} changed while it was being uploaded")
+    return StoredInput(source.names, source.dataset, shape, describe_dtype(dtype), transposed, writer.span)
+
+
+def _version(path: str) -> tuple[int, int]:
+    status = os.stat(path)
+    return status.st_size, status.st_mtime_ns

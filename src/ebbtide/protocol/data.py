@@ -1,0 +1,43 @@
+"""The part of the HTTP API through which a client reads a job's saved data and uploads its large files.
+
+    GET  /v1/jobs/{job}/checkpoint?back=0                       -> SavedCheckpoint   back=1 is the one before
+    GET  /v1/objects/{key}?offset=N&length=N                    -> those bytes of an object that a checkpoint names
+    POST /v1/jobs/{job}/recompute               Damage          -> JobStatus
+    POST /v1/uploads                            UploadRequest   -> Upload            with the submission's key
+    PUT  /v1/uploads/{upload}/{object}          the bytes       -> null
+    POST /v1/uploads/{upload}/abandon                           -> null
+
+The controller never interprets these bytes, and holds only a few objects' worth at a time.
+"""
+
+from msgspec import Struct
+
+from ebbtide.protocol.api import JobState
+from ebbtide.protocol.jobs import CheckpointRef, JobSpec
+from ebbtide.store.checkpoint import Manifest
+
+MISSING_STATUS = 410  # the store has no such object, or a shorter one
+
+
+class SavedCheckpoint(Struct, frozen=True):
+    job: str  # its id
+    state: JobState
+    ref: CheckpointRef | None  # None if the job has no such checkpoint
+    manifest: Manifest | None
+    damage: str | None = None  # why the manifest cannot be read
+
+
+class Damage(Struct, frozen=True):
+    """A client could not read something that a completed job's last checkpoint names."""
+
+    ref: CheckpointRef
+    cause: str
+
+
+class UploadRequest(Struct, frozen=True):
+    spec: JobSpec
+    size: int  # about how many bytes will follow
+
+
+class Upload(Struct, frozen=True):
+    name: str | None  # None if the key has made a job already, so that nothing needs to be stored

@@ -1,0 +1,182 @@
+"""Reads what one checkpoint publishes, in bounded memory: the result, emitted values, and arrays written in parts."""
+
+import threading
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import lru_cache, partial
+from itertools import groupby
+from typing import Any
+
+import numpy as np
+
+from ebbtide.job import values
+from ebbtide.job.output import Emitted, Placement
+from ebbtide.job.tiles import ReadBytes, TiledArray, whole
+from ebbtide.store.blobs import Buffer
+from ebbtide.store.checkpoint import READ_BYTES, CheckpointReader, Extent, Manifest, OutputBatch
+from ebbtide.store.chunks import PAGE_BYTES, in_background, referenced
+from ebbtide.store.redundancy import DamagedError
+
+ALL_ITERATIONS = range(-1, 1 << 62)
+SMALL_BYTES = 1024  # an outline holds arrays up to this size themselves
+LOST_BYTE = 0xFF  # fills what cannot be read: NaN in a float, and -1 in a signed integer
+
+
+@dataclass(frozen=True, slots=True)
+class StoredValue:
+    """An encoded value that is read only when it is needed."""
+
+    size: int
+    read: ReadBytes
+
+    def load(self) -> Any:
+        return values.loads(self.read(0, self.size))
+
+    def outline(self, read_arrays: ReadBytes | None = None) -> Any:
+        """The value, with a `TiledArray` in place of each large array, which is left where it is."""
+
+        def stand_in(dtype: np.dtype[Any], shape: tuple[int, ...], order: str, offset: int) -> Any:
+            array = TiledArray.stored_whole(
+                shape[:: -1 if order == "F" else 1], dtype, read_arrays or self.read, offset
+            )
+            if order == "F":  # files are written in C order, in which this array cannot be read a part at a time
+                return array.read(whole(array.shape)).T
+            return array if np.prod(shape) * dtype.itemsize > SMALL_BYTES else array.read(whole(shape))
+
+        if self.size <= SMALL_BYTES:
+            return self.load()
+        return values.outline(self.read(0, min(self.size, values.head_length(self.read(0, SMALL_BYTES)))), stand_in)
+
+
+@dataclass(frozen=True, slots=True)
+class Record:
+    """One value that a block emitted, or one part of an array that it wrote."""
+
+    iteration: int
+    block: int
+    part: Placement | None
+    value: StoredValue
+
+    def __str__(self) -> str:
+        what = f"part of {self.part.name}" if self.part else "output"
+        return f"block {self.block}'s {what} in iteration {self.iteration}"
+
+
+class Published:
+    """What one checkpoint publishes. Output that is damaged beyond repair is left out, and described in `losses`."""
+
+    def __init__(self, reader: CheckpointReader, manifest: Manifest) -> None:
+        self._reader, self.manifest = reader, manifest
+        self.losses: dict[str, None] = {}
+        self.result_loss: str | None = None  # a loss in the arrays that the job's `result` wrote
+        self._lock = threading.Lock()
+        # Values are read in order, so only threads at the seam of two batches need an older one.
+        self._cached_batch = lru_cache(2)(self._load_batch)
+
+    def result(self) -> StoredValue:
+        return self._piece(self.manifest.find("result"))
+
+    def state(self, block: int) -> StoredValue:
+        return self._piece(self.manifest.find("state", block))
+
+    def emitted(self, iterations: range = ALL_ITERATIONS) -> Iterator[Record]:
+        """The values from `Block.emit`: by iteration, then by block, then in the order emitted."""
+        return (record for record in self._records(iterations) if record.part is None)
+
+    def emitted_in_groups(self, iterations: range) -> Iterator[list[Record]]:
+        """As `emitted`, with small values grouped so that each group is worth a task in a thread."""
+        group, size = [], 0
+        for record in self.emitted(iterations):
+            group.append(record)
+            size += record.value.size
+            if size >= PAGE_BYTES:
+                yield group
+                group, size = [], 0
+        yield group
+
+    def arrays(self, iterations: range = ALL_ITERATIONS, name: str | None = None) -> dict[str, dict[int, TiledArray]]:
+        """The arrays from `Block.write`, or those of one name: by name, and then by iteration."""
+        found: defaultdict[str, dict[int, TiledArray]] = defaultdict(dict)
+        for iteration, records in groupby(self._records(iterations), key=lambda record: record.iteration):
+            parts = defaultdict(list)
+            for record in records:
+                if record.part and name in (None, record.part.name):
+                    parts[record.part.name].append((record.part, self.forgiving(record), record.value.size))
+            for each, its_parts in parts.items():
+                found[each][iteration] = TiledArray.from_parts(iteration, its_parts)
+        return dict(found)
+
+    def newest_array(self, name: str) -> dict[int, TiledArray]:
+        """As `arrays`, for only the last iteration that wrote this one. It reads no further back than it must."""
+        for batch in self._reader.batches(self.manifest):
+            if found := [one.iteration for one in self._listed(batch) if one.part and one.part.name == name]:
+                return self.arrays(range(max(found), max(found) + 1), name)[name]
+        return {}
+
+    def forgiving(self, record: Record) -> ReadBytes:
+        """Reads the record's value. Bytes that are beyond repair are noted in `losses`, and come as `LOST_BYTE`."""
+
+        def read(offset: int, length: int) -> Buffer:
+            try:
+                return record.value.read(offset, length)
+            except DamagedError as error:
+                self.note_loss(f"{length} bytes of {record}, which read as NaN or -1: {error}", record.iteration)
+                return bytes([LOST_BYTE]) * length
+
+        return read
+
+    def note_loss(self, loss: str, last_iteration: int) -> None:
+        self.losses[loss] = None
+        if last_iteration >= self.manifest.iteration:
+            self.result_loss = loss
+
+    def _records(self, iterations: range) -> Iterator[Record]:
+        for batch in reversed(list(self._reader.batches(self.manifest, iterations.start))):
+            if batch.first < iterations.stop:
+                wanted = (record for record in self._listed(batch) if record.iteration in iterations)
+                yield from sorted(wanted, key=lambda record: (record.iteration, record.block))
+
+    def _listed(self, batch: OutputBatch) -> Iterator[Record]:
+        """The records hold no values, so that a list of them takes little memory."""
+        between = f"from the checkpoints between iterations {max(batch.first, 0)} and {batch.last}"
+        if batch.lost:
+            self.note_loss(f"the output {between}: {batch.lost}", batch.last - 1)
+        extents = tuple(batch.extents)
+        for number, (extent, listed) in enumerate(zip(extents, self._batch(extents), strict=True)):
+            if isinstance(listed, DamagedError):
+                self.note_loss(
+                    f"one worker's output, block {extent.block}'s included, {between}: {listed}", batch.last - 1
+                )
+                continue
+            for place, one in enumerate(listed):
+                inline = StoredValue(len(one.value), partial(self._read_inline, extents, number, place))
+                yield Record(one.iteration, one.block, one.part, self._value(one.value, inline))
+
+    def _piece(self, extent: Extent) -> StoredValue:
+        inline = StoredValue(extent.length, self._reader.ranges_of(extent))
+        return self._value(inline.read(0, extent.length), inline) if extent.length <= READ_BYTES else inline
+
+    def _value(self, data: Buffer, inline: StoredValue) -> StoredValue:
+        """`data` is either a reference to the value, or the value, which `inline` reads."""
+        span = referenced(data)
+        return StoredValue(span.length, partial(self._reader.chunks.read, span)) if span else inline
+
+    def _read_inline(self, extents: tuple[Extent, ...], number: int, place: int, offset: int, length: int) -> Buffer:
+        listed = self._batch(extents)[number]
+        if isinstance(listed, DamagedError):
+            raise listed
+        return memoryview(listed[place].value)[offset : offset + length]
+
+    def _batch(self, extents: tuple[Extent, ...]) -> list[list[Emitted] | DamagedError]:
+        with self._lock:
+            return self._cached_batch(extents)
+
+    def _load_batch(self, extents: tuple[Extent, ...]) -> list[list[Emitted] | DamagedError]:
+        def load(extent: Extent) -> list[Emitted] | DamagedError:
+            try:
+                return self._reader.records(extent)
+            except DamagedError as error:
+                return error
+
+        return list(in_background(partial(load, extent) for extent in extents))
