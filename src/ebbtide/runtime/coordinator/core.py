@@ -295,6 +295,9 @@ class Coordinator(Standing):
 
     def _end_round(self, now: float, ended: Round) -> None:
         self._watchdog.next_round()
+        if ended.final or self.iteration == peer.SETUP:
+            self._meter.observe_setup(ended)
+            self._reporter.read_load(now, self._meter.gauge)
         if ended.final:
             return
         steering, iteration = self.steering, self.iteration
