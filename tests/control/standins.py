@@ -88,6 +88,7 @@ class StandInCoordinator:
         self.decline: str | None = None  # set to refuse every assignment
         self.frozen = False  # set to stay in the midst of a handoff
         self.saves = True
+        self.trouble: str | None = None
         self.ends_at: int | None = None
         self.busy = 0.6
         self._peers, self._save_every = peers, save_every
@@ -155,6 +156,7 @@ class StandInCoordinator:
             load=self._load if self._load.iterations else None,
             changes=self._changes[-4:],
             offer=self.offer,
+            save_trouble=self.trouble,
             broken=self.broken,
             failed=self.failed,
         )

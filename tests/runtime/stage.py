@@ -25,7 +25,7 @@ class Stage:
         self.recording = True
         self._numbers, self._serials = itertools.count(1), itertools.count(1)
         self._first_named = {}
-        self._begin_term(workers)
+        self.begin_term(workers)
 
     @property
     def saved(self):
@@ -65,7 +65,7 @@ class Stage:
         published = [(one.iteration, one.block, values.loads(one.value)) for one in self.shelf.outputs(self.saved)]
         assert published == [(one.iteration, one.block, one.value) for one in expected.outputs]
 
-    def _begin_term(self, workers):
+    def begin_term(self, workers):
         for seat in self.seats.values():
             seat.kill()
         self.term += 1
@@ -118,7 +118,7 @@ class Stage:
         if report.broken:
             if report.broken.damaged:
                 self.saves.pop()
-            self._begin_term(len(self.assignment.workers))
+            self.begin_term(len(self.assignment.workers))
             return
         if report.phase not in ("waiting", "succeeded"):
             if not self.report or (report.seat, report.serial) > (self.report.seat, self.report.serial):

@@ -59,7 +59,7 @@ def adopt(blobs: Blobs, job: str, term: int, after: CheckpointRef | None) -> Che
         if key := newest():
             ref = msgspec.msgpack.decode(blobs.get(key), type=_Announcement).ref
             manifest = Shelf(blobs, job).manifest(ref)
-            if key.startswith(folder + _name(ref)) and (manifest.iteration, manifest.term) == (ref.iteration, term):
+            if key.startswith(folder + _name(ref)) and manifest.term == ref.term == term:
                 return ref
     return None
 

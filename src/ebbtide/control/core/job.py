@@ -157,7 +157,7 @@ class Job:
             memory_floor=record.memory_floor,
         )
         demand.suspects, demand.barred = self._suspects.verdict(now)
-        if seating.seats or record.restore:  # a job that begins from its setup may begin on any arithmetic
+        if seating.seats or self.resume_point or record.saved is not None:  # one that has saved nothing begins anywhere
             demand.arithmetic = record.arithmetic
         return demand
 

@@ -1,0 +1,250 @@
+"""However a job stops, it keeps its work and can go on. Only its own crashes fail it."""
+
+import math
+
+import pytest
+
+from ebbtide.control.core import adoption
+from ebbtide.control.core.commands import ConflictError, InvalidError
+from ebbtide.control.core.outbox import Adopt
+from ebbtide.protocol import api
+from ebbtide.protocol.control import Broken
+from ebbtide.protocol.jobs import CheckpointRef, JobSpec, Limits
+from ebbtide.store.blobs import StoreFullError
+from tests.control.world import World
+
+
+def reach(world: World, job: str, state: str, within_s: float = 30.0) -> float:
+    return world.until(lambda: world.status(job).state == state, within_s)
+
+
+def run_past_a_checkpoint(world: World, job: str) -> None:
+    world.until(lambda: world.status(job).iteration == 12)
+    assert world.status(job).saved == 10
+
+
+def break_next_term(world: World, job: str, blow) -> None:
+    reach(world, job, "running", 120)
+    term = world.status(job).term
+    blow(world.seats(job)[0])
+    world.until(lambda: world.status(job).term > term or world.status(job).state == "failed")
+
+
+def searches(world: World) -> list[Adopt]:
+    return [chore for chore in world.chores if isinstance(chore, Adopt)]
+
+
+def test_a_cancelled_job_saves_first_even_across_a_takeover_and_resumes_from_there(world: World) -> None:
+    job = world.start()
+    run_past_a_checkpoint(world, job)
+    world.commands.cancel(world.now, "cancel", job)
+    assert (world.status(job).state, world.status(job).stop_cause) == ("suspending", "cancel")
+    world.run(0.1)
+    world.take_over()
+    reach(world, job, "cancelled", 5)
+    saved = world.status(job).saved
+    assert saved > 12
+    world.commands.resume(world.now, "resume", job)
+    reach(world, job, "running")
+    assert world.coordinator(job).directive.restore.iteration == saved
+    world.commands.cancel(world.now, "cancel", job)  # a late repeat must not end the job again
+    world.run(20)
+    assert world.status(job).state == "running"
+
+
+def test_a_job_that_cannot_save_is_cancelled_all_the_same(world: World) -> None:
+    job = world.start()
+    run_past_a_checkpoint(world, job)
+    world.coordinator(job).saves = False
+    world.commands.cancel(world.now, "cancel", job)
+    assert api.CANCEL_S - 0.5 < reach(world, job, "cancelled") < api.CANCEL_S + 1.5
+    assert world.status(job).saved == 10
+
+
+def test_a_failed_job_keeps_a_checkpoint_offered_with_its_failure_and_resumes(world: World) -> None:
+    job = world.start()
+    run_past_a_checkpoint(world, job)
+    coordinator = world.coordinator(job)
+    coordinator.offer = CheckpointRef(12, 1, f"jobs/{job}/state/last", "sum", stopped=True)
+    coordinator.failed = "block 0 failed in result"
+    reach(world, job, "failed")
+    world.commands.resume(world.now, world.key(), job)
+    status = world.status(job)
+    assert (status.state, status.error, status.finished_at, status.term) == ("queued", None, None, 2)
+    reach(world, job, "running")
+    assert world.coordinator(job).directive.restore == coordinator.offer
+
+
+def test_a_completed_job_is_recomputed_once_and_cannot_be_resumed(world: World) -> None:
+    job = world.start()
+    world.coordinator(job).ends_at = 12
+    reach(world, job, "completed")
+    with pytest.raises(ConflictError, match="submit --from"):
+        world.commands.resume(world.now, world.key(), job)
+    earlier, final = world.core.jobs[job].record.checkpoints
+    for _ in range(2):
+        world.commands.recompute(world.now, job, final, "a bit has flipped")
+    reach(world, job, "running")
+    assert (world.status(job).term, world.coordinator(job).directive.restore) == (2, earlier)
+    world.coordinator(job).ends_at = 12
+    reach(world, job, "completed")
+    world.commands.recompute(world.now, job, final, "a late reader has found the old damage")
+    assert world.status(job).state == "completed"
+
+
+def test_lost_machines_never_fail_a_job_and_it_waits_longer_each_time(world: World) -> None:
+    job = world.start()
+    for _ in range(70):
+        break_next_term(world, job, lambda seat: world.kill_machine(seat.machine))
+        assert world.status(job).state == "recovering"
+    assert "pauses before each new one" in world.status(job).reason
+    assert 30 < reach(world, job, "running", 120) < 60
+    assert world.coordinator(job).directive.save_every_s < 0.1
+    world.until(lambda: world.status(job).saved)
+    break_next_term(world, job, lambda seat: world.kill_seat(job, seat))
+    assert reach(world, job, "running") < 3
+    assert world.coordinator(job).directive.save_every_s == world.setup.tuning.save_every_s
+
+
+@pytest.mark.parametrize(("blame", "terms", "cause"), [("job", 10, "10 rollbacks"), ("kill", 50, "killed 50 times")])
+def test_crashes_fail_a_job_soon_and_kills_much_later(world: World, blame, terms: int, cause: str) -> None:
+    job = world.start()
+    for _ in range(terms):
+        assert world.status(job).state != "failed"
+        break_next_term(world, job, lambda seat: world.kill_seat(job, seat, blame))
+    assert world.status(job).state == "failed"
+    assert cause in world.status(job).error
+    world.commands.resume(world.now, world.key(), job)
+    break_next_term(world, job, lambda seat: world.kill_seat(job, seat, blame))
+    assert world.status(job).state == "recovering"
+
+
+@pytest.mark.parametrize(
+    ("limit", "amount", "option"), [("max_time_s", 12, "--max-time"), ("max_cost", 0.2, "--max-cost")]
+)
+def test_a_limit_suspends_a_job_until_it_is_raised(world: World, limit: str, amount: float, option: str) -> None:
+    job = world.start(4)
+    world.commands.change_limits(world.now, world.key(), job, api.LimitsChange(**{limit: amount}))
+    world.run(6)
+    world.take_over()
+    reach(world, job, "suspended")
+    world.run(100)
+    status = world.status(job)
+    assert 12 <= status.run_s < 15
+    assert (status.stop_cause, status.saved >= 10, option in status.reason) == ("limit", True, True)
+    for too_low in (None, amount / 2):
+        with pytest.raises(ConflictError, match=option):
+            world.commands.resume(world.now, world.key(), job, api.Resume(**{limit: too_low}))
+    assert getattr(world.status(job).limits, limit) == amount
+    world.commands.resume(world.now, world.key(), job, api.Resume(**{limit: 2 * amount}))
+    reach(world, job, "running")
+    reach(world, job, "suspended")
+    assert 24 <= world.status(job).run_s < 27
+    world.commands.resume(world.now, world.key(), job, api.Resume(**{limit: 0}))
+    world.run(60)
+    assert world.status(job).state == "running"
+
+
+def test_a_job_at_its_limit_that_cannot_save_is_suspended_all_the_same() -> None:
+    world = World(suspend_s=20)
+    job = world.start()
+    world.coordinator(job).saves = False
+    world.commands.change_limits(world.now, world.key(), job, api.LimitsChange(max_time_s=5))
+    assert 20 < reach(world, job, "suspended") < 28
+
+
+@pytest.mark.parametrize("amount", [-1, math.inf, math.nan])
+def test_a_senseless_limit_is_refused(world: World, amount: float) -> None:
+    job = world.start()
+    with pytest.raises(InvalidError, match="max_cost"):
+        world.commands.change_limits(world.now, world.key(), job, api.LimitsChange(max_cost=amount))
+
+
+@pytest.mark.parametrize("workers", [2**31, 2**64, -(2**64)])
+def test_a_size_that_cannot_be_recorded_is_refused(world: World, workers: int) -> None:
+    job = world.start()
+    with pytest.raises(InvalidError, match="2048"):
+        world.scale(job, workers)
+    world.run(1)
+
+
+def test_a_teardown_releases_no_machine_before_its_jobs_have_saved(world: World) -> None:
+    running, suspending = world.start(), world.start()
+    world.run(7)
+    world.coordinator(running).saves = world.coordinator(suspending).saves = False
+    world.run(2)
+    world.commands.suspend(world.now, world.key(), suspending)
+    world.commands.tear_down(world.now, "down")
+    reached = world.status(running).iteration
+    world.run(10)
+    world.take_over()
+    world.run(10)
+    assert len(world.cloud.live) == 2
+    world.coordinator(running).saves = world.coordinator(suspending).saves = True
+    world.until(lambda: not world.cloud.live, 5)
+    for job, cause in ((running, "shutdown"), (suspending, "request")):
+        status = world.status(job)
+        assert (status.state, status.stop_cause, status.rollbacks) == ("suspended", cause, 0)
+        assert status.saved > reached
+
+
+def test_a_full_store_costs_the_older_checkpoint_and_then_a_finished_job_its_machines() -> None:
+    world = World(suspend_s=20)
+    job = world.start()
+    run_past_a_checkpoint(world, job)
+    coordinator = world.coordinator(job)
+    coordinator.saves, coordinator.offer, coordinator.trouble = False, None, str(StoreFullError("no space"))
+    world.run(30)
+    assert (world.status(job).state, coordinator.directive.keep_from) == ("running", 10)
+    coordinator.phase = "finishing"
+    assert 19 < reach(world, job, "suspended") < 23
+    assert "no room" in world.status(job).reason
+
+
+def test_the_store_is_not_searched_while_the_coordinator_is_heard(world: World) -> None:
+    job = world.start()
+    break_next_term(world, job, lambda seat: world.kill_seat(job, seat))
+    assert not searches(world)
+
+
+def test_a_term_outlasts_a_failing_search_but_not_for_ever(world: World) -> None:
+    job = world.start()
+    run_past_a_checkpoint(world, job)
+    world.chores_fail = True
+    world.kill_machine(world.seats(job)[0].machine)
+    assert adoption.PATIENCE_S < reach(world, job, "recovering", 90) < adoption.PATIENCE_S + 10
+    assert len(searches(world)) > 20
+
+
+@pytest.mark.parametrize("found", ["its own", "another job's", "an older term's"])
+def test_only_a_checkpoint_of_the_jobs_current_term_is_adopted(world: World, found: str) -> None:
+    job = world.start()
+    break_next_term(world, job, lambda seat: world.kill_seat(job, seat))
+    run_past_a_checkpoint(world, job)
+    world.chores_fail = True
+    world.kill_machine(world.seats(job)[0].machine)
+    world.until(lambda: searches(world))
+    owner, term = "jother" if found == "another job's" else job, 1 if found == "an older term's" else 2
+    ref = CheckpointRef(40, term, f"jobs/{owner}/state/x", "sum")
+    world.core.jobs[job].adopt(world.now, searches(world)[0], ref, None)
+    world.core.review(world.now, world.core.jobs[job])
+    reach(world, job, "recovering", 2)
+    assert world.status(job).saved == (40 if found == "its own" else 10)
+
+
+def test_a_job_whose_origin_is_damaged_fails_and_never_runs_its_setup(world: World) -> None:
+    source = world.core.jobs[world.start()]
+    spec = JobSpec("next", "job.py:Job", {}, 64, Limits(2, 1, 4), "fixed")
+    with pytest.raises(ConflictError, match="saved nothing"):
+        world.commands.vet_source(spec, source)
+    origin = CheckpointRef(7, 0, "origin", "sum")
+    job = world.commands.submit(world.now, world.key(), spec, "sum", None, source, origin).id
+    world.until(lambda: world.status(job).saved == 10)
+    for restore, broken in ((10, Broken("bad luck")), (7, Broken("a bit has flipped", damaged=True))):
+        world.coordinator(job).broken = broken
+        reach(world, job, "recovering")
+        reach(world, job, "running")
+        assert world.coordinator(job).directive.restore.iteration == restore
+    world.coordinator(job).broken = Broken("a bit has flipped", damaged=True)
+    reach(world, job, "failed")
+    assert f"the state of job {source.id} is damaged" in world.status(job).error

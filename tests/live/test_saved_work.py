@@ -1,0 +1,127 @@
+"""Saved work on a real cluster: resuming ended jobs, starting from another job, limits, shutdown and adoption."""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from ebbtide.audit import audit
+from ebbtide.client import RefusedError
+from ebbtide.cluster import up
+from tests.conftest import eventually, run_command
+from tests.live.chain import answer
+
+CHAIN = f"{Path(__file__).with_name('chain.py')}:Chain"
+
+
+def submit(client, from_job=None, keep_iterating=None, **params):
+    return client.submit(CHAIN, params, workers=2, policy="fixed", from_job=from_job, keep_iterating=keep_iterating).id
+
+
+def result(client, job):
+    status = client.wait(job, 100)
+    assert status.state == "completed", status.error
+    return client.result(job)
+
+
+def assert_right(client, job, iterations):
+    assert result(client, job) == answer(*[31] * iterations)
+    assert [iteration for iteration, _, _ in client.outputs(job)] == list(range(iterations))
+
+
+def assert_clean(cluster):
+    cluster.down()
+    assert audit(cluster.history).complaints == []
+
+
+@pytest.mark.parametrize("crash", [False, True])
+def test_a_failure_in_the_result_hook_costs_no_iteration(start_cluster, tmp_path, crash):
+    cluster, trap = start_cluster(tuning={"max_rollbacks": 2}), tmp_path / "trap"
+    trap.touch()
+    with cluster.client() as client:
+        job = submit(client, trap=str(trap), crash=crash)
+        status = client.wait(job, 100)
+        assert (status.state, status.saved) == ("failed", 30)
+        assert ("SIGSEGV" if crash else "licence server") in status.error
+        assert result(client, submit(client, job)) == answer(*[31] * 30)
+        trap.unlink()
+        client.resume(job)
+        assert_right(client, job, 30)
+    assert_clean(cluster)
+
+
+def test_a_job_starts_from_another_and_outlives_its_files(start_cluster):
+    cluster = start_cluster(speed=20)
+    client = cluster.client()
+    words = 3 << 20  # so that the copy takes several objects, and the workers read it themselves
+    source = submit(client, iterations=10, words=words)
+    assert_right(client, source, 10)
+    with pytest.raises(RefusedError, match="4 blocks and the new job has 6"):
+        submit(client, source, blocks=6)
+    with pytest.raises(RefusedError, match="no job"):
+        submit(client, "nobody")
+    client.set_pool(max_machines=0)
+    eventually(lambda: not client.machines(), 100)
+    extended = submit(client, source, iterations=15, factor=7)
+    again = submit(client, source, iterations=10, words=words)
+    told = submit(client, source, keep_iterating=False, iterations=15)
+    (folder,) = cluster.directory.glob(f"**/jobs/{source}")
+    shutil.rmtree(folder)
+    client.set_pool(max_machines=4)
+    assert result(client, extended) == answer(*[31] * 10, *[7] * 5)
+    assert [iteration for iteration, _, _ in client.outputs(extended)] == list(range(10, 15))
+    assert result(client, again) == result(client, told) == answer(*[31] * 10)
+    assert_clean(cluster)
+
+
+def test_cancel_and_down_save_a_running_job(cluster, client, tmp_path):
+    job = submit(client, iterations=80, nap_s=0.05)
+    reached = eventually(lambda: client.job(job).iteration)
+    status = client.cancel(job)
+    assert (status.state, status.saved >= reached) == ("cancelled", True)
+    client.resume(job)
+    reached = eventually(lambda: (now := client.job(job).iteration) > status.saved and now)
+    assert job in run_command("down", "-C", cluster.directory, cwd=tmp_path).stdout
+    with up(cluster.config) as again, again.client() as client:
+        status = client.job(job)
+        assert (status.state, status.saved >= reached, status.rollbacks) == ("suspended", True, 0)
+        assert job in run_command("resume", "--all", "-C", cluster.directory, cwd=tmp_path).stdout
+        assert_right(client, job, 80)
+    assert_clean(cluster)
+
+
+def test_a_limit_suspends_a_job_and_says_why(cluster, client, tmp_path):
+    def ebbtide(*words, status=0):
+        return run_command(*words, "-C", cluster.directory, cwd=tmp_path, status=status)
+
+    assert "not a duration" in ebbtide("submit", CHAIN, "--max-time", "soon", status=2).stderr
+    done = ebbtide(
+        "submit", CHAIN, "-p", "iterations=60", "-p", "nap_s=0.1", "-n", 4, "--max-time", "0.05m", "--wait", status=1
+    )
+    assert "time limit of 3 s" in done.stderr
+    assert "--max-time" in ebbtide("resume", "chain", status=1).stderr
+    ebbtide("resume", "chain", "--max-time", 0)
+    assert_right(client, "chain", 60)
+
+
+def test_a_job_that_finishes_with_no_controller_is_adopted_whole(start_cluster):
+    cluster = start_cluster(speed=20, tuning={"redial_s": 2})
+    with cluster.client() as client:
+        job = submit(client, iterations=60, nap_s=0.04)
+        eventually(lambda: client.job(job).state == "running")
+        (coordinator,) = (seat for seat in client.seats(job) if seat.role == "coordinator")
+        os.kill(cluster.leader().pid, signal.SIGKILL)
+        eventually(lambda: list(cluster.directory.glob(f"**/jobs/{job}/offers/1/{60:012d}-11-*")))
+        os.kill(coordinator.pid, signal.SIGKILL)
+        cluster.restart(cluster.services("controller"))
+        assert_right(client, job, 60)
+        assert (client.job(job).term, client.job(job).rollbacks) == (1, 0)
+    assert_clean(cluster)
+
+
+def test_a_job_of_more_blocks_than_it_may_have_workers_runs(client):
+    job = client.submit(CHAIN, {"iterations": 1, "blocks": 2100}, workers=2, policy="fixed")
+    assert job.limits.max_workers == 2048
+    assert len(result(client, job.id)) == 2100

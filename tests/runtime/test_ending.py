@@ -1,0 +1,67 @@
+"""The final states are saved before the result hook runs, and checkpoints go on with no controller."""
+
+from ebbtide.store import offers
+from tests.runtime.stage import Stage
+from tests.sim.tangle import Tangle
+
+
+class Typo(Tangle):
+    mended = False
+
+    def result(self, block, state):
+        if not self.mended:
+            raise NameError("name 'stat' is not defined")
+        return super().result(block, state)
+
+
+def stored_iterations(stage):
+    return {int(key.split("/")[3].partition("-")[0]) for key in stage.ground.blobs.keys("jobs/j/state/")}
+
+
+def test_a_failing_result_hook_costs_no_iteration():
+    stage = Stage(Typo(iterations=7), 3)
+    assert stage.run()
+    assert "NameError" in stage.report.failed
+    assert (stage.saved.iteration, stage.saved.stopped, stage.saved.final) == (7, True, False)
+    stage.job.mended = True
+    stage.begin_term(5)
+    stage.finish_right()
+    assert {note["term"] for note in stage.notes("computed")} == {1}
+
+
+def test_checkpoints_go_on_unrecorded_in_bounded_space_and_publish_each_output_once():
+    stage = Stage(Tangle(iterations=500), 3)
+    stage.recording = False
+    while len(stage.notes("offer")) < 8:
+        stage.run(1)
+        assert len(stored_iterations(stage)) <= 3
+    newest = stage.notes("offer")[-1]["iteration"]
+    stage.recording = True
+    stage.run(2)
+    assert stage.saved.iteration == newest
+    stage.finish_right()
+
+
+def test_a_coordinator_whose_term_is_closed_deletes_nothing_and_stops_saving():
+    stage = Stage(Tangle(iterations=600), 3)
+    stage.recording = False
+    stage.run(until=lambda: len(stage.notes("offer")) == 3)
+    stage.run(1)
+    adopted = offers.adopt(stage.ground.blobs, "j", 1, None)
+    assert adopted.key == stage.notes("offer")[-1]["key"]
+    stage.run(60)
+    assert len(stage.notes("offer")) == 4
+    stage.saves.append(adopted)
+    stage.recording = True
+    stage.begin_term(2)
+    stage.finish_right()
+
+
+def test_a_failure_is_reported_only_with_the_newest_checkpoint():
+    stage = Stage(Typo(iterations=200), 3)
+    stage.recording = False
+    assert not stage.run(200)
+    assert stage.report.has_newer
+    stage.recording = True
+    assert stage.run()
+    assert (stage.saved.iteration, "NameError" in stage.report.failed) == (200, True)
