@@ -42,7 +42,7 @@ def test_up_and_down_from_the_command_line(tmp_path):
             running, kept = start_job(client, tmp_path / "never"), start_job(client, tmp_path / "end")
         ebbtide("suspend", kept, "--wait")
 
-        assert f"Cancelled {running}." in ebbtide("down").stdout
+        assert f"Suspended {running}." in ebbtide("down").stdout
         assert not marked(cluster.name)
         assert "is down; start it with `ebbtide up`" in ebbtide("list", status=1).stderr
 
@@ -51,6 +51,9 @@ def test_up_and_down_from_the_command_line(tmp_path):
         (tmp_path / "end").touch()
         ebbtide("resume", kept)
         ebbtide("wait", kept)
+        (tmp_path / "never").touch()
+        assert ebbtide("resume", "--all").stdout.split()[::3] == [running]
+        ebbtide("wait", running)
         ebbtide("down", "--erase")
         assert not cluster.directory.exists() and not marked(cluster.name)
 
