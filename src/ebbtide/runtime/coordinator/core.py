@@ -131,7 +131,7 @@ class Coordinator(Standing):
 
     def on_manifest(self, now: float, manifest: Manifest, pieces: list[Piece]) -> None:
         self.saving.base, self.saving.fetched, self.saving.trouble = manifest, pieces, None
-        self._meter = Meter(self._spec, self._speed, manifest.gauge)
+        self._meter = Meter(self._spec, self._speed, manifest.gauge or None)  # another job's state has no gauge
         self._obey(now)
         self._review(now)
 
@@ -146,7 +146,7 @@ class Coordinator(Standing):
         self._review(now)
 
     def on_announced(self, closed: bool) -> None:
-        self.saving.unrecorded.announced(closed)
+        self.saving.announced(closed)
 
     def on_store_delayed(self, now: float, cause: str) -> None:
         self.saving.trouble = cause

@@ -159,6 +159,11 @@ class Saving:
             save.extents += [extent for extent in self.base.extents if extent.kind == "state"]
         return Draft(save.iteration, self._term, pieces, save.extents, self.base, save.gauge, save.final, save.stopped)
 
+    def announced(self, closed: bool) -> None:
+        self.unrecorded.announced(closed)
+        if self.idle:
+            self.trouble = None  # it was the announcement that the store had delayed
+
     def committed(self, now: float, ref: CheckpointRef, manifest: Manifest) -> list[Announce]:
         save = self._save
         assert save
