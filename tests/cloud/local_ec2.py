@@ -37,6 +37,7 @@ class LocalEc2:
         self.room = 1000
         self.errors = defaultdict(list)  # by action: codes to answer with, or "lost" to act and then fail
         self.calls = []
+        self.checks = {}  # by instance: the results of its "instance" and "system" reachability checks
 
     def __call__(self, environ, start_response):
         request = Request(environ)
@@ -49,6 +50,8 @@ class LocalEc2:
         return (refusal("InternalError") if error == "lost" else response)(environ, start_response)
 
     def _answer(self, request, form):
+        if form.get("Action") == "DescribeInstanceStatus":
+            return self._statuses(form)
         if form.get("Action") != "RunInstances":
             return self._forward(request, form)
         token = form["ClientToken"]
@@ -62,6 +65,16 @@ class LocalEc2:
         self.room -= granted
         self._tokens[token] = form, self._forward(request, {**form, "MinCount": granted})
         return self._tokens[token][1]
+
+    def _statuses(self, form):
+        """In moto every check passes."""
+        filters = {name: form[key.replace("Name", "Value.1")] for key, name in form.items() if key.endswith(".Name")}
+        items = "".join(
+            f"<item><instanceId>{id}</instanceId></item>"
+            for id, checks in self.checks.items()
+            if filters.items() <= {f"{kind}-status.reachability": result for kind, result in checks.items()}.items()
+        )
+        return Response(f"<Response><instanceStatusSet>{items}</instanceStatusSet></Response>")
 
     def _forward(self, request, form):
         headers = {key: request.headers[key] for key in ("Authorization", "Content-Type")}

@@ -1,6 +1,8 @@
 """What every provider must do, asked of the simulated cloud and of EC2 (a local one) alike."""
 
 import contextlib
+import os
+import signal
 import time
 
 import pytest
@@ -33,6 +35,13 @@ class Simulated:
         await self.cloud.set_terms(messages.Terms((0, 0), [(0, ROOM)], seed=0))
         return await provider.launch(token, 1, self.bench.enlistment)
 
+    async def freeze_and_cut_off(self, frozen, cut_off):
+        for id in (frozen, cut_off):
+            await self.bench.entry(id, "up_s")
+        os.killpg(self.bench.agent(frozen), signal.SIGSTOP)  # behind the cloud's back
+        assert await self.cloud.strike(messages.IsolateMachine(cut_off, 1e6))
+        os.kill(self.bench.agent(cut_off), signal.SIGSTOP)  # its other processes could still be at work
+
 
 class Ec2:
     async def start(self, bench, stack):
@@ -50,6 +59,10 @@ class Ec2:
         (instance,) = await provider.launch(token, 1, self.bench.enlistment)
         self.ec2.client.create_tags(Resources=[instance.id], Tags=[{"Key": ENLISTED_TAG, "Value": "true"}])
         return [instance]
+
+    async def freeze_and_cut_off(self, frozen, cut_off):
+        self.ec2.checks[frozen] = self.ec2.checks["i-0123456789abcdef0"] = {"instance": "failed", "system": "passed"}
+        self.ec2.checks[cut_off] = {"instance": "failed", "system": "failed"}
 
 
 @pytest.fixture(params=[Simulated, Ec2])
@@ -148,3 +161,15 @@ async def test_the_reaper_ends_only_our_machine_that_never_came_up(cloud):
     await lists(ours, healthy)
     await lists(theirs, others)
     assert process.poll() is None
+
+
+async def test_the_reaper_ends_a_frozen_machine_and_spares_one_that_is_cut_off(cloud):
+    ours = cloud.provider()
+    (frozen,), (cut_off,) = [await cloud.launch_healthy(ours, token) for token in ("t-1", "t-2")]
+    await cloud.freeze_and_cut_off(frozen.id, cut_off.id)
+    assert await until(ours.frozen) == [frozen.id]
+    assert await cloud.provider("theirs").frozen() == []
+    await lists(ours, [frozen, cut_off])
+    cloud.bench.spawn("ebbtide.cloud.reaper", "reaper", reaper.Settings(cloud.spec, "ours", every_s=0.2, frozen_s=1.5))
+    await lists(ours, [cut_off])
+    assert cut_off.id not in await ours.frozen()

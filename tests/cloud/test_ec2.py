@@ -13,7 +13,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as LocalServer
 
 from ebbtide.cloud.ec2 import provider as ec2_provider
-from ebbtide.cloud.ec2.launch import GuestSettings, user_data
+from ebbtide.cloud.ec2.launch import AFTER_REBOOT, GuestSettings, user_data
 from ebbtide.cloud.provider import CloudError, Enlistment, NoCapacityError, RejectedError
 from ebbtide.cloud.spec import Ec2Spec, open_provider
 from ebbtide.net import link, sockets
@@ -106,11 +106,16 @@ def test_user_data_starts_the_guest_or_else_powers_off(tmp_path, starts):
         metadata_url="http://127.0.0.1:1",
         directory=str(home),
     )
-    # The script can find no program but those three.
+    (tools / "install").write_text(f'#!/bin/sh\nprintf "%s\\n" "$@"\n{shutil.which("cat")} > {tmp_path}/installed\n')
+    (tools / "install").chmod(0o755)
+    # The script can find no program but those four.
     run = subprocess.run(["/bin/sh", "-c", user_data(spec, ENLISTMENT)], env={"PATH": str(tools)}, capture_output=True)
     words = run.stdout.decode().splitlines()
     assert words[words.index("ebbtide.cloud.ec2.guest") + 1] == str(home / "guest.json")
     assert ("poweroff" in words) != starts
+    assert AFTER_REBOOT in words
+    after_reboot = subprocess.run(["/bin/sh", tmp_path / "installed"], env={"PATH": str(tools)}, capture_output=True)
+    assert after_reboot.stdout.split() == [b"poweroff", b"-f"]
     assert (home / "guest.json").stat().st_mode & 0o077 == 0
     assert msgspec.json.decode((home / "guest.json").read_bytes(), type=GuestSettings).enlistment == ENLISTMENT
 

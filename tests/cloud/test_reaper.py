@@ -1,7 +1,7 @@
 import pytest
 
 from ebbtide.cloud.provider import Instance
-from ebbtide.cloud.reaper import Reaper, Settings
+from ebbtide.cloud.reaper import Freezes, Reaper, Settings
 from ebbtide.cloud.spec import SimulatedSpec
 
 DEFAULTS = Settings(SimulatedSpec("", ""), "ours")
@@ -41,3 +41,20 @@ def test_row_16_a_lagging_listing_ends_no_healthy_machine():
         return shown(age >= 104 and age % 2 == 1)
 
     assert first_overdue(listing_at) is None
+
+
+def ended_at(frozen_at, moments=range(0, 1000, 3)):
+    freezes = Freezes(DEFAULTS.frozen_s)
+    return next((at for at in moments if freezes.overdue(["m"] if frozen_at(at) else [], at)), None)
+
+
+def test_a_frozen_machine_ends_within_two_minutes():
+    assert 100 <= ended_at(lambda at: at >= 10) - 10 <= 110
+
+
+def test_a_machine_that_thaws_now_and_then_is_spared():
+    assert ended_at(lambda at: at % 90 > 5) is None
+
+
+def test_time_that_the_reaper_did_not_see_counts_against_no_machine():
+    assert ended_at(lambda at: True, moments=[0, 3, 200, 203]) is None

@@ -47,6 +47,9 @@ class Provider(Protocol):
     async def instances(self) -> list[Instance]:
         """The machines that are not terminated. It may lag either way."""
 
+    async def frozen(self) -> list[str]:
+        """The ids of machines that the cloud itself sees not running. One that is merely cut off is not among them."""
+
     async def terminate(self, ids: Sequence[str]) -> None:
         """By identity. Ids that are unknown, gone or another deployment's are passed over."""
 

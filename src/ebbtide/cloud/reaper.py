@@ -1,27 +1,29 @@
-"""`python -m ebbtide.cloud.reaper SETTINGS.json`: ends a deployment's machines that never came up.
+"""`python -m ebbtide.cloud.reaper SETTINGS.json`: ends a deployment's machines that cannot end themselves.
 
-A machine that came up powers itself off when abandoned. One that did not needs somebody else, even while no controller
-runs. So this process knows only the cloud's listing, keeps nothing on disk, and may run in any number of copies.
+A machine powers itself off when abandoned. One that never came up, or has frozen, needs somebody else, even while no
+controller runs. So this process knows only what the cloud says, keeps nothing on disk, and may run in many copies.
 """
 
 import asyncio
 import logging
 import math
 import time
-from collections.abc import Sequence
-from typing import Annotated
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Annotated, TypeVar
 
 from msgspec import Meta, Struct
 
-from ebbtide.cloud.provider import CloudError, Instance, Provider
+from ebbtide.cloud.provider import CloudError, Instance
 from ebbtide.cloud.spec import ProviderSpec, open_provider
 from ebbtide.history import History
 from ebbtide.service import run_service
 
 CALL_TIMEOUT_S = 10.0
 FORGET_AFTER_S = 600.0  # a machine may drop out of listings for a while, and come back
+LONGEST_GAP_S = 30.0  # between two reports that a machine is frozen; in a longer gap it may have run
 
 Seconds = Annotated[float, Meta(gt=0)]
+T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
@@ -35,6 +37,7 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     boot_s: Seconds = 90.0  # the longest healthy boot
     lag_s: Seconds = 15.0  # the longest from then until a listing shows the machine's mark
     every_s: Seconds = 3.0
+    frozen_s: Seconds = 100.0  # a machine that the cloud reports as frozen for this long is ended
 
 
 class _Known(Struct):
@@ -70,30 +73,59 @@ class Reaper:
         return overdue
 
 
+class Freezes:
+    """Times how long each machine has been frozen, with no I/O and no clock."""
+
+    def __init__(self, frozen_s: float) -> None:
+        self._frozen_s = frozen_s
+        self._since: dict[str, float] = {}
+        self._answered_at = -math.inf
+
+    def overdue(self, frozen: Sequence[str], answered_at: float) -> list[str]:
+        earlier = self._since if answered_at - self._answered_at <= LONGEST_GAP_S else {}
+        self._since = {machine: earlier.get(machine, answered_at) for machine in frozen}
+        self._answered_at = answered_at
+        return [machine for machine, since in self._since.items() if answered_at - since >= self._frozen_s]
+
+
 async def serve(settings: Settings) -> None:
     provider = open_provider(settings.provider, settings.deployment)
-    reaper = Reaper(settings.boot_s, settings.lag_s)
+    reaper, freezes = Reaper(settings.boot_s, settings.lag_s), Freezes(settings.frozen_s)
     history = History("reaper", settings.history, deployment=settings.deployment)
-    try:
+
+    async def never_up() -> list[str]:
+        asked_at, unix_time = time.monotonic(), time.time()
+        return reaper.overdue(await provider.instances(), asked_at, unix_time)
+
+    async def long_frozen() -> list[str]:
+        return freezes.overdue(await provider.frozen(), time.monotonic())
+
+    async def sweep(find: Callable[[], Awaitable[list[str]]], which: str, event: str) -> None:
+        logged = None  # a lasting error, such as a missing permission, is logged once
         while True:
             try:
-                await _sweep(reaper, provider, history)
+                if overdue := await _in_time(find()):
+                    log.info("ending machines that %s: %s", which, ", ".join(overdue))
+                    history.note(event, machines=overdue)
+                    await _in_time(provider.terminate(overdue))
+                logged = None
             except (CloudError, TimeoutError) as error:
-                log.warning("the cloud did not answer, and will be asked again: %r", error)
+                if logged is not type(error):
+                    log.warning("cannot end machines that %s, and will keep trying: %r", which, error)
+                logged = type(error)
             await asyncio.sleep(settings.every_s)
+
+    try:
+        async with asyncio.TaskGroup() as sweeps:
+            sweeps.create_task(sweep(never_up, "never came up", "reaping"))
+            sweeps.create_task(sweep(long_frozen, "are frozen", "reaping_frozen"))
     finally:
         await provider.close()
 
 
-async def _sweep(reaper: Reaper, provider: Provider, history: History) -> None:
-    asked_at, unix_time = time.monotonic(), time.time()
+async def _in_time(call: Awaitable[T]) -> T:
     async with asyncio.timeout(CALL_TIMEOUT_S):
-        listing = await provider.instances()
-    if overdue := reaper.overdue(listing, asked_at, unix_time):
-        log.info("ending machines that never came up: %s", ", ".join(overdue))
-        history.note("reaping", machines=overdue)
-        async with asyncio.timeout(CALL_TIMEOUT_S):
-            await provider.terminate(overdue)
+        return await call
 
 
 if __name__ == "__main__":

@@ -12,6 +12,8 @@ from ebbtide.cloud.spec import Ec2Spec
 DEPLOYMENT_TAG = "ebbtide:deployment"
 TOKEN_TAG = "ebbtide:token"
 ENLISTED_TAG = "ebbtide:enlisted"
+# cloud-init runs the scripts in this folder at every boot, before user data, which it runs only at the first.
+AFTER_REBOOT = "/var/lib/cloud/scripts/per-boot/ebbtide-power-off"
 
 
 class GuestSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -71,4 +73,6 @@ def user_data(spec: Ec2Spec, enlistment: Enlistment) -> str:
         shlex.join(["printf", "%s", msgspec.json.encode(settings).decode()]) + f" > {shlex.quote(path)}",
         shlex.join(start),
     ]
-    return "#!/bin/sh\numask 077\n" + " &&\n".join(steps) + " ||\npoweroff -f\n"
+    # A machine that has rebooted has lost its agent and its work, and nothing else on it would power it off.
+    after_reboot = f"printf '#!/bin/sh\\npoweroff -f\\n' | install -D -m 700 /dev/stdin {AFTER_REBOOT}"
+    return f"#!/bin/sh\numask 077\n{after_reboot}\n" + " &&\n".join(steps) + " ||\npoweroff -f\n"

@@ -62,6 +62,9 @@ class Ec2Provider:
     async def instances(self) -> list[Instance]:
         return await self._call(lambda: list(self._describe({"Name": "instance-state-name", "Values": _HELD_STATES})))
 
+    async def frozen(self) -> list[str]:
+        return await self._call(self._frozen)
+
     async def terminate(self, ids: Sequence[str]) -> None:
         await self._call(lambda: self._terminate(list(ids)))
 
@@ -101,13 +104,31 @@ class Ec2Provider:
                         token, launched_at = tags.get(TOKEN_TAG, ""), item["LaunchTime"].timestamp()
                         yield Instance(item["InstanceId"], token, launched_at, ENLISTED_TAG in tags)
 
+    def _frozen(self) -> list[str]:
+        """Machines whose system does not answer their own host, while that host and its network are well."""
+        pages = self._ec2.get_paginator("describe_instance_status").paginate(
+            Filters=[
+                {"Name": "instance-status.reachability", "Values": ["failed"]},
+                {"Name": "system-status.reachability", "Values": ["passed"]},
+            ],
+            PaginationConfig={"PageSize": PAGE_SIZE},
+        )
+        return self._ours([status["InstanceId"] for page in pages for status in page["InstanceStatuses"]])
+
+    def _ours(self, ids: list[str]) -> list[str]:
+        """Those of `ids` that are listed as this deployment's."""
+        return [
+            found.id
+            for batch in _batches(ids)
+            for found in self._describe({"Name": "instance-id", "Values": batch})
+            if found.id in batch
+        ]
+
     def _terminate(self, ids: list[str]) -> None:
         """A machine too new to be listed is passed over. It is listed later, and the caller then asks again."""
         errors: list[ClientError] = []
-        for start in range(0, len(ids), IDS_A_CALL):
-            batch = ids[start : start + IDS_A_CALL]
-            ours = [found.id for found in self._describe({"Name": "instance-id", "Values": batch}) if found.id in batch]
-            errors += self._terminate_halving(ours)
+        for batch in _batches(ids):
+            errors += self._terminate_halving(self._ours(batch))
         if errors:
             raise errors[0]
 
@@ -125,6 +146,10 @@ class Ec2Provider:
             if _code(error) != "InvalidInstanceID.NotFound":
                 return [error]
         return []
+
+
+def _batches(ids: list[str]) -> list[list[str]]:
+    return [ids[start : start + IDS_A_CALL] for start in range(0, len(ids), IDS_A_CALL)]
 
 
 def _kind(error: ClientError) -> type[CloudError]:

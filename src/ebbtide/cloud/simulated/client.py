@@ -7,7 +7,7 @@ from urllib.parse import quote
 import aiohttp
 import msgspec
 
-from ebbtide.cloud.provider import CloudError, Enlistment, Instance, NoCapacityError, ThrottledError
+from ebbtide.cloud.provider import CloudError, Enlistment, Instance, NoCapacityError, RejectedError, ThrottledError
 from ebbtide.cloud.simulated.messages import HISTORY_CHUNK_BYTES, Fault, Launch, Statement, Status, Terminate, Terms
 from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.net.identity import client_context
@@ -17,7 +17,7 @@ T = TypeVar("T")
 CERTIFICATE_NAME = "cloud"
 CALL_TIMEOUT_S = 15.0
 HISTORY_TIMEOUT_S = 180.0
-REFUSALS = {429: ThrottledError, 409: NoCapacityError}
+REFUSALS = {429: ThrottledError, 409: NoCapacityError, 401: RejectedError}
 
 
 def open_session(spec: SimulatedSpec) -> aiohttp.ClientSession:
@@ -43,6 +43,9 @@ class SimulatedProvider:
 
     async def instances(self) -> list[Instance]:
         return await self._call("GET", f"{self._account}/instances", list[Instance])
+
+    async def frozen(self) -> list[str]:
+        return await self._call("GET", f"{self._account}/frozen", list[str])
 
     async def terminate(self, ids: Sequence[str]) -> None:
         await self._send("POST", f"{self._account}/terminate", Terminate(list(ids)))

@@ -35,6 +35,7 @@ class Cloud:
         self._placement = Placement()
         self._boots: dict[str, m.Boot] = {}
         self._lines: dict[str, Line] = {}
+        self._frozen: dict[str, list[str]] = {}  # as each connected host last reported
         self._asked: dict[tuple[str, int], asyncio.Future[m.Answer]] = {}
         self._requests = itertools.count()
         self._origin, self._monotonic_origin = time.time(), time.monotonic()
@@ -84,6 +85,9 @@ class Cloud:
 
     def instances(self, deployment: str) -> list[Instance]:
         return [self._instance(machine, up) for machine, up in self._books.listing(self.now, deployment)]
+
+    def frozen(self, deployment: str) -> list[str]:
+        return [machine.id for machine in self._books.running(deployment, itertools.chain(*self._frozen.values()))]
 
     def _instance(self, machine: Machine, up: bool) -> Instance:
         return Instance(machine.id, machine.token, self._launched_at(machine), up)
@@ -181,6 +185,7 @@ class Cloud:
     def hang_up(self, name: str) -> None:
         self._history.note("host_left", host=name)
         del self._lines[name]
+        self._frozen.pop(name, None)
         self._placement.hang_up(name)
 
     def hear(self, name: str, message: m.FromHost) -> None:
@@ -190,6 +195,7 @@ class Cloud:
                 answer.set_result(message)
             return
         wanted = self._placement.hosts[name].wanted
+        self._frozen[name] = sorted(wanted.intersection(message.frozen))
         for id in wanted.intersection(message.up):
             if self._books.come_up(self.now, id):
                 self._history.note("up", machine=id, host=name)

@@ -21,6 +21,7 @@ from ebbtide.history import DIRECTORY_VARIABLE
 from ebbtide.net import cable
 
 ENLISTED_POLL_S = 0.05
+FROZEN_POLL_S = 1.0
 
 
 @dataclass(frozen=True)
@@ -35,7 +36,7 @@ class Site:
 
 class SimulatedMachine:
     def __init__(self, boot: m.Boot, site: Site) -> None:
-        self.enlisted = False
+        self.enlisted = self.frozen = False
         self._boot, self._site = boot, site
         self._home = site.directory / "machines" / boot.id
         self._disk = self._home / "disk"
@@ -47,7 +48,7 @@ class SimulatedMachine:
     def _powered(self) -> bool:
         return self._group is not None and self._cut is None
 
-    async def run(self, on_enlisted: Callable[[], None]) -> str:
+    async def run(self, on_change: Callable[[], None]) -> str:
         """Returns why it ended, once its processes are killed and its disk is gone."""
         try:
             agent = await self._start()
@@ -55,7 +56,7 @@ class SimulatedMachine:
             self._site.fuse(f"+{agent.pid}")
             if self._cut:
                 self._signal(signal.SIGKILL)
-            watching = asyncio.create_task(self._watch_for_agent(on_enlisted))
+            watching = asyncio.create_task(self._watch(agent.pid, on_change))
             status = await agent.wait()
             watching.cancel()
             self.cut_power("powered off" if status == 0 else f"its agent ended with status {status}")
@@ -66,11 +67,18 @@ class SimulatedMachine:
         await asyncio.to_thread(shutil.rmtree, self._home, ignore_errors=True)
         return str(self._cut)
 
-    async def _watch_for_agent(self, on_enlisted: Callable[[], None]) -> None:
+    async def _watch(self, agent: int, on_change: Callable[[], None]) -> None:
+        """Observes the machine from outside, as a hypervisor would."""
         while not (self._disk / ENLISTED_FILE).exists():
             await asyncio.sleep(ENLISTED_POLL_S)
         self.enlisted = True
-        on_enlisted()
+        on_change()
+        while True:
+            await asyncio.sleep(FROZEN_POLL_S)
+            frozen = _is_stopped(str(agent), agent) and await asyncio.to_thread(_all_stopped, agent)
+            if frozen != self.frozen:
+                self.frozen = frozen
+                on_change()
 
     async def _start(self) -> asyncio.subprocess.Process:
         boot, site, home = self._boot, self._site, self._home
@@ -155,3 +163,16 @@ class SimulatedMachine:
         if self._group is not None:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(self._group, number)
+
+
+def _is_stopped(pid: str, group: int) -> bool:
+    """False only for a process of this group that is able to run."""
+    try:
+        state, _, its_group, *_ = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+    except (OSError, ValueError):  # it has ended
+        return True
+    return state in (b"T", b"Z") or int(its_group) != group
+
+
+def _all_stopped(group: int) -> bool:
+    return all(_is_stopped(pid, group) for pid in os.listdir("/proc") if pid.isdecimal())

@@ -154,6 +154,7 @@ class Running(Struct, tag=True):
     present: list[str]  # the machines that have processes, or are about to
     up: list[str]  # those whose agent has started
     ended: dict[str, str]  # wanted machines that are gone, with why
+    frozen: list[str] = []  # machines whose every process is stopped
 
 
 class Answer(Struct, tag=True):

@@ -45,7 +45,8 @@ class Rack:
 
     def report(self) -> None:
         up = [id for id, machine in self._machines.items() if machine.enlisted]
-        self.send(m.Running(list(self._machines), up, dict(self._ended)))
+        frozen = [id for id, machine in self._machines.items() if machine.frozen]
+        self.send(m.Running(list(self._machines), up, dict(self._ended), frozen))
 
     async def close(self) -> None:
         for machine in self._machines.values():

@@ -73,6 +73,7 @@ def application(cloud: Cloud) -> web.Application:
             web.put("/terms", routes.terms),
             web.post("/deployments/{name}/launch", routes.launch),
             web.get("/deployments/{name}/instances", routes.instances),
+            web.get("/deployments/{name}/frozen", routes.frozen),
             web.post("/deployments/{name}/terminate", routes.terminate),
             web.get("/deployments/{name}/statement", routes.statement),
             web.post("/deployments/{name}/faults", routes.fault),
@@ -131,6 +132,9 @@ class Routes:
 
     async def instances(self, request: web.Request) -> web.Response:
         return _json(self._cloud.instances(request.match_info["name"]))
+
+    async def frozen(self, request: web.Request) -> web.Response:
+        return _json(self._cloud.frozen(request.match_info["name"]))
 
     async def terminate(self, request: web.Request) -> web.Response:
         self._cloud.terminate(request.match_info["name"], (await _body(request, m.Terminate)).ids)
