@@ -70,7 +70,7 @@ Two needless rollbacks turned up as well:
 
 ## The two stated cases
 
-Neither was closed, and none of these designs was built.
+At first neither was closed, and none of these designs was built. [The next section](#narrowing-them) has what was done later.
 
 | for a frozen machine | why not |
 | --- | --- |
@@ -82,6 +82,32 @@ Neither was closed, and none of these designs was built.
 
 A stalled job cannot be told from a slow one before its iteration is overdue: a worker that holds the interpreter answers no
 probe, and nor does a frozen one. A shorter wait would end healthy jobs whose load swings. Steps are meant to take under 5 s.
+
+## Narrowing them
+
+**A frozen machine.** We built the last design of that table, the only one that cannot end a machine at work. The objection
+was that the simulated cloud would report its own injected fault. It does not: a host reads its machines' process states, so
+the contract test freezes one behind the cloud's back. A machine counts only if every process is stopped, since workers go on
+without their agent. On EC2 it is a failed instance check with a passing system check, tried only against a stub. The reaper waits
+100 s, so a pause that a job could have outlived costs nothing.
+
+In one live run at real speed, with the controller killed, a frozen machine was ended after 103 s and its job's other machine
+powered off after 109 s. A third machine, cut off but at work on another job, was still on at 140 s.
+
+**A rebooted machine** needs no judgement from outside, since it knows that it has rebooted. On EC2 the user data leaves a per-boot
+script that powers off. A simulated machine cannot reboot.
+
+**A stalled job.** The wait was three times the last iteration. What matters is how long the job is normally *silent*: a solver
+with 100 s iterations and a reduction every second is plainly stalled after 20 s of silence. So the watchdog also keeps the term's
+longest silence, in its own ticks, which leave out a pause of the coordinator. With a made-up clock, both of those cases now end
+within 120 s, where they took 300 s. The price is that a job whose first silence of over 110 s falls in an outage loses its
+machines, as one with short iterations always did.
+
+| not built | why |
+| --- | --- |
+| Judge by CPU time. | A worker in an endless loop uses a core, and one that waits for a device or a child uses none. |
+| Take the shorter of the last two iterations. | It ends a job whose iterations go 1 s, 100 s, 115 s. |
+| End a machine whose agent alone is stopped. | Its workers may be computing and saving. |
 
 ## A test that failed by itself
 

@@ -37,12 +37,14 @@ class Watchdog:
         self._ticked = now
         self._quiet_s = self._round_s = self._still_s = 0.0
         self._excused_s = 0.0  # of this round, left out of `_round_s`
+        self._longest_quiet_s = 0.0  # the longest that the job has gone without news, and then got somewhere
         self._answers: dict[int, Blocked] = {}
         self._before: dict[int, tuple[int, int]] | None = None
 
     def stir(self) -> None:
         """A worker has got somewhere."""
         if self._quiet_s:
+            self._longest_quiet_s = max(self._longest_quiet_s, self._quiet_s)
             self._quiet_s = self._still_s = 0.0
             self._before = None
             self.wave += 1
@@ -55,8 +57,13 @@ class Watchdog:
         self._round_s, self._excused_s = 0.0, self._excused_s + self._round_s
 
     def overdue(self, iteration_s: float) -> bool:
-        """With no controller, the machines go `ABANDONED_S` later: that wait counts towards the three iterations."""
-        return self._round_s + self._excused_s > max(OVERDUE_S, 3 * iteration_s - ABANDONED_S)
+        """Whether this iteration, or the present silence within it, has lasted three times as long as before.
+
+        With no controller, the machines go `ABANDONED_S` later: that wait counts towards the three times.
+        """
+        round_s = self._round_s + self._excused_s
+        waits = (round_s, iteration_s), (min(self._quiet_s, round_s), self._longest_quiet_s)
+        return any(waited_s > max(OVERDUE_S, 3 * before_s - ABANDONED_S) for waited_s, before_s in waits)
 
     def answered(self, seat: int, blocked: Blocked) -> None:
         if blocked.wave == self.wave:
