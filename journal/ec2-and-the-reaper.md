@@ -38,3 +38,18 @@ Those tests show that the provider agrees with our reading of the API, and no mo
 
 boto3's own retries are off. "Throttled" tells the ledger that nothing was launched, which is false if a hidden first try
 succeeded and only the second was refused.
+
+## Errors that do not pass
+
+Every error but a throttle or a shortage counted as "may have been carried out". So a launch that lacked a permission stayed
+open and was repeated for ever, its machines counted as on their way, and waiting jobs said `booting`. When the permission
+came, the old launch bought its machines, whether or not its job still existed.
+
+A list of permanent error codes would never be complete. AWS documents a status of 400 to 499 as the caller's fault, so
+any such answer that is not a known throttle or shortage is a rejection, and its launch is forgotten. That alone was not enough:
+a long run of server errors, or a launch inherited by a controller that was restarted with a mended image, leaves the same stale
+request. So a launch in doubt is repeated only while the allocator wants all the machines on their way. Dropping one is safe,
+because whatever it did start is listed and ended as an orphan.
+
+We kept retrying while a job wants machines, since nothing else shows that a permission has been granted. Failing the jobs
+would be quicker to notice, but loses their places for an error that is not theirs.

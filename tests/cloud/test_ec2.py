@@ -20,6 +20,7 @@ from ebbtide.net import link, sockets
 from ebbtide.protocol.control import MachineReport
 from tests.cloud.local_ec2 import DUMMY, REGION, local_ec2
 from tests.cloud.test_simulated import AUTHORITY, Bench, until
+from tests.conftest import eventually
 
 ENLISTMENT = Enlistment(["127.0.0.1:1"], AUTHORITY.issue("launch-t"))  # never dialled
 
@@ -171,3 +172,22 @@ async def test_a_guest_marks_its_machine_before_it_takes_work_and_passes_on_a_sp
         assert (reports[-1].machine, reports[-1].slots, reports[-1].preempted) == (instance.id, 3, False)
         notice.set()
         await until(lambda: reports[-1].preempted)
+
+
+def test_a_missing_permission_is_shown_and_mending_it_buys_only_what_is_still_wanted(ec2, start_cluster):
+    cluster = start_cluster(speed=20)
+    controller = cluster.services("controller")[0]
+    path = controller.folder / "settings.json"
+    ec2.errors["RunInstances"] += ["UnauthorizedOperation"] * 1000
+    path.write_bytes(msgspec.json.encode(msgspec.json.decode(path.read_bytes()) | {"provider": ec2.spec()}))
+    controller.restart()
+    with cluster.client() as client:
+        large = client.submit("ebbtide.examples.heat:Heat", workers=16)
+        eventually(lambda: "UnauthorizedOperation" in client.job(large.id).reason)
+        assert "UnauthorizedOperation" in client.fleet().trouble
+        client.cancel(large.id)
+        client.submit("ebbtide.examples.heat:Heat", workers=2)
+        ec2.errors.clear()
+        assert len(eventually(client.machines)) == 1
+        assert ec2.room == 1000 - 1
+        assert client.fleet().trouble is None

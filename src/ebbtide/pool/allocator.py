@@ -394,7 +394,7 @@ class _Pass:
         elif self.queued > expected + max(0, quota - held) * self.slots:
             cause, reason = Cause.QUOTA, f"{held} machines of a quota of {quota} are held; it needs {numbers}"
         else:
-            cause, reason = Cause.BOOTING, "; ".join([f"it needs {numbers}", *self.ledger.errors.describe()])
+            cause, reason = Cause.BOOTING, "; ".join([f"it needs {numbers}", *self.ledger.errors.describe(self.now)])
         self.gathered[demand.arithmetic] += gather
         self.plan.waits.append(Wait(demand.job, cause, size, reason))
 

@@ -120,7 +120,7 @@ class Ledger:
     def trouble(self, now: float) -> str | None:
         obstacle = self.obstacle(now)
         others = [obstacle[1]] if obstacle and obstacle[0] is not Cause.CLOUD_ERROR else []
-        return "; ".join(others + self.errors.describe()) or None
+        return "; ".join(others + self.errors.describe(now)) or None
 
     def paid_s(self, now: float, machine: Machine) -> float:
         """What is left of the period that the machine is billed for."""

@@ -79,13 +79,15 @@ class CallErrors:
             self._latest[call] = now, error
 
     def rejection(self, now: float) -> str | None:
-        """Why launches are rejected. While machines are wanted, retries renew this; otherwise it lapses."""
-        at, error = self._latest.get("launch", (now, None))
-        recent = isinstance(error, RejectedError) and now - at <= 2 * LONGEST_REJECTED_RETRY_S
-        return f"the cloud rejects launches: {error}" if recent else None
+        error = self._recent(now).get("launch")
+        return f"the cloud rejects launches: {error}" if isinstance(error, RejectedError) else None
 
-    def describe(self) -> list[str]:
-        return [f"{call} calls fail: {error}" for call, (_, error) in self._latest.items()]
+    def describe(self, now: float) -> list[str]:
+        return [f"{call} calls fail: {error}" for call, error in self._recent(now).items()]
+
+    def _recent(self, now: float) -> dict[Call, CloudError]:
+        """While a call is needed, its retries renew the error. Otherwise the error lapses."""
+        return {call: error for call, (at, error) in self._latest.items() if now - at <= 2 * LONGEST_REJECTED_RETRY_S}
 
 
 def backing_off(totals: Totals) -> bool:

@@ -103,6 +103,7 @@ class Machines:
 
     def listed(self, now: float, reply: Sequence[Instance] | CloudError) -> None:
         self.stirred = True
+        self.ledger.errors.record(now * self._speed, "list", reply if isinstance(reply, CloudError) else None)
         if isinstance(reply, CloudError):
             self.ledger.listed(now * self._speed, None)
             return
@@ -116,6 +117,7 @@ class Machines:
     def terminated(self, now: float, ids: Sequence[str], error: CloudError | None) -> None:
         self.stirred = True
         self._outbox.note("terminated", machines=list(ids), error=error and repr(error))
+        self.ledger.errors.record(now * self._speed, "terminate", error)
         (self.ledger.terminate_failed if error else self.ledger.terminated)(now * self._speed, ids)
 
     def _release_stranded(self, now: float) -> None:
