@@ -43,4 +43,4 @@ normal data, 100 trials apiece (NumPy 2.4.6 with its OpenBLAS, a 32-core AMD EPY
 
 ## Not covered
 
-Different processors or library versions among machines, and code that iterates over a set of strings.
+Code that iterates over a set of strings. Different processors and libraries have [an entry of their own](unlike-machines.md).

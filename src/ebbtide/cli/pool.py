@@ -9,6 +9,7 @@ from typing import Any
 
 import click
 
+from ebbtide.arithmetic.fingerprint import Fingerprint, compose, difference
 from ebbtide.cli import output
 from ebbtide.cli.options import json_option, with_client
 from ebbtide.client import Client
@@ -41,6 +42,18 @@ def machines(client: Client, as_json: bool) -> None:
             for machine in held
         ),
     )
+    _remark_on_arithmetic(held)
+
+
+def _remark_on_arithmetic(held: list[api.MachineView]) -> None:
+    groups: dict[Fingerprint, list[str]] = {}
+    for machine in held:
+        if machine.arithmetic:
+            groups.setdefault(compose(machine.arithmetic, {}), []).append(machine.id)
+    commonest, *others = sorted(groups, key=lambda kind: -len(groups[kind])) or [""]
+    for kind in others:
+        unlike = f"{', '.join(groups[kind])} cannot share a job with {groups[commonest][0]}"
+        output.remark(f"{unlike}: {difference(commonest, kind)}.")
 
 
 @click.command()
