@@ -6,9 +6,8 @@ import pytest
 from msgspec import structs
 
 from ebbtide.control.core import views
-from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError, UnknownError
+from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError
 from ebbtide.control.core.diary import LOG_CHARS, lines_after
-from ebbtide.control.core.outbox import Erase, Tidy
 from ebbtide.control.core.thinned import SAMPLES
 from ebbtide.protocol.api import LimitsChange, PoolChange
 from ebbtide.protocol.control import LogChunk
@@ -170,39 +169,14 @@ def test_costs_add_up_to_the_clouds_bill_across_a_takeover() -> None:
     for job in (small, large):
         world.commands.cancel(world.now, world.key(), job)
     world.until(lambda: not world.core.ledger.machines, 120)
-    cost = world.core.accounts.cost(world.now, world.core.jobs.values(), 0, math.inf, None)
+    cost = world.report()
     bill = sum(math.ceil((world.cloud.ended_at[m.id] - m.launched_at) / 60) for m in world.cloud.ever)
     assert cost.machine_minutes == bill
     lines = {line.name: line.machine_minutes for line in cost.lines}
     assert lines == pytest.approx({"large": 3, "small": 1, "(spare)": bill - 4}, abs=0.1)
-    periods = world.core.accounts.cost(world.now, world.core.jobs.values(), 0, math.inf, 60)
+    periods = world.report(60)
     assert len({line.period_at for line in periods.lines}) >= 3
     assert periods.machine_minutes == bill
-
-
-def test_ended_jobs_and_keys_are_forgotten_and_their_spending_is_not() -> None:
-    world = World(retain_s=100)
-    job = world.start()
-    world.scale(job, 3)
-    world.until(lambda: world.status(job).saved == 15)
-    world.commands.cancel(world.now, world.key(), job)
-    spent = world.status(job).machine_minutes
-    world.chores_fail = True
-    world.run(10)
-    world.chores_fail = False
-    world.run(80)
-    assert [(type(chore), chore.keep_from) for chore in world.chores] == [(Tidy, 10)] * 2
-    assert sorted(key.partition("/")[0] for key in world.store if job in key) == ["jobs", "seats", "specs"]
-    world.take_over()
-    world.run(40)
-    assert world.chores[-1] == Erase(job)
-    assert {key.partition("/")[0] for key in world.store} == {"bill", "cluster", "pool"}
-    with pytest.raises(UnknownError):
-        world.commands.find(job)
-    cost = world.core.accounts.cost(world.now, [], 0, math.inf, None)
-    assert {line.name: line.machine_minutes for line in cost.lines} == pytest.approx(
-        {"(expired jobs)": spent, "(spare)": 1 - spent}
-    )
 
 
 def test_a_long_jobs_diary_stays_bounded_and_outlives_its_controller(world: World) -> None:

@@ -98,11 +98,13 @@ def test_only_an_abandoned_bundle_is_deleted_even_after_a_takeover(
     world.commands.submit(world.now, "key", SPEC, "sum", retry)
     world.flush()
     world.take_over()
-    world.chores_fail = True
+    world.blobs.down = True
     world.run(15)
-    world.chores_fail = False
+    world.blobs.down = False
     world.run(30)
-    assert world.chores == [Discard(job, abandoned, records.code_key(job, abandoned))] * 2
+    assert [chore for chore in world.chores if isinstance(chore, Discard)] == [
+        Discard(job, abandoned, records.code_key(job, abandoned))
+    ] * 2
     assert not [key for key in world.store if key.startswith("uploads/")]
 
 

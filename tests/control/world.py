@@ -1,11 +1,15 @@
 """Drives the controller's core in virtual time, and checks on every batch that nothing leaves before it is recorded."""
 
+import math
 from collections.abc import Callable
+from contextlib import AbstractContextManager
 from itertools import count
 
 import msgspec
 
 from ebbtide.cloud.provider import CloudError
+from ebbtide.control.archive.catalogue import Catalogue
+from ebbtide.control.background import perform
 from ebbtide.control.core import records, views
 from ebbtide.control.core.commands import Commands
 from ebbtide.control.core.controller import Controller, Setup
@@ -17,8 +21,11 @@ from ebbtide.protocol import api
 from ebbtide.protocol.control import BEAT_S, Blame, Directive, Orders, SeatOrder
 from ebbtide.protocol.jobs import JobSpec, Limits
 from ebbtide.store.blobs import DirectorySpec
+from ebbtide.store.documents import Documents
 from ebbtide.store.steps import split
+from tests.control.lending import lending
 from tests.control.standins import StandInAgent, StandInCloud, StandInCoordinator
+from tests.sim.seats import MemoryBlobs
 
 STEP_S = 0.05
 BOOT_S = 3.0
@@ -36,9 +43,12 @@ class World:
         self.agents: dict[str, StandInAgent] = {}
         self.coordinators: dict[tuple[str, int], StandInCoordinator] = {}
         self.notes: list[tuple[str, dict[str, object]]] = []
+        self.blobs = MemoryBlobs()
         self.chores: list[Chore] = []
+        self.hold: type[Chore] | tuple[()] = ()  # chores of this kind wait in `held`
+        self.held: list[Chore] = []
         self.silent: set[str] = set()  # machines that neither hear nor are heard
-        self.paused = self.store_down = self.cloud_hangs = self.terminate_fails = self.chores_fail = False
+        self.paused = self.store_down = self.cloud_hangs = self.terminate_fails = False
         self.crash_when: Callable[[Batch], int | None] | None = None  # how many of a batch's steps land first
         self.leader = 0
         self.running = False
@@ -61,9 +71,11 @@ class World:
     def key(self) -> str:
         return f"key-{next(self._keys)}"
 
-    def submit(self, workers: int = 4, least: int = 1, most: int = 16, policy: str = "fixed", name: str = "job") -> str:
+    def submit(
+        self, workers: int = 4, least: int = 1, most: int = 16, policy: str = "fixed", name: str = "job", key: str = ""
+    ) -> str:
         spec = JobSpec(name, "job.py:Job", {}, 64, Limits(workers, least, most), policy)
-        return self.commands.submit(self.now, self.key(), spec, "sum").id
+        return self.commands.submit(self.now, key or self.key(), spec, "sum").id
 
     def start(self, workers: int = 4, least: int = 1, **more: object) -> str:
         job = self.submit(workers, least, **more)  # type: ignore[arg-type]
@@ -74,7 +86,24 @@ class World:
         return self.commands.scale(self.now, key or self.key(), job, workers)
 
     def status(self, job: str) -> api.JobStatus:
-        return views.status(self.core, self.now, self.core.jobs[job])
+        with self.lending(job):
+            return views.status(self.core, self.now, self.commands.find(job))
+
+    def lending(self, job: str) -> AbstractContextManager[None]:
+        """Commands within it find the job even if it is archived."""
+        return lending(self.core, self.blobs, self.now, job)
+
+    def report(self, period_s: int | None = None) -> api.Cost:
+        archived = Catalogue(Documents(self.blobs)).spending(self.core.archiver.view(), 0)
+        return self.core.accounts.statement(self.now, self.core.jobs.values()).cost(0, math.inf, period_s, archived)
+
+    def cost(self) -> dict[str, float]:
+        return {line.name: line.machine_minutes for line in self.report().lines}
+
+    def release_chores(self) -> None:
+        held, self.hold, self.held = self.held, (), []
+        for chore in held:
+            self.core.chore_done(self.now, chore, perform(self.blobs, chore))
 
     def seats(self, job: str, role: str = "worker") -> list[api.SeatView]:
         return [seat for seat in views.seats(self.core, self.core.jobs[job]) if seat.role == role]
@@ -186,7 +215,10 @@ class World:
             self._deliver(peer, message)
         for chore in batch.chores:
             self.chores.append(chore)
-            self.core.chore_done(self.now, chore, "the store is full" if self.chores_fail else None)
+            if isinstance(chore, self.hold):
+                self.held.append(chore)
+            else:
+                self.core.chore_done(self.now, chore, perform(self.blobs, chore))
         for machine in batch.terminate:
             assert b'"releasing"' in next(
                 v for k, v in self.store.items() if k.startswith("pool/") and k.endswith(f"/{machine}")

@@ -1,11 +1,12 @@
 """Controller processes. Each spell of leadership runs the real core and the real switchboard."""
 
-from ebbtide.control.core.commands import BusyError, Commands, Refusal
+from ebbtide.control.background import perform
+from ebbtide.control.core.chores import Failed
+from ebbtide.control.core.commands import BusyError, Commands, Refusal, job_id
 from ebbtide.control.core.controller import Controller
-from ebbtide.control.core.outbox import Erase
-from ebbtide.control.shell.errands import perform
 from ebbtide.control.shell.switchboard import Switchboard
 from ebbtide.store.blobs import BlobsError
+from tests.control.lending import lending
 from tests.sim.kernel import Process
 
 SKEW_S = 0.1
@@ -72,9 +73,11 @@ class Spell(Process):
 
     def ask(self, client, request):
         """An answer, even a refusal, waits until all that it may reveal is recorded."""
+        name = job_id(request.key) if request.verb == "submit" else str(next(iter(request.args), ""))
         try:
-            answer = request.call(self.commands, self.now())
-        except BusyError:
+            with lending(self.core, self.world.ground.blobs, self.now(), name):
+                answer = request.call(self.commands, self.now())
+        except (BusyError, BlobsError):
             return
         except Refusal as refusal:
             answer = refusal
@@ -133,10 +136,6 @@ class Spell(Process):
             self.kernel.stream(self, client, client.answered, request, answer)
 
     def _do(self, chore):
-        error = found = None
-        assert not isinstance(chore, Erase), "nothing is old enough to be erased"
-        try:
-            found = perform(self.world.ground.blobs, chore)
-        except BlobsError as trouble:
-            error = str(trouble)
-        self.core.chore_done(self.now(), chore, error, found)
+        outcome = perform(self.world.ground.blobs, chore)
+        assert not isinstance(outcome, Failed) or "the store" in outcome.error, outcome
+        self.core.chore_done(self.now(), chore, outcome)

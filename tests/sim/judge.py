@@ -9,6 +9,7 @@ import msgspec
 
 import ebbtide
 from ebbtide.control.core import records
+from ebbtide.control.core.commands import job_id
 from ebbtide.job import values
 from ebbtide.pool import machines as pool
 from ebbtide.protocol.api import ENDED, ScaleStatus
@@ -260,7 +261,7 @@ class Judge:
                 size, least = len(facts["workers"]), self.jobs[facts["job"]].record.limits.min_workers
                 kept = self._preempted or size >= min(facts["before"], facts["wanted"])
                 demand(size >= least and kept, "%s is made smaller than it wants to be", facts["job"])
-            case "asking" if facts["verb"] in ("cancel", "suspend"):
+            case "asking" if facts["verb"] in ("cancel", "suspend", "resume"):
                 self.jobs[facts["args"][0]].asked.add(facts["verb"])
             case "request" if not facts["action"].startswith("drain"):
                 demand(facts["key"] not in self._keys, "%s takes effect twice", facts["key"])
@@ -272,7 +273,7 @@ class Judge:
         if isinstance(answer, Exception) or verb == "drain":
             return
         data = self.world.records.data
-        stored = f"keys/{key}" in data or any(k.startswith("specs/") and key.encode() in data[k] for k in data)
+        stored = f"keys/{key}" in data or (job_id(key) in self.jobs and self.jobs[job_id(key)].record)
         demand(stored, "%s is confirmed, and not on record", key)
         if isinstance(answer, ScaleStatus) and answer.state != "queued":
             demand(self._fates.setdefault(key, answer.state) == answer.state, "%s has two fates", key)
@@ -286,7 +287,10 @@ class Judge:
             job.requests.append(new.request)
         if old is None:
             return
-        demand(old.state not in ENDED or new.state == old.state, "%s had ended, and is now %s", name, new.state)
+        resumed = old.state == "cancelled" and new.term > old.term and "resume" in job.asked
+        demand(
+            resumed or old.state not in ENDED or new.state == old.state, "%s had ended, and is now %s", name, new.state
+        )
         demand(new.term >= old.term and (new.saved or 0) >= (old.saved or 0), "%s is wound back", name)
         for ref in new.checkpoints:
             if ref.key not in job.needs:
@@ -302,7 +306,7 @@ class Judge:
         # Damage excuses only the term that found it: one that began from a checkpoint which is now given up.
         excused |= job.damaged and old.restore in old.checkpoints and old.restore not in new.checkpoints
         suspended = "suspend" in job.asked and new.rollbacks == old.rollbacks and new.fruitless <= old.fruitless
-        demand(excused or suspended, "term %d of %s ends, and no fault excuses it", old.term, name)
+        demand(excused or suspended or resumed, "term %d of %s ends, and no fault excuses it", old.term, name)
 
     def _check_saved(self, name, job, ref):
         job.needs[ref.key] = [ref.key]

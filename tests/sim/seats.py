@@ -1,6 +1,7 @@
 """Shells that run the real worker and coordinator in virtual time. Every message goes through the real codec."""
 
 import itertools
+import math
 
 import msgspec
 
@@ -12,7 +13,7 @@ from ebbtide.runtime.coordinator.core import Coordinator
 from ebbtide.runtime.worker import copies
 from ebbtide.runtime.worker.core import Worker
 from ebbtide.store import offers
-from ebbtide.store.blobs import BlobsError, MissingBlobError
+from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError
 from ebbtide.store.checkpoint import DamagedError, Shelf
 from tests.sim.kernel import Process
 
@@ -24,6 +25,7 @@ class MemoryBlobs:
         self.objects = {}
         self.down = False
         self.replies_to_lose = 0
+        self.capacity = math.inf
         self.on_delete = lambda keys: None
 
     def _reach(self):
@@ -33,7 +35,10 @@ class MemoryBlobs:
     def put(self, key, parts):
         self._reach()
         assert key not in self.objects, "a key is never written twice"
-        self.objects[key] = b"".join(parts)
+        data = b"".join(parts)
+        if self.capacity < math.inf and sum(map(len, self.objects.values())) + len(data) > self.capacity:
+            raise StoreFullError("it is at its capacity")
+        self.objects[key] = data
         if self.replies_to_lose:
             self.replies_to_lose -= 1
             raise BlobsError("the store did not answer")
@@ -47,6 +52,9 @@ class MemoryBlobs:
     def keys(self, prefix):
         self._reach()
         return [key for key in self.objects if key.startswith(prefix)]
+
+    def sizes(self, prefix):
+        return {key: len(self.objects[key]) for key in self.keys(prefix)}
 
     def delete(self, keys):
         self._reach()

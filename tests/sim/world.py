@@ -109,7 +109,7 @@ class World:
             return "a request has no answer"
         for name in self.client.jobs:
             record = self.judge.jobs[name].record
-            if record.state not in ENDED or not record.archive:
+            if record.state not in ENDED or f"jobs/{name}" in self.records.data:
                 return f"{name} is {record.state}"
         if self.cloud.books.held or self.cloud.changes_on_their_way:
             return "machines are left"

@@ -52,7 +52,7 @@ def test_400_jobs_and_1000_machines_and_then_a_lost_controller(page, shared_clus
     replies = made_up(jobs=400, machines=1000)
 
     def answer(route):
-        path = route.request.url.partition("/v1/")[2]
+        path = route.request.url.partition("/v1/")[2].partition("?")[0]
         return route.fulfill(body=msgspec.json.encode(replies[path])) if replies else route.abort()
 
     page.route("**/v1/**", answer)

@@ -10,6 +10,9 @@ from ebbtide.cli import output
 from ebbtide.cli.options import job_argument, json_option, with_client
 from ebbtide.client import Client
 from ebbtide.protocol import api
+from ebbtide.units import size_text
+
+ENDED_IN_A_TABLE = 1000
 
 
 def elapsed_s(job: api.JobSummary) -> float | None:
@@ -27,15 +30,39 @@ def size(job: api.JobSummary) -> str:
     "--state", "states", multiple=True, type=click.Choice(get_args(api.JobState)), help="Only these. Repeatable."
 )
 @click.option("--active", is_flag=True, help="Only jobs that have not ended.")
+@click.option(
+    "--last", type=click.IntRange(min=1), help=f"Only this many, the newest. [default: {ENDED_IN_A_TABLE} ended jobs]"
+)
+@click.option("--before", metavar="JOB", help="Only jobs submitted before this one, to page back.")
+@click.option("--all", "everything", is_flag=True, help="Every job, however many. --json implies it.")
 @json_option
 @with_client
-def list_jobs(client: Client, states: tuple[str, ...], active: bool, as_json: bool) -> None:
+def list_jobs(
+    client: Client,
+    states: tuple[api.JobState, ...],
+    active: bool,
+    last: int | None,
+    before: str | None,
+    everything: bool,
+    as_json: bool,
+) -> None:
     """List jobs, one a line, oldest first."""
-    jobs = [
-        job for job in client.jobs() if (not states or job.state in states) and not (active and job.state in api.ENDED)
-    ]
-    if as_json:
-        return output.print_json(jobs)
+    wanted = set(states or get_args(api.JobState)) - (api.ENDED if active else set())
+    older = None if before is None else client.job(before)
+    if last or everything or as_json:
+        jobs = client.jobs(wanted, last=last, before=older)
+        return output.print_json(jobs) if as_json else _print_jobs(jobs)
+    found = {job.id: job for job in client.jobs(wanted - api.ENDED, before=older)}
+    try:
+        ended = client.jobs(wanted & api.ENDED, last=ENDED_IN_A_TABLE + 1, before=older)
+        found.update((job.id, job) for job in ended[-ENDED_IN_A_TABLE:])
+    finally:  # ended jobs are in the checkpoint store, and the others are worth seeing while that is down
+        _print_jobs(sorted(found.values(), key=api.list_position))
+    if len(ended) > ENDED_IN_A_TABLE:
+        output.remark(f"Older ended jobs are not shown. Add --before {ended[1].id}, or --all.")
+
+
+def _print_jobs(jobs: list[api.JobSummary]) -> None:
     output.print_table(
         [
             "ID",
@@ -48,6 +75,7 @@ def list_jobs(client: Client, states: tuple[str, ...], active: bool, as_json: bo
             ">LOAD",
             ">SLACK",
             ">MACHINE-MIN",
+            ">STORED",
             "REASON",
         ],
         (
@@ -62,6 +90,7 @@ def list_jobs(client: Client, states: tuple[str, ...], active: bool, as_json: bo
                 output.number(job.load),
                 output.duration(job.slack_s),
                 output.number(job.machine_minutes, 1),
+                size_text(job.stored_bytes),
                 job.reason,
             ]
             for job in jobs
@@ -97,6 +126,7 @@ def _print_status(job: api.JobStatus) -> None:
             ("Ended", output.moment(job.finished_at)),
             ("Time", None if job.started_at is None else output.duration(elapsed_s(job))),
             ("Cost", f"{job.machine_minutes:.2f} machine-minutes"),
+            ("Stored", None if job.stored_bytes is None else size_text(job.stored_bytes)),
         ]
     )
     if job.error:

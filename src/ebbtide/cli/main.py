@@ -23,6 +23,8 @@ COMMANDS = {
         "explain": "inspect:explain",
         "logs": "inspect:logs",
         "result": "results:result",
+        "storage": "storage:storage",
+        "delete": "storage:delete",
     },
     "Steer a job": {
         "scale": "steer:scale",
@@ -49,7 +51,15 @@ COMMANDS = {
     },
 }
 # What Ray, Slurm and Docker call them.
-_ELSEWHERE = {"run": "submit", "start": "up", "stop": "cancel", "kill": "cancel", "ps": "list", "queue": "list"}
+_ELSEWHERE = {
+    "run": "submit",
+    "start": "up",
+    "stop": "cancel",
+    "kill": "cancel",
+    "ps": "list",
+    "queue": "list",
+    "rm": "delete",
+}
 _PLACES = {name: place for section in COMMANDS.values() for name, place in section.items()}
 
 

@@ -1,10 +1,11 @@
 """One method for each thing that a user can ask of a cluster."""
 
 import hashlib
+import math
 import re
 import secrets
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 from urllib.parse import quote, urlencode
@@ -99,8 +100,26 @@ class Client:
         wait_s = 0.0 if submission.from_job is None else COPY_S
         return self._post("/v1/jobs", api.JobStatus, submission, submission_id, noted=submission.spec, wait_s=wait_s)
 
-    def jobs(self) -> list[api.JobSummary]:
-        return self._get("/v1/jobs", list[api.JobSummary])
+    def jobs(
+        self, states: Collection[str] | None = None, *, last: int | None = None, before: api.JobSummary | None = None
+    ) -> list[api.JobSummary]:
+        """Oldest first. Only those in one of `states`, the `last` so many, and those submitted `before` a job."""
+        pages: list[list[api.JobSummary]] = []
+        state, left = None if states is None else ",".join(sorted(states)), math.inf if last is None else last
+        while state != "" and (limit := min(left, api.MAX_PAGE)) > 0:
+            position = api.list_position(before) if before else None
+            pages.append(self._get("/v1/jobs", list[api.JobSummary], state=state, limit=limit, before=position))
+            if len(pages[-1]) < limit:
+                break
+            before, left = pages[-1][0], left - limit
+        return [job for page in reversed(pages) for job in page]
+
+    def delete(self, *jobs: str) -> list[api.Deletion]:
+        """Deletes ended jobs for good, with all that they store. Stops at the first that is refused."""
+        return [self._post(f"{_job(job, 'delete')}?wait={POLL_S}", api.Deletion, wait_s=POLL_S) for job in jobs]
+
+    def storage(self, largest: int = 10) -> api.StoreUse:
+        return self._get("/v1/storage", api.StoreUse, largest=largest)
 
     def job(self, job: str, wait_s: float = 0.0) -> api.JobStatus:
         """Its status; sooner than `wait_s` only if it has ended."""
@@ -254,7 +273,7 @@ class Client:
         given = {name: value for name, value in {**query, "wait": wait_s or None}.items() if value is not None}
         return self._transport.request("GET", f"{path}?{urlencode(given)}" if given else path, None, None, wait_s)
 
-    def _get(self, path: str, kind: type[T], *, wait: float = 0.0, **query: float | None) -> T:
+    def _get(self, path: str, kind: type[T], *, wait: float = 0.0, **query: float | str | None) -> T:
         return _parse(self._fetch(path, wait, **query), kind)
 
     def _post(

@@ -5,7 +5,7 @@ means "not the leader, or not just now": try the next address. Every POST takes 
 repeated key takes no further effect. `{job}` is a job's id, or its name (the newest job of that name).
 
     POST /v1/jobs                          Submission    -> JobStatus
-    GET  /v1/jobs                                        -> list[JobSummary]   oldest first
+    GET  /v1/jobs?state=A,B&limit=N&before=P             -> list[JobSummary]   the newest N before P, oldest first
     GET  /v1/jobs/{job}?wait=S                           -> JobStatus          waits up to S for the job to end
     GET  /v1/jobs/{job}/logs?after=N&wait=S              -> Logs               waits up to S for more
     GET  /v1/jobs/{job}/result                           -> Result
@@ -22,6 +22,8 @@ repeated key takes no further effect. `{job}` is a job's id, or its name (the ne
     POST /v1/jobs/{job}/suspend                          -> JobStatus
     POST /v1/jobs/{job}/resume             [Resume]      -> JobStatus          also a failed or cancelled job
     POST /v1/jobs/{job}/cancel                           -> JobStatus          once it has saved, or after 15 s
+    POST /v1/jobs/{job}/delete?wait=S                    -> Deletion           waits up to S for the space to be free
+    GET  /v1/storage?largest=N                           -> StoreUse
     GET  /v1/machines                                    -> list[MachineView]
     POST /v1/machines/{machine}/drain                    -> MachineView
     GET  /v1/pool                                        -> PoolLimits
@@ -50,6 +52,7 @@ MAX_KEY_CHARS = 128
 MAX_CODE_BYTES = 32 << 20
 MAX_SPEC_BYTES = 64 << 10
 MAX_WAIT_S = 60.0
+MAX_PAGE = 2000  # jobs in one page of a list
 CANCEL_S = 15.0  # how long a cancellation waits for the job to save
 
 JobState = Literal[
@@ -94,6 +97,31 @@ class JobSummary(Struct, frozen=True, kw_only=True):
     finished_at: float | None  # the end of its last, or when it failed or was cancelled
     run_s: float = 0.0  # for how long it has held workers, which `Limits.max_time_s` limits
     stop_cause: StopCause | None = None  # why it is suspending or suspended
+    stored_bytes: int | None = None  # in the checkpoint store; None until it has been measured
+
+
+def sortable(amount: float) -> str:
+    """A time or a size as text that sorts as the number does."""
+    return f"{min(amount, 1e15):023.6f}"
+
+
+def list_position(job: JobSummary) -> str:
+    """Jobs are listed in this order. As `before`, it asks for the page that ends just ahead of this job."""
+    return f"{sortable(job.submitted_at)}-{job.id}"
+
+
+class Deletion(Struct, frozen=True):
+    job: str  # the id
+    erased: bool  # if not, the job is gone all the same, and its objects will follow
+
+
+class StoreUse(Struct, frozen=True, kw_only=True):
+    """How full the checkpoint store is."""
+
+    used_bytes: int  # by all jobs
+    free_bytes: int | None  # None: the store cannot tell, and no capacity is stated
+    reserved_bytes: int  # for running jobs. New jobs are refused while less than this is free
+    largest: list[JobSummary]  # the ended jobs that store the most
 
 
 class ScaleStatus(Struct, frozen=True):

@@ -7,6 +7,7 @@ import re
 import msgspec
 from msgspec import structs
 
+from ebbtide.control.archive.formats import Entry
 from ebbtide.control.core import stopping
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
@@ -54,7 +55,8 @@ class Commands:
 
     def find(self, name: str) -> Job:
         jobs = self._core.jobs
-        job = jobs.get(name) or next((job for job in reversed(jobs.values()) if job.spec.name == name), None)
+        named = (job for job in reversed(jobs.values()) if job.spec.name == name)
+        job = jobs.get(name) or max(named, key=lambda job: job.submitted.submitted_at, default=None)
         if job is None:
             raise UnknownError(f"there is no job with the id or name {name!r}")
         return job
@@ -69,6 +71,8 @@ class Commands:
             if (known.key, known.spec, known.code_checksum) != (key, spec, code_checksum) or not same_start:
                 raise ConflictError(f"the key {key!r} was used for a different job, {job.id}")
             return job
+        if job_id(key) in core.retention.erasing:
+            raise BusyError(f"the job that the key {key!r} made before is still being deleted")
         _check_spec(spec)
         self._check_fits(spec.limits.workers)
         self._check_room_for_a_job()
@@ -214,6 +218,17 @@ class Commands:
         if not job.ended:
             stopping.begin(job, now, "cancel")
         return self._done(now, key, action, job)
+
+    def delete(self, now: float, key: str, name: str, archived: Entry | None = None) -> str:
+        """Deletes an ended job for good, and returns its id. If `name` means an archived job, pass its entry."""
+        keys = self._core.keys
+        if not self._repeats(key, action := f"delete {name}"):
+            job = archived or self._writable(name)
+            if isinstance(job, Job) and not job.ended:
+                raise ConflictError(f"job {job.id} has not ended: it is {job.record.state}. Cancel it first")
+            self._core.retention.delete(now, job)
+            keys.add(key, KeyRecord(action, now, job.id))
+        return keys.known[key].job or ""
 
     def drain(self, now: float, key: str, machine: str) -> None:
         """Needs no record of its key: nothing undoes a drain, so a repeat changes nothing."""

@@ -16,37 +16,40 @@ So the state in memory runs ahead of the records, and nothing may leave except t
 state must wait for the next batch's commit before telling anyone, unless `is_recorded` says otherwise.
 """
 
-from collections.abc import Callable, Mapping
+import contextlib
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 
+from ebbtide.control.archive.formats import Entry, ErasingRecord, StoredJob
+from ebbtide.control.core import chores, reports, stopping, summaries
 from ebbtide.control.core import records as stored
-from ebbtide.control.core import reports, stopping
 from ebbtide.control.core.accounts import Accounts
 from ebbtide.control.core.agents import Agents
+from ebbtide.control.core.archiver import Archiver
 from ebbtide.control.core.beats import Beats
 from ebbtide.control.core.diary import Diary
 from ebbtide.control.core.hearing import TICK_S, Hearing
 from ebbtide.control.core.job import Job, Surroundings
 from ebbtide.control.core.keys import CLUSTER, Keys
 from ebbtide.control.core.machines import Machines
-from ebbtide.control.core.outbox import Adopt, Batch, Chore, Discard, Outbox
+from ebbtide.control.core.outbox import PULSE, Adopt, Batch, Chore, Discard, Outbox
 from ebbtide.control.core.planning import Planner
 from ebbtide.control.core.retention import Retention
 from ebbtide.control.core.rollcall import RollCalls
+from ebbtide.control.core.storage import Storage
 from ebbtide.control.core.thinned import Thinned
 from ebbtide.control.core.uploads import Uploads
 from ebbtide.control.settings import PoolSettings, Tuning
 from ebbtide.net.identity import Identity
 from ebbtide.net.sockets import join_address
 from ebbtide.pool.machines import Actions, State
-from ebbtide.protocol.api import FleetSample
+from ebbtide.protocol.api import FleetSample, JobSummary
 from ebbtide.protocol.control import Broken, JobReport, MachineReport, Ticket
 from ebbtide.protocol.jobs import CheckpointRef
 from ebbtide.store.blobs import BlobsSpec
 from ebbtide.work import Work, finish
 
 _FASTEST_TICK_S = 0.05
-_PULSE = "pulse"
 
 
 @dataclass(frozen=True)
@@ -82,7 +85,7 @@ class Controller:
             cluster,
             loaded.folder("bill", stored.BillRecord),
         )
-        self.jobs: dict[str, Job] = {}  # both in order of submission
+        self.jobs: dict[str, Job] = {}  # all but those that are archived
         self.active: dict[str, Job] = {}
         self.planner = Planner(self.active, self.machines, outbox, self.hearing, speed, self.tick_s)
         self.fleet_series: Thinned[FleetSample] = Thinned()
@@ -90,7 +93,12 @@ class Controller:
             outbox, self.agents, self.hearing, self.beats, tuning, speed, lambda: ledger.boot_s, self.accounts.minutes
         )
         self._calls = RollCalls(outbox, self.hearing, tuning.roll_call_s)
-        self._retention = Retention(outbox, tuning)
+        self.storage = Storage(outbox, self.active)
+        self.archiver = Archiver(outbox, loaded, stem, self.jobs, self.storage, self._describe)
+        self.retention = Retention(
+            outbox, tuning, self.archiver, self.accounts, loaded.folder("erasing", ErasingRecord)
+        )
+        self._chore_ended = False
         self._tickets: dict[str, Ticket] = {}
         self._ticked_at = now
         self._ticked = True
@@ -99,15 +107,15 @@ class Controller:
     @property
     def pending(self) -> bool:
         news = self._ticked or self.planner.stirred or self._calls.pending or self.machines.stirred
-        return news or self.outbox.pending
+        return news or self._chore_ended or self.outbox.pending
 
     def is_recorded(self, now: float, job: str) -> bool:
         """Whether this job's state may be shown without waiting for a commit. A late tick may hide a pause."""
-        return self.hearing.is_fresh(now) and self.outbox.is_recorded(job) and self.outbox.is_recorded(_PULSE)
+        return self.hearing.is_fresh(now) and self.outbox.is_recorded(job) and self.outbox.is_recorded(PULSE)
 
     def is_being_recorded(self, now: float, job: str) -> bool:
         """Whether a job that is not `is_recorded` may be shown as soon as the batch under way is committed."""
-        return self.hearing.is_fresh(now) and self.outbox.is_sealed(job) and self.outbox.is_sealed(_PULSE)
+        return self.hearing.is_fresh(now) and self.outbox.is_sealed(job) and self.outbox.is_sealed(PULSE)
 
     def machine_report(self, now: float, name: str, report: MachineReport) -> bool:
         """`name` is what the link proved. False unless the sender is this machine's agent, and is to be answered."""
@@ -131,19 +139,38 @@ class Controller:
         self.hearing.hung_up(machine)
         self._doubt(machine)
 
-    def chore_done(
-        self, now: float, chore: Chore, error: str | None = None, found: CheckpointRef | None = None
-    ) -> None:
-        if isinstance(chore, Adopt):
-            if job := self.active.get(chore.job):
-                job.adopt(now, chore, found, error)
+    def chore_done(self, now: float, chore: Chore, outcome: chores.Outcome = None) -> None:
+        error = outcome.error if isinstance(outcome, chores.Failed) else None
+        self._chore_ended = True
+        match chore:
+            case Adopt() if job := self.active.get(chore.job):
+                job.adopt(now, chore, outcome if isinstance(outcome, CheckpointRef) else None, error)
                 self.review(now, job)
-        elif isinstance(chore, Discard):
-            self.uploads.done(now, chore, error)
-        elif job := self._retention.done(now, chore, error):
-            self.accounts.forget(now, job)
-            del self.jobs[job.id]
-            self.outbox.note("forgotten", job=job.id)
+            case Discard():
+                self.uploads.done(now, chore, error)
+            case chores.Measure():
+                self.storage.done(now, outcome)
+            case chores.ListUnneeded() | chores.DeleteKeys():
+                self.archiver.sweeps.done(now, chore, outcome)
+                self.retention.erasures.done(now, chore, outcome)
+            case chores.UpdateArchive() | chores.RebuildArchive() | chores.CollectPages():
+                self.archiver.done(now, chore, outcome)
+            case chores.FindExpired():
+                self.retention.found(now, chore, outcome)
+
+    @contextlib.contextmanager
+    def lending(self, now: float, archived: Iterable[tuple[Entry, StoredJob]]) -> Iterator[None]:
+        """Puts archived jobs among `jobs` for one command. Those that it changes stay, and are recorded again."""
+        lent = {entry.id: (self._revive(entry, job), entry) for entry, job in archived}
+        self.jobs.update((id, job) for id, (job, _) in lent.items())
+        try:
+            yield
+        finally:
+            for job, entry in lent.values():
+                if self.outbox.backlog(job.id):
+                    self.archiver.recall(now, job, entry)
+                else:
+                    del self.jobs[job.id]
 
     def add_job(self, id: str, submitted: stored.SpecRecord) -> Job:
         record, diary = stored.JobRecord.new(submitted), Diary(id, self.outbox)
@@ -165,17 +192,18 @@ class Controller:
         if job.ended and job.id in self.active:
             del self.active[job.id]
             self._tickets.pop(job.id, None)
-            self._retention.keep(job)
+            self.archiver.keep(job, now)
+            self.storage.measure_next(job)
         elif not job.ended and job.id not in self.active:
             self.active[job.id] = job
-            self._retention.reopen(job)
+            self.archiver.release(job.id)
 
     def tick(self, now: float) -> None:
         self._ticked_at, self._ticked = now, True
         tuning, silence = self.setup.tuning, self.hearing.check(now)
         if silence.paused:
             # Nothing leaves, and nothing is read, until this write shows that nobody took over meanwhile.
-            self.outbox.write(_PULSE, _PULSE, stored.Record())
+            self.outbox.write(PULSE, PULSE, stored.Record())
             self.outbox.note("paused")
         for machine in silence.quiet:
             self._doubt(machine)
@@ -189,7 +217,6 @@ class Controller:
             if job.adoption.tick(now) | stopping.tick(job, now):
                 self.review(now, job)
         self._set_beats()
-        self._retention.tick(now)
         self.uploads.tick(now)
         self.keys.expire(now)
         self.machines.tick(now, self.agents.all_idle)
@@ -221,14 +248,18 @@ class Controller:
             self.agents.release(machine)
         for note in actions.notes:
             self.outbox.note("pool", machine=note.machine, kind=note.kind, text=note.text)
-        self._ticked = self.machines.stirred = False
+        with self.outbox.containing("the archive"):
+            self.archiver.advance(now, self.retention.erasing)
+            self.retention.advance(now)
+            self.storage.advance(now)
+        self._ticked = self.machines.stirred = self._chore_ended = False
         yield from self._compose()
         batch = self.outbox.take(actions.writes, actions.joined)
         batch.launch, batch.terminate, batch.list_now = actions.launch, actions.terminate, actions.list_now
         return batch
 
     def fleet_sample(self, now: float) -> FleetSample:
-        ledger, by_state = self.ledger, self.ledger.by_state
+        ledger, by_state, archived = self.ledger, self.ledger.by_state, self.archiver.totals
         return FleetSample(
             at=now,
             machines=len(ledger.machines) - len(by_state[State.GONE]),
@@ -236,17 +267,29 @@ class Controller:
             spare=sum(not self.agents.is_busy(machine) for machine in by_state[State.UP]),
             slots_used=sum(job.seating.held.total() for job in self.active.values()),
             machine_minutes=self.accounts.billed(now),
-            fixed_machine_minutes=self.accounts.all_fixed_minutes(self.jobs.values()),
+            fixed_machine_minutes=self.accounts.all_fixed_minutes(self.jobs.values()) + archived.fixed_minutes,
         )
+
+    def _describe(self, now: float, job: Job) -> tuple[JobSummary, float]:
+        return summaries.summary(self.accounts, self.storage, now, job), self.accounts.fixed_minutes(job)
+
+    def _load(self, id: str, submitted: stored.SpecRecord, loaded: stored.Loaded) -> Job:
+        record, seats = loaded.one(f"jobs/{id}", stored.JobRecord), loaded.one(f"seats/{id}", stored.SeatsRecord)
+        return Job(id, submitted, record, seats, Diary(id, self.outbox, loaded), self._around)
+
+    def _revive(self, entry: Entry, archived: StoredJob) -> Job:
+        loaded = stored.Loaded(archived.records)
+        job = self._load(entry.id, loaded.folder("specs", stored.SpecRecord)[entry.id], loaded)
+        job.diary.restore(archived.diary, job.record.resizes)
+        self.storage.usage[job] = chores.Usage(entry.summary.stored_bytes or 0)
+        return job
 
     def _take_over(self, now: float, loaded: stored.Loaded) -> None:
         specs = loaded.folder("specs", stored.SpecRecord)
         for id, submitted in sorted(specs.items(), key=lambda item: item[1].submitted_at):
-            record, seats = loaded.one(f"jobs/{id}", stored.JobRecord), loaded.one(f"seats/{id}", stored.SeatsRecord)
-            diary = Diary(id, self.outbox, loaded)
-            self.jobs[id] = Job(id, submitted, record, seats, diary, self._around)
+            self.jobs[id] = self._load(id, submitted, loaded)
         for job in sorted((job for job in self.jobs.values() if job.ended), key=lambda job: job.record.ended_at or 0):
-            self._retention.keep(job)
+            self.archiver.keep(job, job.record.ended_at or now)
         self.active.update((id, job) for id, job in self.jobs.items() if not job.ended)
 
         by_state = self.ledger.by_state

@@ -105,6 +105,20 @@ class Diary:
         self._save_notes()
         self._outbox.write(self._job, f"series/{self._job}", self._series)
 
+    def restore(self, archive: Archive, resizes: int) -> None:
+        """Fills an empty diary from the archive. The job has had `resizes` resizes in all."""
+        self.lines = deque(archive.lines)
+        self._chars = sum(_weight(line) for _, line in self.lines)
+        self._last_line = max(self._last_line, self.lines[-1][0] if self.lines else 0)
+        self._notes.decisions, self._series.series.samples = list(archive.decisions), list(archive.samples)
+        for count, resize in enumerate(archive.resizes, resizes - len(archive.resizes)):
+            self._pages.setdefault(count // RESIZES_A_PAGE, ResizesRecord()).resizes.append(resize)
+
+    def save_all(self) -> None:
+        self.save()
+        for number, page in self._pages.items():
+            self._outbox.write(self._job, self._page_key(number), page)
+
     def erase(self) -> None:
         for key in (f"notes/{self._job}", f"series/{self._job}", *map(self._page_key, self._pages)):
             self._outbox.write(self._job, key, None)

@@ -14,23 +14,14 @@ from ebbtide.store.steps import MAX_STEP_BYTES, MAX_STEP_WRITES
 Peer = str | tuple[str, int]  # a machine's agent, or a job's coordinator seat
 Writes = dict[str, bytes | None]
 
-
-class Tidy(Struct, frozen=True):
-    """Store an ended job's diary, and sweep its older checkpoints."""
-
-    job: str
-    key: str
-    diary: bytes
-    keep_from: int
+PULSE = "pulse"  # a record with no content, and its write group
 
 
-class Erase(Struct, frozen=True):
-    """Delete all that an expired job has in the checkpoint store."""
-
-    job: str
+class Chore(Struct, frozen=True):
+    """Work on the checkpoint store, which the driver does in the background. Most kinds are in `chores`."""
 
 
-class Discard(Struct, frozen=True):
+class Discard(Chore, frozen=True):
     """Delete the code bundle, and any copied state, of a submission that was cut short."""
 
     job: str
@@ -38,15 +29,12 @@ class Discard(Struct, frozen=True):
     key: str
 
 
-class Adopt(Struct, frozen=True):
+class Adopt(Chore, frozen=True):
     """Look for a checkpoint that this term has stored, and that is newer than the last one recorded."""
 
     job: str
     term: int
     after: CheckpointRef | None
-
-
-Chore = Tidy | Erase | Discard | Adopt
 
 
 class Batch(Struct):
@@ -96,6 +84,10 @@ class Outbox:
     def write_last(self, key: str, record: Record | None) -> None:
         """Lands only after every group of the batch."""
         self._last[key] = record
+
+    def prove_leadership(self) -> None:
+        """Makes sure that the next batch writes something, so that it is released only if this controller leads."""
+        self.write_last(PULSE, Record())
 
     def defer(self, group: str) -> None:
         """Makes a group land after those written so far."""

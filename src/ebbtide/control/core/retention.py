@@ -1,72 +1,114 @@
-"""What becomes of ended jobs: first tidied, which moves their diaries out of memory and the records; then forgotten."""
+"""Deletes ended jobs: when their owner asks, or under the limits `retain_s` and `max_ended_jobs`, if those are set.
 
+A deletion is first recorded, and from then on the job is unknown. Its objects go next, and its catalogue entry when
+there is room to write one. So deleting needs no free space in the checkpoint store.
+"""
+
+import heapq
 import math
-from itertools import islice
+from collections.abc import Sequence
 
-from ebbtide.control.core.diary import Diary
+from ebbtide.control.archive.formats import Entry, ErasingRecord
+from ebbtide.control.core.accounts import Accounts
+from ebbtide.control.core.archiver import LINGER_S, Archiver
+from ebbtide.control.core.chores import Expired, Failed, FindExpired, Outcome
+from ebbtide.control.core.clearing import RETRY_S, Clearing
 from ebbtide.control.core.job import Job
-from ebbtide.control.core.outbox import Erase, Outbox, Tidy
-from ebbtide.control.core.records import encode
+from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.settings import Tuning
 
-LINGER_S = 5.0  # for the last of a job's printed lines to come in, and its processes to go
-_RETRY_S = 30.0
-_AT_ONCE = 4
+_EXPIRED_AT_ONCE = 64
+_LOOK_EVERY_S = 1.0
 
 
 class Retention:
-    def __init__(self, outbox: Outbox, tuning: Tuning) -> None:
+    """Carries out deletions, and finds the jobs that have expired."""
+
+    def __init__(
+        self, outbox: Outbox, tuning: Tuning, archiver: Archiver, accounts: Accounts, erasing: dict[str, ErasingRecord]
+    ) -> None:
+        self.erasing = erasing  # deleted jobs, whose ids cannot be used again yet
+        self.erasures = Clearing(outbox, self._erased)
         self._outbox = outbox
         self._tuning = tuning
-        self._untidy: dict[str, Job] = {}  # both in order of ending
-        self._tidy: dict[str, Job] = {}
-        self._under_way: set[str] = set()
-        self._retry_at: dict[str, float] = {}
+        self._archiver = archiver
+        self._accounts = accounts
+        self._emptied: dict[str, None] = {}  # erased once, and to be erased again when nothing can write any more
+        self._last_pass: set[str] = set()
+        self._look_at = -math.inf
+        for job in erasing:
+            self.erasures.add(job, None, -math.inf)
 
-    def keep(self, job: Job) -> None:
-        (self._tidy if job.record.archive else self._untidy)[job.id] = job
+    def has_objects(self, job: str) -> bool:
+        """Whether a deleted job still takes up its space."""
+        return job in self.erasing and job not in self._emptied
 
-    def reopen(self, job: Job) -> None:
-        self._untidy.pop(job.id, None)
-        self._tidy.pop(job.id, None)
-        job.record.archive = None
+    def delete(self, now: float, job: Job | Entry) -> None:
+        """An `Entry` must be that of a job which is only in the archive."""
+        if isinstance(job, Job):
+            self._accounts.forget(job.seating.slot_seconds(now), self._accounts.fixed_minutes(job))
+            self._archiver.remove(job)
+            self._archiver.withdraw(job.id)
+        else:
+            self._accounts.forget(job.slot_s, job.fixed_minutes)
+            self._archiver.withdraw(job.id, job.totals)
+        self.erasing[job.id] = ErasingRecord(_ended_at(job) + LINGER_S)
+        self._outbox.write(job.id, f"erasing/{job.id}", self.erasing[job.id])
+        self._outbox.note("forgotten", job=job.id)
+        self._erase(now, job.id)
 
-    def tick(self, now: float) -> None:
-        # Looking past those that are held back keeps one job's trouble from stopping the rest.
-        window = _AT_ONCE + len(self._retry_at)
-        for job in islice(self._untidy.values(), window):
-            if self._may_start(now, job, LINGER_S):
-                key = f"jobs/{job.id}/diary-{self._outbox.leader}-{self._outbox.serial()}"
-                self._start(Tidy(job.id, key, encode(job.diary.archive()), job.record.keep_from))
-        excess = len(self._tidy) - (self._tuning.max_ended_jobs or math.inf)
-        for place, job in enumerate(islice(self._tidy.values(), window)):
-            if self._may_start(now, job, 0.0 if place < excess else self._tuning.retain_s or math.inf):
-                self._start(Erase(job.id))
+    def advance(self, now: float) -> None:
+        for job in [job for job in self._emptied if job not in self._last_pass and self._is_quiet(now, job)]:
+            self._erase(now, job)
+        self.erasures.advance(now)
+        if now < self._look_at or not (self._tuning.retain_s or self._tuning.max_ended_jobs):
+            return
+        self._look_at = now + _LOOK_EVERY_S
+        archiver, first_ended_at = self._archiver, self._archiver.record.first_ended_at
+        if first_ended_at is not None and (self._excess() > 0 or self._is_old(now, first_ended_at)):
+            self._look_at = math.inf
+            self._outbox.batch.chores.append(FindExpired(archiver.view(), _EXPIRED_AT_ONCE))
+        else:
+            self._expire(now, [])
 
-    def done(self, now: float, chore: Tidy | Erase, error: str | None) -> Job | None:
-        """Returns the job, if it is now forgotten."""
-        self._under_way.discard(chore.job)
-        if error is not None:
-            self._retry_at[chore.job] = now + _RETRY_S
-            return None
-        self._retry_at.pop(chore.job, None)
-        if isinstance(chore, Erase):
-            for folder in ("specs", "jobs", "seats"):
-                self._outbox.write(chore.job, f"{folder}/{chore.job}", None)
-            return self._tidy.pop(chore.job)
-        if chore.job not in self._untidy:
-            return None  # it has been resumed meanwhile
-        job = self._tidy[chore.job] = self._untidy.pop(chore.job)
-        job.record.archive = chore.key
-        job.diary.erase()
-        job.diary = Diary(job.id, self._outbox)
-        job.save()
-        return None
+    def found(self, now: float, chore: FindExpired, outcome: Outcome) -> None:
+        view = self._archiver.view()
+        if isinstance(outcome, Failed) and outcome.damaged:
+            self._archiver.found_damaged(chore.view.root)
+        self._look_at = now + (_LOOK_EVERY_S if isinstance(outcome, Expired) else RETRY_S)
+        if isinstance(outcome, Expired) and view.root == chore.view.root:
+            entries = [entry for entry in outcome.entries if entry.id not in view.hidden]
+            if len(entries) == len(outcome.entries):  # or a job in memory could go before older ones in the archive
+                self._expire(now, entries)
 
-    def _may_start(self, now: float, job: Job, age_s: float) -> bool:
-        free = len(self._under_way) < _AT_ONCE and job.id not in self._under_way
-        return free and now >= max((job.record.ended_at or now) + age_s, self._retry_at.get(job.id, 0.0))
+    def _expire(self, now: float, archived: Sequence[Entry]) -> None:
+        excess = self._excess()
+        jobs: list[Job | Entry] = [*archived, *self._archiver.ended.values()]
+        for place, job in enumerate(heapq.nsmallest(_EXPIRED_AT_ONCE, jobs, key=_ended_at)):
+            if place < excess or self._is_old(now, _ended_at(job)):
+                self.delete(now, job)
 
-    def _start(self, chore: Tidy | Erase) -> None:
-        self._under_way.add(chore.job)
-        self._outbox.batch.chores.append(chore)
+    def _excess(self) -> float:
+        return self._archiver.totals.jobs + len(self._archiver.ended) - (self._tuning.max_ended_jobs or math.inf)
+
+    def _is_old(self, now: float, ended_at: float) -> bool:
+        return now >= ended_at + (self._tuning.retain_s or math.inf)
+
+    def _is_quiet(self, now: float, job: str) -> bool:
+        return now >= self.erasing[job].quiet_at and not self._archiver.is_storing(job)
+
+    def _erase(self, now: float, job: str) -> None:
+        if self._is_quiet(now, job):
+            self._last_pass.add(job)
+        self.erasures.add(job, None, now)
+
+    def _erased(self, now: float, job: str, kept_bytes: int) -> None:
+        self._outbox.changed[job] = self._emptied[job] = None
+        if job in self._last_pass:
+            self._last_pass.remove(job)
+            del self._emptied[job], self.erasing[job]
+            self._outbox.write(job, f"erasing/{job}", None)
+
+
+def _ended_at(job: Job | Entry) -> float:
+    return job.ended_at if isinstance(job, Entry) else job.record.ended_at or 0.0

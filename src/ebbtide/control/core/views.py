@@ -6,10 +6,10 @@ from typing import Literal
 from msgspec import structs
 
 from ebbtide.arithmetic.fingerprint import parts
-from ebbtide.control.core import setbacks, stopping
+from ebbtide.control.core import summaries
+from ebbtide.control.core.archiver import LINGER_S
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
-from ebbtide.control.core.retention import LINGER_S
 from ebbtide.pool.machines import Machine, State
 from ebbtide.protocol import api
 from ebbtide.work import Work, each
@@ -18,32 +18,7 @@ SeatState = Literal["joining", "member", "leaving", "lost"]
 
 
 def summary(core: Controller, now: float, job: Job) -> api.JobSummary:
-    record, wish = job.record, job.sizing.wish
-    return api.JobSummary(
-        id=job.id,
-        name=job.spec.name,
-        state=record.state,
-        reason=_reason(job),
-        policy=job.spec.policy,
-        limits=record.limits,
-        workers=len(job.seating.members) or (job.size if record.state == "running" else 0),
-        wanted=0 if job.ended or record.state == "suspended" else job.wanted,
-        pinned=record.pinned,
-        iteration=record.iteration,
-        saved=record.saved,
-        load=wish.load if wish else None,
-        upper=wish.upper if wish else None,
-        lower=wish.lower if wish else None,
-        slack_s=wish.slack_s if wish else None,
-        resizes=record.resizes,
-        rollbacks=record.rollbacks,
-        machine_minutes=core.accounts.minutes(now, job),
-        submitted_at=job.submitted.submitted_at,
-        started_at=record.started_at,
-        finished_at=record.finished_at,
-        run_s=job.seating.run_seconds(now),
-        stop_cause=record.stop_cause,
-    )
+    return summaries.summary(core.accounts, core.storage, now, job)
 
 
 def status(core: Controller, now: float, job: Job) -> api.JobStatus:
@@ -68,7 +43,7 @@ def scale_status(job: Job, request: api.ScaleStatus) -> api.ScaleStatus:
     """A queued request gives the reason of the moment."""
     if request.state != "queued":
         return request
-    return structs.replace(request, reason=_obstacle(job) or "waiting for the allocator's next pass")
+    return structs.replace(request, reason=summaries.obstacle(job) or "waiting for the allocator's next pass")
 
 
 def explanation(core: Controller, now: float, job: Job, decisions: list[api.Decision]) -> api.Explanation:
@@ -106,6 +81,10 @@ def log_ended(core: Controller, now: float, job: Job) -> bool:
         return False
     agents = filter(None, map(core.agents.known.get, job.former))
     return now - job.record.ended_at > LINGER_S or not any(seat.job == job.id for a in agents for seat in a.seats)
+
+
+def stored_bytes(core: Controller) -> int:
+    return core.archiver.totals.stored_bytes + sum(core.storage.bytes_of(job) or 0 for job in core.jobs.values())
 
 
 def machine(core: Controller, known: Machine) -> api.MachineView:
@@ -153,41 +132,6 @@ def fleet(core: Controller, now: float) -> Work[api.Fleet]:
     )
 
 
-def _reason(job: Job) -> str:
-    record, wish = job.record, job.sizing.wish
-    if job.ended:
-        lines = (record.error or "").strip().splitlines()
-        # A traceback begins with the place and ends with the cause.
-        return " ".join(line[:150] for line in (lines[0], lines[-1])) if len(lines) > 1 else "".join(lines)[:300]
-    if obstacle := _obstacle(job):
-        return obstacle
-    if record.pinned:
-        return f"pinned at {record.pinned} workers"
-    return wish.reason if wish else job.seating.record.reason
-
-
-def _obstacle(job: Job) -> str | None:
-    """What stands between the job and the size that it wants."""
-    record, seating, sizing = job.record, job.seating, job.sizing
-    if stopped := stopping.explain(job):
-        return stopped
-    if sizing.wait is not None:
-        return sizing.wait.reason
-    if not seating.seats and setbacks.delay_s(record):
-        return f"{record.setbacks} terms in a row broke before they saved, so it pauses before each new one"
-    if not seating.seats:
-        return "waiting for the allocator's next pass"
-    if record.state != "running":
-        return f"term {record.term} is starting on {job.size} workers"
-    if job.phase is None:
-        return "its coordinator has not yet reported to this controller"
-    if seating.in_flight:
-        return f"changing: {seating.record.reason}"
-    if sizing.declined is not None and job.wanted != job.size:
-        return f"its last change was declined, and will be asked again: {sizing.declined}"
-    return None
-
-
 def _why_this_size(job: Job) -> str:
     if job.ended or not job.seating.seats:
         return f"it has no workers: it is {job.record.state}"
@@ -202,9 +146,9 @@ def _why_not(job: Job, grow: bool) -> str:
     if job.ended:
         return f"it is {record.state}"
     if not job.seating.members:
-        return _obstacle(job) or "it has not started"
+        return summaries.obstacle(job) or "it has not started"
     if job.wanted > size if grow else job.wanted < size:
-        return f"it wants {job.wanted} workers: {_obstacle(job) or 'the allocator has yet to answer'}"
+        return f"it wants {job.wanted} workers: {summaries.obstacle(job) or 'the allocator has yet to answer'}"
     if record.pinned:
         return f"it is pinned at {record.pinned} workers"
     if size >= record.limits.max_workers if grow else size <= record.limits.min_workers:

@@ -1,37 +1,56 @@
 """One request to the leader, and the checks on its parts."""
 
 import asyncio
+import contextlib
 import math
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Executor
 from dataclasses import dataclass
+from functools import partial
 from typing import TypeVar
 
-import msgspec
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 
+from ebbtide.control.archive.catalogue import Catalogue
+from ebbtide.control.archive.formats import Entry, Query, StoredJob, View
 from ebbtide.control.core.commands import BusyError, InvalidError, Refusal, UnknownError
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
+from ebbtide.control.shell import bodies
 from ebbtide.control.shell.spell import Spell
 from ebbtide.protocol.api import KEY_HEADER, MAX_KEY_CHARS, MAX_WAIT_S
 from ebbtide.store.blobs import BlobsError, MissingBlobError
 from ebbtide.store.checkpoint import DamagedError
 
 _SMALL_BODY_BYTES = 4096
+_LOOKUPS = 10  # of one request, each overtaken by a new version of the catalogue, before it is told to try again
 _KEY = re.compile(rf"[A-Za-z0-9][\w.:@+=-]{{0,{MAX_KEY_CHARS - 1}}}", re.ASCII)
 
 T = TypeVar("T")
+U = TypeVar("U")
 
 
 class TooLargeError(Refusal):
     pass
 
 
-@dataclass(frozen=True)
+class LostError(Refusal):
+    """Stored data is damaged beyond repair."""
+
+
+class _Overtaken(Exception):
+    """The archive has changed since it was read."""
+
+
+@dataclass
 class Call:
+    """What a route is given: the request, and the ways to reach jobs wherever they are kept."""
+
     request: web.Request
     spell: Spell
+    found: Job | None = None  # the job in the path of a GET, looked up before its route runs
 
     @property
     def core(self) -> Controller:
@@ -47,7 +66,8 @@ class Call:
 
     @property
     def job(self) -> Job:
-        return self.spell.commands.find(self.name)
+        """An archived job is a copy, which must not be changed."""
+        return self.found or self.spell.commands.find(self.name)
 
     @property
     def key(self) -> str:
@@ -77,20 +97,87 @@ class Call:
     async def body(self, kind: type[T], limit: int = _SMALL_BODY_BYTES) -> T:
         try:
             if (self.request.content_length or 0) <= limit:
-                return msgspec.json.decode(await self.request.clone(client_max_size=limit + 1).read(), type=kind)
+                return bodies.decode(await self.request.clone(client_max_size=limit + 1).read(), kind)
         except web.HTTPRequestEntityTooLarge:
             pass
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            raise InvalidError(f"the body is not a valid {kind.__name__}: {error}") from None
+        except (web.RequestPayloadError, HttpProcessingError) as error:
+            raise InvalidError(f"the body cannot be read: {str(error)[:200]}") from None
         raise TooLargeError(f"the body is over the limit of {limit} bytes")
 
-    async def stored(self, work: Callable[[], T]) -> T:
+    async def find(self, name: str) -> Job:
+        """By id or name, to be read. An archived job stays in the archive."""
+        if self._query(name) is None:
+            return self.spell.commands.find(name)
+        return await self.apply([name], lambda _: self.spell.commands.find(name))
+
+    async def apply(self, names: Sequence[str], change: Callable[[float], T]) -> T:
+        """Like `Spell.apply`, for a change that looks for these jobs. Those that are archived are lent to the core."""
+
+        def with_jobs(now: float, found: Mapping[str, tuple[Entry, StoredJob]]) -> T:
+            with self.core.lending(now, list(found.values())):
+                return change(now)
+
+        return await self._resolve(names, lambda entry: (entry, self.spell.catalogue.load(entry)), with_jobs)
+
+    async def resolve(self, names: Sequence[str], change: Callable[[float, Mapping[str, Entry]], T]) -> T:
+        """Like `Spell.apply`. `change` is also given the entry for each of the names that means an archived job."""
+        return await self._resolve(names, lambda entry: entry, change)
+
+    async def archived(self, view: View, read: Callable[[Catalogue], T], *, quick: bool = False) -> T:
+        """Reads the catalogue. Reads that are not quick take turns, which bounds their memory."""
+        try:
+            return await self.stored(lambda: read(self.spell.catalogue), None if quick else self.spell.scans)
+        except LostError:
+            await self.spell.apply(lambda _: self.core.archiver.found_damaged(view.root))
+            raise BusyError("the catalogue of ended jobs is damaged, and is being rebuilt") from None
+
+    async def stored(self, work: Callable[[], T], threads: Executor | None = None) -> T:
         """Does blocking work on the checkpoint store."""
         try:
-            return await asyncio.to_thread(work)
+            return await asyncio.get_running_loop().run_in_executor(threads, work)
         except BlobsError as error:
             raise BusyError(f"the checkpoint store: {error}") from None
         except (DamagedError, MissingBlobError) as error:
-            raise Refusal(f"the stored data is damaged: {error}") from None
+            raise LostError(f"the stored data is damaged: {error}") from None
         except LookupError as error:
             raise UnknownError(str(error)) from None
+
+    async def _resolve(
+        self, names: Sequence[str], load: Callable[[Entry], U], change: Callable[[float, Mapping[str, U]], T]
+    ) -> T:
+        """The archive is read while the core goes on, so `change` is made only if what was read is still true."""
+        answers: dict[str, tuple[Query | None, Entry | None]] = {}
+        loaded: dict[str, U | LostError] = {}
+
+        def attempt(now: float) -> T:
+            if not all(self.core.archiver.still_holds(*answers[name], self._query(name)) for name in names):
+                raise _Overtaken
+            found = {}
+            for name, value in loaded.items():
+                if isinstance(value, LostError):
+                    raise value
+                found[name] = value
+            return change(now, found)
+
+        for _ in range(_LOOKUPS):
+            loaded.clear()
+            for name in names:
+                query, entry = self._query(name), None
+                if query:
+                    entry = await self.archived(query.view, partial(Catalogue.find, query=query), quick=True)
+                answers[name] = (query, entry)
+                if entry and entry.id not in self.core.jobs:
+                    try:
+                        loaded[name] = await self.stored(partial(load, entry))
+                    except LostError as error:  # or the job has just been deleted, which `attempt` finds out
+                        loaded[name] = error
+            with contextlib.suppress(_Overtaken):
+                return await self.spell.apply(attempt)
+        raise BusyError("the archive of ended jobs is changing too quickly")
+
+    def _query(self, name: str) -> Query | None:
+        try:
+            in_memory = self.spell.commands.find(name)
+        except UnknownError:
+            in_memory = None
+        return self.core.archiver.query(name, in_memory)

@@ -7,18 +7,16 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from ebbtide.cloud.provider import CloudError, Enlistment, Provider
+from ebbtide.control.background import perform
+from ebbtide.control.core.chores import Failed
 from ebbtide.control.core.controller import Controller
-from ebbtide.control.core.outbox import Adopt, Batch, Chore, Discard, Tidy
+from ebbtide.control.core.outbox import Batch, Chore
 from ebbtide.control.settings import Settings
 from ebbtide.history import History
 from ebbtide.net.authority import Authority
 from ebbtide.net.lobby import Lobby
 from ebbtide.pool.machines import Launch
-from ebbtide.protocol.jobs import CheckpointRef
-from ebbtide.store import offers
 from ebbtide.store.blobs import Blobs
-from ebbtide.store.checkpoint import Shelf
-from ebbtide.store.origin import origin_folder
 
 _CALL_S = 60.0  # the ledger tries again much sooner; this only keeps hung calls from piling up
 
@@ -89,13 +87,10 @@ class Errands:
         await self._apply(lambda now: self._core.machines.listed(now, reply))
 
     async def _chore(self, chore: Chore) -> None:
-        error = found = None
-        try:
-            found = await asyncio.to_thread(perform, self._outside.blobs, chore)
-        except Exception as trouble:
-            error = repr(trouble)
-            log.warning("could not do a chore in the store for job %s, and will try again: %s", chore.job, error)
-        await self._apply(lambda now: self._core.chore_done(now, chore, error, found))
+        outcome = await asyncio.to_thread(perform, self._outside.blobs, chore)
+        if isinstance(outcome, Failed):
+            log.warning("%s failed in the checkpoint store: %s", type(chore).__name__, outcome.error)
+        await self._apply(lambda now: self._core.chore_done(now, chore, outcome))
 
 
 async def _ask(call: Awaitable[T]) -> T | CloudError:
@@ -108,19 +103,3 @@ async def _ask(call: Awaitable[T]) -> T | CloudError:
     except Exception as error:
         log.exception("a call to the cloud failed")
         return CloudError(repr(error))
-
-
-def perform(blobs: Blobs, chore: Chore) -> CheckpointRef | None:
-    if isinstance(chore, Adopt):
-        return offers.adopt(blobs, chore.job, chore.term, chore.after)
-    shelf = Shelf(blobs, chore.job)
-    if isinstance(chore, Tidy):
-        # The sweep comes first, since it makes room in a store that is full.
-        shelf.sweep(chore.keep_from)
-        blobs.put(chore.key, [chore.diary])
-    elif isinstance(chore, Discard):
-        blobs.delete([chore.key])
-        Shelf(blobs, chore.job, origin_folder(chore.upload)).erase()
-    else:
-        shelf.erase()
-    return None

@@ -52,7 +52,11 @@ def application(office: Office) -> web.Application:
         spell = office.spell
         return _json(
             api.Health(
-                office.settings.name, spell is not None, spell.core.outbox.leader if spell else None, os.getpid()
+                office.settings.name,
+                spell is not None,
+                spell.core.outbox.leader if spell else None,
+                os.getpid(),
+                office.warnings,
             )
         )
 
@@ -66,16 +70,19 @@ def application(office: Office) -> web.Application:
         return web.Response(body=metrics.render(office.timings, *state), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     def led(route: Callable[[Call], Awaitable[object]]) -> Handler:
-        async def handle(request: web.Request) -> web.Response:
+        async def handle(request: web.Request) -> web.StreamResponse:
             spell = office.spell
             if spell is None:
                 raise BusyError("; ".join([office.trouble or f"{office.settings.name} is a standby", *office.warnings]))
             try:
-                answer = await route(Call(request, spell))
+                call = Call(request, spell)
+                if request.method != "POST" and "job" in request.match_info:
+                    call.found = await call.find(call.name)
+                answer = await route(call)
             except (UnknownError, ConflictError):
                 await spell.committed()  # these tell of the state too
                 raise
-            response = answer if isinstance(answer, web.Response) else _json(answer)
+            response = answer if isinstance(answer, web.StreamResponse) else _json(answer)
             await spell.committed(answer.id if isinstance(answer, api.JobStatus) and request.method == "GET" else None)
             return response
 

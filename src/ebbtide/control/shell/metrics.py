@@ -8,9 +8,10 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessColl
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from ebbtide.control.core import views
 from ebbtide.control.core.controller import Controller
 from ebbtide.pool.machines import State
-from ebbtide.protocol.api import Fleet, JobState
+from ebbtide.protocol.api import ENDED, Fleet, JobState
 
 _BUCKETS = (0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1, 3, 10)
 
@@ -36,7 +37,9 @@ class _State(Collector):
         if core is None or fleet is None:
             return
         jobs = core.jobs.values()
-        states = Tally(job.record.state for job in jobs)
+        archived = core.archiver.totals
+        states: Tally[str] = Tally(job.record.state for job in jobs)
+        states.update({state: getattr(archived, state) for state in ENDED})
         yield _by_state("ebbtide_jobs", "Jobs", {state: states[state] for state in get_args(JobState)})
         yield _by_state("ebbtide_machines", "Machines", {s.value: len(core.ledger.by_state[s]) for s in State})
         slacks = [job.slack_s for job in fleet.jobs if job.slack_s is not None]
@@ -49,9 +52,16 @@ class _State(Collector):
             "jobs_behind": ("Jobs with no slack left", sum(slack < 0 for slack in slacks)),
             "jobs_not_saving": ("Jobs whose saving is delayed", sum(job.save_trouble is not None for job in jobs)),
             "least_slack_seconds": ("The least slack of any job", min(slacks, default=0.0)),
+            "stored_bytes": ("What all jobs have in the checkpoint store", views.stored_bytes(core)),
             "boot_seconds": ("A cautious figure for a boot", fleet.boot_s),
-            "resizes": ("Resizes of the jobs still on record", sum(job.record.resizes for job in jobs)),
-            "rollbacks": ("Rollbacks of the jobs still on record", sum(job.record.rollbacks for job in jobs)),
+            "resizes": (
+                "Resizes of the jobs still on record",
+                archived.resizes + sum(job.record.resizes for job in jobs),
+            ),
+            "rollbacks": (
+                "Rollbacks of the jobs still on record",
+                archived.rollbacks + sum(job.record.rollbacks for job in jobs),
+            ),
         }
         for name, (text, value) in gauges.items():
             yield GaugeMetricFamily(f"ebbtide_{name}", text, value)

@@ -1,8 +1,8 @@
 """The leader's routes, as `ebbtide.protocol.api` lists them. Each returns what is to be sent as JSON."""
 
 import asyncio
-import math
 from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 from aiohttp import web
 
@@ -10,6 +10,7 @@ from ebbtide.control.core import records, views
 from ebbtide.control.core.commands import Commands, ConflictError, InvalidError, UnknownError, job_id
 from ebbtide.control.core.diary import Archive, lines_after
 from ebbtide.control.core.job import Job
+from ebbtide.control.shell import ended, room
 from ebbtide.control.shell.call import Call, TooLargeError
 from ebbtide.control.shell.origin import copy_origin
 from ebbtide.control.shell.turns import in_slices
@@ -17,11 +18,11 @@ from ebbtide.job import values
 from ebbtide.protocol import api
 from ebbtide.protocol.jobs import CheckpointRef
 from ebbtide.store.checkpoint import Shelf
-from ebbtide.work import each
 
 _SUBMISSION_BYTES = api.MAX_CODE_BYTES * 4 // 3 + 16 * api.MAX_SPEC_BYTES
 _CANCEL_MARGIN_S = 2.0
 
+T = TypeVar("T")
 Route = Callable[[Call], Awaitable[object]]
 
 
@@ -31,22 +32,25 @@ async def submit(call: Call) -> api.JobStatus:
     if len(submission.code) > api.MAX_CODE_BYTES:
         raise TooLargeError(f"the code takes {len(submission.code)} bytes, over the limit of {api.MAX_CODE_BYTES}")
     checksum = values.checksum([submission.code])
-    if job := commands.vet(key, submission.spec, checksum, submission.from_job):
-        return _status(call, job)
-    source = None if submission.from_job is None else commands.find(submission.from_job)
+    id, spec = job_id(key), submission.spec
+
+    def vet(now: float) -> api.JobStatus | None:
+        job = commands.vet(key, spec, checksum, submission.from_job)
+        return _status(call, job) if job else None
+
+    if repeated := await call.apply([id], vet):
+        return repeated
+    source = None if submission.from_job is None else await call.find(submission.from_job)
     if source:
-        commands.vet_source(submission.spec, source)
-    upload = await call.spell.apply(lambda now: call.core.uploads.begin(now, job_id(key)))
+        commands.vet_source(spec, source)
+    await room.check(call, 2 * len(submission.code))
+    upload = await call.spell.apply(lambda now: call.core.uploads.begin(now, id))
     await call.spell.committed()
-    await call.stored(lambda: call.spell.outside.blobs.put(records.code_key(job_id(key), upload), [submission.code]))
-    origin = await copy_origin(call, submission, source, job_id(key), upload) if source else None
-    return await _changed(
-        call, lambda now: commands.submit(now, key, submission.spec, checksum, upload, source, origin)
+    await call.stored(lambda: call.spell.outside.blobs.put(records.code_key(id, upload), [submission.code]))
+    origin = await copy_origin(call, submission, source, id, upload) if source else None
+    return await call.apply(
+        [id], lambda now: _status(call, commands.submit(now, key, spec, checksum, upload, source, origin))
     )
-
-
-async def jobs(call: Call) -> list[api.JobSummary]:
-    return await in_slices(each(lambda job: views.summary(call.core, call.now, job), call.core.jobs.values()))
 
 
 async def status(call: Call) -> api.JobStatus:
@@ -58,7 +62,7 @@ async def status(call: Call) -> api.JobStatus:
 async def logs(call: Call) -> api.Logs:
     job, after = call.job, int(call.number("after", 0))
 
-    def ended() -> bool:
+    def log_ended() -> bool:
         return views.log_ended(call.core, call.now, job)
 
     def news() -> bool:
@@ -66,8 +70,8 @@ async def logs(call: Call) -> api.Logs:
 
     deadline = call.now + call.wait_s
     await call.spell.until(job.id, lambda: job.ended or news(), call.wait_s)
-    await call.spell.until(job.id, lambda: ended() or news(), deadline - call.now, call.core.tick_s)
-    is_over = ended()
+    await call.spell.until(job.id, lambda: log_ended() or news(), deadline - call.now, call.core.tick_s)
+    is_over = log_ended()
     lines = lines_after(job.diary.lines if job.record.archive is None else (await _archive(call, job)).lines, after)
     return api.Logs([line for _, line in lines], lines[-1][0] if lines else after, is_over)
 
@@ -112,7 +116,7 @@ async def seats(call: Call) -> list[api.SeatView]:
 
 async def scale(call: Call) -> api.ScaleStatus:
     key, body = call.key, await call.body(api.Scale)
-    await call.spell.apply(lambda now: call.spell.commands.scale(now, key, call.name, body.workers))
+    await _apply(call, lambda now: call.spell.commands.scale(now, key, call.name, body.workers))
     return await _scale_status(call, key)
 
 
@@ -131,7 +135,7 @@ async def resume(call: Call) -> api.JobStatus:
 
 
 async def cancel(call: Call) -> api.JobStatus:
-    job = await call.spell.apply(lambda now: call.spell.commands.cancel(now, call.key, call.name))
+    job = await _apply(call, lambda now: call.spell.commands.cancel(now, call.key, call.name))
     await call.spell.until(job.id, lambda: job.record.stop_cause != "cancel", api.CANCEL_S + _CANCEL_MARGIN_S)
     return _status(call, job)
 
@@ -165,14 +169,6 @@ async def change_pool(call: Call) -> api.PoolLimits:
     key, change = call.key, await call.body(api.PoolChange)
     await call.spell.apply(lambda now: call.spell.commands.change_pool(now, key, change))
     return call.core.machines.limits
-
-
-async def cost(call: Call) -> api.Cost:
-    since, until, period_s = call.number("since", 0.0), call.number("until", math.inf), call.number("period", 0)
-    finest_s = call.core.setup.tuning.cost_period_s
-    if period_s % finest_s:
-        raise InvalidError(f"period must be a multiple of {finest_s} seconds, not {period_s:g}")
-    return call.core.accounts.cost(call.now, call.core.jobs.values(), since, until, int(period_s))
 
 
 async def fleet(call: Call) -> api.Fleet:
@@ -209,8 +205,14 @@ def _status(call: Call, job: Job) -> api.JobStatus:
     return views.status(call.core, call.now, job)
 
 
+async def _apply(call: Call, change: Callable[[float], T]) -> T:
+    """Carries out a command on the job in the path. A repeated key may mean an older job of the same name."""
+    earlier = call.core.keys.known.get(call.key)
+    return await call.apply([earlier.job if earlier and earlier.job else call.name], change)
+
+
 async def _changed(call: Call, change: Callable[[float], Job]) -> api.JobStatus:
-    return await call.spell.apply(lambda now: _status(call, change(now)))
+    return await _apply(call, lambda now: _status(call, change(now)))
 
 
 def _completed(call: Call) -> tuple[Shelf, CheckpointRef]:
@@ -221,24 +223,22 @@ def _completed(call: Call) -> tuple[Shelf, CheckpointRef]:
 
 
 async def _archive(call: Call, job: Job) -> Archive:
-    key = job.record.archive
-    if key is None:
-        return job.diary.archive()
-    return await call.stored(lambda: records.decode(key, bytes(call.spell.outside.blobs.get(key)), Archive))
+    old_key, diary = job.record.archive, job.diary.archive()
+    return await call.stored(lambda: call.spell.catalogue.whole_diary(old_key, diary)) if old_key else diary
 
 
 async def _scale_status(call: Call, key: str) -> api.ScaleStatus:
     record = call.core.keys.known.get(key)
     if record is None or record.scale is None:
         raise UnknownError(f"there is no scaling request with the key {key!r:.200}")
-    job = call.spell.commands.find(record.job or "")
+    job = await call.find(record.job or "")
     await call.spell.until(job.id, lambda: record.scale is None or record.scale.state != "queued", call.wait_s)
     return views.scale_status(job, record.scale)
 
 
 ROUTES: list[tuple[str, str, Route]] = [
     ("POST", "/jobs", submit),
-    ("GET", "/jobs", jobs),
+    ("GET", "/jobs", ended.jobs),
     ("GET", "/jobs/{job}", status),
     ("GET", "/jobs/{job}/logs", logs),
     ("GET", "/jobs/{job}/result", result),
@@ -255,11 +255,13 @@ ROUTES: list[tuple[str, str, Route]] = [
     ("POST", "/jobs/{job}/suspend", _command(Commands.suspend)),
     ("POST", "/jobs/{job}/resume", resume),
     ("POST", "/jobs/{job}/cancel", cancel),
+    ("POST", "/jobs/{job}/delete", ended.delete),
     ("GET", "/machines", machines),
     ("POST", "/machines/{machine}/drain", drain),
     ("GET", "/pool", pool),
     ("POST", "/pool", change_pool),
-    ("GET", "/cost", cost),
+    ("GET", "/cost", ended.cost),
+    ("GET", "/storage", ended.storage),
     ("GET", "/fleet", fleet),
     ("GET", "/fleet/series", fleet_series),
     ("GET", "/handoff", handoff),

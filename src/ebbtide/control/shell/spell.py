@@ -11,8 +11,10 @@ import secrets
 import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
+from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.core import views
 from ebbtide.control.core.commands import BusyError, Commands
 from ebbtide.control.core.controller import Controller, Setup
@@ -23,6 +25,7 @@ from ebbtide.control.shell.metrics import Timings
 from ebbtide.control.shell.switchboard import Switchboard
 from ebbtide.control.shell.turns import Inbox, in_slices
 from ebbtide.protocol.api import Handoff
+from ebbtide.store.documents import Documents
 from ebbtide.store.records import Leadership
 from ebbtide.work import Work
 
@@ -32,6 +35,7 @@ _STRAINED_SHARE = 0.25  # if passes would otherwise come less often than once a 
 _GATHER_S_A_LINK = 5e-6  # between batches: a large fleet, or a queue of events, makes them larger and fewer
 _LONGEST_GATHER_S = 0.03
 _SWEEP_S = 10.0
+_SCANS_AT_ONCE = 2  # of the catalogue of ended jobs. Its threads end when the spell is dropped
 _ALIVE_S = 1.0  # between the history's signs of life, from which an audit tells when machines were in nobody's care
 _LOGGED = frozenset({"term", "ended", "pool", "paused"})
 
@@ -52,6 +56,8 @@ class Spell:
         setup = Setup(outside.authority.issue, settings.blobs, settings.pool, settings.tuning, settings.speed)
         self.core = Controller(setup, leadership.number, secrets.token_hex(6), records, self.now())
         self.commands = Commands(self.core)
+        self.catalogue = Catalogue(Documents(outside.blobs))
+        self.scans = ThreadPoolExecutor(_SCANS_AT_ONCE, "catalogue")
         self._woken = asyncio.Event()
         self._inbox = Inbox(self.now)
         self.switchboard = Switchboard(self.core, self.now, self._woken.set, self._inbox.post)

@@ -39,6 +39,12 @@ function duration(seconds) {
   return `${whole} s`;
 }
 
+function size(bytes) {
+  if (bytes === null || bytes === undefined) return NONE;
+  const power = Math.min(4, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
+  return power ? `${number(bytes / 1024 ** power, 1)} ${" KMGT"[power]}iB` : `${bytes} B`;
+}
+
 const clockFormat = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
 const clock = (at) => clockFormat.format(at * 1000);
 const count = (amount, noun) => `${number(amount)} ${noun}${amount === 1 ? "" : "s"}`;

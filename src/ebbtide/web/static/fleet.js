@@ -2,6 +2,7 @@
 "use strict";
 
 const FIRST_ROWS = 50;
+const ENDED_JOBS = `jobs?state=${[...ENDED]}&limit=1000`; // the newest; `ebbtide list` reaches the rest
 const SLOW_EVERY_MS = 5000; // for the lists that grow with the cluster's age
 const MACHINE_KINDS = { busy: "in use", spare: "spare", booting: "booting", draining: "draining or leaving" };
 
@@ -24,8 +25,8 @@ class FleetView {
     this.cells = h("div", { class: "machines" });
     this.noCells = h("p", { class: "empty" }, "No machine is held, so nothing is being billed.");
     this.queue = jobTable(["job", "state", "workers", "fixed", "reason"], "");
-    this.running = jobTable(["job", "state", "workers", "fixed", "iteration", "load", "slack", "cost", "reason"], "No job to show. Start one with ebbtide submit.");
-    this.ended = jobTable(["job", "state", "fixed", "iteration", "time", "resizes", "cost", "reason"], "");
+    this.running = jobTable(["job", "state", "workers", "fixed", "iteration", "load", "slack", "cost", "stored", "reason"], "No job to show. Start one with ebbtide submit.");
+    this.ended = jobTable(["job", "state", "fixed", "iteration", "time", "resizes", "cost", "stored", "reason"], "");
     this.filter = h("input", { type: "search", placeholder: "Filter by name, id or state", "aria-label": "Filter jobs", input: () => this.showJobs() });
     this.more = h("button", { hidden: "", click: () => { this.rows *= 10; this.showJobs(); } });
     const key = Object.entries(MACHINE_KINDS).map(([kind, label]) => h("span", { class: "key" }, h("i", { class: `machine ${kind}` }), label));
@@ -48,13 +49,17 @@ class FleetView {
     const slow = performance.now() - this.slowAt > SLOW_EVERY_MS;
     const [fleet, machines] = await Promise.all([this.api("fleet"), this.api("machines")]);
     if (slow || fleet.jobs.length !== this.fleet.jobs.length) {
-      [this.all, this.history] = await Promise.all([this.api("jobs"), this.api("fleet/series")]);
+      // Ended jobs are in the checkpoint store, without which the rest of the page is still of use.
+      const ended = this.api(ENDED_JOBS).catch(() => this.all ?? []);
+      const health = fetch("/health").then((reply) => reply.json());
+      [this.all, this.history, this.health] = await Promise.all([ended, this.api("fleet/series"), health]);
       this.slowAt = performance.now();
     }
     this.fleet = fleet;
     this.history.push({ ...fleet, jobs: null, queue: null });
-    this.trouble.hidden = !fleet.trouble;
-    this.trouble.textContent = `Launches are held back: ${fleet.trouble}`;
+    const troubles = [fleet.trouble && `Launches are held back: ${fleet.trouble}`, ...this.health.warnings].filter(Boolean);
+    this.trouble.hidden = troubles.length === 0;
+    this.trouble.textContent = troubles.join(". ");
     this.showTiles(fleet);
     this.showPlots();
     this.showMachines(machines);

@@ -70,7 +70,7 @@ class JobView {
       ["Iteration", number(job.iteration), `${number(job.saved ?? 0)} saved, after ${duration(elapsed(job, now))}`],
       ["Slack", duration(job.slack_s), `may take ${number(limits.stretch, 2)}× its fixed-size time`, job.slack_s < 0 ? "bad" : ""],
       ["Resizes and moves", number(job.resizes), count(job.rollbacks, "rollback")],
-      ["Cost", number(job.machine_minutes, 1), "machine-minutes"],
+      ["Cost", number(job.machine_minutes, 1), `machine-minutes; ${size(job.stored_bytes)} stored`],
     ];
     redraw(this.tiles, tiles, () => tiles.map((parts) => tile(...parts)));
   }

@@ -35,6 +35,7 @@ const JOB_COLUMNS = {
   time: ["Time", "number", (job) => duration(elapsed(job, job.finished_at))],
   resizes: ["Changes", "number", (job) => number(job.resizes)],
   cost: ["Machine-min", "number", (job) => number(job.machine_minutes, 1)],
+  stored: ["Stored", "number", (job) => size(job.stored_bytes)],
   reason: ["Reason", "reason", (job) => clipped(job.reason)],
 };
 

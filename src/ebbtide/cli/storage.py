@@ -1,0 +1,58 @@
+"""Commands for what jobs keep in the checkpoint store: storage and delete."""
+
+import sys
+
+import click
+
+from ebbtide.cli import output
+from ebbtide.cli.options import json_option, with_client
+from ebbtide.client import Client, RefusedError
+from ebbtide.protocol import api
+from ebbtide.units import size_text
+
+
+@click.command()
+@click.option("--largest", type=click.IntRange(0, api.MAX_PAGE), default=10, help="How many ended jobs to name.")
+@json_option
+@with_client
+def storage(client: Client, largest: int, as_json: bool) -> None:
+    """Show how full the checkpoint store is, and which ended jobs store the most."""
+    use = client.storage(largest)
+    if as_json:
+        return output.print_json(use)
+    unknown = "unknown; state `tuning.store_capacity_gib`, so that room is kept for running jobs"
+    output.print_fields(
+        [
+            ("Stored", size_text(use.used_bytes)),
+            ("Free", unknown if use.free_bytes is None else size_text(use.free_bytes)),
+            ("Reserved", f"{size_text(use.reserved_bytes)} for running jobs; with less free, new jobs are refused"),
+        ]
+    )
+    if use.largest:
+        click.echo()
+        output.print_table(
+            ["ID", "NAME", "STATE", ">STORED", "ENDED"],
+            (
+                [job.id, job.name, job.state, size_text(job.stored_bytes), output.moment(job.finished_at)]
+                for job in use.largest
+            ),
+        )
+
+
+@click.command()
+@click.argument("jobs", metavar="JOB...", nargs=-1, required=True)
+@with_client
+def delete(client: Client, jobs: tuple[str, ...]) -> None:
+    """Delete ended jobs for good, with their results, checkpoints and logs."""
+    refused = False
+    for job in dict.fromkeys(jobs):
+        try:
+            (deletion,) = client.delete(job)
+        except RefusedError as error:
+            refused = True
+            output.remark(f"Error: {error}")
+        else:
+            later = "" if deletion.erased else ". Its space will be freed as soon as the checkpoint store allows"
+            output.remark(f"Deleted {deletion.job}{later}.")
+    if refused:
+        sys.exit(1)

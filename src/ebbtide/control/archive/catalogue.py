@@ -1,0 +1,149 @@
+"""Reads and writes the archive. The catalogue is one sorted map, which lists each job in five orders:
+
+submitted/<time>-<job>        its `Entry`
+id/<job>                      its position, which is the `<time>-<job>` above
+name/<name>/<time>-<job>      nothing
+ended/<time>-<job>            its `Spending`
+size/<bytes>-<job>            nothing
+"""
+
+import re
+from collections.abc import Iterable, Iterator, Sequence
+
+import msgspec
+from msgspec import structs
+
+from ebbtide.control.archive.formats import ArchiveRecord, Entry, Query, Spending, StoredJob, View
+from ebbtide.control.core import records
+from ebbtide.control.core.diary import Archive
+from ebbtide.protocol.api import list_position, sortable
+from ebbtide.store.blobs import MissingBlobError
+from ebbtide.store.documents import Documents, original
+from ebbtide.store.redundancy import DamagedError
+from ebbtide.store.tree import Root, Row, Tree
+
+_REBUILT_AT_ONCE = 5000  # entries, which bounds the memory that a rebuild takes
+_decode_entry = msgspec.msgpack.Decoder(Entry).decode
+_decode_spending = msgspec.msgpack.Decoder(Spending).decode
+
+
+class Catalogue:
+    """The ended jobs in one checkpoint store. Calls block, may come from any thread, and raise the store's errors."""
+
+    def __init__(self, documents: Documents) -> None:
+        self._documents = documents
+        self._tree = Tree(documents)
+
+    def find(self, query: Query) -> Entry | None:
+        view, name = query.view, query.name
+        if name not in view.hidden and (entry := self._entry(view.root, name)):
+            return entry
+        entry = next(self._entries(view, self._tree.scan(view.root, f"name/{name}/", backwards=True)), None)
+        return entry if entry and entry.summary.submitted_at > query.submitted_after else None
+
+    def by_submission(self, view: View, before: str = "~", *, backwards: bool = False) -> Iterator[Entry]:
+        """`before` is a `list_position`."""
+        rows = self._tree.scan(view.root, "submitted/", stop=before, backwards=backwards)
+        return (_decode_entry(value) for _, value in _shown(view, rows))
+
+    def largest_first(self, view: View) -> Iterator[Entry]:
+        return self._entries(view, self._tree.scan(view.root, "size/", backwards=True))
+
+    def first_ended_first(self, view: View) -> Iterator[Entry]:
+        return self._entries(view, self._tree.scan(view.root, "ended/"))
+
+    def spending(self, view: View, since: float) -> Iterator[Spending]:
+        """Of the jobs that ended at `since` or later."""
+        rows = self._tree.scan(view.root, "ended/", start=sortable(since))
+        return (_decode_spending(value) for _, value in _shown(view, rows))
+
+    def load(self, entry: Entry) -> StoredJob:
+        return self._documents.read(entry.key, StoredJob)
+
+    def store(self, job: StoredJob, old_diary: str | None) -> Entry:
+        """Stores a job, and returns its entry with the new objects counted. The catalogue does not list it yet."""
+        job = structs.replace(job, diary=self.whole_diary(old_diary, job.diary))
+        summary = job.entry.summary
+        stored_bytes = (summary.stored_bytes or 0) + self._documents.write(job.entry.key, job)
+        return structs.replace(job.entry, summary=structs.replace(summary, stored_bytes=stored_bytes))
+
+    def whole_diary(self, old_key: str | None, diary: Archive) -> Archive:
+        """Before there was an archive, an ended job's log was stored by itself, once, with no checksum."""
+        if old_key is None:
+            return diary
+        try:
+            old = records.decode(old_key, bytes(self._documents.blobs.get(old_key)), Archive)
+        except (MissingBlobError, ValueError):  # a lost log must not cost the job its result
+            return diary
+        parts = ("lines", "decisions", "samples", "resizes")
+        return Archive(*(getattr(old, part) + getattr(diary, part) for part in parts))
+
+    def update(self, record: ArchiveRecord, add: Sequence[Entry], remove: Iterable[str]) -> ArchiveRecord:
+        """Writes a new version, which counts only once it is recorded. An added job replaces its older entry."""
+        ids = [*remove, *(entry.id for entry in add)]
+        old = [entry for job in sorted(ids) if (entry := self._entry(record.root, job))]
+        if not old and not add:
+            return record
+        changes: dict[str, bytes | None] = {key: None for entry in old for key in _rows_of(entry)}
+        for entry in add:
+            changes.update(_rows_of(entry))
+        root = self._tree.update(record.root, changes)
+        totals = record.totals.changed((entry.totals for entry in add), (entry.totals for entry in old))
+        first = next(self.first_ended_first(View(root, frozenset())), None)
+        return ArchiveRecord(root, totals, first.ended_at if first else None)
+
+    def collect(self, root: Root) -> None:
+        self._tree.collect(root)
+
+    def rebuild(self, damaged: View) -> ArchiveRecord:
+        """A new catalogue from the jobs' own objects, for when both copies of a page are lost."""
+        copies = (key for key in self._documents.blobs.keys("jobs/") if is_stored_job(key))
+        originals = {original(key) for key in copies if key.split("/")[1] not in damaged.hidden}
+        keys = sorted(originals, key=_write_order)
+        record = ArchiveRecord(Root(damaged.root.folder, damaged.root.generation))
+        for start in range(0, len(keys), _REBUILT_AT_ONCE):
+            entries = {entry.id: entry for entry in self._readable(keys[start : start + _REBUILT_AT_ONCE])}
+            record = self.update(record, list(entries.values()), ())
+        return record
+
+    def _readable(self, keys: Iterable[str]) -> Iterator[Entry]:
+        for key in keys:
+            try:
+                yield self._documents.read(key, StoredJob).entry
+            except DamagedError:
+                continue
+
+    def _entry(self, root: Root, job: str) -> Entry | None:
+        position = self._tree.get(root, f"id/{job}")
+        value = position and self._tree.get(root, f"submitted/{position.decode()}")
+        return _decode_entry(value) if value else None
+
+    def _entries(self, view: View, rows: Iterable[Row]) -> Iterator[Entry]:
+        return filter(None, (self._entry(view.root, _job_of(key)) for key, _ in _shown(view, rows)))
+
+
+def is_stored_job(key: str) -> bool:
+    return re.fullmatch(r"jobs/[^/]+/ended-\d+-\d+", original(key)) is not None
+
+
+def _rows_of(entry: Entry) -> dict[str, bytes]:
+    position, encode = list_position(entry.summary), msgspec.msgpack.encode
+    return {
+        f"submitted/{position}": encode(entry),
+        f"id/{entry.id}": position.encode(),
+        f"name/{entry.summary.name}/{position}": b"",
+        f"ended/{sortable(entry.ended_at)}-{entry.id}": encode(entry.spending),
+        f"size/{sortable(entry.summary.stored_bytes or 0)}-{entry.id}": b"",
+    }
+
+
+def _job_of(key: str) -> str:
+    return key.rpartition("-")[2]
+
+
+def _shown(view: View, rows: Iterable[Row]) -> Iterator[Row]:
+    return (row for row in rows if _job_of(row[0]) not in view.hidden)
+
+
+def _write_order(key: str) -> list[int]:
+    return [int(number) for number in key.split("-")[-2:]]
