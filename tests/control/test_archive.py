@@ -164,6 +164,16 @@ def test_an_unfinished_job_is_not_deleted(world):
         world.until(lambda: world.status(job).state == "suspended")
 
 
+def test_a_late_copy_of_a_refused_deletion_deletes_nothing(world):
+    job = world.submit()
+    for _ in ("while it is queued", "once it has ended"):
+        with pytest.raises(ConflictError, match="has not ended"):
+            delete(world, job, "one key")
+        world.commands.cancel(world.now, world.key(), job)
+        world.run(1)
+        world.take_over()
+
+
 def test_what_a_dying_process_writes_after_the_deletion_goes_too(world):
     job = ended(world)
     delete(world, job)

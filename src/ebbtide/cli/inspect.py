@@ -91,7 +91,7 @@ def _print_jobs(jobs: list[api.JobSummary]) -> None:
                 output.duration(job.slack_s),
                 output.number(job.machine_minutes, 1),
                 size_text(job.stored_bytes),
-                job.reason,
+                "; ".join(filter(None, [job.late, job.reason])),
             ]
             for job in jobs
         ),
@@ -102,6 +102,7 @@ def _print_status(job: api.JobStatus) -> None:
     limits, request = job.limits, job.request
     thresholds = f"lower threshold {output.number(job.lower)}, upper {output.number(job.upper)}"
     pinned = "" if job.pinned is None else f", pinned at {job.pinned}"
+    baseline = f"its fixed-size time is estimated at {output.duration(job.shadow_s)}"
     output.print_fields(
         [
             ("Job", f"{job.id} ({job.name})"),
@@ -109,6 +110,7 @@ def _print_status(job: api.JobStatus) -> None:
             ("Reason", job.reason),
             ("Code", f"{job.spec.entry}, {output.count(job.spec.blocks, 'block')}"),
             ("Parameters", ", ".join(f"{key}={value!r}" for key, value in job.spec.params.items())[:300]),
+            ("From", f"{job.from_job}, iteration {job.origin.iteration}" if job.origin else None),
             ("Policy", f"{job.policy}, allowed stretch {limits.stretch:.2f}"),
             (
                 "Workers",
@@ -124,7 +126,10 @@ def _print_status(job: api.JobStatus) -> None:
             ("Submitted", output.moment(job.submitted_at)),
             ("Started", output.moment(job.started_at)),
             ("Ended", output.moment(job.finished_at)),
-            ("Time", None if job.started_at is None else output.duration(elapsed_s(job))),
+            ("Time", None if job.started_at is None else f"{output.duration(job.time_s)} ({baseline})"),
+            ("Lateness", job.late),
+            ("Time limit", None if limits.max_time_s is None else output.duration(limits.max_time_s)),
+            ("Cost limit", None if limits.max_cost is None else f"{limits.max_cost:g} machine-minutes"),
             ("Cost", f"{job.machine_minutes:.2f} machine-minutes"),
             ("Stored", None if job.stored_bytes is None else size_text(job.stored_bytes)),
         ]

@@ -97,6 +97,8 @@ class JobSummary(Struct, frozen=True, kw_only=True):
     finished_at: float | None  # the end of its last, or when it failed or was cancelled
     run_s: float = 0.0  # for how long it has held workers, which `Limits.max_time_s` limits
     stop_cause: StopCause | None = None  # why it is suspending or suspended
+    time_s: float = 0.0  # by the wall, from its first workers until its result is stored, in policy time
+    late: str | None = None  # a sentence with the cause, if it is late or will be
     stored_bytes: int | None = None  # in the checkpoint store; None until it has been measured
 
 

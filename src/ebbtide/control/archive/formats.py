@@ -42,6 +42,7 @@ class Totals(Struct, frozen=True):
     stored_bytes: int = 0
     resizes: int = 0
     rollbacks: int = 0
+    late: int = 0
     fixed_minutes: float = 0.0
 
     @property
@@ -74,9 +75,15 @@ class Entry(Struct, frozen=True):
     @property
     def totals(self) -> Totals:
         job = self.summary
-        completed, failed, cancelled = (int(job.state == state) for state in ("completed", "failed", "cancelled"))
         return Totals(
-            completed, failed, cancelled, job.stored_bytes or 0, job.resizes, job.rollbacks, self.fixed_minutes
+            completed=int(job.state == "completed"),
+            failed=int(job.state == "failed"),
+            cancelled=int(job.state == "cancelled"),
+            stored_bytes=job.stored_bytes or 0,
+            resizes=job.resizes,
+            rollbacks=job.rollbacks,
+            late=int(job.late is not None),
+            fixed_minutes=self.fixed_minutes,
         )
 
 

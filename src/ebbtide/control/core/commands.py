@@ -3,6 +3,7 @@
 import hashlib
 import math
 import re
+from typing import NoReturn
 
 import msgspec
 from msgspec import structs
@@ -11,7 +12,7 @@ from ebbtide.control.archive.formats import Entry
 from ebbtide.control.core import stopping
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
-from ebbtide.control.core.keys import CLUSTER
+from ebbtide.control.core.keys import CLUSTER, RequestRecord
 from ebbtide.control.core.records import KeyRecord, SpecRecord
 from ebbtide.policy.registry import make_policy
 from ebbtide.protocol.api import MAX_SPEC_BYTES, LimitsChange, PoolChange, Resume, ScaleStatus
@@ -143,7 +144,7 @@ class Commands:
     def unpin(self, now: float, key: str, name: str) -> Job:
         if job := self._repeated(key, action := f"unpin {name}"):
             return job
-        job = self._unfinished(name)
+        job = self._unfinished(now, key, action, name)
         self._core.keys.conclude(now, job, "refused", "the job was unpinned first")
         job.record.pinned = None
         job.diary.decide(now, "request", "unpinned: its policy chooses its size again")
@@ -152,7 +153,7 @@ class Commands:
     def change_limits(self, now: float, key: str, name: str, change: LimitsChange) -> Job:
         if job := self._repeated(key, action := f"limits {name} {change}"):
             return job
-        job = self._unfinished(name)
+        job = self._unfinished(now, key, action, name)
         limits, pinned = _changed_limits(job, change), job.record.pinned
         if pinned is not None and not limits.min_workers <= pinned <= limits.max_workers:
             raise ConflictError(f"the job is pinned at {pinned} workers, outside these limits; unpin it first")
@@ -166,7 +167,7 @@ class Commands:
     def suspend(self, now: float, key: str, name: str) -> Job:
         if job := self._repeated(key, action := f"suspend {name}"):
             return job
-        job = self._unfinished(name)
+        job = self._unfinished(now, key, action, name)
         stopping.begin(job, now, "request")
         return self._done(now, key, action, job)
 
@@ -225,7 +226,7 @@ class Commands:
         if not self._repeats(key, action := f"delete {name}"):
             job = archived or self._writable(name)
             if isinstance(job, Job) and not job.ended:
-                raise ConflictError(f"job {job.id} has not ended: it is {job.record.state}. Cancel it first")
+                self._refuse(now, key, action, f"job {job.id} has not ended: it is {job.record.state}. Cancel it first")
             self._core.retention.delete(now, job)
             keys.add(key, KeyRecord(action, now, job.id))
         return keys.known[key].job or ""
@@ -278,6 +279,8 @@ class Commands:
             raise ConflictError(f"the key {key!r} was used for a different request: {record.action}")
         if record:
             self._core.outbox.note("repeat", key=key)
+            if isinstance(record, RequestRecord) and record.refusal:
+                raise ConflictError(record.refusal)
         return record is not None
 
     def _repeated(self, key: str, action: str) -> Job | None:
@@ -288,11 +291,17 @@ class Commands:
         self._check_backlog(job.id)
         return job
 
-    def _unfinished(self, name: str) -> Job:
+    def _unfinished(self, now: float, key: str, action: str, name: str) -> Job:
         job = self._writable(name)
         if job.ended:
-            raise ConflictError(f"job {job.id} has ended ({job.record.state})")
+            self._refuse(now, key, action, f"job {job.id} has ended ({job.record.state})")
         return job
+
+    def _refuse(self, now: float, key: str, action: str, why: str) -> NoReturn:
+        """Records the refusal, or a late copy of the request could take effect once the job's state has changed."""
+        self._check_backlog(CLUSTER)
+        self._core.keys.add(key, RequestRecord(action, now, refusal=why))
+        raise ConflictError(why)
 
     def _check_backlog(self, group: str) -> None:
         if self._core.outbox.backlog(group) >= _MAX_UNCOMMITTED:

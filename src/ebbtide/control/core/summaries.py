@@ -4,6 +4,7 @@ from ebbtide.control.core import setbacks, stopping
 from ebbtide.control.core.accounts import Accounts
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.storage import Storage
+from ebbtide.control.core.timekeeping import lateness_of
 from ebbtide.protocol import api
 
 
@@ -34,6 +35,8 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         finished_at=record.finished_at,
         run_s=job.seating.run_seconds(now),
         stop_cause=record.stop_cause,
+        time_s=job.time_s(now) * job.around.speed,
+        late=lateness_of(job, now),
     )
 
 

@@ -43,6 +43,7 @@ class _State(Collector):
         yield _by_state("ebbtide_jobs", "Jobs", {state: states[state] for state in get_args(JobState)})
         yield _by_state("ebbtide_machines", "Machines", {s.value: len(core.ledger.by_state[s]) for s in State})
         slacks = [job.slack_s for job in fleet.jobs if job.slack_s is not None]
+        ended_late = sum(bool(job.record.late) for job in jobs if job.ended)
         gauges = {
             "machines_spare": ("Machines that are up and empty", fleet.spare),
             "machines_max": ("The cap on machines", fleet.limits.max_machines),
@@ -50,6 +51,8 @@ class _State(Collector):
             "slots_used": ("Slots that jobs hold", fleet.slots_used),
             "jobs_waiting": ("Jobs that wait to start or to grow", len(fleet.queue)),
             "jobs_behind": ("Jobs with no slack left", sum(slack < 0 for slack in slacks)),
+            "jobs_late": ("Unfinished jobs that are late, or will be", sum(bool(job.late) for job in fleet.jobs)),
+            "jobs_ended_late": ("Ended jobs on record that were late", archived.late + ended_late),
             "jobs_not_saving": ("Jobs whose saving is delayed", sum(job.save_trouble is not None for job in jobs)),
             "least_slack_seconds": ("The least slack of any job", min(slacks, default=0.0)),
             "stored_bytes": ("What all jobs have in the checkpoint store", views.stored_bytes(core)),

@@ -39,7 +39,7 @@ function duration(seconds) {
   return `${whole} s`;
 }
 
-function size(bytes) {
+function bytesText(bytes) {
   if (bytes === null || bytes === undefined) return NONE;
   const power = Math.min(4, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
   return power ? `${number(bytes / 1024 ** power, 1)} ${" KMGT"[power]}iB` : `${bytes} B`;

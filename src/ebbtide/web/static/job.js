@@ -51,7 +51,7 @@ class JobView {
     this.title = job.name;
     const about = `${job.id} · ${job.spec.entry} · ${count(job.spec.blocks, "block")} · ${job.policy} policy`;
     redraw(this.heading, [job.state, about], () => [h("h1", {}, job.name), statePill(job), h("span", { class: "note" }, about)]);
-    const problem = job.error ?? (job.save_trouble && `Saving is delayed: ${job.save_trouble}`);
+    const problem = job.error ?? (job.save_trouble && `Saving is delayed: ${job.save_trouble}`) ?? job.late;
     this.problem.hidden = !problem;
     redraw(this.problem, problem, () => problem ?? "");
     const answers = [["Size", why.size], ["Growing", why.not_growing], ["Shrinking", why.not_shrinking]];
@@ -70,7 +70,7 @@ class JobView {
       ["Iteration", number(job.iteration), `${number(job.saved ?? 0)} saved, after ${duration(elapsed(job, now))}`],
       ["Slack", duration(job.slack_s), `may take ${number(limits.stretch, 2)}× its fixed-size time`, job.slack_s < 0 ? "bad" : ""],
       ["Resizes and moves", number(job.resizes), count(job.rollbacks, "rollback")],
-      ["Cost", number(job.machine_minutes, 1), `machine-minutes; ${size(job.stored_bytes)} stored`],
+      ["Cost", number(job.machine_minutes, 1), `machine-minutes; ${bytesText(job.stored_bytes)} stored`],
     ];
     redraw(this.tiles, tiles, () => tiles.map((parts) => tile(...parts)));
   }

@@ -35,8 +35,8 @@ const JOB_COLUMNS = {
   time: ["Time", "number", (job) => duration(elapsed(job, job.finished_at))],
   resizes: ["Changes", "number", (job) => number(job.resizes)],
   cost: ["Machine-min", "number", (job) => number(job.machine_minutes, 1)],
-  stored: ["Stored", "number", (job) => size(job.stored_bytes)],
-  reason: ["Reason", "reason", (job) => clipped(job.reason)],
+  stored: ["Stored", "number", (job) => bytesText(job.stored_bytes)],
+  reason: ["Reason", "reason", (job) => (job.late ? h("span", { class: "bad" }, clipped([job.late, job.reason].filter(Boolean).join("; "))) : clipped(job.reason))],
 };
 
 const jobTable = (names, empty) => new Table(names.map((name) => JOB_COLUMNS[name]), empty);
