@@ -5,6 +5,7 @@ import socket
 import msgspec
 from msgspec import Struct
 
+from ebbtide.job.keeper import Ended, Stopped
 from ebbtide.protocol.control import SeatOrder, Ticket
 
 MAX_MESSAGE_BYTES = 8192
@@ -21,12 +22,6 @@ class Fork(Struct, frozen=True):
 
     order: SeatOrder | None = None
     folder: str = ""  # a seat's own, which does not exist yet
-
-
-class End(Struct, frozen=True):
-    """Asks a seat's keeper to kill the seat."""
-
-    with_stack: bool
 
 
 class Brief(Struct, frozen=True):
@@ -51,18 +46,6 @@ class Listening(Struct, frozen=True, tag=True):
     """The seat has loaded the job, or knows why it cannot, and accepts links."""
 
     port: int
-
-
-class Stopped(Struct, frozen=True, tag=True):
-    """From a keeper: a signal has stopped its seat, or continued it."""
-
-    stopped: bool
-
-
-class Ended(Struct, frozen=True, tag=True):
-    """From a keeper: its seat's process has ended."""
-
-    status: int  # as `waitpid` gives it
 
 
 class Ready(Struct, frozen=True, tag=True):

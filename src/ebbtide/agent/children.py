@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import fcntl
 import os
+import re
 import signal
 import socket
 import sys
@@ -13,11 +14,14 @@ from typing import Protocol
 import msgspec
 
 from ebbtide import linux
-from ebbtide.agent import channel, crashes, keeper, templates
-from ebbtide.agent.channel import Announce, Brief, Crashed, End, Ended, Fork, News, Preload, Stopped
+from ebbtide.agent import channel, templates
+from ebbtide.agent.channel import Announce, Brief, Crashed, Fork, News, Preload
 from ebbtide.agent.machine import Ending
+from ebbtide.job import crashes, keeper
+from ebbtide.job.keeper import End, Ended, Stopped
 from ebbtide.job.position import Position
-from ebbtide.protocol.control import SeatOrder
+from ebbtide.protocol.control import Blame, SeatOrder
+from ebbtide.runtime.loading import CODE_FOLDER
 
 _READ_BYTES = 1 << 20  # the most that a pipe can hold
 
@@ -113,7 +117,7 @@ class Children:
             self._fork(number, base, Fork(), file.fileno())
 
     def start_seat(self, number: int, template: int, order: SeatOrder, folder: str) -> None:
-        record = crashes.CrashRecord(folder)
+        record = crashes.CrashRecord(re.escape(f"{folder}/{CODE_FOLDER}"))
         self._fork(number, template, Fork(order, folder), record.file)
         self._children[number].record = record
 
@@ -252,9 +256,16 @@ class Children:
 
     def _bury(self, number: int, status: int) -> None:
         child = self._children[number]
-        out_of_memory = not child.doomed and linux.out_of_memory_kills() > self._out_of_memory_kills
-        why, blame = crashes.describe(status, out_of_memory) if child.pid else ("it never started", "machine")
+        why, blame = self._explain(child, status)
         place = child.record.describe() if child.record else ""
         self._read_output(number)
         self._unwatch(self._children.pop(number))
         self._watcher.on_gone(number, Ending(f"{why}: {child.error}" if child.error else why, blame, place))
+
+    def _explain(self, child: _Child, status: int) -> tuple[str, Blame]:
+        if not child.pid:
+            return "it never started", "machine"
+        why = crashes.describe(status)
+        if status == signal.SIGKILL and not child.doomed and linux.out_of_memory_kills() > self._out_of_memory_kills:
+            return f"{why}, out of memory", "job"
+        return why, "kill" if crashes.was_killed(status) else "job"

@@ -12,12 +12,13 @@ from typing import Any
 
 import msgspec
 
-from ebbtide.agent import channel, crashes, machine
+from ebbtide.agent import channel, machine
 from ebbtide.agent.children import Base, Children
 from ebbtide.agent.logs import Logs
 from ebbtide.agent.settings import ENLISTED_FILE, PREEMPTED_FILE, Settings
 from ebbtide.arithmetic import probes
 from ebbtide.history import History
+from ebbtide.job import crashes
 from ebbtide.net import sockets
 from ebbtide.net.uplink import Uplink
 from ebbtide.protocol.control import BEAT_S, MachineReport, Orders

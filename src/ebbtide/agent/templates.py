@@ -6,7 +6,6 @@ that no two workers share a file position or a random stream, and none inherits 
 """
 
 import contextlib
-import ctypes
 import gc
 import importlib
 import os
@@ -14,7 +13,6 @@ import pkgutil
 import signal
 import socket
 import sys
-import tempfile
 import time
 import traceback
 from collections.abc import Callable, Iterator
@@ -25,7 +23,7 @@ from typing import NoReturn
 import msgspec
 
 from ebbtide import history, linux
-from ebbtide.agent import code, crashes, keeper
+from ebbtide.agent import code
 from ebbtide.agent.channel import (
     MAX_MESSAGE_BYTES,
     Announce,
@@ -38,7 +36,7 @@ from ebbtide.agent.channel import (
     Serving,
     tell,
 )
-from ebbtide.job import loader
+from ebbtide.job import crashes, keeper, loader
 from ebbtide.job.api import Job, JobError
 from ebbtide.net import identity, sockets
 from ebbtide.protocol.control import BEAT_S
@@ -48,7 +46,6 @@ from ebbtide.store.blobs import DirectorySpec
 
 OOM_SCORE = 500  # when memory runs out, the kernel should take a job's process before the agent
 BASE_NAME, TEMPLATE_NAME = "ebb-base", "ebb-template"
-_LINE_BUFFERED = 1  # C's _IOLBF
 
 Entry = Callable[[Seat], None]
 
@@ -79,10 +76,7 @@ def _run_template(channel: socket.socket, brief_file: int, entry: Entry) -> NoRe
         failure = "" if Path(brief.folder).is_dir() else _fetch_apart(brief)
         request, channel, record = _fork_on_request(channel)
         with _process(channel, keeper.NAME):
-            # Not in the seat's folder, whose path may be too long for the sockets that multiprocessing makes.
-            temporary = tempfile.mkdtemp(prefix="ebb-")
-            keeper_pid = keeper.fork_seat(channel, [request.folder, temporary])
-            os.environ["TMPDIR"] = tempfile.tempdir = temporary
+            keeper_pid = keeper.fork_kept(channel, [request.folder])
             crashes.record_in(record)
             _run_seat(channel, keeper_pid, request, brief, failure, entry)
 
@@ -174,20 +168,11 @@ def _fork_on_request(channel: socket.socket) -> tuple[Fork, socket.socket, int]:
     own_channel, output, file = files
     for private in (own_channel, file):
         os.set_inheritable(private, False)
-    _print_to(output)
-    return msgspec.msgpack.decode(message, type=Fork), socket.socket(fileno=own_channel), file
-
-
-def _print_to(output: int) -> None:
-    """Python and C both write line by line, so that what a killed process has printed is not lost in its buffers."""
     os.dup2(output, 1)
     os.dup2(output, 2)
     os.close(output)
-    for descriptor, name in ((1, "stdout"), (2, "stderr")):
-        stream = open(descriptor, "w", 1, "utf-8", "backslashreplace", closefd=False)  # noqa: SIM115
-        vars(sys).update({name: stream, f"__{name}__": stream})
-    libc = ctypes.CDLL(None)
-    libc.setvbuf(ctypes.c_void_p.in_dll(libc, "stdout"), None, _LINE_BUFFERED, ctypes.c_size_t(0))
+    crashes.print_by_line()
+    return msgspec.msgpack.decode(message, type=Fork), socket.socket(fileno=own_channel), file
 
 
 @contextlib.contextmanager

@@ -22,6 +22,7 @@ from types import ModuleType
 from typing import Any, Self
 
 from ebbtide.job.api import Job, JobError, count_blocks
+from ebbtide.job.position import tracker
 
 PACKAGE_MARK = "/./"
 _MAIN_NAMES = ("__main__", "__mp_main__")  # the second is what multiprocessing's processes call the main module
@@ -129,6 +130,13 @@ class Program:
 
     def build(self, params: Mapping[str, Any]) -> Job:
         """Imports the job's file and calls its class. The context must be entered. Raises JobError."""
+        tracker.enter("load")
+        try:
+            return self._build(params)
+        finally:
+            tracker.leave()
+
+    def _build(self, params: Mapping[str, Any]) -> Job:
         source, name = os.path.normpath(self._source), self._class_name
         try:
             module = self._import_module() if self._module_name else self._run_script()

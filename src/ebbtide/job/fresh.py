@@ -1,0 +1,108 @@
+"""Calls a function that runs a job's code in a fresh interpreter, on the user's own machine.
+
+The interpreter is set up as a worker is, with the same environment and a keeper. The job therefore sees nothing of the
+calling program, and the job's threads, signal handlers, child processes and crashes cannot reach that program.
+"""
+
+import contextlib
+import os
+import pickle
+import signal
+import socket
+import subprocess
+import sys
+import traceback
+from collections.abc import Callable
+from os import _exit as exit_at_once  # `crashes.record_in` wraps `os._exit`
+from typing import NoReturn, TypeVar
+
+import msgspec
+
+from ebbtide import linux
+from ebbtide.job import crashes, keeper
+from ebbtide.job.api import JobError
+from ebbtide.job.environment import ENVIRONMENT
+from ebbtide.job.position import Position
+
+T = TypeVar("T")
+
+WATCH_EVERY_S = 0.1
+_NESTED = "EBBTIDE_IN_FRESH_PROCESS"
+
+
+def call(function: Callable[[], T], code_folder: str, watch: Callable[[Position], None] = lambda _: None) -> T:
+    """Returns what `function`, which must be picklable, returns. A JobError or a crash there is a JobError here.
+
+    `code_folder` is a regular expression for the folder of the job's files. `watch` hears where the job's code is.
+    """
+    if _NESTED in os.environ:
+        raise JobError('importing the job\'s file submits a job; put that under `if __name__ == "__main__":`')
+    record = crashes.CrashRecord(code_folder)
+    with open(record.file, "rb"), open(linux.memfd_create("call"), "w+b", buffering=0) as exchange:
+        # The request and the answer follow each other in one file, whose position the two processes share.
+        answer_start = exchange.write(pickle.dumps(function))
+        exchange.seek(0)
+        status = _run(exchange.fileno(), record, watch)
+        exchange.seek(answer_start)
+        if not (answer := exchange.read()):
+            raise JobError(f"the job's process ended, {crashes.describe(status)}{record.describe()}")
+    result: T
+    result, failure = pickle.loads(answer)
+    if failure:
+        raise failure
+    return result
+
+
+def _run(exchange: int, record: crashes.CrashRecord, watch: Callable[[Position], None]) -> int:
+    """Returns the wait status of the job's process, once all that it started has ended too."""
+    ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    files = (theirs.fileno(), exchange, record.file)
+    with theirs:
+        process = subprocess.Popen(
+            [sys.executable, "-P", "-m", __name__, *map(str, files)],
+            stdin=subprocess.DEVNULL,
+            stdout=2,  # what the job prints must not mix with what scripts read
+            env=os.environ | ENVIRONMENT | {_NESTED: "1"},
+            pass_fds=files,
+        )
+    with process, ours:
+        ours.settimeout(WATCH_EVERY_S)
+        while True:
+            try:
+                message = ours.recv(keeper.MESSAGE_BYTES)
+            except TimeoutError:
+                if position := record.position():
+                    watch(position)
+                continue
+            if not message:
+                raise JobError(f"the process that was to run the job ended with status {process.wait()}")
+            if isinstance(news := msgspec.msgpack.decode(message, type=keeper.Ended | keeper.Stopped), keeper.Ended):
+                return news.status
+
+
+def _serve(channel: int, exchange: int, record: int) -> NoReturn:
+    signal.signal(signal.SIGINT, signal.SIG_DFL)  # the caller gets the same Ctrl-C, and reports it
+    for file in (channel, exchange, record):
+        os.set_inheritable(file, False)
+    with open(exchange, "r+b", buffering=0) as stream:
+        request = stream.read()
+        # Copied to a low number, since the keeper's `select` takes none above 1,023.
+        with socket.socket(fileno=os.dup(channel)) as own_channel:
+            os.close(channel)
+            keeper.fork_kept(own_channel)
+        crashes.record_in(record)
+        crashes.print_by_line()
+        try:
+            stream.write(pickle.dumps((pickle.loads(request)(), None)))
+        except JobError as error:
+            stream.write(pickle.dumps((None, error)))
+        except BaseException:
+            stream.write(pickle.dumps((None, RuntimeError(traceback.format_exc()))))
+    with contextlib.suppress(OSError, ValueError):
+        sys.stdout.flush()
+        sys.stderr.flush()
+    exit_at_once(0)  # without waiting for the job's threads
+
+
+if __name__ == "__main__":
+    _serve(*map(int, sys.argv[1:]))

@@ -1,0 +1,126 @@
+"""The keeper: a small parent for each process that runs a job's code, which ends whatever that process has started.
+
+The kernel hands the keeper every orphan among the kept process's descendants, so not even a daemon escapes it. The
+keeper reports to its owner (an agent, or the command line) over a channel. It stands outside the owner's process group,
+and so outlives a killed owner for long enough to clean up. The kept process stays inside that group.
+"""
+
+import contextlib
+import os
+import select
+import shutil
+import signal
+import socket
+import tempfile
+import time
+from collections.abc import Sequence
+
+import msgspec
+from msgspec import Struct
+
+from ebbtide import linux
+from ebbtide.job.crashes import STACK_THEN_DIE
+
+NAME = "ebb-keeper"
+STACK_S = 0.5  # how long a process has to record its stack before it is killed anyway
+# Between SIGTERM and SIGKILL. The resource trackers of multiprocessing and joblib use it to remove shared memory.
+GRACE_S = 1.0
+_POLL_S = 0.02
+MESSAGE_BYTES = 256
+
+
+class End(Struct, frozen=True):
+    """From the owner: kill the kept process. Closing the channel says the same."""
+
+    with_stack: bool
+
+
+class Stopped(Struct, frozen=True, tag=True):
+    """To the owner: a signal has stopped the kept process, or continued it."""
+
+    stopped: bool
+
+
+class Ended(Struct, frozen=True, tag=True):
+    """To the owner: the kept process has ended."""
+
+    status: int  # as `waitpid` gives it
+
+
+def fork_kept(channel: socket.socket, folders: Sequence[str] = ()) -> int:
+    """Makes the calling process a keeper. Returns only in the new, kept process, with the keeper's pid.
+
+    The kept process gets a temporary folder of its own. The keeper removes that, and `folders`, at the end.
+    """
+    linux.name_process(NAME)
+    linux.adopt_orphans()
+    # The path is kept short, since multiprocessing makes sockets in it.
+    keeper, temporary = os.getpid(), tempfile.mkdtemp(prefix="ebb-")
+    if (kept := os.fork()) == 0:
+        linux.name_process("ebb-job")
+        linux.die_with_parent()
+        if os.getppid() != keeper:
+            os._exit(1)
+        os.environ["TMPDIR"] = tempfile.tempdir = temporary
+        return keeper
+    os.setsid()
+    _report(channel, Ended(_wait_for(kept, channel)))
+    channel.close()
+    _end_descendants()
+    for folder in (temporary, *folders):
+        shutil.rmtree(folder, ignore_errors=True)
+    os._exit(0)
+
+
+def _wait_for(kept: int, channel: socket.socket) -> int:
+    """Returns the wait status. Meanwhile it reaps orphans, and kills the process if the owner asks or dies."""
+    woken, waker = os.pipe2(os.O_NONBLOCK)
+    signal.set_wakeup_fd(waker, warn_on_full_buffer=False)
+    signal.signal(signal.SIGCHLD, lambda *_: None)
+    watched, timeout_s = [woken, channel.fileno()], None
+    while True:
+        pid, status = os.waitpid(-1, os.WNOHANG | os.WUNTRACED | os.WCONTINUED)
+        if pid == kept and (os.WIFEXITED(status) or os.WIFSIGNALED(status)):
+            return status
+        if pid == kept:
+            _report(channel, Stopped(os.WIFSTOPPED(status)))
+        if pid:
+            continue
+        readable, _, _ = select.select(watched, [], [], timeout_s)
+        if woken in readable:
+            os.read(woken, 4096)
+        if channel.fileno() in readable:
+            watched, timeout_s = [woken], STACK_S
+            os.kill(kept, STACK_THEN_DIE if _wants_stack(channel) else signal.SIGKILL)
+        elif timeout_s and not readable:
+            os.kill(kept, signal.SIGKILL)
+
+
+def _wants_stack(channel: socket.socket) -> bool:
+    try:
+        return msgspec.msgpack.decode(channel.recv(MESSAGE_BYTES), type=End).with_stack
+    except (OSError, msgspec.DecodeError):  # the owner is gone
+        return False
+
+
+def _report(channel: socket.socket, news: Stopped | Ended) -> None:
+    with contextlib.suppress(OSError):
+        channel.send(msgspec.msgpack.encode(news))
+
+
+def _end_descendants() -> None:
+    """Each child that dies leaves its own children to the keeper, so this goes on until the keeper has none."""
+    deadline, warned = time.monotonic() + GRACE_S, set()
+    while True:
+        try:
+            while os.waitpid(-1, os.WNOHANG)[0]:
+                pass
+        except ChildProcessError:
+            return
+        late = time.monotonic() > deadline
+        for pid, _ in linux.children():
+            if late or pid not in warned:
+                warned.add(pid)
+                with contextlib.suppress(PermissionError):  # it runs as another user, and can only be waited for
+                    os.kill(pid, signal.SIGKILL if late else signal.SIGTERM)
+        time.sleep(_POLL_S if time.monotonic() < deadline + GRACE_S else GRACE_S)
