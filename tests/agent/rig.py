@@ -39,6 +39,13 @@ class Probe(ebbtide.Job):
 """
 
 
+def is_running(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+    except OSError:
+        return False
+
+
 class Rig:
     def __init__(self, folder: Path) -> None:
         self.folder = folder

@@ -16,14 +16,6 @@ import pytest
 from ebbtide.agent.logs import SEAT_BYTES
 from ebbtide.agent.settings import ENLISTED_FILE, PREEMPTED_FILE
 from ebbtide.protocol.control import Orders
-from tests.agent.rig import Rig
-
-
-@pytest.fixture
-async def rig(tmp_path):
-    rig = Rig(tmp_path)
-    yield rig
-    rig.close()
 
 
 async def test_seats_start_listen_and_leave_with_their_orders(rig):
