@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from ebbtide.agent import service
+from ebbtide.agent import children
 from tests.agent.rig import is_running
 
 # A child, a grandchild, and a daemon that has left the session, cleared its environment and ignores SIGTERM.
@@ -81,8 +81,8 @@ async def test_shared_memory_that_a_killed_worker_made_is_removed(rig):
 
 def test_the_agent_removes_folders_off_its_event_loop(monkeypatch, tmp_path):
     may_finish, finished = threading.Event(), threading.Event()
-    monkeypatch.setattr(service.shutil, "rmtree", lambda *_, **__: may_finish.wait(30) and finished.set())
-    service._remove_in_background(tmp_path)
+    monkeypatch.setattr(children.shutil, "rmtree", lambda *_, **__: may_finish.wait(30) and finished.set())
+    children.remove_in_background(tmp_path)
     assert not finished.is_set()
     may_finish.set()
     assert finished.wait(30)

@@ -35,7 +35,9 @@ if __name__ == "__main__":
 
 
 def write_job(folder, top="", build="pass", step="state['seen'] = 0", name="job.py"):
-    indented = {key: textwrap.indent(textwrap.dedent(text), " " * 8) for key, text in [("build", build), ("step", step)]}
+    indented = {
+        key: textwrap.indent(textwrap.dedent(text), " " * 8) for key, text in [("build", build), ("step", step)]
+    }
     (folder / name).write_text(JOB.format(top=textwrap.dedent(top), **indented))
     return f"{folder / name}:Probe"
 

@@ -56,7 +56,11 @@ LAYOUTS = {
         {**PACKAGE, "pkg/table.txt": "42"},
     ),
     "imported by name": ("job.py", "value = __import__('a').value", {"a.py": VALUE}),
-    "a folder put on the path": ("job.py", "import sys; sys.path.append('src')\nfrom a import value", {"src/a.py": VALUE}),
+    "a folder put on the path": (
+        "job.py",
+        "import sys; sys.path.append('src')\nfrom a import value",
+        {"src/a.py": VALUE},
+    ),
     "a neighbouring folder put on the path": (
         "run/job.py",
         "import sys; sys.path.append('../lib')\ndef value():\n    import a\n    return a.value()",

@@ -67,6 +67,6 @@ def test_an_unknown_parameter_is_answered_with_the_known_ones(checked):
         checked(Size=4)
 
 
-def test_the_check_prints_each_line_once(checked, capsys):
+def test_the_check_prints_each_line_once(checked, capfd):
     checked("if block.index == 0: print('iteration', block.iteration)")
-    assert capsys.readouterr().out == "iteration 0\niteration 1\n"
+    assert capfd.readouterr().err == "iteration 0\niteration 1\n"

@@ -40,6 +40,7 @@ class Announce(Struct, frozen=True, tag=True):
 
     pid: int
     keeper: int = 0  # the pid of a seat's keeper
+    folders: list[str] = []  # which the keeper removes at the seat's end, if it lives to see that
 
 
 class Listening(Struct, frozen=True, tag=True):

@@ -5,10 +5,12 @@ import contextlib
 import fcntl
 import os
 import re
+import shutil
 import signal
 import socket
 import sys
-from dataclasses import dataclass
+import threading
+from dataclasses import dataclass, field
 from typing import Protocol
 
 import msgspec
@@ -76,6 +78,16 @@ def _spawn_base() -> Base:
         return os.posix_spawn(sys.executable, command, os.environ), ours
 
 
+def remove_in_background(*folders: str | os.PathLike[str]) -> None:
+    """Removing a large tree can take longer than the controller waits for a heartbeat."""
+
+    def remove() -> None:
+        for folder in folders:
+            shutil.rmtree(folder, ignore_errors=True)
+
+    threading.Thread(target=remove, name="remove", daemon=True).start()
+
+
 @dataclass
 class _Child:
     channel: socket.socket
@@ -83,6 +95,7 @@ class _Child:
     record: crashes.CrashRecord | None = None  # only a seat has one
     pid: int = 0
     keeper: int = 0
+    folders: list[str] = field(default_factory=list)
     doomed: bool = False
     error: str | None = None
 
@@ -226,6 +239,7 @@ class Children:
                 self._loop.remove_reader(child.channel.fileno())
                 if child.record or not child.pid:
                     self._bury(number, signal.SIGKILL)  # a seat dies of that when its keeper does
+                    remove_in_background(*child.folders)
                 return
             match news:
                 case Crashed(error):
@@ -235,8 +249,8 @@ class Children:
                 case Ended(status):
                     self._bury(number, status)
                     return
-                case Announce(pid, keeper_pid):
-                    child.pid, child.keeper = pid, keeper_pid
+                case Announce(pid, keeper_pid, folders):
+                    child.pid, child.keeper, child.folders = pid, keeper_pid, folders
                     if not child.record:
                         self._numbers[pid] = number
                         if child.doomed and reaped != pid:

@@ -4,8 +4,6 @@ import asyncio
 import logging
 import os
 import secrets
-import shutil
-import threading
 import time
 from pathlib import Path
 from typing import Any
@@ -13,7 +11,7 @@ from typing import Any
 import msgspec
 
 from ebbtide.agent import channel, machine
-from ebbtide.agent.children import Base, Children
+from ebbtide.agent.children import Base, Children, remove_in_background
 from ebbtide.agent.logs import Logs
 from ebbtide.agent.settings import ENLISTED_FILE, PREEMPTED_FILE, Settings
 from ebbtide.arithmetic import probes
@@ -44,16 +42,6 @@ async def serve(settings: Settings, first_base: Base) -> None:
         raise SystemExit(ending.why)
 
 
-def _remove_in_background(*folders: Path) -> None:
-    """Removing a large tree can take longer than the controller waits for a heartbeat."""
-
-    def remove() -> None:
-        for folder in folders:
-            shutil.rmtree(folder, ignore_errors=True)
-
-    threading.Thread(target=remove, name="remove", daemon=True).start()
-
-
 class Agent:
     """Runs one machine's `Machine` on real processes, sockets and time."""
 
@@ -80,7 +68,7 @@ class Agent:
 
     async def run(self) -> machine.PowerOff:
         (self._directory / "jobs").mkdir(mode=0o700, parents=True, exist_ok=True)
-        _remove_in_background(*(self._directory / "jobs").iterdir())  # an earlier incarnation's
+        remove_in_background(*(self._directory / "jobs").iterdir())  # an earlier incarnation's
         self._loop.set_exception_handler(self._crash)
         try:
             while not self._off.done():
@@ -185,7 +173,7 @@ class Agent:
                 self._children.kill(process, with_stack)
             case machine.ForgetJob(job):
                 if job in self._folders:
-                    _remove_in_background(self._folders.pop(job))
+                    remove_in_background(self._folders.pop(job))
             case machine.Enlist():
                 (self._directory / ENLISTED_FILE).touch()
                 controllers, identity = settings.enlistment.controllers, settings.enlistment.identity

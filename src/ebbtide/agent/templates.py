@@ -101,7 +101,7 @@ def _run_seat(
     builds_job = order.role == "worker" and not failure
     if builds_job:  # before the announcement, so that a full disk counts against the machine and not the job
         loader.copy_for_one_process(shipped, scratch / loading.CODE_FOLDER)
-    tell(channel, Announce(os.getpid(), keeper_pid))
+    tell(channel, Announce(os.getpid(), keeper_pid, [request.folder, environment["TMPDIR"]]))
     began = time.monotonic()
     job: Job | str | None = failure or None
     if builds_job:

@@ -4,12 +4,13 @@ Two runs go in lockstep. The plain one keeps all blocks on one worker. In the mo
 iteration to a new worker with freshly loaded code, where it has other company and runs in the opposite order.
 """
 
+import re
 import tempfile
 import time
-import zipfile
 from collections.abc import Callable, Iterable, Mapping
-from contextlib import ExitStack, closing, redirect_stdout
-from io import BytesIO, StringIO
+from contextlib import closing, redirect_stdout
+from functools import partial
+from io import StringIO
 from itertools import count
 from pathlib import Path
 from types import SimpleNamespace
@@ -18,16 +19,16 @@ from typing import Any
 import numpy as np
 from msgspec import Struct
 
-from ebbtide.job import loader, local, values
+from ebbtide.job import fresh, loader, local, trial, values
 from ebbtide.job.advice import advise
 from ebbtide.job.api import JobError
 from ebbtide.job.collectives import when
 from ebbtide.job.engine import SLICE_S, Engine, Stage
-from ebbtide.job.mpi_guard import refusing_mpi
+from ebbtide.job.mpi_guard import refuse_mpi
 from ebbtide.job.program import Program
 
 WORKERS = 8
-LIBRARY_COPIES = 64  # a process never unloads a compiled library, so its copies are reused after a while
+FOLDER_COPIES = 64  # a process never unloads a compiled library, so copies of the job's files are reused after a while
 
 
 class Difference(Struct, frozen=True):
@@ -84,7 +85,7 @@ class _Lockstep:
         held = self._plain.held if stage is not Stage.RESULT else {}
         states = {index: local.encode_state(block.state, index, iteration) for index, block in held.items()}
         try:
-            with local.interruptible(), redirect_stdout(StringIO()):  # the plain run has printed it all once
+            with redirect_stdout(StringIO()):  # the plain run has printed it all once
                 self._move(iteration)
                 stop = local.perform(stage, iteration, self._moved)
                 if stage is Stage.RESULT:
@@ -154,18 +155,16 @@ def _locate(where: str, plain: Any, moved: Any) -> str:
     return f"{where} is {plain!r:.200} in the plain run, but {moved!r:.200} in the moved one"
 
 
-def _hiring(archive: bytes, entry: str, params: Mapping[str, Any], scratch: Path) -> Callable[[], _Worker]:
-    """Make workers from the bundle, so that a file which would not be shipped is missed here too."""
-    with zipfile.ZipFile(BytesIO(archive)) as zipped:
-        compiled = any(".so" in Path(name).suffixes for name in zipped.namelist())
+def _hiring(shipped: Path, entry: str, params: Mapping[str, Any]) -> Callable[[], _Worker]:
+    """Make workers from the shipped files, so that a file which would not be shipped is missed here too."""
     numbers = count()
 
     def hire() -> _Worker:
-        # Only a copy of a library at another path has static variables of its own. The first is the plain run's.
+        # Each has its own files, as on a cluster, and so its own static variables in a shipped library.
         number = next(numbers)
-        folder = scratch / str(1 + number % LIBRARY_COPIES if number and compiled else 0)
+        folder = shipped.with_name(str(1 + number % FOLDER_COPIES if number else 0))  # the first is the plain run's
         if not folder.exists():
-            loader.unpack(archive, folder)
+            loader.copy_for_one_process(shipped, folder, copies_libraries=True)
         return _Worker(folder, entry, params)
 
     return hire
@@ -180,20 +179,28 @@ def check(
 ) -> Report:
     """Check FILE.py:Class for at most `iterations` (None: to its end). `progress` hears how many are done.
 
-    Raises JobError if the job fails even in the plain run.
+    The runs take place in a fresh process. Raises JobError if the job crashes, or fails even in the plain run.
     """
-    archive, entry = loader.bundle(target, include)
-    with local.interruptible(), refusing_mpi(), ExitStack() as stack:
-        scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="ebbtide-check-")))
-        runs = stack.enter_context(closing(_Lockstep(_hiring(archive, entry, params or {}, scratch))))
+    chosen, _ = trial.build(target, include, params or {})
+    with tempfile.TemporaryDirectory(prefix="ebbtide-check-") as scratch:
+        shipped = Path(scratch, "shipped")
+        with tempfile.TemporaryFile(dir=scratch) as archive:
+            loader.write(chosen, archive)
+            loader.unpack(archive, shipped)
+        compare = partial(_compare_runs, shipped, chosen.entry, dict(params or {}), iterations)
+        return fresh.call(compare, rf"{re.escape(scratch)}/\d+", progress)
+
+
+def _compare_runs(shipped: Path, entry: str, params: dict[str, Any], iterations: int | None, progress: fresh.Progress) -> Report:
+    refuse_mpi()
+    with closing(_Lockstep(_hiring(shipped, entry, params))) as runs:
         difference = runs.advance(Stage.SETUP, -1)
         done, ended, place = 0, False, "setup"
         while difference is None and not ended and (iterations is None or done < iterations):
             difference, place = runs.advance(Stage.STEP, done), when(done)
             if difference is None:
                 done, ended = done + 1, runs.stop
-                if progress:
-                    progress(done)
+                progress(done)
         if difference is None:
             difference, place = runs.advance(Stage.RESULT, done), "the result"
     if difference is None:

@@ -22,18 +22,18 @@ from ebbtide import linux
 from ebbtide.job import crashes, keeper
 from ebbtide.job.api import JobError
 from ebbtide.job.environment import ENVIRONMENT
-from ebbtide.job.position import Position
 
 T = TypeVar("T")
+Progress = Callable[[int], None]
 
-WATCH_EVERY_S = 0.1
 _NESTED = "EBBTIDE_IN_FRESH_PROCESS"
 
 
-def call(function: Callable[[], T], code_folder: str, watch: Callable[[Position], None] = lambda _: None) -> T:
+def call(function: Callable[[Progress], T], code_folder: str, progress: Progress | None = None) -> T:
     """Returns what `function`, which must be picklable, returns. A JobError or a crash there is a JobError here.
 
-    `code_folder` is a regular expression for the folder of the job's files. `watch` hears where the job's code is.
+    `code_folder` is a regular expression for the folder of the job's files. `function` is given a callable, and
+    each number that it passes to that callable reaches `progress`.
     """
     if _NESTED in os.environ:
         raise JobError('importing the job\'s file submits a job; put that under `if __name__ == "__main__":`')
@@ -42,7 +42,7 @@ def call(function: Callable[[], T], code_folder: str, watch: Callable[[Position]
         # The request and the answer follow each other in one file, whose position the two processes share.
         answer_start = exchange.write(pickle.dumps(function))
         exchange.seek(0)
-        status = _run(exchange.fileno(), record, watch)
+        status = _run(exchange.fileno(), record.file, progress)
         exchange.seek(answer_start)
         if not (answer := exchange.read()):
             raise JobError(f"the job's process ended, {crashes.describe(status)}{record.describe()}")
@@ -53,10 +53,10 @@ def call(function: Callable[[], T], code_folder: str, watch: Callable[[Position]
     return result
 
 
-def _run(exchange: int, record: crashes.CrashRecord, watch: Callable[[Position], None]) -> int:
+def _run(exchange: int, record: int, progress: Progress | None) -> int:
     """Returns the wait status of the job's process, once all that it started has ended too."""
     ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-    files = (theirs.fileno(), exchange, record.file)
+    files = (theirs.fileno(), exchange, record)
     with theirs:
         process = subprocess.Popen(
             [sys.executable, "-P", "-m", __name__, *map(str, files)],
@@ -66,18 +66,13 @@ def _run(exchange: int, record: crashes.CrashRecord, watch: Callable[[Position],
             pass_fds=files,
         )
     with process, ours:
-        ours.settimeout(WATCH_EVERY_S)
-        while True:
-            try:
-                message = ours.recv(keeper.MESSAGE_BYTES)
-            except TimeoutError:
-                if position := record.position():
-                    watch(position)
-                continue
-            if not message:
-                raise JobError(f"the process that was to run the job ended with status {process.wait()}")
-            if isinstance(news := msgspec.msgpack.decode(message, type=keeper.Ended | keeper.Stopped), keeper.Ended):
+        while message := ours.recv(keeper.MESSAGE_BYTES):
+            news = msgspec.msgpack.decode(message, type=keeper.Ended | keeper.Stopped | int)
+            if isinstance(news, keeper.Ended):
                 return news.status
+            if isinstance(news, int) and progress:
+                progress(news)
+    raise JobError(f"the process that was to run the job ended with status {process.returncode}")
 
 
 def _serve(channel: int, exchange: int, record: int) -> NoReturn:
@@ -87,13 +82,14 @@ def _serve(channel: int, exchange: int, record: int) -> NoReturn:
     with open(exchange, "r+b", buffering=0) as stream:
         request = stream.read()
         # Copied to a low number, since the keeper's `select` takes none above 1,023.
-        with socket.socket(fileno=os.dup(channel)) as own_channel:
-            os.close(channel)
-            keeper.fork_kept(own_channel)
+        caller = socket.socket(fileno=os.dup(channel))
+        os.close(channel)
+        keeper.fork_kept(caller)
         crashes.record_in(record)
         crashes.print_by_line()
         try:
-            stream.write(pickle.dumps((pickle.loads(request)(), None)))
+            result = pickle.loads(request)(lambda done: caller.send(msgspec.msgpack.encode(done)))
+            stream.write(pickle.dumps((result, None)))
         except JobError as error:
             stream.write(pickle.dumps((None, error)))
         except BaseException:
