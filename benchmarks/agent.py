@@ -1,6 +1,7 @@
-"""What an agent and its workers cost, and how soon it reports: `python -m benchmarks.agent`.
+"""What an agent and its workers cost, and how soon it reports: `python -m benchmarks.agent [MODULE ...]`.
 
-The workers are the real runtime, waiting for a coordinator. Times run to the report's arrival at the controller.
+The workers are the real runtime, with a job that imports the modules named, waiting for a coordinator. Times run
+to the report's arrival at the controller.
 """
 
 import asyncio
@@ -8,13 +9,14 @@ import os
 import re
 import signal
 import statistics
+import sys
 import tempfile
 import time
 from pathlib import Path
 
 import uvloop
 
-from tests.agent.rig import Rig
+from tests.agent.rig import Rig, parent_of
 
 ROUNDS = 20
 
@@ -42,7 +44,7 @@ def show(what: str, seconds: list[float]) -> None:
 
 
 async def measure(rig: Rig) -> None:
-    rig.add_job()
+    rig.add_job(on_import="\n".join(f"import {module}" for module in sys.argv[1:]))
     began = time.perf_counter()
     await rig.start(slots=16, entry="ebbtide.runtime.main:run")
     await rig.until(lambda: rig.report)
@@ -66,11 +68,10 @@ async def measure(rig: Rig) -> None:
     show("SIGKILL to report", deaths)
     show("a new term (16 workers replace 16)", terms)
     await asyncio.sleep(1)
-    print(
-        f"an idle worker: {statistics.median(mebibytes(p, 'Private') for p in rig.family('ebb-worker')):.1f} MiB,",
-        end=" ",
-    )
-    print(f"{statistics.median(map(cpu_s, rig.family('ebb-worker'))) * 1e3:.1f} ms of CPU so far")
+    workers = rig.family("ebb-worker")
+    print(f"an idle worker: {statistics.median(mebibytes(pid, 'Private') for pid in workers):.1f} MiB,", end=" ")
+    print(f"{statistics.median(map(cpu_s, workers)) * 1e3:.1f} ms of CPU so far")
+    print(f"its keeper: {statistics.median(mebibytes(parent_of(pid), 'Private') for pid in workers):.1f} MiB")
     before = cpu_s(rig.agent.pid)
     await asyncio.sleep(10)
     print(f"the agent, with 16 seats: {(cpu_s(rig.agent.pid) - before) * 100:.2f} ms of CPU a second")

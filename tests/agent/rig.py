@@ -46,6 +46,10 @@ def is_running(pid: int) -> bool:
         return False
 
 
+def parent_of(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[1])
+
+
 class Rig:
     def __init__(self, folder: Path) -> None:
         self.folder = folder

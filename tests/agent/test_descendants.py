@@ -3,12 +3,11 @@
 import os
 import signal
 import threading
-from pathlib import Path
 
 import pytest
 
 from ebbtide.agent import children
-from tests.agent.rig import is_running
+from tests.agent.rig import is_running, parent_of
 
 # A child, a grandchild, and a daemon that has left the session, cleared its environment and ignores SIGTERM.
 STARTS_PROGRAMS = r"""
@@ -28,10 +27,6 @@ async def printed(rig, seat, label, count):
         return found if len(found) == count else None
 
     return await rig.until(words)
-
-
-def parent_of(pid):
-    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[1])
 
 
 ENDS = {

@@ -191,7 +191,9 @@ def check(
         return fresh.call(compare, rf"{re.escape(scratch)}/\d+", progress)
 
 
-def _compare_runs(shipped: Path, entry: str, params: dict[str, Any], iterations: int | None, progress: fresh.Progress) -> Report:
+def _compare_runs(
+    shipped: Path, entry: str, params: dict[str, Any], iterations: int | None, progress: fresh.Progress
+) -> Report:
     refuse_mpi()
     with closing(_Lockstep(_hiring(shipped, entry, params))) as runs:
         difference = runs.advance(Stage.SETUP, -1)
