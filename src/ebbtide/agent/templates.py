@@ -9,7 +9,6 @@ import contextlib
 import gc
 import importlib
 import os
-import pickle
 import pkgutil
 import signal
 import socket
@@ -47,8 +46,6 @@ from ebbtide.store.blobs import DirectorySpec
 
 OOM_SCORE = 500  # when memory runs out, the kernel should take a job's process before the agent
 BASE_NAME, TEMPLATE_NAME = "ebb-base", "ebb-template"
-# Set it to start each seat as a fresh interpreter. That is slower and larger: journal/workers-like-scripts.md.
-FRESH_SEATS_VARIABLE = "EBBTIDE_FRESH_SEATS"
 
 Entry = Callable[[Seat], None]
 
@@ -80,32 +77,8 @@ def _run_template(channel: socket.socket, brief_file: int, entry: Entry) -> NoRe
         request, channel, record = _fork_on_request(channel)
         with _process(channel, keeper.NAME):
             keeper_pid = keeper.fork_kept(channel, [request.folder])
-            if os.environ.get(FRESH_SEATS_VARIABLE):
-                _exec_seat(channel, record, keeper_pid, request, brief, failure, entry)
             crashes.record_in(record)
             _run_seat(channel, keeper_pid, request, brief, failure, entry)
-
-
-def _exec_seat(
-    channel: socket.socket, record: int, keeper_pid: int, request: Fork, brief: Brief, failure: str, entry: Entry
-) -> NoReturn:
-    handover = linux.memfd_create("handover")
-    os.pwrite(handover, pickle.dumps((channel.fileno(), record, keeper_pid, request, brief, failure, entry)), 0)
-    for file in (handover, channel.fileno(), record):
-        os.set_inheritable(file, True)
-    code = f"from ebbtide.agent import templates; templates.run_fresh_seat({handover})"
-    os.execv(sys.executable, [sys.executable, "-c", code])
-
-
-def run_fresh_seat(handover: int) -> NoReturn:
-    with open(handover, "rb") as file:
-        channel, record, *others = pickle.load(file)
-    for descriptor in (channel, record):
-        os.set_inheritable(descriptor, False)
-    crashes.print_by_line()
-    crashes.record_in(record)
-    with _process(own_channel := socket.socket(fileno=channel), "ebb-job"):
-        _run_seat(own_channel, *others)
 
 
 def _run_seat(
