@@ -205,5 +205,6 @@ class Agent:
             tickets=self._machine.tickets(),
             preempted=self._preempted,
             logs=self._logs.take(beat) if self._uplink.heard else [],
+            arithmetic=self._arithmetic,
         )
         self._uplink.send(msgspec.msgpack.encode(report))

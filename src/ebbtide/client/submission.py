@@ -4,7 +4,6 @@ import importlib.util
 import inspect
 import os
 import sys
-import threading
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -14,8 +13,9 @@ from msgspec import Meta, Struct, structs
 
 from ebbtide.cluster.errors import ConfigError
 from ebbtide.cluster.tomlfile import check_finite, from_table, read_toml
-from ebbtide.job import loader
-from ebbtide.job.api import Job, count_blocks
+from ebbtide.job import loader, trial
+from ebbtide.job.api import Job
+from ebbtide.job.program import PACKAGE_MARK
 from ebbtide.policy.registry import DEFAULT_POLICY
 from ebbtide.protocol import api
 from ebbtide.protocol.jobs import MAX_WORKERS, JobSpec, Limits
@@ -23,9 +23,6 @@ from ebbtide.protocol.jobs import MAX_WORKERS, JobSpec, Limits
 DEFAULT_WORKERS = 8
 
 Size = Annotated[int, Meta(ge=1)]
-
-# Loading a job changes sys.modules and sys.path, and Python 3.11 cannot parse source in two threads at once.
-_LOADING = threading.Lock()
 
 
 class JobConfig(Struct, frozen=True):
@@ -87,14 +84,13 @@ def as_sent(params: dict[str, Any]) -> dict[str, Any]:
 
 
 def prepare(config: JobConfig) -> api.Submission:
-    """Builds the job once in this process, which finds its mistakes before a machine is paid for."""
+    """Builds the job once, in a fresh process, which finds its mistakes before a machine is paid for."""
     config = from_table(structs.asdict(config), JobConfig)
     if config.keep_iterating is not None and config.from_job is None:
         raise ConfigError("--keep-iterating and --result-only (`keep_iterating`) need --from (`from_job`)")
     params = as_sent(config.params)
-    with _LOADING:
-        code, entry = loader.bundle(as_file(config.target), config.include)
-        blocks = count_blocks(loader.load(None, config.target, params))
+    chosen, built = trial.build(as_file(config.target), config.include, params)
+    code, entry, blocks = loader.pack(chosen), chosen.entry, built.blocks
     if len(code) > api.MAX_CODE_BYTES:
         raise ConfigError(
             f"the job's files come to {len(code) >> 20} MiB zipped, over the limit of {api.MAX_CODE_BYTES >> 20} MiB; "
@@ -115,9 +111,13 @@ def prepare(config: JobConfig) -> api.Submission:
 
 
 def as_file(target: str) -> str:
+    """Turns package.module:Class into a file's name. As for `python -m`, the current folder is searched first."""
     source, name = loader.split_target(target)
     if source.endswith(".py"):
         return target
+    for file in (Path(*source.split("."), "__init__.py"), Path(source.replace(".", "/") + ".py")):
+        if file.is_file() and source not in sys.stdlib_module_names and not source.startswith("ebbtide."):
+            return f"{Path.cwd()}{PACKAGE_MARK}{file}:{name}" if len(file.parts) > 1 else f"{file}:{name}"
     try:
         module = importlib.util.find_spec(source)
     except (ImportError, ValueError):

@@ -24,6 +24,7 @@ from ebbtide.job.advice import advise
 from ebbtide.job.api import JobError
 from ebbtide.job.collectives import when
 from ebbtide.job.engine import SLICE_S, Engine, Stage
+from ebbtide.job.inputs import LocalFiles, use_source
 from ebbtide.job.mpi_guard import refuse_mpi
 from ebbtide.job.program import Program
 
@@ -155,14 +156,14 @@ def _locate(where: str, plain: Any, moved: Any) -> str:
     return f"{where} is {plain!r:.200} in the plain run, but {moved!r:.200} in the moved one"
 
 
-def _hiring(shipped: Path, entry: str, params: Mapping[str, Any]) -> Callable[[], _Worker]:
+def _hiring(copies: list[Path], shipped: Path, entry: str, params: Mapping[str, Any]) -> Callable[[], _Worker]:
     """Make workers from the shipped files, so that a file which would not be shipped is missed here too."""
     numbers = count()
 
     def hire() -> _Worker:
         # Each has its own files, as on a cluster, and so its own static variables in a shipped library.
         number = next(numbers)
-        folder = shipped.with_name(str(1 + number % FOLDER_COPIES if number else 0))  # the first is the plain run's
+        folder = copies[1 + number % FOLDER_COPIES if number else 0]  # the first is the plain run's
         if not folder.exists():
             loader.copy_for_one_process(shipped, folder, copies_libraries=True)
         return _Worker(folder, entry, params)
@@ -187,15 +188,17 @@ def check(
         with tempfile.TemporaryFile(dir=scratch) as archive:
             loader.write(chosen, archive)
             loader.unpack(archive, shipped)
-        compare = partial(_compare_runs, shipped, chosen.entry, dict(params or {}), iterations)
+        compare = partial(_compare_runs, shipped, chosen, dict(params or {}), iterations)
         return fresh.call(compare, rf"{re.escape(scratch)}/\d+", progress)
 
 
 def _compare_runs(
-    shipped: Path, entry: str, params: dict[str, Any], iterations: int | None, progress: fresh.Progress
+    shipped: Path, chosen: loader.Plan, params: dict[str, Any], iterations: int | None, progress: fresh.Progress
 ) -> Report:
     refuse_mpi()
-    with closing(_Lockstep(_hiring(shipped, entry, params))) as runs:
+    copies = [shipped.with_name(str(number)) for number in range(FOLDER_COPIES + 1)]
+    use_source(LocalFiles([chosen.file.parent, Path.cwd()], [chosen.root, *copies]))
+    with closing(_Lockstep(_hiring(copies, shipped, chosen.entry, params))) as runs:
         difference = runs.advance(Stage.SETUP, -1)
         done, ended, place = 0, False, "setup"
         while difference is None and not ended and (iterations is None or done < iterations):

@@ -2,6 +2,7 @@
 
 import ast
 import os
+import threading
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from importlib.machinery import EXTENSION_SUFFIXES
@@ -11,6 +12,8 @@ from msgspec import Struct
 
 from ebbtide.job.api import JobError
 from ebbtide.job.program import PACKAGE_MARK, find_installed, split_target
+
+_PARSING = threading.Lock()  # Python 3.11 cannot parse source in two threads at once
 
 
 class SeenImports(Struct, frozen=True):
@@ -63,7 +66,9 @@ def plan(target: str, include: Iterable[str | os.PathLike[str]] = (), seen: Seen
 
 def _read_needs(file: Path) -> _Needs:
     needs = _Needs()
-    for node in ast.walk(ast.parse(file.read_bytes(), str(file))):
+    with _PARSING:
+        tree = ast.parse(file.read_bytes(), str(file))
+    for node in ast.walk(tree):
         match node:
             case ast.Import(names=aliases):
                 needs.modules += [alias.name for alias in aliases]
