@@ -13,6 +13,7 @@ import inspect
 import io
 import os
 import pkgutil
+import signal
 import sys
 from collections.abc import Iterable, Mapping
 from contextlib import ExitStack, chdir
@@ -60,8 +61,8 @@ class Program:
     """A job's code, with the modules that it has imported.
 
     While the context is entered, the process has the program's modules, `__main__`, import path, arguments, empty
-    standard input and working directory. A worker enters once and stays. `check` keeps several programs in one process,
-    and enters each whenever its code is to run.
+    standard input, working directory and signal handlers. A worker enters once and stays. `check` keeps several
+    programs in one process, and enters each whenever its code is to run.
     """
 
     def __init__(self, folder: str | os.PathLike[str], entry: str, unshipped: Iterable[str] = ()) -> None:
@@ -86,6 +87,8 @@ class Program:
             name for name in local if not (BuiltinImporter.find_spec(name) or FrozenImporter.find_spec(name))
         }
         self._modules: dict[str, ModuleType] = {}
+        self._directory = self.file.parent
+        self._handlers: dict[int, Any] = {}  # by signal: those that the import or the constructor set
         self._exits = ExitStack()
 
     def find_spec(self, name: str, *_: object) -> ModuleSpec | None:
@@ -93,7 +96,9 @@ class Program:
         return self._installed.get(name)
 
     def __enter__(self) -> Self:
-        self._exits.enter_context(chdir(self.file.parent))
+        self._exits.enter_context(chdir(self._directory))
+        for number, handler in self._handlers.items():
+            self._exits.callback(signal.signal, number, signal.signal(number, handler))
         sys.meta_path.insert(0, self)
         self._exits.callback(sys.meta_path.remove, self)
         arguments = [str(self.file)]
@@ -115,7 +120,7 @@ class Program:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._path = sys.path
+        self._path, self._directory = sys.path, Path.cwd()
         self._exits.close()
 
     def _put_modules_away(self, before: set[str], outer: dict[str, ModuleType]) -> None:
@@ -130,11 +135,16 @@ class Program:
 
     def build(self, params: Mapping[str, Any]) -> Job:
         """Imports the job's file and calls its class. The context must be entered. Raises JobError."""
+        outer_handlers = {number: signal.getsignal(number) for number in signal.Signals}
         tracker.enter("load")
         try:
             return self._build(params)
         finally:
             tracker.leave()
+            for number, outer in outer_handlers.items():
+                if outer is not None and (handler := signal.getsignal(number)) is not outer:
+                    self._handlers[number] = handler
+                    self._exits.callback(signal.signal, number, outer)
 
     def _build(self, params: Mapping[str, Any]) -> Job:
         source, name = os.path.normpath(self._source), self._class_name
