@@ -41,6 +41,29 @@ def test_sums_of_tuples_keep_the_types_of_their_items():
     assert {(total, tuple(map(type, total))) for total in got} == {((1.5, 3.0), (float, np.float64))}
 
 
+def test_a_large_value_is_copied_when_sent_even_if_the_next_block_reuses_its_memory():
+    def make():
+        scratch = np.empty(20_000)
+
+        def filled(block):
+            scratch[:] = block.index
+            return scratch
+
+        def step(block, state):
+            others = [index for index in range(block.count) if index != block.index]
+            heard = block.exchange(dict.fromkeys(others, filled(block)))
+            assert [array[-1] for array in heard.values()] == others
+            for arrays in (block.gather(filled(block)), block.alltoall([filled(block)] * block.count)):
+                assert arrays is None or [array[-1] for array in arrays] == list(range(block.count))
+            block.Allreduce(filled(block), scratch)
+            assert scratch[-1] == 15
+            return True
+
+        return job_of(6, step)
+
+    assert_same_bits_anywhere(make, seeds=range(4), sizes=(2, 3, 6))
+
+
 def kept_group(block, state):
     block.cache.append(block.Split())
     block.cache[0].Barrier()

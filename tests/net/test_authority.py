@@ -10,7 +10,7 @@ from ebbtide.net.tunnel import Tunnel
 def connect(client, server, name):
     ends, data = [Tunnel(client, name), Tunnel(server, None)], b""
     for end in ends * 2:
-        end.unwrap(data)
+        list(end.unwrap(data))
         data = end.wrap(b"")
     return all(end.established for end in ends)
 

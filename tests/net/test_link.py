@@ -12,14 +12,16 @@ from msgspec.structs import replace
 
 from ebbtide.net import handshake, link, sockets
 from ebbtide.net.authority import Authority
+from ebbtide.net.framing import LENGTH
 from ebbtide.net.link import serve
 from tests.net.ends import End, controller, on_uvloop, until
 
 
+@pytest.mark.parametrize("large_records", [False, True])
 @on_uvloop
-async def test_frames_arrive_whole_and_in_order_and_a_close_comes_after_them(host, authority):
-    server = await controller(host, authority)
-    client = End().dial(server.address, authority.issue("job-1"))
+async def test_frames_arrive_whole_and_in_order_and_a_close_comes_after_them(host, authority, large_records):
+    server = await controller(host, authority, large_records=large_records)
+    client = End().dial(server.address, authority.issue("job-1"), large_records=large_records)
     sizes = [0, 1, 3, 65535, 65536, 9_000_000, *(random.Random(size).randrange(40_000) for size in range(300))]
     frames = [os.urandom(size) for size in sizes]
     for frame in frames:
@@ -44,7 +46,7 @@ async def test_frames_survive_being_split_anywhere(authority):
     End().dial(server.address, authority.issue("job-1"))
     await until(lambda: server.link)
     frames = [b"", b"a", b"", b"hello", b""]
-    wire = b"".join(handshake.LENGTH.pack(len(frame)) + frame for frame in frames)
+    wire = b"".join(LENGTH.pack(len(frame)) + frame for frame in frames)
     for step in range(1, len(wire)):
         server.frames.clear()
         for start in range(0, len(wire), step):
@@ -117,7 +119,7 @@ def test_a_recorded_relayed_or_echoed_handshake_proves_nothing(authority):
             attempt()
 
 
-@pytest.mark.parametrize("junk", [b"GET / HTTP/1.1\r\n\r\n", handshake.LENGTH.pack(1025) + b"x", b"\2\0\0\0\xc1\xc1"])
+@pytest.mark.parametrize("junk", [b"GET / HTTP/1.1\r\n\r\n", LENGTH.pack(1025) + b"x", b"\2\0\0\0\xc1\xc1"])
 @on_uvloop
 async def test_a_stranger_is_dropped_before_it_can_send_much(host, authority, junk):
     server = await controller(host, authority)

@@ -160,6 +160,11 @@ def test_each_machine_has_one_leader_and_many_leaders_send_to_the_first():
     assert relays == {seat: seat - 1 if seat % 2 else 0 for seat in range(1, 2 * FEW_LEADERS + 2)}
 
 
+def test_large_arrays_reach_the_leader_through_a_tree():
+    relays = choose_relays(dict.fromkeys(range(18), "a"), bulky=True)
+    assert [relays[seat] for seat in range(1, 18)] == [0, 0, 0, 0, 4, 4, 4, 0, 8, 8, 8, 0, 12, 12, 12, 0, 16]
+
+
 def test_what_one_block_gathers_goes_down_its_own_branch_alone():
     stage, full = Stage(Chatty(), 13), Counter()
 

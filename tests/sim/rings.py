@@ -20,8 +20,7 @@ class WithRings:
         mesh = types.SimpleNamespace(
             places=self.places,
             post=lambda seats, message: self.send(seats[0], message),
-            post_encoded=lambda seat, data: self.send(seat, msgspec.Raw(data)),
-            send_now=self.send,
+            send_now=lambda seat, data: self.send(seat, msgspec.Raw(data)),
         )
         self.neighbours, self._looking = Neighbours(mesh, self.host), False
         self.neighbours.attach(self.core)

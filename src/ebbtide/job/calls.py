@@ -20,6 +20,7 @@ from ebbtide.job.values import dumps, encoded_if_under, loads
 # The sizes from which a value goes as a message. One for many blocks stays in the round for longer, since the round
 # carries it to each machine only once.
 FOR_ONE_BYTES, FOR_ALL_BYTES = 64 << 10, 1 << 30
+BULKY_ITEMS = 4096  # a reduction of so many takes longer to merge than to pass on
 FEW_FLOATS = 16  # Python adds so few faster than NumPy does
 _AS_MESSAGE = b""  # stands in the round for a value that goes as a message; no encoded value is empty
 
@@ -52,6 +53,7 @@ class Calls(Messages):
             value = tuple(map(float, value))
         elif kind is not float:
             value = reductions.operand(value, op)
+            team.bulky = kind is np.ndarray and value.size >= BULKY_ITEMS
         result = fiber.collect(team, _REDUCTIONS[op], value).reduced()
         fiber.leave()
         return result
@@ -68,9 +70,12 @@ class Calls(Messages):
                 f"Allreduce takes two numeric arrays of one size and type, not {size} of {dtype} "
                 f"and {filled.size} of {filled.dtype}"
             )
-        operand: Any = given
+        operand: Any
         if dtype is _FLOAT64 and 0 < size <= FEW_FLOATS and op in ("sum", "min", "max"):
             operand = given.item() if size == 1 else tuple(given.tolist())
+        else:
+            operand = given if len(self._team.blocks) == 1 else given.copy()  # another block might reuse the array
+            self._team.bulky = size >= BULKY_ITEMS
         result = fiber.collect(self._team, call_on(op, 0, dtype, size), operand).reduced()
         filled[...] = result if type(result) is float else np.asarray(result).reshape(filled.shape)
         fiber.leave()
@@ -83,24 +88,27 @@ class Calls(Messages):
             encoded_if_under(FOR_ONE_BYTES if len(takers) == 1 else FOR_ALL_BYTES, value, "value") if gives else None
         )
         large = isinstance(offer, list)
+        loans = self._hand_out(dict.fromkeys(takers, value)) if large else []
         offers = cast(list[bytes], fiber.collect(self._team, call, _AS_MESSAGE if large else offer).values)
         if self.index not in takers:
             sources, offers = [], []
         far = [source for source, offer in zip(sources, offers, strict=True) if not offer]
-        carried = iter(self._carry(dict.fromkeys(takers, value) if large else {}, far) if large or far else ())
-        values = [loads(offer) if offer else next(carried) for offer in offers]
+        taken = iter(self._take_in(far, loans) if far or loans else ())
+        values = [loads(offer) if offer else next(taken) for offer in offers]
         fiber.leave()
         return values
 
-    def _carry(self, outgoing: dict[int, Any], sources: Iterable[int]) -> list[Any]:
-        """Send and receive the values of a collective whose round is over."""
-        fiber, members, channel = self._fiber, self._members, self._channel | COLLECTED
-        receives = [fiber.receive(channel | members[source]) for source in sources]
-        requests: list[Pending] = [*receives]
-        for taker, value in outgoing.items():
-            if loan := fiber.send_value(members[taker], channel | fiber.index, value, True):
-                requests.append(loan)
-        fiber.wait(requests)
+    def _hand_out(self, outgoing: dict[int, Any]) -> list[Pending]:
+        """Send the values of a collective as messages. Returns the loans among them."""
+        fiber, key = self._fiber, self._channel | COLLECTED | self._fiber.index
+        sent = [fiber.send_value(self._members[taker], key, value, True) for taker, value in outgoing.items()]
+        return [loan for loan in sent if loan]
+
+    def _take_in(self, sources: Iterable[int], loans: list[Pending]) -> list[Any]:
+        """Receive the values of a collective whose round is over, and wait for this block's own to be taken."""
+        fiber, channel = self._fiber, self._channel | COLLECTED
+        receives = [fiber.receive(channel | self._members[source]) for source in sources]
+        fiber.wait([*receives, *loans])
         return [receive.take() for receive in receives]
 
     def broadcast(self, value: Any = None, root: int = 0) -> Any:
@@ -130,9 +138,10 @@ class Calls(Messages):
         fiber.enter()
         if gives and not (isinstance(items, Sequence | np.ndarray) and len(items) == count):
             raise JobError(f"{call.name} takes a list with one item for each of the {count} blocks")
-        fiber.collect(self._team, call)
         order = [(self.index + step) % count for step in range(count if gives else 0)]  # not all to one block first
-        values = self._carry({taker: items[taker] for taker in order}, sources)
+        loans = self._hand_out({taker: items[taker] for taker in order})
+        fiber.collect(self._team, call)
+        values = self._take_in(sources, loans)
         fiber.leave()
         return values
 

@@ -346,10 +346,6 @@ class Engine:
             raise collectives.mismatch(self.iteration, world.caller, world.call, self._done[0], None)
         return None
 
-    def members(self, group: int) -> Sequence[int]:
-        """The blocks of a group that this worker has contributed to."""
-        return self.board.teams[group].members
-
     def resolve(self, verdict: Verdict) -> None:
         """End the collective that was contributed to, if this worker has any block in its group."""
         board = self.board

@@ -166,8 +166,9 @@ class Fiber:
             if board.letters or not board.send_now(key, destination, encoded):
                 self._post(key, destination, encoded, len(encoded))
         else:
-            spans = Spans(encoded if lend else [b"".join(encoded)])
-            loan = self.lend(destination, key, spans)
+            # A value counts as copied when it is sent. Another block here might reuse its memory, as scratch space.
+            lend = lend and len(board.fibers) == 1
+            loan = self.lend(destination, key, Spans(encoded if lend else [b"".join(encoded)]))
             return loan if lend else None
         return None
 

@@ -99,16 +99,17 @@ class Receive(Pending):
             self.fiber.wake()
 
     def Wait(self) -> None:
+        if not self.open:
+            return
         fiber = self.fiber
+        fiber.enter()
         if not self.done or fiber.board.letters:
-            fiber.enter()
             fiber.wait((self,))
-            fiber.leave()
-        if self.open:
-            self.open = False
-            fiber.open_receives -= 1
-            if self.take() is not None or self.strided:
-                self._conclude()
+        self.open = False
+        fiber.open_receives -= 1
+        if self.take() is not None or self.strided:
+            self._conclude()
+        fiber.leave()
 
     def _conclude(self) -> None:
         assert self.target is not None

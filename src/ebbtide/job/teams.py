@@ -22,6 +22,7 @@ class Team:
         self.caller = 0  # the first block that entered it
         self.stray: tuple[int, Call] | None = None  # a block that made another call
         self.boxed = 0
+        self.bulky = False  # the call under way reduces large arrays, so more workers should share the merging
         self.verdict = Verdict(number, [])
         self.shared: Any = None  # what the first block to read the verdict has worked out for the others
         self.buffers: dict[int, Any] = {}  # by block, what it passed to the `Alltoall` under way
@@ -55,7 +56,7 @@ class Team:
         )
 
     def resolve(self, verdict: Verdict) -> None:
-        self.call, self.verdict, self.shared = None, verdict, None
+        self.call, self.verdict, self.shared, self.bulky = None, verdict, None, False
         self.turn += 1
 
     def describe(self) -> str:

@@ -20,7 +20,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.net import cable
-from ebbtide.net.handshake import LENGTH, MAX_GREETING_BYTES, Answering, Dialling, RefusedError, only
+from ebbtide.net.framing import LENGTH
+from ebbtide.net.handshake import MAX_GREETING_BYTES, Answering, Dialling, RefusedError, only
 from ebbtide.net.identity import Identity, client_context, server_context, tls_name
 from ebbtide.net.sockets import listen, plain_route, split_address
 

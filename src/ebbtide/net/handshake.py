@@ -11,7 +11,6 @@ rules out a relay. Within a host the proofs cover the connection's `route`, to t
 
 import hmac
 import os
-import struct
 from collections.abc import Callable
 
 import msgspec
@@ -20,7 +19,6 @@ from ebbtide.net.identity import Identity
 
 VERSION = 3  # of all that travels over a link, since ends that read a message differently would fail their job
 MAX_GREETING_BYTES = 1024
-LENGTH = struct.Struct("<I")  # precedes each frame, greetings included
 
 _NONCE_BYTES = 16
 
@@ -59,6 +57,13 @@ class _Proofs:
     def make(self, step: bytes) -> bytes:
         return hmac.digest(self._secret, self._facts + step, "sha256")
 
+    def record_keys(self, nonce: bytes) -> tuple[bytes, bytes]:
+        """For `records`: the key of what the dialler sends, and of what the listener sends.
+
+        They depend on both nonces, which travel only inside TLS, so the secret alone decrypts no recorded connection.
+        """
+        return self.make(b"dialler's key" + nonce), self.make(b"listener's key" + nonce)
+
     def check(self, step: bytes, proof: bytes) -> None:
         if not hmac.compare_digest(self.make(step), proof):
             raise RefusedError("wrong credentials, or meant for another listener")
@@ -73,7 +78,12 @@ class Dialling:
     def seal(self, welcome: bytes) -> bytes:
         nonce, proof = welcome[:_NONCE_BYTES], welcome[_NONCE_BYTES:]
         self._proofs.check(b"welcome" + nonce, proof)
+        self._nonce = nonce
         return self._proofs.make(b"seal" + nonce)
+
+    def record_keys(self) -> tuple[bytes, bytes]:
+        """The keys to send and to receive with, after `seal`."""
+        return self._proofs.record_keys(self._nonce)
 
 
 class Answering:
@@ -94,3 +104,8 @@ class Answering:
 
     def accept(self, seal: bytes) -> None:
         self._proofs.check(b"seal" + self._nonce, seal)
+
+    def record_keys(self) -> tuple[bytes, bytes]:
+        """The keys to send and to receive with, after `accept`."""
+        theirs, ours = self._proofs.record_keys(self._nonce)
+        return ours, theirs

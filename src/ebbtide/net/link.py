@@ -1,11 +1,13 @@
 """Authenticated connections that carry frames, in order, on the running event loop.
 
 A frame is handed to the kernel within `send`, so it travels while the sender goes on to compute. Links within one host
-are plain, and all others use TLS. Until a peer has proved itself, it may send `MAX_GREETING_BYTES` at a time.
+are plain, and all others use TLS; those that ask for `large_records` go on with `records` after the handshake. Until a
+peer has proved itself, it may send `MAX_GREETING_BYTES` at a time.
 """
 
 import asyncio
 import logging
+import os
 import socket
 import ssl
 from collections.abc import Callable
@@ -13,9 +15,11 @@ from typing import cast
 
 from ebbtide.net import cable
 from ebbtide.net.acceptor import Acceptor
-from ebbtide.net.handshake import LENGTH, MAX_GREETING_BYTES, Answering, Dialling, RefusedError, SecretFor, VersionError
+from ebbtide.net.framing import LENGTH, Framer, FramingError
+from ebbtide.net.handshake import MAX_GREETING_BYTES, Answering, Dialling, RefusedError, SecretFor, VersionError
 from ebbtide.net.identity import Identity, client_context, server_context, tls_name
 from ebbtide.net.lobby import Lobby
+from ebbtide.net.records import Decrypter, Encrypter
 from ebbtide.net.sockets import plain_route, split_address
 from ebbtide.net.tunnel import Tunnel
 
@@ -24,12 +28,13 @@ HANDSHAKE_S = 60.0  # a worker may be deep in a solver when its turn to answer c
 MAX_HANDSHAKES = 4096  # under way at one listener; beyond that the oldest is dropped
 FLUSH_S = 30.0  # how long a closed link goes on trying to deliver what was sent
 
-_JOIN_BELOW_BYTES = 1 << 16  # copying a smaller frame behind its length costs less than a second write
+_JOIN_BELOW_BYTES = 1 << 19  # copying a smaller frame behind its length costs less than a second write
+_PULL_BYTES = 1 << 18
 _HANDSHAKE_TICKS = 20
 _MOST_EARLY_BYTES = 1 << 15  # from a caller that waits in the lobby
 
 log = logging.getLogger(__name__)
-_pack, _unpack_from = LENGTH.pack, LENGTH.unpack_from
+_pack = LENGTH.pack
 
 
 def _ignore(_: object) -> None:
@@ -50,18 +55,19 @@ class Link(asyncio.Protocol):
         self.on_room: Callable[[], None] | None = None  # called when `has_room` may have become true
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport | None = None
+        self.descriptor = -1  # of its socket
         self._tunnel: Tunnel | None = None
         self._open = self._closed = False
         self._queued: list[bytes] = []  # frames sent before the handshake ended
-        self._max_frame = MAX_GREETING_BYTES
-        self._partial: list[bytes] = []  # the start of a frame, which lacks `_missing` bytes
-        self._missing = 0
+        self._framer = Framer(MAX_GREETING_BYTES)
+        self._encrypter: Encrypter | None = None  # these two take the tunnel's place
+        self._decrypter: Decrypter | None = None
         self._cable: cable.Cable = b"\0"
         self._held: list[Callable[[], None]] = []  # what a cut cable has put off, in order
 
     @property
     def encrypted(self) -> bool:
-        return self._tunnel is not None
+        return self._tunnel is not None or self._encrypter is not None
 
     @property
     def backlog(self) -> int:
@@ -100,6 +106,17 @@ class Link(asyncio.Protocol):
         self.on_frame = self.on_close = _ignore  # they mostly lead back here, and a cycle would keep its TLS buffers
         self._through_cable(self._hang_up)
 
+    def pull(self) -> bool:
+        """Takes in what has arrived, with no turn of the event loop. Returns False if only the loop can handle it."""
+        if self._transport is None or self._closed or self._cable[0] or self._held:
+            return False
+        try:
+            data = os.read(self.descriptor, _PULL_BYTES)
+        except OSError:  # the loop finds a broken connection closed
+            return False
+        self._receive(data)
+        return bool(data)
+
     def data_received(self, data: bytes) -> None:
         if self._cable[0] or self._held:
             self._through_cable(lambda: self._receive(data))
@@ -123,10 +140,13 @@ class Link(asyncio.Protocol):
 
     def _attach(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self.descriptor = transport.get_extra_info("socket").fileno()
         self._transport.set_write_buffer_limits(0)  # or uvloop gathers small writes until the loop's next turn
 
-    def _opened(self, max_frame: int) -> None:
-        self._open, self._max_frame = True, max_frame
+    def _opened(self, max_frame: int, keys: tuple[bytes, bytes] | None) -> None:
+        self._open, self._framer.most_bytes = True, max_frame
+        if keys and self._tunnel:
+            self._encrypter, self._decrypter, self._tunnel = Encrypter(keys[0]), Decrypter(keys[1]), None
         queued, self._queued = self._queued, []
         for frame in queued:
             self.send(frame)
@@ -135,6 +155,8 @@ class Link(asyncio.Protocol):
     def _write(self, data: bytes) -> None:
         if self._tunnel is not None:
             data = self._tunnel.wrap(data)
+        elif self._encrypter is not None:
+            data = self._encrypter.wrap(data)
         if self._cable[0] or self._held:
             self._through_cable(lambda: self._transmit(data))
         else:
@@ -150,49 +172,47 @@ class Link(asyncio.Protocol):
     def _receive(self, data: bytes) -> None:
         if self._closed:
             return
-        if self._tunnel is not None:
-            data = self._decrypt(self._tunnel, data)
-        if self._partial:
-            self._partial.append(data)
-            self._missing -= len(data)
-            if self._missing > 0:
-                return
-            data = b"".join(self._partial)
-            self._partial.clear()
-        start, total = 0, len(data)
-        while start < total and not self._closed:
-            end = start + 4
-            if end <= total:
-                (size,) = _unpack_from(data, start)
-                if size > self._max_frame:
-                    self._fail(f"a frame of {size} bytes is over the limit of {self._max_frame}")
-                    return
-                end += size
-            if end > total:
-                self._partial.append(data[start:])
-                self._missing = end - total
+        try:
+            if self._tunnel is not None:
+                self._through_tunnel(self._tunnel, data)
+            elif self._decrypter is not None:
+                for record in self._decrypter.unwrap(data):
+                    self._take(record)
+            else:
+                self._take(data)
+        except FramingError as error:
+            self._fail(str(error))
+
+    def _take(self, plain: bytes) -> None:
+        for frame in self._framer.split(plain):
+            if self._closed:
                 return
             if self._open:
-                self.on_frame(data[start + 4 : end])
+                self.on_frame(bytes(frame))
             else:
                 try:
-                    self._greeted(data[start + 4 : end])
+                    self._greeted(bytes(frame))
                 except RefusedError as error:
                     self._fail(f"refused: {error}")
-            start = end
 
-    def _decrypt(self, tunnel: Tunnel, data: bytes) -> bytes:
-        was_established = tunnel.established
-        try:
-            data = tunnel.unwrap(data)
-        except ssl.SSLError as error:
-            self._fail(f"TLS failed: {error}")
-            return b""
-        if not was_established:
-            self._write(b"")
-            if tunnel.established:
-                self._secured()
-        return data
+    def _through_tunnel(self, tunnel: Tunnel, data: bytes) -> None:
+        records, was_established = tunnel.unwrap(data), tunnel.established
+        while not self._closed:
+            try:
+                record = next(records, None)
+            except ssl.SSLError as error:
+                self._fail(f"TLS failed: {error}")
+                return
+            if not was_established:
+                self._write(b"")
+                if was_established := tunnel.established:
+                    self._secured()
+            if record is None:
+                return
+            self._take(record)
+            if self._tunnel is None:  # that was the end of the handshake, and large records follow
+                self._receive(tunnel.unread())
+                return
 
     def _fail(self, reason: str) -> None:
         if not self._closed:
@@ -238,8 +258,10 @@ class _Dialled(Link):
         label: str,
         machine_local: bool,
         on_open: Callable[[], None] | None,
+        large_records: bool,
     ) -> None:
         super().__init__(server, label)
+        self._large_records = large_records
         self._identity, self._target, self._machine_local, self._on_open = identity, target, machine_local, on_open
         self._cable = cable.state(machine_local)
         self._connecting = self._loop.create_task(self._connect(*split_address(address)))
@@ -259,7 +281,7 @@ class _Dialled(Link):
         self._handshake = Dialling(self._identity, self._target, route, self.label, self._machine_local)
         if route is None:
             self._tunnel = Tunnel(client_context(self._identity.ca_pem), tls_name(self.name))
-            self._decrypt(self._tunnel, b"")
+            self._through_tunnel(self._tunnel, b"")
         else:
             self._secured()
 
@@ -276,7 +298,7 @@ class _Dialled(Link):
 
     def _greeted(self, frame: bytes) -> None:
         self._greet(self._handshake.seal(frame))
-        self._opened(MAX_FRAME_BYTES)
+        self._opened(MAX_FRAME_BYTES, self._handshake.record_keys() if self._large_records else None)
         if self._on_open is not None:
             self._on_open()
 
@@ -292,13 +314,15 @@ def dial(
     on_close: Callable[[str], None],
     on_open: Callable[[], None] | None = None,
     machine_local: bool = False,
+    large_records: bool = False,
 ) -> Link:
     """Returns at once; frames sent before the handshake ends are queued. No callback runs within this call.
 
     `server` is the name on the listener's certificate. It waits as long as TCP does, since a busy worker answers late:
     a caller with a deadline closes the link. `machine_local` says that both ends are on one (simulated) machine.
+    The listener must agree on `large_records`.
     """
-    link = _Dialled(address, identity, server, target, label, machine_local, on_open)
+    link = _Dialled(address, identity, server, target, label, machine_local, on_open, large_records)
     link.on_frame, link.on_close = on_frame, on_close
     return link
 
@@ -354,7 +378,7 @@ class _Accepted(Link):
         self.name, self.label = self._handshake.hello.name, self._handshake.hello.label
         del server.handshakes[self]
         self.on_close = _ignore
-        self._opened(server.max_frame)
+        self._opened(server.max_frame, self._handshake.record_keys() if server.large_records else None)
         server.on_link(self)
 
     def _let_in(self) -> None:
@@ -381,10 +405,11 @@ class Server:
         max_frame: int,
         handshake_s: float,
         lobby: Lobby | None,
+        large_records: bool,
     ) -> None:
         self.identity, self.target, self.secret_for = identity, target, secret_for
         self.on_link, self.admitting, self.max_frame = on_link, admitting, max_frame
-        self.lobby = lobby
+        self.lobby, self.large_records = lobby, large_records
         self.handshakes: dict[Link, int] = {}  # oldest first, with the tick at which each began
         self._tick_s = handshake_s / _HANDSHAKE_TICKS
         self._ticks = 0
@@ -424,12 +449,13 @@ async def serve(
     max_frame: int = MAX_FRAME_BYTES,
     handshake_s: float = HANDSHAKE_S,
     lobby: Lobby | None = None,
+    large_records: bool = False,
 ) -> Server:
     """Hands each link whose dialler has proved its name to `on_link`, which sets its `on_frame` and `on_close`.
 
     `secret_for` gives the secret of a name that may come in, or None. While `admitting` is false, connections are
     closed before any work is spent on them.
     """
-    server = Server(identity, target, secret_for, on_link, admitting, max_frame, handshake_s, lobby)
+    server = Server(identity, target, secret_for, on_link, admitting, max_frame, handshake_s, lobby, large_records)
     server.start(listener)
     return server

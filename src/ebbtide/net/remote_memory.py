@@ -21,11 +21,12 @@ _readv.argtypes = ctypes.c_int, ctypes.c_char_p, ctypes.c_ulong, ctypes.c_char_p
 
 
 def allow_siblings() -> None:
-    """Lets the other children of this process's parent read its memory, where the kernel's Yama module would not.
+    """Lets the other workers read this one's memory, where the kernel's Yama module would not.
 
-    A kernel without that module refuses the call, and has no need of it.
+    They all descend from the agent, which leads their process group. A kernel without that module refuses the call,
+    and has no need of it.
     """
-    _libc.prctl(_PR_SET_PTRACER, *map(ctypes.c_ulong, (os.getppid(), 0, 0, 0)))
+    _libc.prctl(_PR_SET_PTRACER, *map(ctypes.c_ulong, (os.getpgrp(), 0, 0, 0)))
 
 
 def _after(table: Table, nbytes: int) -> Table:

@@ -5,6 +5,7 @@ loop's next turn, which in a worker may be a whole compute phase away.
 """
 
 import ssl
+from collections.abc import Iterator
 
 _RECORD_BYTES = 16384
 
@@ -16,19 +17,21 @@ class Tunnel:
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_name is None, server_name)
         self.established = False
 
-    def unwrap(self, data: bytes) -> bytes:
-        """The plain text that `data` completes. Until established, send `wrap(b"")` after each call."""
-        incoming, records = self._incoming, []
-        incoming.write(data)
+    def unwrap(self, data: bytes) -> Iterator[bytes]:
+        """The plain text that `data` completes, a record at a time. Until established, send `wrap(b"")` afterwards."""
+        self._incoming.write(data)
         try:
             if not self.established:
                 self._tls.do_handshake()
                 self.established = True
-            while incoming.pending and (record := self._tls.read(_RECORD_BYTES)):
-                records.append(record)
+            while self._incoming.pending and (record := self._tls.read(_RECORD_BYTES)):
+                yield record
         except ssl.SSLWantReadError:
             pass
-        return b"".join(records)
+
+    def unread(self) -> bytes:
+        """Takes back what follows the last record that `unwrap` gave."""
+        return self._incoming.read()
 
     def wrap(self, data: bytes) -> bytes:
         """What to put on the wire."""

@@ -3,6 +3,8 @@
 On each machine the oldest of those workers is the leader. It merges the contributions of the others, so that one
 message leaves the machine, and passes the result back to them. A few leaders send to each other, and each works out the
 same result for itself. More leaders than that send to the first, which answers them.
+
+Large arrays take longer to merge than to pass on, so within a machine they reach the leader through a tree.
 """
 
 from collections.abc import Iterator, Mapping
@@ -11,6 +13,7 @@ from dataclasses import dataclass
 from ebbtide.job.ideal import collective_s
 
 FEW_LEADERS = 4  # their messages grow as the square
+BULKY_FAN = 4  # of that tree
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,20 +33,31 @@ class Route:
         return seat
 
 
-def choose_relays(machines: Mapping[int, str]) -> dict[int, int]:
+def _parent(place: int) -> int:
+    """The place with its lowest nonzero digit cleared. So a branch is a run of workers, as a subtree of blocks is."""
+    unit = BULKY_FAN
+    while place % unit == 0:
+        unit *= BULKY_FAN
+    return place - place % unit
+
+
+def choose_relays(machines: Mapping[int, str], bulky: bool = False) -> dict[int, int]:
     """Given each worker's machine, the worker to which it sends its contributions. Those at the top are left out."""
-    leaders: dict[str, int] = {}
+    mates: dict[str, list[int]] = {}
     for seat in sorted(machines):  # the oldest leads, so that growth seldom changes who does
-        leaders.setdefault(machines[seat], seat)
-    relays = {seat: leaders[machine] for seat, machine in machines.items() if seat != leaders[machine]}
-    if len(leaders) > FEW_LEADERS:
-        first, *rest = leaders.values()
+        mates.setdefault(machines[seat], []).append(seat)
+    relays = {}
+    for seats in mates.values():
+        for at in range(1, len(seats)):
+            relays[seats[at]] = seats[_parent(at) if bulky else 0]
+    if len(mates) > FEW_LEADERS:
+        first, *rest = (seats[0] for seats in mates.values())
         relays |= dict.fromkeys(rest, first)
     return relays
 
 
-def route_of(seat: int, machines: Mapping[int, str]) -> Route:
-    relays = choose_relays(machines)
+def route_of(seat: int, machines: Mapping[int, str], bulky: bool) -> Route:
+    relays = choose_relays(machines, bulky)
     # Other machines come first, since the result takes longest to reach them.
     below = sorted(
         (one for one in relays if relays[one] == seat), key=lambda one: (machines[one] == machines[seat], one)

@@ -1,7 +1,7 @@
 """The worker's inner loop: it runs the blocks, moves their messages, and waits when there is nothing to do.
 
-Rings in shared memory are polled right here, since a turn of the event loop costs more than a whole message through
-one. The loop gets a turn whenever messages are using links, and otherwise now and then. All waiting is in `_wait`.
+Rings and links are polled right here, since a turn of the event loop costs more than a whole message. The loop gets a
+turn whenever it has something to do, and otherwise now and then. All waiting is in `_wait`, or asleep in the loop.
 """
 
 import asyncio
@@ -16,13 +16,13 @@ from ebbtide.runtime.worker.neighbours import Neighbours
 # How long blocks that can run keep the worker from its sockets. User code leaves the processor's caches cold, so a look
 # costs about 0.2 ms, and nothing that it could find is needed while there is work in hand.
 UNATTENDED_S = 0.1
-RINGS_UNATTENDED_S = 0.0005  # a look at the rings is cheap, and may release a worker that has lent its memory
+POLLED_EVERY_S = 0.0005  # a look at the rings is cheap, and may release a worker that has lent its memory
 ON_LINKS_S = 1.0  # for this long after a message has taken a link, more are expected there
 
 # Waking an idle core costs as much as several reductions. So once its blocks have waited a few times in an iteration, a
 # worker polls for a while before it sleeps. It offers its core to others between polls, and sleeps if one takes it.
 FEW_WAITS, POLL_S, CORE_TAKEN_S = 4, 0.01, 0.0005
-POLL_RINGS_S = 0.0002  # between two turns of the event loop, in which this process's other threads can run too
+LOOPLESS_S = 0.0002  # between two turns of the event loop, in which this process's other threads can run too
 RETRY_S = 0.001  # nothing announces that a full ring has room again
 
 
@@ -35,7 +35,7 @@ class Driver:
         self._core, self._neighbours, self._act, self._computed = core, neighbours, act, computed
         self._loop = asyncio.get_running_loop()
         self.streams: list[Stream] = []
-        self._scheduled = False
+        self._scheduled = self._on_links = False
         self._poll_until = self._on_links_until = self._turn_until = 0.0
         core.engine.board.attend = self._attend
 
@@ -51,26 +51,31 @@ class Driver:
         began = now = perf_counter()
         if neighbours.used_link:
             neighbours.used_link, self._on_links_until = False, now + ON_LINKS_S
-        on_links = now < self._on_links_until
-        self._turn_until = 0.0 if on_links else now + UNATTENDED_S
-        for_s = RINGS_UNATTENDED_S if neighbours.readers else UNATTENDED_S
+        self._on_links, self._turn_until = now < self._on_links_until, now + UNATTENDED_S
+        for_s = POLLED_EVERY_S if neighbours.readers else UNATTENDED_S
         while True:
-            moved = neighbours.poll() | (bool(self.streams) and self._stream())
+            moved = self._look()
+            while self.streams and self._stream():
+                moved = True
+                self._look()
             if moved:
                 act()
             if core.runnable:
                 core.compute(for_s)
-                act()
                 moved = True
+                act()
             if moved:
                 now = perf_counter()
                 self._poll_until = now + POLL_S
-                if neighbours.used_link or now > self._turn_until:
+                if now > self._turn_until or neighbours.needs_loop:
                     break
-            elif not self._wait(0.0 if on_links else POLL_RINGS_S):
+            elif self._wait():
+                act()
+            else:
                 break
         self._computed(now - began)
-        if moved or self._poll_until or not neighbours.may_sleep():
+        act()
+        if moved or core.runnable or self._poll_until or not neighbours.may_sleep():
             self._loop.call_soon(self._turn)
             return
         self._scheduled = False
@@ -83,24 +88,34 @@ class Driver:
         if now > self._turn_until or self.streams:
             return False
         self._poll_until = now + POLL_S
-        return self._core.attend(self._poll) and not self._neighbours.used_link
+        return self._core.attend(self._poll) and not self._neighbours.needs_loop
+
+    def _look(self) -> bool:
+        """Delivers the traffic that has arrived. Returns whether anything moved."""
+        neighbours = self._neighbours
+        if self._on_links or neighbours.used_link:
+            return neighbours.poll() | neighbours.pull()
+        return neighbours.poll()
 
     def _poll(self) -> bool:
-        neighbours = self._neighbours
-        return not neighbours.used_link and (neighbours.poll() or self._wait(POLL_RINGS_S))
+        return self._look() or self._wait()
 
-    def _wait(self, for_s: float) -> bool:
-        """Polls the rings for this long, and returns whether one has news. Clears `_poll_until` if it should sleep."""
-        now, readers = perf_counter(), self._neighbours.readers
+    def _wait(self) -> bool:
+        """Polls for a short while, and returns whether there is news. Clears `_poll_until` if it is time to sleep."""
+        now, neighbours = perf_counter(), self._neighbours
         if now > self._poll_until or self._core.waits < FEW_WAITS:
             self._poll_until = 0.0
             return False
-        deadline = now + for_s
+        deadline, readers, on_links = now + LOOPLESS_S, neighbours.readers, self._on_links or neighbours.used_link
+        if neighbours.needs_loop:
+            deadline = now
         while True:
             os.sched_yield()
             for reader in readers:
                 if reader.words[0] != reader.seen:
                     return True
+            if on_links and neighbours.pull():
+                return True
             before, now = now, perf_counter()
             if now - before > CORE_TAKEN_S:
                 self._poll_until = 0.0

@@ -34,6 +34,7 @@ from ebbtide.runtime.worker.traffic import TrafficMessage
 WORTH_A_RING_BYTES, MESSAGE_BYTES = 256 << 10, 8 << 10
 
 _encode = msgspec.msgpack.Encoder().encode
+_WAKE = _encode(peer.Wake())
 _decode_one = msgspec.msgpack.Decoder(peer.PeerMessage).decode
 _decode_many = msgspec.msgpack.Decoder(list[peer.PeerMessage]).decode
 
@@ -62,7 +63,7 @@ class Neighbours:
         core.traffic.use(self)
 
     def send(self, seats: Sequence[int], message: peer.PeerMessage) -> None:
-        """A message for a link is only posted, so the caller must flush the mesh."""
+        """Afterwards the caller must see to `needs_loop`."""
         encoded, writers, backlogs = _encode(message), self.writers, self.backlogs
         for seat in seats:
             if seat not in writers:
@@ -75,7 +76,7 @@ class Neighbours:
         fence()
         for seat in seats:
             if (writer := self.writers.get(seat)) and writer.must_wake():
-                self._mesh.send_now(seat, peer.Wake())
+                self._mesh.send_now(seat, _WAKE)
 
     def has_room(self, seat: int) -> bool:
         """Whether a message for the seat would leave at once."""
@@ -95,6 +96,21 @@ class Neighbours:
                     elif whole := self._joiner.add(seat, message):
                         self._deliver(seat, whole)
         return self._drain() or moved if self.backlogs else moved
+
+    def pull(self) -> bool:
+        """Delivers the traffic that the links hold. Returns whether there was any news."""
+        return self._mesh.pull(self._take)
+
+    def _take(self, seat: int, message: peer.PeerMessage) -> bool:
+        if not isinstance(message, TrafficMessage):
+            return False
+        self.used_link = True
+        self._deliver(seat, message)
+        return True
+
+    @property
+    def needs_loop(self) -> bool:
+        return self._mesh.needs_loop
 
     def _drain(self) -> bool:
         written = set()
@@ -134,12 +150,12 @@ class Neighbours:
 
     def _send_on_link(self, seat: int, encoded: bytes) -> None:
         self.used_link = True
+        self._mesh.send_now(seat, encoded)
         before = self._weights[seat]
         if before < WORTH_A_RING_BYTES and ring.SUPPORTED and self._mesh.places[seat].machine == self._machine:
             self._weights[seat] += max(len(encoded), MESSAGE_BYTES)
             if self._weights[seat] >= WORTH_A_RING_BYTES:
                 self._offer(seat)
-        self._mesh.post_encoded(seat, encoded)
 
     def _offer(self, seat: int) -> None:
         with contextlib.suppress(OSError):

@@ -10,7 +10,7 @@ from typing import Any, Protocol
 
 from ebbtide.job import collectives
 from ebbtide.job.api import JobError
-from ebbtide.job.collectives import GATHER, WORLD, Contribution, Verdict
+from ebbtide.job.collectives import GATHER, Contribution, Verdict
 from ebbtide.job.engine import Engine
 from ebbtide.job.fiber import LARGE_BYTES, LEND_BYTES, Letter
 from ebbtide.job.loans import Lent, Loan, Spans
@@ -89,7 +89,7 @@ class Traffic:
         self._owners: list[int] = []
         self._machines: dict[int, str] = {}  # of the members
         self._neighbours = 0  # how many members share this machine's link
-        self._routes: dict[Sequence[int], Route] = {}  # by the group's blocks
+        self._routes: dict[tuple[Sequence[int], bool], Route] = {}  # by the group's blocks, and whether bulky
         self._lent: dict[int, Lent] = {}
         self._streamed: dict[tuple[int, int], lending.Streamed] = {}  # by sender and number
         self._collectives: dict[tuple[int, int], _Collective] = {}  # by group and turn
@@ -220,12 +220,13 @@ class Traffic:
     # Collectives.
 
     def _route(self, group: int) -> Route:
-        members = () if group == WORLD else self._engine.members(group)
-        if (route := self._routes.get(members)) is None:
+        team = self._board.teams[group]
+        if (route := self._routes.get(name := (team.members, team.bulky))) is None:
             if len(self._routes) >= _ROUTES_KEPT:
                 self._routes.clear()
-            seats = {self._owners[block] for block in members} or self._machines
-            route = self._routes[members] = route_of(self._seat, {seat: self._machines[seat] for seat in seats})
+            seats = {self._owners[block] for block in team.members}
+            route = route_of(self._seat, {seat: self._machines[seat] for seat in seats}, team.bulky)
+            self._routes[name] = route
         return route
 
     def _contribute(self, own: Contribution) -> None:
@@ -270,7 +271,7 @@ class Traffic:
         if below := route.below:
             passed_on = verdict
             if branch.call.name == GATHER:  # what one block gathers goes down its own branch alone
-                root = self._engine.members(verdict.group)[branch.call.root]
+                root = self._board.teams[verdict.group].members[branch.call.root]
                 if (needy := route.towards(self._owners[root])) is not None:
                     self._post([needy], peer.Resolve(self._iteration, verdict))
                 below = [seat for seat in below if seat != needy]

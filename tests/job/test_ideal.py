@@ -1,0 +1,74 @@
+"""The workers' ideal clocks, and the timings of their blocks, on a clock that only the test and the job move."""
+
+import numpy as np
+import pytest
+
+from ebbtide.job import ideal
+from ebbtide.protocol import peer
+from ebbtide.runtime.actions import Send, Stream
+from ebbtide.runtime.worker.core import Worker
+from tests.job.rig import job_of
+
+COORDINATOR = 9
+
+
+def play(hook, machines):
+    """Runs `hook(block, compute)` as the setup of one block a worker. Every step of Ebbtide's own takes 100 s."""
+    now, dones, seats = [0.0], {}, range(len(machines))
+
+    def compute(seconds):
+        now[0] += seconds
+
+    job = job_of(len(machines), None, lambda block: hook(block, compute))
+    workers = [Worker(job, seat, lambda: now[0]) for seat in seats]
+    places = {seat: peer.Place("", machines[seat]) for seat in seats}
+    for worker in workers:
+        worker.on_message(COORDINATOR, peer.Prepare(0, places, [], {}, []))
+        worker.on_message(COORDINATOR, peer.Go(peer.SETUP, 0, peer.Epoch(0, peer.SETUP, list(seats), COORDINATOR)))
+    for worker in workers * 20:
+        compute(100)
+        if worker.runnable:
+            worker.compute()
+        for action in worker.take_actions():
+            if isinstance(action, Stream):
+                for fragment in action.fragments:
+                    workers[action.seat].on_message(worker.seat, fragment)
+            elif isinstance(action, Send) and isinstance(action.message, peer.Done):
+                dones[worker.seat] = action.message
+            elif isinstance(action, Send):
+                for seat in set(action.seats) - {COORDINATOR}:
+                    workers[seat].on_message(worker.seat, action.message)
+    own_s = [np.frombuffer(dones[seat].timings, np.float32).sum() for seat in seats]
+    return [dones[seat].ideal_s for seat in seats], own_s
+
+
+def test_a_pipeline_adds_up_and_computing_after_a_send_overlaps():
+    def hook(block, compute):
+        request = block.Irecv(np.empty(1), block.rank - 1)
+        compute(0.5)
+        request.Wait()
+        compute(1)
+        request = block.Isend(np.ones(1), block.rank + 1 if block.rank < 2 else None)
+        compute(10)
+        request.Wait()
+
+    ideal_s, own_s = play(hook, "aaa")
+    assert ideal_s == pytest.approx([11.5, 12.5, 13.5], abs=1e-4) and own_s == [11.5] * 3
+
+
+def test_a_collective_waits_for_the_last_worker():
+    def hook(block, compute):
+        for seconds in (block.rank, 3 - block.rank):
+            compute(seconds)
+            block.allreduce(1.0)
+
+    ideal_s, own_s = play(hook, "aabb")
+    assert ideal_s == pytest.approx([6 + 2 * ideal.collective_s(4, 2)] * 4) and own_s == [3] * 4
+
+
+def test_a_message_between_machines_takes_the_links_time():
+    def hook(block, compute):
+        block.Recv(np.empty(10**6), 0) if block.rank else block.Send(np.zeros(10**6), 1)
+
+    assert play(hook, "ab")[0][1] == pytest.approx(8e6 / ideal.LINK_BYTES_PER_S, rel=0.01)
+    assert play(hook, "aa")[0][1] < 1e-4
