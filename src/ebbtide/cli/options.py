@@ -76,6 +76,8 @@ def with_client(command: Command) -> Command:
                 if stopped:
                     raise UnreachableError(f"the cluster at {directory} is down; start it with `ebbtide up`") from None
                 raise
+            for warning in client.warnings():
+                click.echo(f"Warning: {warning}", err=True)
 
     return connected
 

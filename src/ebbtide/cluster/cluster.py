@@ -74,6 +74,8 @@ class Cluster:
 
     def warning(self, service: Service) -> str | None:
         """What the operator should know of a service, such as a full disk or what a store member is waiting for."""
+        if service.kind == "controller" and (health := self.health(service)):
+            return "; ".join(health.warnings) or None
         local = service in self.local_services()
         if service.kind in ("etcd", "garage") and (service.running or not local):
             standing = self._standing(service)

@@ -23,6 +23,7 @@ from ebbtide.cluster.deployment import (
     Deployment,
     first_port,
 )
+from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.services import MANIFEST, SERVICES, SETTINGS, Kind, Manifest
 from ebbtide.cluster.systemd import unit_file
 from ebbtide.control import settings as control
@@ -185,8 +186,12 @@ class Layout:
             content = msgspec.json.format(msgspec.json.encode(content)) + b"\n"
         if path.exists() and path.read_bytes() == content:
             return False
-        disk.make_folder(path.parent)
-        disk.replace(path, content)
+        try:
+            disk.make_folder(path.parent)
+            # A cluster has to start on a full disk, so that its jobs can be deleted.
+            sqlite.reserve_in(self._root / RECORDS).spend_on(lambda: disk.replace(path, content))
+        except OSError as error:
+            raise ClusterError(f"cannot write {path}: {error.strerror}") from None
         return True
 
 

@@ -46,6 +46,11 @@ def found(path: Path) -> SqliteSpec:
     return SqliteSpec(str(path))
 
 
+def reserve_in(folder: Path) -> Reserve:
+    """The space that this store has set aside. A leader refills it as soon as the disk has room."""
+    return Reserve(folder / RESERVE, RESERVE_BYTES, _means_full)
+
+
 class SqliteRecords:
     def __init__(self, spec: SqliteSpec) -> None:
         self._folder = Path(spec.path).absolute()
@@ -106,7 +111,7 @@ class _Spell:
         self.number = number
         self._folder = folder
         self._path = folder / f"{number}.sqlite"
-        self._reserve = Reserve(folder / RESERVE, RESERVE_BYTES, _means_full)
+        self._reserve = reserve_in(folder)
         self._claim = self._reserve.spend_on(lambda: _claim(folder, number))
         self._over = asyncio.Event()
         self._resigned = False

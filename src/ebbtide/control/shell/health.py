@@ -1,6 +1,7 @@
 """Finds what keeps a controller from working properly, so that every answer can name the cause."""
 
 import asyncio
+import logging
 from pathlib import Path
 
 from ebbtide.control.settings import Settings
@@ -11,6 +12,8 @@ from ebbtide.store.records import Records, SqliteSpec
 
 LOOK_EVERY_S = 1.0
 
+log = logging.getLogger(__name__)
+
 
 async def watch_health(office: Office, records: Records) -> None:
     """Keeps the office's trouble and warnings up to date, on a standby as on the leader. Runs until cancelled."""
@@ -18,6 +21,10 @@ async def watch_health(office: Office, records: Records) -> None:
     while True:
         office.trouble = records.trouble and f"{name} cannot lead: {records.trouble}"
         warning = await asyncio.to_thread(full_disk_warning, name, folders)
+        if warning and warning not in office.warnings:
+            log.warning("%s", warning)
+        elif office.warnings and not warning:  # repeats the cause, since the log itself may have had no room for it
+            log.info("there is room again; until now %s", office.warnings[0])
         office.warnings = [warning] if warning else []
         await asyncio.sleep(LOOK_EVERY_S)
 

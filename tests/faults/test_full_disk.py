@@ -1,0 +1,67 @@
+"""A running cluster's disk fills up. The cause is shown, no service dies, and all goes on once there is room."""
+
+import json
+
+import ebbtide
+from ebbtide.audit import audit
+from tests.conftest import eventually, quick_cluster, run_command
+from tests.small_disk import SmallDisk, may_mount
+from tests.upgrade.jobs import Chain
+
+TUNING = {"save_every_s": 0.3}
+
+
+def assert_right(client, job, iterations):
+    assert client.wait(job, 120).state == "completed"
+    assert client.answer(job).digest == ebbtide.run(Chain(iterations)).digest
+
+
+def process_ids(cluster):
+    return {service.name: service.pid for service in cluster.services()}
+
+
+@may_mount
+def test_a_full_history_disk_stops_nothing_and_the_history_is_whole_afterwards(tmp_path):
+    disk = SmallDisk(tmp_path / "history", 8)
+    with quick_cluster(tmp_path, tuning=TUNING, controllers={"count": 2}) as cluster, cluster.client() as client:
+        before, leader = process_ids(cluster), cluster.health(cluster.leader()).leader
+        with disk.kept_full():
+            job = client.submit(Chain, {"iterations": 400, "nap_s": 0.02}, workers=2, policy="fixed").id
+            eventually(lambda: client.job(job).saved)
+            assert client.wait_scaled(job, client.scale(job, 3).key, 60).state == "granted"
+            assert "no space left for its history" in " ".join(eventually(client.warnings))
+        assert_right(client, job, 400)
+        assert client.job(job).rollbacks == 0
+        eventually(lambda: not client.warnings())
+        assert (process_ids(cluster), cluster.health(cluster.leader()).leader) == (before, leader)
+    assert audit(cluster.history).complaints == []
+
+
+@may_mount
+def test_with_everything_on_one_full_disk_commands_answer_and_jobs_end_rightly_afterwards(tmp_path):
+    disk = SmallDisk(tmp_path / "disk", 24)
+    with quick_cluster(disk.folder, tuning=TUNING) as cluster, cluster.client() as client:
+        job = client.submit(Chain, {"iterations": 300, "nap_s": 0.02}, workers=2, policy="fixed").id
+        eventually(lambda: client.job(job).saved)
+        before = process_ids(cluster)
+        with disk.kept_full():
+            eventually(lambda: client.warnings() and client.job(job).save_trouble)
+            for words in ["status", job], ["list"], ["machines"]:
+                assert "disk is full" in run_command(*words, "-C", cluster.directory, cwd=tmp_path).stderr
+            rows = json.loads(run_command("services", "--json", "-C", cluster.directory, cwd=tmp_path).stdout)
+            assert all("disk is full" in row["warning"] for row in rows)
+            assert [row["state"] for row in rows if row["name"] == "controller-0"] == ["leading"]
+            assert process_ids(cluster) == before
+            cluster.restart(cluster.services("controller"))
+            assert client.set_pool(max_machines=7).max_machines == 7
+        assert_right(client, job, 300)
+        assert client.job(job).rollbacks == 0
+
+
+@may_mount
+def test_a_stopped_cluster_starts_on_a_full_disk_even_with_new_settings(tmp_path):
+    disk = SmallDisk(tmp_path / "disk", 16)
+    with quick_cluster(disk.folder) as cluster, cluster.client() as client:
+        assert_right(client, client.submit(Chain, name="kept", workers=2).id, 12)
+    with disk.kept_full(), quick_cluster(disk.folder, tuning=TUNING) as cluster, cluster.client() as client:
+        assert_right(client, "kept", 12)
