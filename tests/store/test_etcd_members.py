@@ -237,7 +237,6 @@ async def test_history_is_compacted_and_a_full_store_recovers(tmp_path):
 
 async def test_a_member_is_defragmented_only_while_it_is_stopped_and_the_other_two_serve(tmp_path):
     with running(tmp_path, "etcd", keep_history_s=1, defragment_above_bytes=1 << 20) as rig:
-        files = [member.data / "member/snap/db" for member in rig.members]
 
         async def wasted_bytes():
             await spell.commit({"small": b"x"})  # etcd counts its free pages only when it writes
@@ -256,10 +255,11 @@ async def test_a_member_is_defragmented_only_while_it_is_stopped_and_the_other_t
             assert await wasted_bytes() >= 6 << 20 and [rig.server_pid(0), rig.server_pid(1)] == servers
             rig.start(2)
             async with asyncio.timeout(PATIENCE_S):
-                while any(file.stat().st_size > 3 << 20 for file in files[:2]):
+                while any(os.path.exists(f"/proc/{pid}") for pid in servers):
                     await spell.commit({"small": b"x"})
                     await asyncio.sleep(0.2)
-            assert not any(os.path.exists(f"/proc/{pid}") for pid in servers)
+            await asyncio.to_thread(rig.ready)
+            assert await wasted_bytes() < 2 << 20
             assert await spell.load("key") == {"key": bytes([19]) * 500_000}
 
 
