@@ -9,6 +9,7 @@ if TYPE_CHECKING:
     from ebbtide.client import Client
     from ebbtide.job.graph import Graph
     from ebbtide.job.grid import Grid
+    from ebbtide.job.inputs import Input
     from ebbtide.job.local import Outcome, run
     from ebbtide.job.sweep import Sweep
 
@@ -19,6 +20,7 @@ __all__ = [
     "Graph",
     "Grid",
     "Group",
+    "Input",
     "Job",
     "JobError",
     "Outcome",
@@ -32,6 +34,7 @@ _LAZY = {
     "Client": "client",
     "Graph": "job.graph",
     "Grid": "job.grid",
+    "Input": "job.inputs",
     "Outcome": "job.local",
     "Sweep": "job.sweep",
     "run": "job.local",

@@ -3,7 +3,6 @@
 import json
 import math
 import pprint
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -11,7 +10,11 @@ import click
 
 from ebbtide.cli import output
 from ebbtide.cli.options import OutFile, job_argument, json_option, with_client
-from ebbtide.client import Client, ClientError
+from ebbtide.client import Client
+from ebbtide.client.data import ArrayInfo, Iterations
+from ebbtide.client.errors import DamagedDataError
+
+PRINTED_BYTES = 64 << 20  # a larger result is fetched only when it is asked for
 
 
 def jsonable(value: Any) -> Any:
@@ -41,67 +44,131 @@ def format_value(value: Any) -> str:
         return output.plain(value if isinstance(value, str) else pprint.pformat(value, width=100, sort_dicts=False))
 
 
-def _columns(name: str, value: Any) -> Iterator[tuple[str, Any]]:
-    """A dict gives an array for each key, and so does a list of like dicts. Nested keys are joined with dots."""
-    rows = value if isinstance(value, list) else []
-    if rows and all(isinstance(row, dict) and row.keys() == rows[0].keys() for row in rows):
-        value = {key: [row[key] for row in rows] for key in rows[0]}
-    if isinstance(value, dict):
-        for key, part in value.items():
-            yield from _columns(f"{name}.{key}" if name else str(key), part)
+def show_short_result(client: Client, job: str, most_lines: int) -> None:
+    """Prints the result of a job that has just completed, unless it would scroll the job's log away."""
+    small = client.result_size(job) <= PRINTED_BYTES
+    value = client.result(job) if small else None
+    if small and value is None:
+        _remark_on_arrays(client, job)
+    elif small and (text := format_value(value)).count("\n") < most_lines:
+        click.echo(text)
     else:
-        yield name or "result", value
+        output.remark(f"Its result is long. Print it with `ebbtide result {job}`, or keep it with --save FILE.")
 
 
-def _save(value: Any, path: Path) -> None:
-    import numpy as np
+def _remark_on_arrays(client: Client, job: str) -> None:
+    if names := list(client.arrays(job, client.job(job).iteration)):
+        output.remark(f"Its blocks wrote {', '.join(names)}. Fetch that with `ebbtide result {job} --save FILE`.")
 
-    if path.suffix == ".json":
-        path.write_text(json.dumps(jsonable(value)) + "\n")
-        return
-    parts = list(_columns("", value))
-    if path.suffix == ".npy" and [name for name, _ in parts] != ["result"]:
-        raise ClientError("this value has several parts; save it as .npz or .json")
+
+def _iterations(ctx: click.Context, param: click.Parameter, text: str | None) -> Iterations:
+    if text is None:
+        return None
     try:
-        arrays: dict[str, Any] = {name: np.asarray(part) for name, part in parts}
-        fits = len(arrays) == len(parts) and not any(array.dtype.hasobject for array in arrays.values())
-    except ValueError:
-        fits = False
-    if not fits:
-        raise ClientError("this value is not made of plain arrays; save it as .json")
-    if path.suffix == ".npy":
-        np.save(path, arrays["result"])
+        numbers = [int(part) if part.strip() else None for part in text.split(":")]
+        return slice(*numbers) if len(numbers) > 1 else int(text)
+    except (TypeError, ValueError):
+        raise click.BadParameter(f"write N, or FIRST:END[:STEP] as in Python, not {text!r}", ctx, param) from None
+
+
+def _fetch_arrays(client: Client, job: str, name: str, iterations: Iterations) -> Any:
+    if isinstance(iterations, range | slice):
+        info = client.arrays(job, iterations).get(name)
+        return {number: client.array(job, name, number) for number in (info.iterations if info else [])}
+    return client.array(job, name, iterations)
+
+
+def _as_rows(outputs: Any) -> list[dict[str, Any]]:
+    return [{"iteration": step, "block": index, "value": item} for step, index, item in outputs]
+
+
+def _show(value: Any, save: Path | None, as_json: bool) -> None:
+    if save:
+        save.write_text(json.dumps(jsonable(value)) + "\n")
     else:
-        np.savez(path, **arrays)
+        click.echo(json.dumps(jsonable(value)) if as_json else format_value(value))
+
+
+def _list_arrays(arrays: dict[str, ArrayInfo]) -> None:
+    for name, (shape, dtype, numbers) in arrays.items():
+        when = (
+            f"{len(numbers)} iterations from {numbers[0]} to {numbers[-1]}"
+            if numbers[1:]
+            else f"iteration {numbers[0]}"
+        )
+        click.echo(f"{name}: {dtype}, shape {shape}, in {when}")
 
 
 @click.command()
 @job_argument
-@click.option("--block", type=click.IntRange(min=0), help="The final state of this block, instead.")
+@click.option("--block", type=click.IntRange(min=0), help="The last saved state of this block, instead.")
 @click.option("--outputs", is_flag=True, help="What the job has emitted up to its last saved iteration, instead.")
+@click.option(
+    "--array", metavar="NAME", help="An array that the blocks wrote, instead; by default the last of its name."
+)
+@click.option("--arrays", is_flag=True, help="A list of the arrays that the blocks wrote, instead.")
 @click.option("--digest", is_flag=True, help="The checksum of the final state, instead: equal bits give equal digests.")
-@click.option("--save", type=OutFile(), help="Write it to a .npy, .npz or .json file.")
+@click.option(
+    "--iterations",
+    metavar="FIRST:END[:STEP]",
+    callback=_iterations,
+    help="Only these iterations' outputs or arrays, as in a Python slice; or one iteration.",
+)
+@click.option("--save", type=OutFile(), help="Write it to a .npy, .npz, .h5 or .json file.")
 @json_option
 @with_client
 def result(
-    client: Client, job: str, block: int | None, outputs: bool, digest: bool, save: Path | None, as_json: bool
+    client: Client,
+    job: str,
+    block: int | None,
+    outputs: bool,
+    array: str | None,
+    arrays: bool,
+    digest: bool,
+    iterations: Iterations,
+    save: Path | None,
+    as_json: bool,
 ) -> None:
-    """Print or save the result of a completed job."""
-    if (block is not None) + outputs + digest > 1:
-        raise click.UsageError("give only one of --block, --outputs and --digest")
-    if save and save.suffix not in (".npy", ".npz", ".json"):
-        raise click.UsageError("--save takes a name that ends in .npy, .npz or .json")
-    value: Any
-    if digest:
-        value = client.answer(job).digest
-    elif outputs:
-        value = [{"iteration": step, "block": index, "value": item} for step, index, item in client.outputs(job)]
-    else:
-        value = client.result(job) if block is None else client.state(job, block)
+    """Print or save a completed job's result, or what any job has saved so far."""
+    from ebbtide.client import files
+
+    if (block is not None) + outputs + (array is not None) + arrays + digest > 1:
+        raise click.UsageError("give only one of --block, --outputs, --array, --arrays and --digest")
+    if iterations is not None and not (outputs or arrays or array is not None):
+        raise click.UsageError("--iterations goes with --outputs, --array or --arrays")
+    if save and save.suffix not in (*files.SUFFIXES, ".json"):
+        raise click.UsageError("--save takes a name that ends in .npy, .npz, .h5, .hdf5 or .json")
+    to_arrays = save is not None and save.suffix != ".json"
+    try:
+        if save and to_arrays and (digest or arrays):
+            files.save(client.digest(job) if digest else _described(client.arrays(job, iterations)), save)
+        elif save and to_arrays:
+            client.save(job, save, array=array, outputs=outputs, block=block, iterations=iterations)
+        elif digest:
+            _show(client.digest(job), save, as_json)
+        elif arrays and not (save or as_json):
+            _list_arrays(client.arrays(job, iterations))
+        elif arrays:
+            _show(_described(client.arrays(job, iterations)), save, as_json)
+        elif array is not None:
+            _show(_fetch_arrays(client, job, array, iterations), save, as_json)
+        elif outputs:
+            _show(_as_rows(client.outputs(job, iterations)), save, as_json)
+        elif block is not None:
+            _show(client.state(job, block), save, as_json)
+        else:
+            _show(value := client.result(job), save, as_json)
+            if value is None:
+                _remark_on_arrays(client, job)
+    except DamagedDataError as error:
+        if to_arrays and error.intact:
+            output.remark(f"Wrote all that is intact to {save}")
+        elif error.intact is not None:
+            _show(_as_rows(error.intact) if outputs else error.intact, save, as_json)
+        raise
     if save:
-        _save(value, save)
         output.remark(f"Wrote {save}")
-    elif as_json:
-        click.echo(json.dumps(jsonable(value)))
-    else:
-        click.echo(format_value(value))
+
+
+def _described(arrays: dict[str, ArrayInfo]) -> dict[str, dict[str, Any]]:
+    return {name: info._asdict() for name, info in arrays.items()}

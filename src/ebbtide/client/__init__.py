@@ -2,6 +2,6 @@
 
 from ebbtide.client.access import Access
 from ebbtide.client.calls import Client
-from ebbtide.client.errors import ClientError, RefusedError, UnreachableError
+from ebbtide.client.errors import ClientError, DamagedDataError, RefusedError, UnreachableError
 
-__all__ = ["Access", "Client", "ClientError", "RefusedError", "UnreachableError"]
+__all__ = ["Access", "Client", "ClientError", "DamagedDataError", "RefusedError", "UnreachableError"]

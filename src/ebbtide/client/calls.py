@@ -1,6 +1,5 @@
 """One method for each thing that a user can ask of a cluster."""
 
-import hashlib
 import math
 import re
 import secrets
@@ -13,8 +12,9 @@ from urllib.parse import quote, urlencode
 import msgspec
 
 from ebbtide.client.access import Access, find_cluster, read_access
+from ebbtide.client.data import DataCalls
 from ebbtide.client.errors import ClientError, RefusedError
-from ebbtide.client.transport import Transport
+from ebbtide.client.transport import Transport, job_path
 from ebbtide.history import History
 from ebbtide.protocol import api
 
@@ -28,7 +28,7 @@ COPY_S = 1800.0  # for the controller to copy the state that a new job starts fr
 POLL_S = 4.0  # short, since a poll of a controller that is paused meanwhile has to run out
 
 
-class Client:
+class Client(DataCalls):
     """A synchronous client, safe to share among threads.
 
     Each call finds the leading controller and rides out a failover. Calls that change something carry an idempotency
@@ -96,9 +96,12 @@ class Client:
         return self.send(prepare(config), submission_id)
 
     def send(self, submission: api.Submission, submission_id: str | None = None) -> api.JobStatus:
-        """Submits code that is already bundled."""
-        wait_s = 0.0 if submission.from_job is None else COPY_S
-        return self._post("/v1/jobs", api.JobStatus, submission, submission_id, noted=submission.spec, wait_s=wait_s)
+        """Submits code that is already bundled, after uploading any large files that go with it."""
+        from ebbtide.client.upload import uploaded
+
+        key, wait_s = _checked_key(submission_id), 0.0 if submission.from_job is None else COPY_S
+        with uploaded(self._transport, submission, key) as rest:
+            return self._post("/v1/jobs", api.JobStatus, rest, key, noted=rest.spec, wait_s=wait_s)
 
     def jobs(
         self, states: Collection[str] | None = None, *, last: int | None = None, before: api.JobSummary | None = None
@@ -116,7 +119,7 @@ class Client:
 
     def delete(self, *jobs: str) -> list[api.Deletion]:
         """Deletes ended jobs for good, with all that they store. Stops at the first that is refused."""
-        return [self._post(f"{_job(job, 'delete')}?wait={POLL_S}", api.Deletion, wait_s=POLL_S) for job in jobs]
+        return [self._post(f"{job_path(job, 'delete')}?wait={POLL_S}", api.Deletion, wait_s=POLL_S) for job in jobs]
 
     def storage(self, largest: int = 10) -> api.StoreUse:
         return self._get("/v1/storage", api.StoreUse, largest=largest)
@@ -124,7 +127,7 @@ class Client:
     def job(self, job: str, wait_s: float = 0.0) -> api.JobStatus:
         """Its status; sooner than `wait_s` only if it has ended."""
         asked = time.time()
-        status = self._get(_job(job), api.JobStatus, wait=wait_s)
+        status = self._get(job_path(job), api.JobStatus, wait=wait_s)
         facts = {name: getattr(status, name) for name in ("state", "term", "saved", "workers")}
         self._history.note("status", job=status.id, asked=asked, **facts)
         return status
@@ -141,59 +144,39 @@ class Client:
     def logs(self, job: str, *, follow: bool = False) -> Iterator[api.LogLine]:
         job, after = self.job(job).id, 0
         while True:
-            logs = self._get(_job(job, "logs"), api.Logs, after=after, wait=POLL_S if follow else 0.0)
+            logs = self._get(job_path(job, "logs"), api.Logs, after=after, wait=POLL_S if follow else 0.0)
             yield from logs.lines
             if not logs.lines and (logs.ended or not follow):
                 return
             after = logs.next
 
-    def answer(self, job: str) -> api.Result:
-        """The result still encoded, with the digest of the final state."""
-        result = self._get(_job(job, "result"), api.Result)
-        value = hashlib.sha256(result.value).hexdigest()
-        self._history.note("result", job=job, digest=result.digest, iterations=result.iterations, value=value)
-        return result
-
-    def result(self, job: str) -> Any:
-        """What block 0 returned from the job's `result`."""
-        return _decode(self.answer(job).value)
-
-    def outputs(self, job: str) -> list[tuple[int, int, Any]]:
-        """(iteration, block, value) for all that the job has emitted, up to its last saved iteration."""
-        outputs = self._get(_job(job, "outputs"), list[api.Output])
-        return [(output.iteration, output.block, _decode(output.value)) for output in outputs]
-
-    def state(self, job: str, block: int) -> Any:
-        """The final state of one block."""
-        return _decode(self._transport.request("GET", _job(job, f"blocks/{block}"), None, None))
-
     def explain(self, job: str) -> api.Explanation:
-        return self._get(_job(job, "explain"), api.Explanation)
+        return self._get(job_path(job, "explain"), api.Explanation)
 
     def series(self, job: str) -> api.Series:
-        return self._get(_job(job, "series"), api.Series)
+        return self._get(job_path(job, "series"), api.Series)
 
     def resizes(self, job: str) -> list[api.Resize]:
-        return self._get(_job(job, "resizes"), list[api.Resize])
+        return self._get(job_path(job, "resizes"), list[api.Resize])
 
     def seats(self, job: str) -> list[api.SeatView]:
-        return self._get(_job(job, "seats"), list[api.SeatView])
+        return self._get(job_path(job, "seats"), list[api.SeatView])
 
     def scale(self, job: str, workers: int, *, key: str | None = None) -> api.ScaleStatus:
         """Asks for this size, and pins the job there until `unpin`."""
-        return self._post(_job(job, "scale"), api.ScaleStatus, api.Scale(workers), key)
+        return self._post(job_path(job, "scale"), api.ScaleStatus, api.Scale(workers), key)
 
     def wait_scaled(self, job: str, key: str, timeout_s: float = float("inf")) -> api.ScaleStatus:
         """Returns once the request is granted or refused; or, after `timeout_s`, while it is still queued."""
         deadline = time.monotonic() + timeout_s
         while True:
-            request = self._get(_job(job, f"scale/{quote(key, safe='')}"), api.ScaleStatus, wait=_poll_s(deadline))
+            request = self._get(job_path(job, f"scale/{quote(key, safe='')}"), api.ScaleStatus, wait=_poll_s(deadline))
             if request.state != "queued" or time.monotonic() >= deadline:
                 self._history.note("scaled", job=job, key=key, workers=request.workers, state=request.state)
                 return request
 
     def unpin(self, job: str) -> api.JobStatus:
-        return self._post(_job(job, "unpin"), api.JobStatus)
+        return self._post(job_path(job, "unpin"), api.JobStatus)
 
     def set_limits(
         self,
@@ -207,20 +190,20 @@ class Client:
     ) -> api.JobStatus:
         """None leaves a limit as it is, and 0 removes the limit on time or cost."""
         change = api.LimitsChange(min_workers, max_workers, stretch, max_time_s, max_cost)
-        return self._post(_job(job, "limits"), api.JobStatus, change)
+        return self._post(job_path(job, "limits"), api.JobStatus, change)
 
     def suspend(self, job: str) -> api.JobStatus:
-        return self._post(_job(job, "suspend"), api.JobStatus)
+        return self._post(job_path(job, "suspend"), api.JobStatus)
 
     def resume(
         self, job: str, *, max_time_s: float | None = None, max_cost: float | None = None, new_arithmetic: bool = False
     ) -> api.JobStatus:
         """Continues a suspended, failed or cancelled job from its last checkpoint."""
-        return self._post(_job(job, "resume"), api.JobStatus, api.Resume(max_time_s, max_cost, new_arithmetic))
+        return self._post(job_path(job, "resume"), api.JobStatus, api.Resume(max_time_s, max_cost, new_arithmetic))
 
     def cancel(self, job: str) -> api.JobStatus:
         """A running job saves first, for `api.CANCEL_S` at most."""
-        return self._post(_job(job, "cancel"), api.JobStatus, wait_s=api.CANCEL_S)
+        return self._post(job_path(job, "cancel"), api.JobStatus, wait_s=api.CANCEL_S)
 
     def machines(self) -> list[api.MachineView]:
         return self._get("/v1/machines", list[api.MachineView])
@@ -286,9 +269,7 @@ class Client:
         noted: object = None,
         wait_s: float = 0.0,
     ) -> T:
-        key = secrets.token_hex(12) if key is None else key
-        if not re.fullmatch(rf"[!-~]{{1,{api.MAX_KEY_CHARS}}}", key):
-            raise ClientError(f"an id for a request is 1 to {api.MAX_KEY_CHARS} ASCII characters, without spaces")
+        key = _checked_key(key)
         self._history.note("request", key=key, path=path, body=noted or body)
         try:
             reply = self._transport.request(
@@ -302,12 +283,11 @@ class Client:
         return answer
 
 
-def _job(job: str, part: str = "") -> str:
-    if not isinstance(job, str):
-        raise ClientError(f"name a job by its id or its name, as in `job.id`, not by a {type(job).__name__}")
-    if not job:
-        raise ClientError("a job's id or name cannot be empty")
-    return f"/v1/jobs/{quote(job, safe='')}/{part}".rstrip("/")
+def _checked_key(key: str | None) -> str:
+    key = secrets.token_hex(12) if key is None else key
+    if not re.fullmatch(rf"[!-~]{{1,{api.MAX_KEY_CHARS}}}", key):
+        raise ClientError(f"an id for a request is 1 to {api.MAX_KEY_CHARS} ASCII characters, without spaces")
+    return key
 
 
 def _poll_s(deadline: float) -> float:
@@ -319,9 +299,3 @@ def _parse(reply: bytes, kind: type[T]) -> T:
         return msgspec.json.decode(reply, type=kind)
     except msgspec.DecodeError as error:
         raise ClientError(f"the controller's answer is not one that this version understands: {error}") from None
-
-
-def _decode(value: bytes) -> Any:
-    from ebbtide.job.values import loads  # brings in NumPy, which most commands do without
-
-    return loads(value)

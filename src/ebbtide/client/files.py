@@ -3,8 +3,11 @@
 A value here may hold a `TiledArray` wherever it could hold a NumPy array.
 """
 
+import os
+import threading
 import zipfile
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -21,6 +24,7 @@ from ebbtide.job.tiles import Box, TiledArray, as_slices, shape_of, slabs, view,
 from ebbtide.store.chunks import in_background
 
 SUFFIXES = (".npy", ".npz", *HDF5_SUFFIXES)
+DRAIN_S = 0.05
 
 _Slab = tuple[Box, NDArray[Any]]
 
@@ -41,17 +45,37 @@ def save(value: Any, path: Path) -> Path:
     """The file appears whole or not at all. A dict gives an array for each key, and so does a list of like dicts."""
     draft = path.with_name(f".{path.name}.partial")
     try:
-        if path.suffix in HDF5_SUFFIXES:
-            with import_h5py().File(draft, "w") as file:
-                _write_hdf5(file, (), value)
-        else:
-            _write_numpy(draft, path.suffix, value)
+        with _draining(draft):
+            if path.suffix in HDF5_SUFFIXES:
+                with import_h5py().File(draft, "w") as file:
+                    _write_hdf5(file, (), value)
+            else:
+                _write_numpy(draft, path.suffix, value)
         draft.rename(path)
     except OSError as error:
         raise ClientError(f"cannot write {path}: {error}") from None
     finally:
         draft.unlink(missing_ok=True)
     return path
+
+
+@contextmanager
+def _draining(path: Path) -> Iterator[None]:
+    """Makes the kernel write the file to disk while it grows, so that it does not crowd the page cache."""
+    done = threading.Event()
+
+    def drain() -> None:
+        while not done.wait(DRAIN_S):
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    with open(path, "wb") as file:
+        thread = threading.Thread(target=drain, daemon=True)
+        thread.start()
+        try:
+            yield
+        finally:
+            done.set()
+            thread.join()
 
 
 def _leaves(names: tuple[str, ...], value: Any) -> Iterator[tuple[tuple[str, ...], Any]]:

@@ -1,17 +1,45 @@
-"""Reads and writes objects of the checkpoint store through the controller, for a client that has only the token."""
+"""How a client reaches the objects of the checkpoint store.
 
+A client that has only the token goes through the controller. One on the host of a store that is a folder, and run by
+that folder's owner, reads and writes the folder itself, which is several times as fast. See journal/bulk-data.md.
+"""
+
+import os
+import time
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
 
 import numpy as np
 
 from ebbtide.client.errors import RefusedError
 from ebbtide.client.transport import Transport
-from ebbtide.protocol.data import MISSING_STATUS
-from ebbtide.store.blobs import Buffer, MissingBlobError
+from ebbtide.protocol.data import MISSING_STATUS, SavedCheckpoint, Upload
+from ebbtide.store.blobs import BlobsError, Buffer, DirectorySpec, MissingBlobError, Objects
 from ebbtide.store.chunks import CHUNK_BYTES, in_background
+from ebbtide.store.directory import DirectoryBlobs
 
 STORE_S = 10.0  # that the store may take over one object, beyond what any request is allowed
+RENEW_S = 30.0  # an upload that bypasses the controller sends it one object this often, to show that it is under way
+
+
+def objects_to_read(transport: Transport, saved: SavedCheckpoint) -> Objects:
+    relay = Relay(transport, "/v1/objects")
+    folder = own_folder(saved.folder, saved.ref.key) if saved.ref else None
+    return _Shortcut(folder, "", relay) if folder else relay
+
+
+def objects_to_write(transport: Transport, upload: Upload) -> Objects:
+    relay = Relay(transport, f"/v1/uploads/{upload.name}")
+    folder = own_folder(upload.folder, upload.marker)
+    return _Shortcut(folder, upload.marker.rpartition("/")[0] + "/", relay) if folder else relay
+
+
+def own_folder(path: str | None, key: str) -> DirectoryBlobs | None:
+    """The store at `path`, if on this host it holds `key`, which is random, and it is this user's."""
+    if path and os.path.isfile(found := os.path.join(path, key)) and os.stat(found).st_uid == os.getuid():
+        return DirectoryBlobs(DirectorySpec(path))
+    return None
 
 
 class Relay:
@@ -42,3 +70,23 @@ class Relay:
             if error.status == MISSING_STATUS:
                 raise MissingBlobError(str(error)) from None
             raise
+
+
+class _Shortcut:
+    """The objects under a prefix of the store's own folder. If the folder fails, the controller gets the call."""
+
+    def __init__(self, folder: DirectoryBlobs, prefix: str, relay: Relay) -> None:
+        self._folder, self._prefix, self._relay = folder, prefix, relay
+        self._renewed_at = time.monotonic()
+
+    def put(self, key: str, parts: Sequence[Buffer]) -> None:
+        if time.monotonic() - self._renewed_at < RENEW_S:
+            with suppress(BlobsError):
+                return self._folder.put(self._prefix + key, parts)
+        self._renewed_at = time.monotonic()
+        return self._relay.put(key, parts)
+
+    def get(self, key: str, offset: int = 0, length: int | None = None) -> Buffer:
+        with suppress(BlobsError):
+            return self._folder.get(self._prefix + key, offset, length)
+        return self._relay.get(key, offset, length)

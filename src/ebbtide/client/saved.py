@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from ebbtide.client import files
 from ebbtide.client.data import ArrayInfo, Iterations
 from ebbtide.client.errors import ClientError, DamagedDataError, RefusedError
-from ebbtide.client.relay import STORE_S, Relay
+from ebbtide.client.relay import STORE_S, objects_to_read
 from ebbtide.client.transport import Transport, job_path
 from ebbtide.job.api import JobError
 from ebbtide.job.tiles import TiledArray
@@ -175,7 +175,7 @@ class SavedData:
             raise DamagedError(saved.damage)
         if saved.manifest is None:
             raise RefusedError(409, f"job {saved.job} has saved nothing: it is {saved.state}")
-        return Published(CheckpointReader(Relay(self._transport, "/v1/objects")), saved.manifest)
+        return Published(CheckpointReader(objects_to_read(self._transport, saved)), saved.manifest)
 
     def _refuse_result(self) -> Any:
         hint = "; its saved states and output can be read" if self._newest.ref else ""

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 from msgspec import Meta, Struct, structs
 
+from ebbtide.client.upload import with_files
 from ebbtide.cluster.errors import ConfigError
 from ebbtide.cluster.tomlfile import check_finite, from_table, read_toml
 from ebbtide.job import loader, trial
@@ -90,12 +91,7 @@ def prepare(config: JobConfig) -> api.Submission:
         raise ConfigError("--keep-iterating and --result-only (`keep_iterating`) need --from (`from_job`)")
     params = as_sent(config.params)
     chosen, built = trial.build(as_file(config.target), config.include, params)
-    code, entry, blocks = loader.pack(chosen), chosen.entry, built.blocks
-    if len(code) > api.MAX_CODE_BYTES:
-        raise ConfigError(
-            f"the job's files come to {len(code) >> 20} MiB zipped, over the limit of {api.MAX_CODE_BYTES >> 20} MiB; "
-            "read large data in the job's `constant` instead"
-        )
+    entry, blocks = chosen.entry, built.blocks
     spec = JobSpec(
         name=entry.rpartition(":")[2].lower() if config.name is None else config.name,
         entry=entry,
@@ -105,9 +101,8 @@ def prepare(config: JobConfig) -> api.Submission:
         policy=config.policy or DEFAULT_POLICY,
         policy_options=config.policy_options,
     )
-    return api.Submission(
-        structs.replace(spec, stall_s=config.stall_s or spec.stall_s), code, config.from_job, config.keep_iterating
-    )
+    spec = structs.replace(spec, stall_s=config.stall_s or spec.stall_s)
+    return with_files(api.Submission(spec, b"", config.from_job, config.keep_iterating), chosen, built.inputs)
 
 
 def as_file(target: str) -> str:

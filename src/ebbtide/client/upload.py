@@ -3,8 +3,8 @@
 import io
 import os
 import zipfile
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO, cast
 
@@ -13,7 +13,7 @@ import numpy as np
 from msgspec import Struct, structs
 
 from ebbtide.client.errors import ClientError
-from ebbtide.client.relay import Relay
+from ebbtide.client.relay import STORE_S, objects_to_write
 from ebbtide.client.transport import Transport
 from ebbtide.job import loader
 from ebbtide.job.inputs import InputFile, open_array
@@ -61,25 +61,28 @@ def with_files(submission: api.Submission, files: Plan, inputs: Sequence[InputFi
     return LargeSubmission(**structs.asdict(submission), large=LargeFiles(None if inline else files, inputs))
 
 
-def upload(transport: Transport, submission: api.Submission, key: str) -> api.Submission:
-    """Stores the submission's large files, if it has any, and returns what is left to send with this key."""
+@contextmanager
+def uploaded(transport: Transport, submission: api.Submission, key: str) -> Iterator[api.Submission]:
+    """Stores the submission's large files, if it has any, and yields what is left to send with this key."""
     if not isinstance(submission, LargeSubmission):
-        return submission
+        yield submission
+        return
     large = submission.large
     size = (large.files.size if large.files else 0) + sum(map(_size, large.inputs))
     request = msgspec.json.encode(UploadRequest(submission.spec, size + size // STRIPE_CHUNKS))
-    name = msgspec.json.decode(transport.request("POST", "/v1/uploads", request, key), type=Upload).name
+    begun = msgspec.json.decode(transport.request("POST", "/v1/uploads", request, key, STORE_S), type=Upload)
     try:
-        catalog = _store(Relay(transport, f"/v1/uploads/{name}") if name else _Nowhere(), large)
+        catalog = _store(objects_to_write(transport, begun) if begun.name else _Nowhere(), large)
+        code = io.BytesIO(submission.code)
+        with zipfile.ZipFile(code, "a") as zipped:
+            zipped.writestr(zipfile.ZipInfo(MEMBER), msgspec.msgpack.encode(catalog))
+        fields = {field: getattr(submission, field) for field in api.Submission.__struct_fields__}
+        yield structs.replace(api.Submission(**fields), code=code.getvalue(), upload=begun.name)
     except BaseException:
-        with suppress(ClientError):  # the controller gives an upload up by itself, but only after an hour
-            Transport(transport.access, 0).request("POST", f"/v1/uploads/{name}/abandon", None, key)
+        # This does nothing if the job was made after all. The controller would otherwise wait for an hour.
+        with suppress(ClientError):
+            Transport(transport.access, 0).request("POST", f"/v1/uploads/{begun.name}/abandon", None, key)
         raise
-    code = io.BytesIO(submission.code)
-    with zipfile.ZipFile(code, "a") as zipped:
-        zipped.writestr(zipfile.ZipInfo(MEMBER), msgspec.msgpack.encode(catalog))
-    fields = {field: getattr(submission, field) for field in api.Submission.__struct_fields__}
-    return structs.replace(api.Submission(**fields), code=code.getvalue(), upload=name)
 
 
 def _size(source: InputFile) -> int:

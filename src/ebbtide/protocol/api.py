@@ -10,7 +10,7 @@ repeated key takes no further effect. `{job}` is a job's id, or its name (the ne
     GET  /v1/jobs/{job}/logs?after=N&wait=S              -> Logs               waits up to S for more
     GET  /v1/jobs/{job}/result                           -> Result
     GET  /v1/jobs/{job}/outputs                          -> list[Output]       as of the last saved iteration
-    GET  /v1/jobs/{job}/blocks/{block}                   -> the block's final state, raw, for `values.loads`
+    GET  /v1/jobs/{job}/blocks/{block}                   -> its last saved state, raw, for `values.loads`
     GET  /v1/jobs/{job}/explain                          -> Explanation
     GET  /v1/jobs/{job}/series                           -> Series
     GET  /v1/jobs/{job}/resizes                          -> list[Resize]
@@ -35,6 +35,8 @@ repeated key takes no further effect. `{job}` is a job's id, or its name (the ne
     POST /v1/teardown?wait=S&save=0                      -> Teardown           suspends jobs, releases machines
     GET  /metrics                                        -> Prometheus text, from standbys too
     GET  /health                                         -> Health             no token; 200 from standbys too
+
+`ebbtide.protocol.data` lists the routes for bulk data.
 
 Fields that end in `_at` are Unix times. Loads, slack and machine-minutes are in policy time (real time multiplied by
 the cluster's `speed`, which is 1 outside replays); other durations are real seconds.
@@ -71,6 +73,7 @@ class Submission(Struct, frozen=True):
     code: bytes  # the zip that `loader.bundle` makes
     from_job: str | None = None  # start from this job's saved state, instead of from `setup`
     keep_iterating: bool | None = None  # with `from_job`; False computes only the result. See `Origin`
+    upload: str | None = None  # holds the job's large files; see `ebbtide.protocol.data`
 
 
 class JobSummary(Struct, frozen=True, kw_only=True):

@@ -10,7 +10,9 @@
 The controller never interprets these bytes, and holds only a few objects' worth at a time.
 """
 
-from msgspec import Struct
+from typing import Annotated
+
+from msgspec import Meta, Struct
 
 from ebbtide.protocol.api import JobState
 from ebbtide.protocol.jobs import CheckpointRef, JobSpec
@@ -20,11 +22,14 @@ MISSING_STATUS = 410  # the store has no such object, or a shorter one
 
 
 class SavedCheckpoint(Struct, frozen=True):
+    """One of a job's checkpoints, from which a client can find all the objects that it needs."""
+
     job: str  # its id
     state: JobState
     ref: CheckpointRef | None  # None if the job has no such checkpoint
     manifest: Manifest | None
     damage: str | None = None  # why the manifest cannot be read
+    folder: str | None = None  # the checkpoint store, if it is a folder; a client that can reach it needs no relay
 
 
 class Damage(Struct, frozen=True):
@@ -35,9 +40,15 @@ class Damage(Struct, frozen=True):
 
 
 class UploadRequest(Struct, frozen=True):
+    """Asks whether a job with large files would be accepted, and where to put them."""
+
     spec: JobSpec
-    size: int  # about how many bytes will follow
+    size: Annotated[int, Meta(ge=0)]  # about how many bytes will follow
 
 
 class Upload(Struct, frozen=True):
+    """An upload that has been begun. The submission that follows it gives its `name`."""
+
     name: str | None  # None if the key has made a job already, so that nothing needs to be stored
+    folder: str | None = None  # as in `SavedCheckpoint`
+    marker: str = ""  # the key of an object beside the upload's, by which a client can recognise that folder

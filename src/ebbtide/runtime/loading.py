@@ -8,7 +8,6 @@ from ebbtide.job import loader
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.inputs import use_source
 from ebbtide.job.mpi_guard import refuse_mpi
-from ebbtide.job.position import tracker
 from ebbtide.job.program import Program
 from ebbtide.protocol.control import Ticket
 from ebbtide.runtime.inputs import StoredInputs
@@ -28,11 +27,7 @@ def build_job(ticket: Ticket, folder: Path) -> Job:
     refuse_mpi()
     use_source(StoredInputs(ticket, folder))
     np.random.seed()  # a forked process would repeat its parent's stream; Python reseeds `random` by itself
-    tracker.enter("load")
-    try:
-        job = Program(folder, spec.entry).__enter__().build(spec.params)
-    finally:
-        tracker.leave()
+    job = Program(folder, spec.entry).__enter__().build(spec.params)
     if job.blocks != spec.blocks:
         raise JobError(f"the job has {job.blocks} blocks, but was submitted with {spec.blocks}")
     return job

@@ -44,6 +44,8 @@ def _write_direct(descriptor: int, parts: Sequence[Buffer]) -> memoryview:
     aligned, filled = np.frombuffer(mmap.mmap(-1, DIRECT_BYTES, mmap.MAP_PRIVATE), np.uint8), 0
     for part in parts:
         rest = np.frombuffer(part, np.uint8)
+        while not filled and len(rest) >= DIRECT_BYTES and rest.ctypes.data % mmap.PAGESIZE == 0:  # needs no copy
+            rest = rest[os.write(descriptor, rest.data[: len(rest) - len(rest) % DIRECT_BYTES]) :]
         while count := min(len(rest), DIRECT_BYTES - filled):
             aligned[filled : filled + count] = rest[:count]
             rest, filled = rest[count:], filled + count

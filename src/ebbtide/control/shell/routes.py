@@ -4,20 +4,17 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-from aiohttp import web
-
 from ebbtide.control.core import records, views
-from ebbtide.control.core.commands import Commands, ConflictError, InvalidError, UnknownError, job_id
+from ebbtide.control.core.commands import Commands, InvalidError, UnknownError, job_id
 from ebbtide.control.core.diary import Archive, lines_after
 from ebbtide.control.core.job import Job
-from ebbtide.control.shell import ended, room
+from ebbtide.control.shell import answers, ended, relay, room
 from ebbtide.control.shell.call import Call, TooLargeError
 from ebbtide.control.shell.origin import copy_origin
 from ebbtide.control.shell.turns import in_slices
 from ebbtide.job import values
 from ebbtide.protocol import api
-from ebbtide.protocol.jobs import CheckpointRef
-from ebbtide.store.checkpoint import Shelf
+from ebbtide.store.redundancy import put_twice
 
 _SUBMISSION_BYTES = api.MAX_CODE_BYTES * 4 // 3 + 16 * api.MAX_SPEC_BYTES
 _CANCEL_MARGIN_S = 2.0
@@ -44,9 +41,9 @@ async def submit(call: Call) -> api.JobStatus:
     if source:
         commands.vet_source(spec, source)
     await room.check(call, 2 * len(submission.code))
-    upload = await call.spell.apply(lambda now: call.core.uploads.begin(now, id))
+    upload = await relay.upload_for(call, submission)
     await call.spell.committed()
-    await call.stored(lambda: call.spell.outside.blobs.put(records.code_key(id, upload), [submission.code]))
+    await call.stored(lambda: put_twice(call.spell.outside.blobs, records.code_key(id, upload), [submission.code]))
     origin = await copy_origin(call, submission, source, id, upload) if source else None
     return await call.apply(
         [id], lambda now: _status(call, commands.submit(now, key, spec, checksum, upload, source, origin))
@@ -74,25 +71,6 @@ async def logs(call: Call) -> api.Logs:
     is_over = log_ended()
     lines = lines_after(job.diary.lines if job.record.archive is None else (await _archive(call, job)).lines, after)
     return api.Logs([line for _, line in lines], lines[-1][0] if lines else after, is_over)
-
-
-async def result(call: Call) -> api.Result:
-    shelf, final = _completed(call)
-    return await call.stored(lambda: api.Result(shelf.result(final), shelf.manifest(final).digest, final.iteration))
-
-
-async def outputs(call: Call) -> list[api.Output]:
-    job = call.job
-    if not job.record.checkpoints:
-        return []
-    shelf, newest = Shelf(call.spell.outside.blobs, job.id), job.record.checkpoints[-1]
-    return await call.stored(lambda: [api.Output(e.iteration, e.block, e.value) for e in shelf.outputs(newest)])
-
-
-async def block(call: Call) -> web.Response:
-    (shelf, final), index = _completed(call), int(call.request.match_info["block"])
-    state = await call.stored(lambda: bytes(shelf.state(final, index)))
-    return web.Response(body=state, content_type="application/octet-stream")
 
 
 async def explain(call: Call) -> api.Explanation:
@@ -215,13 +193,6 @@ async def _changed(call: Call, change: Callable[[float], Job]) -> api.JobStatus:
     return await _apply(call, lambda now: _status(call, change(now)))
 
 
-def _completed(call: Call) -> tuple[Shelf, CheckpointRef]:
-    job = call.job
-    if job.record.state != "completed":
-        raise ConflictError(f"job {job.id} has no result: it is {job.record.state}")
-    return Shelf(call.spell.outside.blobs, job.id), job.record.checkpoints[-1]
-
-
 async def _archive(call: Call, job: Job) -> Archive:
     old_key, diary = job.record.archive, job.diary.archive()
     return await call.stored(lambda: call.spell.catalogue.whole_diary(old_key, diary)) if old_key else diary
@@ -241,9 +212,6 @@ ROUTES: list[tuple[str, str, Route]] = [
     ("GET", "/jobs", ended.jobs),
     ("GET", "/jobs/{job}", status),
     ("GET", "/jobs/{job}/logs", logs),
-    ("GET", "/jobs/{job}/result", result),
-    ("GET", "/jobs/{job}/outputs", outputs),
-    ("GET", "/jobs/{job}/blocks/{block:[0-9]{1,9}}", block),
     ("GET", "/jobs/{job}/explain", explain),
     ("GET", "/jobs/{job}/series", series),
     ("GET", "/jobs/{job}/resizes", resizes),
@@ -266,4 +234,6 @@ ROUTES: list[tuple[str, str, Route]] = [
     ("GET", "/fleet/series", fleet_series),
     ("GET", "/handoff", handoff),
     ("POST", "/teardown", teardown),
+    *answers.ROUTES,
+    *relay.ROUTES,
 ]

@@ -1,0 +1,115 @@
+"""The routes that answer with a job's saved values themselves, for clients that do not read checkpoints.
+
+Each answer is streamed. One that meets damage after it has begun is cut off, so that it cannot pass for a whole one.
+"""
+
+import base64
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from contextlib import suppress
+from itertools import chain
+
+from aiohttp import web
+
+from ebbtide.control.core.commands import ConflictError, Refusal
+from ebbtide.control.shell.call import Call, LostError, TooLargeError
+from ebbtide.control.shell.relay import begin_recomputing, turn
+from ebbtide.store.blobs import Buffer
+from ebbtide.store.checkpoint import CheckpointReader, Manifest
+from ebbtide.store.published import Published, StoredValue
+from ebbtide.store.redundancy import DamagedError
+
+PIECE_BYTES = 3 << 20  # a multiple of 3, so that pieces can be turned into base64 one by one
+BATCH_BYTES = 128 << 20  # the most that may be in memory of the output that one checkpoint holds itself
+
+_Body = Callable[[CheckpointReader, Manifest], Iterable[Buffer]]
+
+
+async def result(call: Call) -> web.StreamResponse:
+    def body(reader: CheckpointReader, manifest: Manifest) -> Iterator[Buffer]:
+        value = Published(reader, manifest).result()
+        yield f'{{"digest":"{manifest.digest}","iterations":{manifest.iteration},"value":"'.encode()
+        yield from map(base64.b64encode, _pieces(value))
+        yield b'"}'
+
+    if call.job.record.state != "completed":
+        raise ConflictError(f"job {call.job.id} has no result: it is {call.job.record.state}")
+    return await _stream(call, "application/json", body, recomputable=True)
+
+
+async def outputs(call: Call) -> web.StreamResponse | list[None]:
+    def body(reader: CheckpointReader, manifest: Manifest) -> Iterator[Buffer]:
+        if any(sum(one.length for one in batch.extents) > BATCH_BYTES for batch in reader.batches(manifest)):
+            raise TooLargeError("this job's output is too large for this route; use `ebbtide result --outputs`")
+        published = Published(reader, manifest)
+        yield b"["
+        for number, record in enumerate(published.emitted()):
+            yield f'{"," if number else ""}{{"iteration":{record.iteration},"block":{record.block},"value":"'.encode()
+            yield from map(base64.b64encode, _pieces(record.value))
+            yield b'"}'
+        if published.losses:
+            raise DamagedError(f"{next(iter(published.losses))}; `ebbtide result --outputs` gives the rest")
+        yield b"]"
+
+    return await _stream(call, "application/json", body, recomputable=False) if call.job.resume_point else []
+
+
+async def block(call: Call) -> web.StreamResponse:
+    def body(reader: CheckpointReader, manifest: Manifest) -> Iterator[Buffer]:
+        return _pieces(Published(reader, manifest).state(int(call.request.match_info["block"])))
+
+    if not call.job.resume_point:
+        raise ConflictError(f"job {call.job.id} has saved nothing: it is {call.job.record.state}")
+    return await _stream(call, "application/octet-stream", body, recomputable=True)
+
+
+def _pieces(value: StoredValue) -> Iterator[Buffer]:
+    return (value.read(start, min(PIECE_BYTES, value.size - start)) for start in range(0, value.size, PIECE_BYTES))
+
+
+async def _stream(call: Call, content_type: str, body: _Body, recomputable: bool) -> web.StreamResponse:
+    ref, reader = call.job.resume_point, CheckpointReader(call.spell.outside.blobs)
+    recomputable &= call.job.record.state == "completed"
+    assert ref is not None
+    pieces = chain.from_iterable(body(reader, reader.manifest(one)) for one in [ref])  # begun in a thread, not here
+    response = web.StreamResponse(headers={"Content-Type": content_type})
+
+    def take() -> bytearray | DamagedError:
+        taken = bytearray()
+        try:
+            while len(taken) < PIECE_BYTES and (piece := next(pieces, None)) is not None:
+                taken += piece
+        except DamagedError as error:
+            return error
+        return taken
+
+    async def send_some() -> bool:
+        taken = await call.stored(take)
+        if isinstance(taken, DamagedError):
+            if not recomputable:
+                raise LostError(f"the stored data is damaged: {taken}")
+            await begin_recomputing(call, ref, str(taken))
+            raise ConflictError(f"the job is being recomputed, because {taken}; ask again when it has completed")
+        await response.prepare(call.request)
+        await (response.write(taken) if taken else response.write_eof())
+        return bool(taken)
+
+    await call.spell.committed()
+    with suppress(ConnectionError):  # the client has gone
+        try:
+            while True:
+                async with turn():
+                    if not await send_some():
+                        break
+        except Refusal:
+            if not response.prepared:
+                raise
+            if call.request.transport:
+                call.request.transport.abort()
+    return response
+
+
+ROUTES: list[tuple[str, str, Callable[[Call], Awaitable[object]]]] = [
+    ("GET", "/jobs/{job}/result", result),
+    ("GET", "/jobs/{job}/outputs", outputs),
+    ("GET", "/jobs/{job}/blocks/{block:[0-9]{1,9}}", block),
+]
