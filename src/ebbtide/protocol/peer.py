@@ -109,6 +109,13 @@ class Ready(_Message, frozen=True):
     plan: int
 
 
+class Delayed(_Message, frozen=True):
+    """`Ready` may take this much longer, since newcomers are warming up or a repeat is still to be judged."""
+
+    plan: int
+    for_s: float
+
+
 class Done(_Message, frozen=True):
     iteration: int
     epoch: int
@@ -256,10 +263,22 @@ class Move(_Message, frozen=True):
     outputs: list[Emitted]
 
 
+class WarmUp(_Message, frozen=True):
+    """Heads a parcel: recorded iterations, for a newcomer to play before it joins. It answers with `Warmed`."""
+
+    plan: int
+    slow_s: float  # what the first calls cost the sender
+    writes: bool  # the recorded steps wrote something
+
+
+class Warmed(_Message, frozen=True):
+    plan: int
+
+
 class Parcel(_Message, frozen=True):
     """A parcel that is small enough for an ordinary link."""
 
-    head: Stock | Move
+    head: Stock | Move | WarmUp
     body: memoryview
 
 
@@ -302,6 +321,7 @@ PeerMessage = (
     | Urge
     | Probe
     | Ready
+    | Delayed
     | Contribute
     | Done
     | Blocked
@@ -320,6 +340,7 @@ PeerMessage = (
     | Wake
     | Slice
     | Parcel
+    | Warmed
     | Acknowledge
     | BulkPort
     | Succeed

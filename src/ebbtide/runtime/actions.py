@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from ebbtide.protocol.control import JobReport
 from ebbtide.protocol.jobs import CheckpointRef
-from ebbtide.protocol.peer import Fragment, Move, PeerMessage, Place, Stock
+from ebbtide.protocol.peer import Fragment, Move, PeerMessage, Place, Stock, WarmUp
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import Draft, Extent, Kind, Piece
 
@@ -52,7 +52,7 @@ class Ship:
     """Send a parcel, which may overtake messages or be overtaken. Its parts stay unchanged until it is acknowledged."""
 
     seat: int
-    head: Stock | Move
+    head: Stock | Move | WarmUp
     parts: Sequence[Buffer]
     bulk: bool  # on a connection of its own, which flows while user code computes
 

@@ -108,6 +108,11 @@ class Steering:
             if not handoff.unready:
                 handoff.step = Step.READY
 
+    def delay(self, plan: int, until: float) -> None:
+        """A party has said when it should be ready. The usual allowance counts from then."""
+        if self.handoff and self.handoff.plan == plan:
+            self.handoff.deadline = max(self.handoff.deadline, until + self._prepare_s)
+
     def _decline(self, reason: str) -> None:
         """Drops a handoff of which nothing is named. The job goes on as it is."""
         if self.handoff:

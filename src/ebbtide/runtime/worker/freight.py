@@ -9,12 +9,12 @@ import msgspec
 
 from ebbtide.net.bulk import Allocate, BulkListener, BulkSender
 from ebbtide.net.sockets import join_address, split_address
-from ebbtide.protocol.peer import BulkPort, Move, Parcel, PeerMessage, Stock
+from ebbtide.protocol.peer import BulkPort, Move, Parcel, PeerMessage, Stock, WarmUp
 from ebbtide.runtime.actions import Ship
 from ebbtide.runtime.mesh import Mesh, target_name
 from ebbtide.runtime.seat import Seat
 
-_decode_head = msgspec.msgpack.Decoder(tuple[int, Stock | Move]).decode
+_decode_head = msgspec.msgpack.Decoder(tuple[int, Stock | Move | WarmUp]).decode
 
 
 class Freight:

@@ -7,8 +7,9 @@ from functools import partial
 from ebbtide.history import History
 from ebbtide.job.api import Job, JobError
 from ebbtide.protocol import peer
-from ebbtide.runtime.actions import Action, Copy, Fetch, Reserve, Ship, Store, Stream
+from ebbtide.runtime.actions import Action, Copy, Fetch, Note, Reserve, Send, Ship, Store, Stream
 from ebbtide.runtime.errands import Errands
+from ebbtide.runtime.repeats.gate import Gate
 from ebbtide.runtime.seat import Seat
 from ebbtide.runtime.shell import Shell
 from ebbtide.runtime.worker import copies
@@ -19,6 +20,7 @@ from ebbtide.runtime.worker.freight import Freight
 from ebbtide.runtime.worker.neighbours import Neighbours
 from ebbtide.runtime.worker.queueing import Queueing
 from ebbtide.runtime.worker.rehearsal import rehearse
+from ebbtide.runtime.worker.spool import OutputSpool
 from ebbtide.runtime.worker.vouching import Vouching
 from ebbtide.store.checkpoint import Extent, Piece, Shelf
 
@@ -33,6 +35,10 @@ class WorkerShell(Shell):
         self._for_copies, self._for_arrivals = Buffers(), Buffers()
         self._neighbours = Neighbours(self.mesh, seat.machine)
         self._core = Worker(job, seat.order.seat, time.perf_counter, Queueing().take_s, time.thread_time, seat.load_s)
+        self._gate = Gate(seat, self._core.engine, self._core.fail, self._carry_out_for_gate, self._act)
+        self._core.watcher = self._gate.on_round
+        engine = self._core.engine
+        engine.encode_output = OutputSpool(seat, engine, self._on_store_delayed, self._act).encode
         self._freight = Freight(seat, self.mesh, self._for_arrivals.take, self._on_messages, self._on_lost)
         self._errands = Errands(seat, self._on_store_delayed, self._on_damaged)
         self._vouching = Vouching(seat.serving, time.perf_counter())
@@ -45,7 +51,7 @@ class WorkerShell(Shell):
             if type(message) is peer.BulkPort:
                 self._freight.on_port(sender, message.port)
                 continue
-            if self._neighbours.on_message(sender, message):
+            if self._neighbours.on_message(sender, message) or self._gate.on_message(sender, message):
                 continue
             if type(message) is peer.Go:
                 self._on_go(message)
@@ -100,6 +106,16 @@ class WorkerShell(Shell):
     def _on_damaged(self, cause: str) -> None:
         self._core.on_damaged(cause)
         self._act()
+
+    def _send(self, action: Send) -> None:
+        if not self._gate.holds(action):
+            super()._send(action)
+
+    def _carry_out_for_gate(self, action: Send | Ship | Note) -> None:
+        if isinstance(action, Note):
+            self._history.note(action.event, **action.facts)
+        else:
+            super()._send(action) if isinstance(action, Send) else self._perform(action)
 
     def _perform(self, action: Action) -> None:
         match action:

@@ -1,0 +1,118 @@
+"""Hidden state and warming up, on real workers."""
+
+import os
+from pathlib import Path
+
+import h5py
+import pytest
+
+import ebbtide
+from tests.conftest import eventually
+from tests.repeats import jobs
+
+JOBS = Path(jobs.__file__)
+
+
+@pytest.fixture
+def client(shared_cluster):
+    with shared_cluster.client() as connected:
+        yield connected
+
+
+def submit(client, name, folder, workers=2, **params):
+    return client.submit(f"{JOBS}:{name}", {"folder": str(folder), **params}, workers=workers).id
+
+
+def log_of(client, job):
+    return "\n".join(line.text for line in client.logs(job))
+
+
+@pytest.mark.parametrize(
+    ("name", "named"),
+    [
+        ("CounterInOneBlock", ["block 3", "in iteration", "self.count"]),
+        ("Global", ["state['u']", "jobs.CALLS"]),
+        ("Iterator", ["self.ticks"]),
+        ("DefaultArgument", ["output[0]", "DefaultArgument.work"]),
+        ("PreviousInCache", ["state['u']", "cache.before"]),
+        ("LargeState", ["cache.before"]),
+        ("ScratchHeldOverACall", ["state['u']", "self.scratch"]),
+        ("ScratchThatIsTidiedAway", ["self.scratch"]),
+        ("SharedCounterMadeInSetup", ["self.count"]),
+        ("WrittenInSetup", ["self.dt"]),
+        ("WrittenInSetupReadInResult", ["`result`, tried after", "result['mass'] is 4.0"]),
+        ("HistoryReadAfterAnExchange", ["block 0", "in `result`:", "self.history"]),
+        ("SeededInConstructor", ["the global generator of random"]),
+        ("SeededInSetup", ["seeded", "np.random"]),
+        ("SeededStreamDrawnInSetup", ["in setup", "self.random"]),
+        ("StaticInALibrary", ["libc"]),
+        ("StateInAnInstalledPackage", ["in iteration"]),
+        ("EveryFiftiethCall", ["block 2", "self.count"]),
+        ("ReadInOneLateIteration", ["iteration 90"]),
+        ("WrittenOnceLate", ["self.rate"]),
+        ("OneIteration", ["iteration 0"]),
+        ("CounterBesideTimings", ["block 3", "self.count"]),
+        ("CounterBesideALog", ["block 3", "self.count"]),
+    ],
+)
+def test_hidden_state_fails_the_job_and_is_named(client, tmp_path, name, named):
+    job = client.wait(submit(client, name, tmp_path), timeout_s=100)
+    assert job.state == "failed" and job.error.startswith("hidden state: block"), job.error
+    assert all(words in job.error for words in named), job.error
+
+
+@pytest.mark.parametrize(
+    "name", ["Base", "Scratch", "CacheMirrorsState", "TableThatOnlyGrows", "ReseededEachStep", "WrittenByTheCacheHook"]
+)
+def test_a_harmless_job_gives_its_answer_with_no_remark(client, tmp_path, name):
+    job = client.wait(submit(client, name, tmp_path), timeout_s=100)
+    assert job.state == "completed", job.error
+    assert client.answer(job.id).digest == ebbtide.run(getattr(jobs, name)(tmp_path)).digest
+    assert "ebbtide:" not in log_of(client, job.id)
+
+
+@pytest.mark.parametrize("name", ["Timings", "UnseededCoins", "UnwrittenMemory", "ReadsAFileThatChanges"])
+def test_a_job_that_merely_varies_is_told_so_and_goes_on(client, tmp_path, name):
+    job = client.wait(submit(client, name, tmp_path), timeout_s=100)
+    assert job.state == "completed", job.error
+    if name != "UnseededCoins":  # whose repeats may all come out alike
+        eventually(lambda: "is not reproducible" in log_of(client, job.id))
+
+
+def test_a_repeat_changes_none_of_the_jobs_files(client, tmp_path):
+    job = client.wait(submit(client, "WritesFiles", tmp_path), timeout_s=100)
+    assert job.state == "completed", job.error
+    lines = ["kept open", "appended", "by a program"]
+    assert sorted(os.listdir(tmp_path)) == sorted([*lines, "replaced", "compiled.h5"])
+    assert all((tmp_path / name).read_text().split() == list("012345") for name in lines)
+    assert (tmp_path / "replaced").read_text() == "5\n"
+    with h5py.File(tmp_path / "compiled.h5") as file:
+        assert [file[name][()] for name in file] == list(range(6))
+
+
+def grow(client, name, folder):
+    job = submit(client, name, folder, workers=1, nap=0.01)
+    eventually(lambda: client.job(job).iteration > 2)
+    client.scale(job, 2)
+    ended = client.wait(job, timeout_s=100)
+    assert ended.state == "completed", ended.error
+    return job, client.result(job)
+
+
+def test_a_newcomer_makes_its_slow_first_call_before_it_joins(client, tmp_path):
+    _, states = grow(client, "SlowFirstCall", tmp_path)
+    moved = next(state for state in states if len(set(state["pids"])) > 1)
+    assert moved["seconds"][0] > jobs.SlowFirstCall.first_call_s > moved["seconds"][-1]
+
+
+def test_warming_up_writes_and_prints_nothing(client, tmp_path):
+    job, states = grow(client, "SlowFirstCallThatWrites", tmp_path)
+    assert max(state["seconds"][-1] for state in states) < jobs.SlowFirstCall.first_call_s
+    steps = sorted(f"{block} {iteration}" for block in range(4) for iteration in range(len(states[0]["pids"])))
+    for name in ("opened late", "by a program"):
+        assert sorted((tmp_path / name).read_text().splitlines()) == steps
+
+    def printed():
+        return sorted(line[8:] for line in log_of(client, job).splitlines() if line.startswith("printed "))
+
+    eventually(lambda: printed() == steps)
