@@ -1,0 +1,80 @@
+# Keeping the work of jobs that stop
+
+## How we knew
+
+Three scripts of a new user failed on 0.2.0. A typo in `result()` lost the run, `suspend` and `down` cancelled the job,
+and a job that finished with no controller redid 110 of its 130 iterations. The fault campaign passed only because it
+raised `max_rollbacks` to 50, which hid that ten kills in 40 s failed a job for good.
+
+None of the choices below is about speed, so the options were weighed on paper, and only the chosen one was built.
+
+## The end of a job is two checkpoints
+
+The final checkpoint used to hold the states and the result together. Options:
+
+| option | survives an exception in `result` | survives a segfault, a hang or running out of memory there |
+| --- | --- | --- |
+| Copy the states first, catch the error, and then store the copies | yes | no: the copies die with the worker |
+| Store the states while `result` runs, and hold the failure back | yes | only if the upload wins the race |
+| Store the states and their manifest, and only then run `result` | yes | yes |
+
+We took the third. The second manifest points at the first one's states, so nothing is stored twice. It costs one more
+message round and one more commit. The coordinator does not wait for the controller between the two.
+
+## Checkpoints with no controller
+
+The first idea was to keep offering the newest checkpoint and to delete the ones before. That is wrong twice.
+
+1. A report can be recorded at any later time, so a checkpoint that has been offered once must never be deleted by its
+   coordinator. Hence only one is offered at a time, and the later ones are held back until it is recorded.
+2. The machines of a finished job power off 90 s later, so nobody is left to offer anything. The next leader has to find
+   the checkpoint in the store. But the old coordinator may be alive and cut off, and delete the checkpoint that the
+   leader has just recorded as saved. That breaks promise 2.
+
+For the second we considered letting the new term's coordinator search the store, and counting nothing as saved until it
+had saved again. That needs no fence, but it boots machines to finish a job that is already finished, and a job that is
+cancelled or suspended in the outage would adopt nothing. So the controller adopts, behind a `closed` mark: each side
+writes before it reads (`store/offers.py`). Both stores show a finished write to every later listing, which is all that
+this needs.
+
+A search on every rollback would put the store on the path of every recovery. It is skipped if the coordinator has said
+within 3 s that it holds nothing newer. A checkpoint is announced only after two beats without being recorded, so a
+healthy cluster writes no announcements.
+
+A test that flips each bit of an announcement found that a flipped `term` was accepted, since only the manifest's term was
+compared. The job would have refused it later, but `adopt` now does.
+
+## Whose fault a broken term is
+
+An exit or a fault signal is the job's, and a lost machine is not. SIGKILL is the hard case: an operator, a supervisor
+that limits memory and the job itself all look alike. "It dies at the same iteration each time" does not separate them,
+because a deterministic job that is killed every 4 s also does. So kills get their own limit, five times as high, and the
+job saves sooner after each broken term. Under outside kills it then advances, which clears the count. A job that kills
+itself saves up to the fatal iteration and then makes no progress.
+
+A broken link with no word from an agent counts as the machines' fault, since that is also how a lost machine first
+shows. So that a crash is not mistaken for one, the roll call waits for the agent from the second broken term on.
+
+Failing after three identical crashes was proposed. We kept the documented ten: a crash that clears after a few tries
+completed before, and must still.
+
+## Starting from another job
+
+Pointing at the other job's objects would make `submit --from` instant. But the other job may be running and sweeping, or
+be resumed or deleted, and each would need a pin that survives failovers. Copying at submission needs no such state, and
+checks every checksum while the user is still there. The copy streams through the controller a block at a time.
+
+Constants are not copied. With new parameters the old ones would give a wrong answer silently.
+
+Whether the new job takes another step has no right default. After a typo in `result`, one more step changes the answer.
+For a run that is being extended, taking none is useless. Replaying from the checkpoint before would let the new code
+vote, but it would apply new parameters to old iterations, and a short job has no earlier checkpoint. The default errs
+towards taking no step, since that mistake is visible, and `submit` prints what it chose.
+
+## Cancelling
+
+`cancel` used to answer with the state `cancelled`, and programs rely on that. So the request waits for the save, for
+15 s at most, which is two iterations of 5 s and an upload. A job with nothing unsaved is cancelled at once.
+
+After `down` and `up`, jobs stay suspended until `resume --all`. Resuming by itself would buy machines for whoever only
+wanted to read a result.
