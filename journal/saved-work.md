@@ -56,7 +56,8 @@ A broken link with no word from an agent counts as the machines' fault, since th
 shows. So that a crash is not mistaken for one, the roll call waits for the agent from the second broken term on.
 
 Failing after three identical crashes was proposed. We kept the documented ten: a crash that clears after a few tries
-completed before, and must still.
+completed before, and must still. Ten segfaults took 17 to 21 s on a busy machine. But ten stalls would be billed for 100
+minutes, so three crashes are enough once the repeats have taken 5 minutes.
 
 ## Starting from another job
 

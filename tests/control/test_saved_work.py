@@ -9,7 +9,7 @@ from ebbtide.control.core.commands import ConflictError, InvalidError
 from ebbtide.control.core.outbox import Adopt
 from ebbtide.protocol import api
 from ebbtide.protocol.control import Broken
-from ebbtide.protocol.jobs import CheckpointRef, JobSpec, Limits
+from ebbtide.protocol.jobs import HIDDEN_STATE, CheckpointRef, JobSpec, Limits
 from ebbtide.store.blobs import StoreFullError
 from tests.control.world import World
 
@@ -75,6 +75,14 @@ def test_a_failed_job_keeps_a_checkpoint_offered_with_its_failure_and_resumes(wo
     assert world.coordinator(job).directive.restore == coordinator.offer
 
 
+def test_a_job_that_keeps_hidden_state_is_not_resumed(world: World) -> None:
+    job = world.start()
+    world.coordinator(job).failed = f"{HIDDEN_STATE}: block 2 depends on `self.calls`"
+    reach(world, job, "failed")
+    with pytest.raises(ConflictError, match="hidden state"):
+        world.commands.resume(world.now, world.key(), job)
+
+
 def test_a_completed_job_is_recomputed_once_and_cannot_be_resumed(world: World) -> None:
     job = world.start()
     world.coordinator(job).ends_at = 12
@@ -117,6 +125,17 @@ def test_crashes_fail_a_job_soon_and_kills_much_later(world: World, blame, terms
     world.commands.resume(world.now, world.key(), job)
     break_next_term(world, job, lambda seat: world.kill_seat(job, seat, blame))
     assert world.status(job).state == "recovering"
+
+
+def test_a_job_that_stalls_each_time_gets_only_three_tries(world: World) -> None:
+    job = world.start()
+    for _ in range(3):
+        reach(world, job, "running")
+        world.coordinator(job).advance = lambda _: None
+        world.run(200)
+        world.coordinator(job).broken = Broken("no iteration has ended", blame="job")
+        world.until(lambda: world.status(job).state != "running")
+    assert "3 rollbacks without progress; the last: no iteration has ended" in world.status(job).error
 
 
 @pytest.mark.parametrize(
@@ -210,7 +229,7 @@ def test_the_store_is_not_searched_while_the_coordinator_is_heard(world: World) 
 def test_a_term_outlasts_a_failing_search_but_not_for_ever(world: World) -> None:
     job = world.start()
     run_past_a_checkpoint(world, job)
-    world.chores_fail = True
+    world.blobs.down = True
     world.kill_machine(world.seats(job)[0].machine)
     assert adoption.PATIENCE_S < reach(world, job, "recovering", 90) < adoption.PATIENCE_S + 10
     assert len(searches(world)) > 20
@@ -221,7 +240,7 @@ def test_only_a_checkpoint_of_the_jobs_current_term_is_adopted(world: World, fou
     job = world.start()
     break_next_term(world, job, lambda seat: world.kill_seat(job, seat))
     run_past_a_checkpoint(world, job)
-    world.chores_fail = True
+    world.blobs.down = True
     world.kill_machine(world.seats(job)[0].machine)
     world.until(lambda: searches(world))
     owner, term = "jother" if found == "another job's" else job, 1 if found == "an older term's" else 2

@@ -13,9 +13,21 @@ from tests.sim.uplinks import Uplink
 MEMORY_BYTES = 16 << 30
 
 
+class Mistyped(Tangle):
+    def __init__(self, has_typo, **params):
+        super().__init__(**params)
+        self._has_typo = has_typo
+
+    def result(self, block, state):
+        if self._has_typo():
+            raise NameError("a typo")
+        return super().result(block, state)
+
+
 class Worker(WorkerShell):
     def __init__(self, agent, order, ticket):
-        super().__init__(agent.world.ground, agent.host, order, Tangle(**ticket.spec.params))
+        job = Mistyped(lambda: order.job in agent.world.typos, **ticket.spec.params)
+        super().__init__(agent.world.ground, agent.host, order, job)
         self.agent, self.speed = agent, agent.speed
         self._vouching = Vouching(lambda: agent.core.serving(self.kernel.now), self.kernel.now)
         self._deliver, self.on_message = self.on_message, self._on_message

@@ -3,12 +3,14 @@
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+from ebbtide.control.core.outbox import Adopt
 from ebbtide.protocol import peer
 from ebbtide.runtime import actions
 
 _ANY = ("controller", "coordinator", "worker", "agent", "machine")
 _MOVE = ("controller", "coordinator", "giver", "taker", "agent", "machine")
 _POOL = ("controller", "records", "cloud")
+_ADOPTER = ("controller", "records", "store")
 
 # A step is the moment before its action is carried out. "deciding" is before a commit, and "recorded" just after.
 STEPS = {
@@ -39,8 +41,13 @@ STEPS = {
     "checkpoint: deciding to save": (*_ANY, "records"),
     "checkpoint: save recorded": (*_ANY, "store"),
     "checkpoint: sweeping": (*_ANY, "store"),
+    "checkpoint: ordering the final states": (*_ANY, "store"),
     "checkpoint: ordering the result": (*_ANY, "store"),
     "checkpoint: restoring": (*_ANY, "store"),
+    "adoption: announcing": ("coordinator", "worker", "agent", "machine", "store"),
+    "adoption: searching": _ADOPTER,
+    "adoption: deciding": _ADOPTER,
+    "adoption: recorded": _ADOPTER,
     "launch: deciding": _POOL,
     "launch: recorded": _POOL,
     "launch: carried out": (*_POOL, "machine"),
@@ -79,11 +86,13 @@ _NOTES = {
 _ACTIONS = {
     actions.Store: "checkpoint: storing a part",
     actions.Commit: "checkpoint: storing the manifest",
+    actions.Announce: "adoption: announcing",
     actions.Sweep: "checkpoint: sweeping",
 }
 _COMMITS = {
     "assignment": ("handoff: deciding an assignment", "handoff: assignment recorded"),
     "freed": ("handoff: deciding to free seats", "handoff: freed seats recorded"),
+    "adopted": ("adoption: deciding", "adoption: recorded"),
     "saved": ("checkpoint: deciding to save", "checkpoint: save recorded"),
 }
 
@@ -139,6 +148,8 @@ class Aims:
             elif event in ("launched", "terminated") and facts["machines"] and not recorded:
                 kind = "launch" if event == "launched" else "release"
                 self._reach(f"{kind}: deciding on the reply", machine=facts["machines"][0])
+        if recorded and any(isinstance(chore, Adopt) for chore in batch.chores):
+            self._reach("adoption: searching")
         if batch.launch:
             self._reach("launch: recorded" if recorded else "launch: deciding")
         if batch.terminate:
@@ -169,6 +180,8 @@ class Aims:
                 return "handoff: saying cleared"
             case actions.Send(_, peer.Go() as go) if go.save:
                 return "checkpoint: ordering"
+            case actions.Send(_, peer.SaveFinalStates()):
+                return "checkpoint: ordering the final states"
             case actions.Send(_, peer.Finish()):
                 return "checkpoint: ordering the result"
             case actions.Ship(_, peer.Stock()):

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from types import SimpleNamespace
 
 from msgspec import structs
 
@@ -22,7 +23,8 @@ class Request:
     then: Callable[[], object] | None = None
 
     def call(self, commands, now):
-        answer = getattr(commands, self.verb)(now, self.key, *self.args)
+        key = () if self.verb == "recompute" else (self.key,)  # which names its checkpoint instead
+        answer = getattr(commands, self.verb)(now, *key, *self.args)
         return structs.replace(answer) if isinstance(answer, ScaleStatus) else None
 
 
@@ -54,6 +56,15 @@ class Client(Process):
         self.jobs[job] = spec
         self._make(Request(key, "submit", (spec, "checksum"), then and (lambda: then(job))))
         return job
+
+    def submit_from(self, source, copy):
+        """`copy` is given the new job's id, and returns its origin."""
+        key = f"key-{next(self.world.numbers)}"
+        origin = copy(job_id(key))
+        self.world.judge.jobs[job_id(key)].origin = origin
+        spec = self.jobs[job_id(key)] = structs.replace(self.jobs[source], name=key)
+        known = SimpleNamespace(id=source, record=self.world.judge.jobs[source].record)
+        self._make(Request(key, "submit", (spec, "checksum", None, known, origin)))
 
     def ask(self, verb, *args, then=None):
         self._make(Request(f"key-{next(self.world.numbers)}", verb, args, then))

@@ -4,8 +4,10 @@ from ebbtide.control.background import perform
 from ebbtide.control.core.chores import Failed
 from ebbtide.control.core.commands import BusyError, Commands, Refusal, job_id
 from ebbtide.control.core.controller import Controller
+from ebbtide.control.core.outbox import Adopt
 from ebbtide.control.shell.switchboard import Switchboard
 from ebbtide.store.blobs import BlobsError
+from ebbtide.store.checkpoint import DamagedError
 from tests.control.lending import lending
 from tests.sim.kernel import Process
 
@@ -52,6 +54,8 @@ class Spell(Process):
         self.commands = Commands(self.core)
         self.switchboard = Switchboard(self.core, self.now, lambda: None)
         self.wires = []
+        self.announced_before = set(self.world.judge.announcements())
+        self.failed_searches = set()
         self._batch = None
         self._steps = []
         self._answers, self._next_answers = [], []
@@ -79,6 +83,9 @@ class Spell(Process):
                 answer = request.call(self.commands, self.now())
         except (BusyError, BlobsError):
             return
+        except DamagedError:
+            assert self is not self.world.records.holder, "only a deposed leader's catalogue names what is deleted"
+            return
         except Refusal as refusal:
             answer = refusal
         self._next_answers.append((client, request, answer))
@@ -95,6 +102,7 @@ class Spell(Process):
             batch = self._batch = self.core.step(self.now())
             assert not batch.errors, batch.errors[0]
             self._steps = batch.steps[::-1]
+            self.world.judge.deciding(self, batch)
             self.world.aims.see_batch(batch, recorded=False)
             self._go_on(self.committed)
         raise AssertionError("the controller spins: it always has something pending")
@@ -138,4 +146,6 @@ class Spell(Process):
     def _do(self, chore):
         outcome = perform(self.world.ground.blobs, chore)
         assert not isinstance(outcome, Failed) or "the store" in outcome.error, outcome
+        if isinstance(chore, Adopt) and isinstance(outcome, Failed):
+            self.failed_searches.add((chore.job, chore.term))
         self.core.chore_done(self.now(), chore, outcome)

@@ -152,6 +152,19 @@ class Faults:
             self.crash_controller(controller, for_s)
 
     @fault(2)
+    def lose_controllers_and_then_a_term(self):
+        """So that the checkpoints which the term makes meanwhile can be found only in the store."""
+        for_s = self.draw.uniform(4, 12)
+        self.lose_every_controller(for_s)
+        blow = self.draw.choice((self.crash_seat, self.crash_machine, self.partition_machine))
+
+        def strike():
+            for seat in [seat for seat in self.world.seats() if seat.order.role == "coordinator"]:
+                blow(seat if blow == self.crash_seat else seat.host)
+
+        self.kernel.after(for_s * self.draw.uniform(0.7, 1), strike)
+
+    @fault(2)
     def stop_records(self):
         self._pause(self.world.records)
 

@@ -2,6 +2,7 @@
 
 import functools
 import math
+import re
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
@@ -13,6 +14,7 @@ from ebbtide.control.core.commands import job_id
 from ebbtide.job import values
 from ebbtide.pool import machines as pool
 from ebbtide.protocol.api import ENDED, ScaleStatus
+from ebbtide.protocol.jobs import CheckpointRef
 from ebbtide.store.checkpoint import Shelf
 from tests.sim.seats import MemoryBlobs, SeatShell
 from tests.sim.tangle import Tangle
@@ -21,6 +23,7 @@ LEAK_S = 120.0
 ABANDONED_S = 60.0
 HARMLESS_S = 1.2  # a seat or machine that is out of action for no longer than this excuses nothing
 LINGERS_S = 10.0  # trouble this long before a seat was placed may still be what ends it
+_REOPENED_BY = {"cancelled": "resume", "failed": "resume", "completed": "recompute"}
 
 
 class Violation(AssertionError):
@@ -76,6 +79,7 @@ class Job:
     requests: list[str | None] = field(default_factory=lambda: [None])
     asked: set[str] = field(default_factory=set)
     damaged: bool = False
+    origin: CheckpointRef | None = None
 
 
 class Judge:
@@ -89,9 +93,9 @@ class Judge:
         self._unled = []  # the seconds in which no controller led
         self._keys = set()
         self._fates = {}
-        self._preempted = False
-        self._blobs = MemoryBlobs()  # a way in that no fault closes
-        self._blobs.objects = world.ground.blobs.objects
+        self._preempted = self._torn_down = False
+        self.blobs = MemoryBlobs()  # a way in that no fault closes
+        self.blobs.objects = world.ground.blobs.objects
 
     def excuse(self, who, for_s=math.inf):
         """A fault has put a machine, or a (job, seat), out of action."""
@@ -134,6 +138,25 @@ class Judge:
         facts = [one and (one.state, one.term, one.saved, one.pinned) for one in (record, stored)]
         demand(facts[0] == facts[1], "%s is shown as %s, and recorded as %s", name, *facts)
 
+    def announcements(self):
+        """The job, term and iteration of each checkpoint that a coordinator has announced in the store."""
+        found = (re.match(r"jobs/(\w+)/offers/(\d+)/(\d+)-", key) for key in self.blobs.objects)
+        return [(match[1], int(match[2]), int(match[3])) for match in found if match]
+
+    def deciding(self, spell, batch):
+        """A leader ends no term without the checkpoints that were announced before it took over."""
+        for event, facts in batch.notes:
+            if event == "term" and facts["state"] != "queued":
+                term, kept = facts["term"] - 1, facts["restore"].iteration if facts["restore"] else 0
+            elif event == "ended":
+                term, kept = facts["term"], spell.core.jobs[facts["job"]].saved_iteration
+            else:
+                continue
+            name = facts["job"]
+            if not self.jobs[name].damaged and (name, term) not in spell.failed_searches:
+                lost = [at for *of, at in spell.announced_before if of == [name, term] and at > kept]
+                demand(not lost, "term %d of %s ends at %d, and had announced %s", term, name, kept, lost)
+
     def deleted(self, keys):
         for name, job in self.jobs.items():
             for ref in job.record.checkpoints if job.record else ():
@@ -160,11 +183,12 @@ class Judge:
             if job.record.state == "cancelled":
                 demand("cancel" in job.asked, "%s was cancelled unasked", name)
                 continue
-            shelf, final, right = Shelf(self._blobs, name), job.record.checkpoints[-1], reference(**spec.params)
+            shelf, final, right = Shelf(self.blobs, name), job.record.checkpoints[-1], reference(**spec.params)
             demand(final.final and final.iteration == right.iterations, "%s ended at %s", name, final)
             demand(values.loads(shelf.result(final)) == right.result, "%s has the wrong result", name)
             published = [(one.iteration, one.block, values.loads(one.value)) for one in shelf.outputs(final)]
-            emitted = [(one.iteration, one.block, one.value) for one in right.outputs]
+            since = job.origin.iteration if job.origin else -1
+            emitted = [(one.iteration, one.block, one.value) for one in right.outputs if one.iteration >= since]
             demand(published == emitted, "%s published the wrong output", name)
         demand(self.jobs.keys() == self.world.client.jobs.keys(), "the jobs are not those submitted")
 
@@ -261,8 +285,12 @@ class Judge:
                 size, least = len(facts["workers"]), self.jobs[facts["job"]].record.limits.min_workers
                 kept = self._preempted or size >= min(facts["before"], facts["wanted"])
                 demand(size >= least and kept, "%s is made smaller than it wants to be", facts["job"])
-            case "asking" if facts["verb"] in ("cancel", "suspend", "resume"):
+            case "asking" if facts["verb"] in ("cancel", "suspend", "resume", "change_limits", "recompute"):
                 self.jobs[facts["args"][0]].asked.add(facts["verb"])
+            case "asking" if facts["verb"] == "tear_down":
+                self._torn_down = True
+            case "adopted":
+                self.world.marks["a checkpoint is adopted"] += 1
             case "request" if not facts["action"].startswith("drain"):
                 demand(facts["key"] not in self._keys, "%s takes effect twice", facts["key"])
                 self._keys.add(facts["key"])
@@ -270,7 +298,7 @@ class Judge:
                 self._answered(facts["key"], facts["verb"], facts["answer"])
 
     def _answered(self, key, verb, answer):
-        if isinstance(answer, Exception) or verb == "drain":
+        if isinstance(answer, Exception) or verb in ("drain", "recompute"):
             return
         data = self.world.records.data
         stored = f"keys/{key}" in data or (job_id(key) in self.jobs and self.jobs[job_id(key)].record)
@@ -281,13 +309,17 @@ class Judge:
     def _job_recorded(self, name, job, new):
         old, job.record = job.record, new
         job.terms.setdefault(new.term, Term(new.restore and new.restore.iteration))
-        demand(new.state != "failed", "%s failed: %s", name, new.error)
+        if new.state == "failed":
+            demand("typo" in job.asked and "a typo" in new.error, "%s failed: %s", name, new.error)
+            demand((new.checkpoints or [job.origin])[-1].stopped, "a typo has cost %s its last iterations", name)
         if new.request != job.requests[-1]:
             demand(new.request not in job.requests, "%s takes effect twice", new.request)
             job.requests.append(new.request)
         if old is None:
             return
-        resumed = old.state == "cancelled" and new.term > old.term and "resume" in job.asked
+        resumed = old.state in ENDED and new.term > old.term and _REOPENED_BY[old.state] in job.asked
+        if resumed:
+            self.world.marks[f"a {old.state} job goes on"] += 1
         demand(
             resumed or old.state not in ENDED or new.state == old.state, "%s had ended, and is now %s", name, new.state
         )
@@ -298,23 +330,25 @@ class Judge:
                 self._check_saved(name, job, ref)
         if new.term > old.term:
             restored = new.restore and new.restore.iteration
-            demand(job.damaged or restored == new.saved, "%s saved %s, and restores %s", name, new.saved, restored)
+            saved = job.origin.iteration if job.origin and new.saved is None else new.saved
+            demand(job.damaged or restored == saved, "%s saved %s, and restores %s", name, saved, restored)
         else:
             return
         seats = [(number, seat) for number, seat in job.seats.items() if seat.term == old.term and seat.vital]
         excused = any(self._troubled(name, number, seat) for number, seat in seats)
         # Damage excuses only the term that found it: one that began from a checkpoint which is now given up.
         excused |= job.damaged and old.restore in old.checkpoints and old.restore not in new.checkpoints
-        suspended = "suspend" in job.asked and new.rollbacks == old.rollbacks and new.fruitless <= old.fruitless
+        stopped = self._torn_down or not job.asked.isdisjoint(("suspend", "change_limits", "resume"))
+        suspended = stopped and new.rollbacks == old.rollbacks and new.setbacks <= old.setbacks
         demand(excused or suspended or resumed, "term %d of %s ends, and no fault excuses it", old.term, name)
 
     def _check_saved(self, name, job, ref):
         job.needs[ref.key] = [ref.key]
-        if job.damaged and ref.key not in self._blobs.objects:
+        if job.damaged and ref.key not in self.blobs.objects:
             return  # a term that knew nothing of the damage may sweep what its successors save again
-        manifest, params = Shelf(self._blobs, name).manifest(ref), self.world.client.jobs[name].params
+        manifest, params = Shelf(self.blobs, name).manifest(ref), self.world.client.jobs[name].params
         job.needs[ref.key] += [extent.key for extent in manifest.extents]
-        demand(job.damaged or all(key in self._blobs.objects for key in job.needs[ref.key]), "%s is not whole", ref)
+        demand(job.damaged or all(key in self.blobs.objects for key in job.needs[ref.key]), "%s is not whole", ref)
         demand(manifest.digest == reference(**params | {"iterations": ref.iteration}).digest, "%s has wrong bits", ref)
 
     def _seats_recorded(self, job, new):

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from tests.sim.aims import AIMS, SETTLING, SETTLING_PARTIES
 from tests.sim.faults import KINDS
 from tests.sim.judge import Violation
+from tests.sim.owners import STORIES
 from tests.sim.world import BEGINNING, BOOT_S, World
 
 STORM_S = 14.0
@@ -63,6 +64,7 @@ def play(seed, story=False, chatty=False):
 
 def _order_work(world, draw, step, fierce):
     client, boot_s = world.client, BOOT_S[1] / world.setup.speed
+    owner = random.Random(f"owner {world.seed}")
 
     def submit(first):
         blocks, workers = draw.choice((4, 5, 6)), draw.randint(1, 4)
@@ -75,7 +77,13 @@ def _order_work(world, draw, step, fierce):
         least, policy = draw.choice((1, 1, workers)), draw.choice(POLICIES)
         client.submit(blocks, iterations, workers, least, policy, then=lambda job: plan(job, wishes, iterations))
 
+    def tell(job, story):
+        world.marks[story] += 1
+        STORIES[story](world, job, owner.uniform(0, 12))
+
     def plan(job, wishes, iterations):
+        for story in owner.sample(list(STORIES), owner.choice((0, 0, 0, 0, 1, 1, 2))):
+            client.later(owner.uniform(0.4, 1) * boot_s + owner.uniform(0, iterations / 4), tell, job, story)
         for wish in wishes:
             client.later(draw.uniform(0.4, 1) * boot_s + draw.uniform(0, iterations / 4), make, job, wish)
 
@@ -103,6 +111,8 @@ def _brew(world, draw, step, fierce):
     for kind in draw.choices(kinds, [KINDS[kind] for kind in kinds], k=count):
         at_s = at_s + draw.expovariate(2) if at_s and draw.random() < 0.4 else draw.uniform(0, for_s)
         kernel.after(at_s, faults.strike, kind)
+    if step.startswith("adoption"):
+        kernel.after((BOOT_S[1] + 1) / world.setup.speed, faults.strike, "lose_controllers_and_then_a_term")
     if "restoring" in step:
         kernel.after(draw.uniform(1.3, 1.8) * (BOOT_S[1] + 8) / world.setup.speed, faults.strike, "crash_seat")
     kernel.jitter_s = draw.choice((0.001, 0.004, 0.004, 0.01))

@@ -38,6 +38,7 @@ class World:
         self.kernel.now = BEGINNING
         self.numbers = itertools.count(1)
         self.story = []
+        self.typos = set()  # the jobs whose result hooks fail, until their owners mend them
         self.marks = Counter()
         self.noise = 0.0  # the share of control messages that are lost, late or repeated
         pool = PoolSettings(slots, quota, boot_s=BOOT_S[1] + 2)

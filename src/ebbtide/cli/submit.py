@@ -21,10 +21,11 @@ from ebbtide.cli.options import (
     policy_options_option,
     with_client,
 )
-from ebbtide.cli.results import format_value
+from ebbtide.cli.results import show_short_result
 from ebbtide.cli.steer import max_cost_option, max_time_option
 from ebbtide.client import Client, ClientError
 from ebbtide.protocol import api
+from ebbtide.protocol.jobs import HIDDEN_STATE
 
 if TYPE_CHECKING:
     from ebbtide.cli.progress import Bar
@@ -172,7 +173,7 @@ def _finish(client: Client, job: api.JobStatus, *, as_json: bool, show_result: b
         output.print_json(job)
     if job.state != "completed":
         output.remark(f"{job.id} {job.state}: {output.plain((job.error or job.reason).rstrip())}")
-        if job.saved is not None:
+        if job.saved is not None and not (job.error or "").startswith(HIDDEN_STATE):
             output.remark(
                 f"{output.count(job.saved, 'iteration')} saved. Go on with `ebbtide resume {job.id}`, "
                 f"or with other code or parameters: `ebbtide submit --from {job.id} ...`."
@@ -182,12 +183,10 @@ def _finish(client: Client, job: api.JobStatus, *, as_json: bool, show_result: b
         f"{job.id} completed {output.count(job.iteration, 'iteration')} in {output.duration(elapsed_s(job))}, with "
         f"{output.count(job.resizes, 'change')} of workers or blocks and {output.count(job.rollbacks, 'rollback')}."
     )
-    if show_result and not as_json and (value := client.result(job.id)) is not None:
-        text = format_value(value)
-        if text.count("\n") < RESULT_LINES:
-            click.echo(text)
-        else:  # it would scroll the job's log away
-            output.remark(f"Its result is long. Print it with `ebbtide result {job.id}`, or keep it with --save FILE.")
+    if job.late:
+        output.remark(f"{job.id} was {job.late}")
+    if show_result and not as_json:
+        show_short_result(client, job.id, RESULT_LINES)
 
 
 def _follow(client: Client, job: api.JobStatus) -> api.JobStatus:
@@ -199,6 +198,7 @@ def _follow(client: Client, job: api.JobStatus) -> api.JobStatus:
         # Nobody may be there to raise a job's limit, so a script must not wait for that.
         while job.state not in api.ENDED and (job.state, job.stop_cause) != ("suspended", "limit"):
             running = f"iteration {job.iteration}, {size(job)} workers, load {output.number(job.load)}"
+            running += f"; {job.late}" if job.late else ""
             bar.show(running if job.state == "running" else f"{job.state}: {job.reason}")
             job = client.job(job.id, wait_s=0.5)
         relay.join(LAST_LOGS_S)

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 MAX_BLOCKS = 65_536
 MAX_WORKERS = 2048  # of one job, so that the record of its seats fits one write
+HIDDEN_STATE = "hidden state"  # begins the error of a job whose code keeps state outside its blocks
 ORIGIN_TERM = 0  # a job's own terms are numbered from 1
 
 

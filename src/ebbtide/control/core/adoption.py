@@ -40,18 +40,16 @@ class Adoption:
 
     def answered(self, now: float, search: Adopt, error: str | None) -> None:
         if search == self._search:
-            self._is_answered = error is None
-            self._retry_at = math.inf if error is None else now + RETRY_S
+            self._is_answered = error is None or now >= self._give_up_at
+            self._retry_at = math.inf if self._is_answered else now + RETRY_S
 
     def tick(self, now: float) -> bool:
-        """Returns True if the search has just been given up."""
-        if self._search is None or self._is_answered:
+        """Repeats a search that has failed, if it is time to. Returns whether it did."""
+        if self._search is None or now < self._retry_at:
             return False
-        self._is_answered = now >= self._give_up_at
-        if now >= self._retry_at and not self._is_answered:
-            self._retry_at = math.inf
-            self._outbox.batch.chores.append(self._search)
-        return self._is_answered
+        self._retry_at = math.inf
+        self._outbox.batch.chores.append(self._search)
+        return True
 
     def forget_search(self) -> None:
         """The term has ended, or it goes on after all and may store more."""

@@ -12,11 +12,11 @@ from ebbtide.control.archive.formats import Entry
 from ebbtide.control.core import stopping
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
-from ebbtide.control.core.keys import CLUSTER, RequestRecord
+from ebbtide.control.core.keys import CLUSTER
 from ebbtide.control.core.records import KeyRecord, SpecRecord
 from ebbtide.policy.registry import make_policy
 from ebbtide.protocol.api import MAX_SPEC_BYTES, LimitsChange, PoolChange, Resume, ScaleStatus
-from ebbtide.protocol.jobs import MAX_BLOCKS, MAX_WORKERS, CheckpointRef, JobSpec, Limits
+from ebbtide.protocol.jobs import HIDDEN_STATE, MAX_BLOCKS, MAX_WORKERS, CheckpointRef, JobSpec, Limits
 
 MAX_MACHINES = 1_000_000
 MAX_NAME_CHARS = 100
@@ -178,14 +178,17 @@ class Commands:
         job = self._writable(name)
         record = job.record
         if record.state == "completed":
-            raise ConflictError(f"job {job.id} has ended (completed); `submit --from` starts a new job from its state")
+            self._refuse(now, key, action, f"job {job.id} has ended (completed); `submit --from` can start from it")
+        if (record.error or "").startswith(HIDDEN_STATE):
+            advice = "Mend its code and submit it again; a move may already have affected its saved state"
+            self._refuse(now, key, action, f"job {job.id} keeps hidden state, so it could end wrongly. {advice}")
         if job.ended:
             self._check_room_for_a_job()
         if change.new_arithmetic and job.seating.seats:
-            raise ConflictError(f"job {job.id} has workers; suspend it before moving it to new arithmetic")
+            self._refuse(now, key, action, f"job {job.id} has workers; suspend it before it moves to new arithmetic")
         limits = _changed_limits(job, LimitsChange(max_time_s=change.max_time_s, max_cost=change.max_cost))
         if limit := stopping.limit_reached(job, now, limits):
-            raise ConflictError(f"job {job.id} has reached {limit}; resume it with a higher limit, or with 0 for none")
+            self._refuse(now, key, action, f"job {job.id} has reached {limit}; give a higher limit, or 0 for none")
         record.limits, job.retry_at = limits, 0.0
         if change.new_arithmetic:
             record.arithmetic = ""
@@ -279,7 +282,7 @@ class Commands:
             raise ConflictError(f"the key {key!r} was used for a different request: {record.action}")
         if record:
             self._core.outbox.note("repeat", key=key)
-            if isinstance(record, RequestRecord) and record.refusal:
+            if record.refusal:
                 raise ConflictError(record.refusal)
         return record is not None
 
@@ -300,7 +303,7 @@ class Commands:
     def _refuse(self, now: float, key: str, action: str, why: str) -> NoReturn:
         """Records the refusal, or a late copy of the request could take effect once the job's state has changed."""
         self._check_backlog(CLUSTER)
-        self._core.keys.add(key, RequestRecord(action, now, refusal=why))
+        self._core.keys.add(key, KeyRecord(action, now, refusal=why))
         raise ConflictError(why)
 
     def _check_backlog(self, group: str) -> None:

@@ -79,6 +79,7 @@ class Job:
         self.adoption = Adoption(id, around.outbox)
         self.retry_at = 0.0  # after many setbacks it asks for no machines until then
         self._crash: str | None = None  # the stack of this term's first crash, which is too long for the record
+        self._run_s_before_term = seats.run_s
         self._suspects = Suspects()
         self._hosts = self.seating.machines()
 
@@ -186,6 +187,7 @@ class Job:
             return
         self.around.hearing.expect_job(self.id, now + self.around.tuning.start_s)
         self.heard_of_all_checkpoints(now)
+        self._run_s_before_term = self.seating.record.run_s
         if self.record.launched_at is None and self.record.started_at is None:
             self.record.launched_at, self.record.suspended_at = now, None
         if self.record.state == "queued":
@@ -259,7 +261,8 @@ class Job:
             self.end(now, "failed", f"its copy of the state of job {self.submitted.from_job} is damaged: {cause}")
             return
         else:
-            setbacks.count(record, setbacks.most_to_blame((seat.blame for _, seat in lost), broken.blame))
+            blame = setbacks.most_to_blame((seat.blame for _, seat in lost), broken.blame)
+            setbacks.count(record, blame, self.seating.run_seconds(now) - self._run_s_before_term)
             if not lost:  # a stall or a broken link names no machine
                 self._suspect(self.seating.machines())
         record.rollbacks += record.term_began_at is not None
@@ -299,6 +302,7 @@ class Job:
         self.adoption.answered(now, search, error)
         if found is not None and found.term == self.record.term:
             self.diary.remark(now, "adopt", f"iteration {found.iteration} was saved while no controller was listening")
+            self._outbox.note("adopted", job=self.id, term=found.term, iteration=found.iteration)
             self.record_checkpoint(now, found)
 
     def reopen(self, now: float, why: str) -> None:

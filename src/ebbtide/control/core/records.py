@@ -12,6 +12,8 @@ keys/<key>            an idempotency key, and what came of its request
 bill/<period>         the bill at the start of each period
 cluster               the operator's limits
 pulse                 rewritten to prove leadership after a pause
+
+The archive's own records are listed in `control.archive.formats`.
 """
 
 from collections import defaultdict
@@ -62,6 +64,7 @@ class JobRecord(Record):
     rollbacks: int = 0
     setbacks: int = 0  # broken terms since it last saved
     fruitless: int = 0  # terms that its own code has broken since it last made progress
+    fruitless_s: float = 0.0  # how long those of them lasted that got no further than an earlier one
     kills: int = 0  # the same, for terms that a kill from an unknown source has broken
     shadow_s: float = 0.0
     launched_at: float | None = None  # when it was first given workers
@@ -140,6 +143,7 @@ class KeyRecord(Record):
     at: float
     job: str | None = None
     scale: ScaleStatus | None = None
+    refusal: str | None = None  # why the job's state forbade the request
 
 
 class BillRecord(Record):

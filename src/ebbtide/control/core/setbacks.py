@@ -12,6 +12,9 @@ from ebbtide.protocol.control import Blame
 # A job may be killing itself, or a supervisor may end it each time that it uses too much memory. So kills from an
 # unknown source do fail it in the end, after this many times as many as its own crashes would.
 KILLS_PER_CRASH = 5
+# A job that stalls, or is slow to reach its crash, is billed for each try. So it gets fewer once they take this long.
+COSTLY_S = 300.0
+FEWEST_CRASHES = 3
 PROMPT_RETRIES = 5
 DELAY_STEP_S = 0.5
 LONGEST_DELAY_S = 60.0
@@ -25,21 +28,24 @@ def most_to_blame(blames: Iterable[Blame], default: Blame) -> Blame:
     return min(blames, key=order.index, default=default)
 
 
-def count(record: JobRecord, blame: Blame) -> None:
+def count(record: JobRecord, blame: Blame, lasted_s: float) -> None:
     """Counts one broken term. A job that got further than ever before is forgiven its earlier crashes."""
     if record.iteration > record.furthest:
-        record.furthest, record.fruitless, record.kills = record.iteration, 0, 0
+        record.furthest, record.fruitless, record.kills, record.fruitless_s = record.iteration, 0, 0, 0.0
+    elif blame == "job":
+        record.fruitless_s += lasted_s
     record.setbacks += 1
     record.fruitless += blame == "job"
     record.kills += blame == "kill"
 
 
 def forgive(record: JobRecord) -> None:
-    record.setbacks = record.fruitless = record.kills = 0
+    record.setbacks, record.fruitless, record.kills, record.fruitless_s = 0, 0, 0, 0.0
 
 
 def reason_to_give_up(record: JobRecord, max_rollbacks: int) -> str | None:
-    if record.fruitless >= max_rollbacks:
+    is_costly = record.fruitless >= FEWEST_CRASHES and record.fruitless_s >= COSTLY_S
+    if record.fruitless >= max_rollbacks or is_costly:
         return f"gave up after {record.fruitless} rollbacks without progress"
     if record.kills >= KILLS_PER_CRASH * max_rollbacks:
         return f"gave up after its processes were killed {record.kills} times without progress"

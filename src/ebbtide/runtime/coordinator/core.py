@@ -97,6 +97,9 @@ class Coordinator(Standing):
             case peer.Ready():
                 self.steering.ready(sender, message.plan)
                 return
+            case peer.Delayed():
+                self.steering.delay(message.plan, now + message.for_s + 4 * self._meter.iteration_s)
+                return
             case peer.Cleared():
                 self._out.append(Note("cleared", {"iteration": message.iteration, "seat": sender}))
                 self.steering.cleared(sender, message, self._meter)
