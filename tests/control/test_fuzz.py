@@ -1,11 +1,19 @@
 """No request may crash or wedge a controller."""
 
+import contextlib
+import dataclasses
+import itertools
 import json
 
+import msgspec
 import pytest
 
+from ebbtide.control.core.commands import InvalidError
+from ebbtide.policy.registry import POLICIES
+from ebbtide.protocol.jobs import JobSpec, Limits
 from tests.control.fuzz import fuzz
 from tests.control.served import SUBMISSION
+from tests.control.world import World
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -31,3 +39,17 @@ async def test_a_value_that_cannot_be_recorded_is_refused_by_name(rig, value, ca
     )
     status, problem = await rig.ask("POST", "/v1/jobs", body.encode())
     assert (status, cause in problem["error"]) == (400, True), problem
+
+
+@pytest.mark.parametrize("policy", POLICIES)
+def test_a_job_that_is_accepted_with_extreme_options_runs(policy):
+    """The fuzzer's jobs mostly wait for machines. These run, so the policy and the allocator compute with the values."""
+    names = [field.name for field in dataclasses.fields(POLICIES[policy]) if field.init]
+    for name, value in itertools.product(names, [-1e308, -1, 0, 5e-324, 1e-9, 2.0**63, 1e19, 1e308]):
+        world = World()
+        spec = JobSpec("job", "job.py:Job", {}, 64, Limits(4, 1, 16), policy, {name: value})
+        with contextlib.suppress(InvalidError):
+            job = world.commands.submit(world.now, "key", spec, "sum").id
+            world.until(lambda world=world, job=job: world.status(job).saved == 15)
+            for view in (world.status(job), world.core.jobs[job].diary.archive()):
+                msgspec.json.decode(msgspec.json.encode(view), type=type(view))
