@@ -11,6 +11,15 @@ from tests.small_disk import SmallDisk, may_mount
 
 TALLY = f"{Path(__file__).with_name('tally.py')}:Tally"
 
+ONE_STEP = """
+import ebbtide, numpy
+
+class OneStep(ebbtide.Job):
+    blocks = 2
+    def setup(self, block): return {"x": numpy.ones(1 << 19)}
+    def step(self, block, state): return True
+"""
+
 
 def commands(cluster, cwd):
     return lambda *words, status=0: run_command(*words, "-C", cluster.directory, cwd=cwd, status=status)
@@ -56,19 +65,22 @@ def test_archived_jobs_outlive_their_leader_and_go_only_when_deleted(start_clust
     assert audit(cluster.history).complaints == []
 
 
+def test_a_deleted_jobs_submission_id_makes_a_new_job_that_runs_the_new_code(client, tmp_path):
+    """Machines keep a job's code for a while after it ends, under the job's id."""
+    for answer in (1, 2):
+        (tmp_path / "answer.py").write_text(f"{ONE_STEP}    def result(self, block, state): return {answer}\n")
+        job = client.wait(client.submit(f"{tmp_path}/answer.py:OneStep", submission_id="same").id).id
+        assert client.result(job) == answer
+        client.delete(job)
+
+
 @may_mount
 def test_on_a_full_disk_new_jobs_are_refused_and_delete_makes_room(tmp_path):
     disk = SmallDisk(tmp_path / "disk", 48)
-    (tmp_path / "heavy.py").write_text(
-        "import ebbtide, numpy\n"
-        "class Heavy(ebbtide.Job):\n"
-        "    blocks = 2\n"
-        "    def setup(self, block): return {'x': numpy.ones(1 << 19)}\n"
-        "    def step(self, block, state): return True\n"
-    )
+    (tmp_path / "heavy.py").write_text(ONE_STEP)
     with quick_cluster(disk.folder, history=str(tmp_path / "history")) as cluster:
         run = commands(cluster, tmp_path)
-        run("submit", "heavy.py:Heavy", "--name", "heavy", "--wait")
+        run("submit", "heavy.py:OneStep", "--name", "heavy", "--wait")
         await_archived(cluster, 1)
         disk.fill()
         refusal = run("submit", TALLY, status=1).stderr

@@ -186,6 +186,23 @@ def test_what_a_dying_process_writes_after_the_deletion_goes_too(world):
     assert world.submit(key="key-0") == job
 
 
+def test_a_deleted_jobs_id_is_not_reused_while_a_machine_that_was_cut_off_may_run_it(world):
+    job = world.start()
+    world.silent.add(world.seats(job)[0].machine)
+    world.terminate_fails = True
+    world.commands.cancel(world.now, world.key(), job)
+    world.until(lambda: world.status(job).state == "cancelled", 200)
+    delete(world, job)
+    for _ in range(2):
+        world.run(150)
+        with pytest.raises(BusyError, match="still being deleted"):
+            world.submit(key="key-0")
+        world.take_over()
+    world.terminate_fails = False
+    world.until(lambda: not world.core.retention.erasing, 120)
+    assert world.submit(key="key-0") == job
+
+
 @pytest.mark.parametrize("held", [chores.ListUnneeded, chores.DeleteKeys, chores.UpdateArchive, chores.CollectPages])
 def test_the_late_chores_of_a_deposed_leader_harm_nothing(world, held):
     """Its successor deletes a job and is sent the same submission again, before the old leader's threads go on."""

@@ -106,7 +106,7 @@ class WithdrawnRecord(Record):
 
 
 class ErasingRecord(Record):
-    quiet_at: float  # by this time the job's processes have stopped writing
+    quiet_at: float  # before this time, the job's processes may still be writing
 
 
 class View(Struct, frozen=True):

@@ -34,6 +34,7 @@ from ebbtide.control.core.keys import CLUSTER, Keys, RequestRecord
 from ebbtide.control.core.machines import Machines
 from ebbtide.control.core.outbox import PULSE, Adopt, Batch, Chore, Discard, Outbox
 from ebbtide.control.core.planning import Planner
+from ebbtide.control.core.remnants import Remnants
 from ebbtide.control.core.retention import Retention
 from ebbtide.control.core.rollcall import RollCalls
 from ebbtide.control.core.storage import Storage
@@ -95,9 +96,9 @@ class Controller:
         self._calls = RollCalls(outbox, self.hearing, tuning.roll_call_s)
         self.storage = Storage(outbox, self.active)
         self.archiver = Archiver(outbox, loaded, stem, self.jobs, self.storage, self._describe)
-        self.retention = Retention(
-            outbox, tuning, self.archiver, self.accounts, loaded.folder("erasing", ErasingRecord)
-        )
+        self._remnants = Remnants(self.agents, ledger.by_state[State.RELEASING])
+        erasing = loaded.folder("erasing", ErasingRecord)
+        self.retention = Retention(outbox, tuning, self.archiver, self.accounts, self._remnants, erasing)
         self._chore_ended = False
         self._tickets: dict[str, Ticket] = {}
         self._ticked_at = now
@@ -217,6 +218,7 @@ class Controller:
             if job.adoption.tick(now) | stopping.tick(job, now):
                 self.review(now, job)
         self._set_beats()
+        self._remnants.tick()
         self.uploads.tick(now)
         self.keys.expire(now)
         self.machines.tick(now, self.agents.all_idle)
@@ -380,6 +382,7 @@ class Controller:
         self.hearing.forget(machine)
         self._calls.strike(machine)
         self._lose_seats(now, machine, f"its machine is gone: {known.reason}" if known else "its machine is gone")
+        self._remnants.losing(machine)
         self.agents.forget(machine)
 
     def _lose_seats(self, now: float, machine: str, why: str) -> None:

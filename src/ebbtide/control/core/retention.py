@@ -15,17 +15,25 @@ from ebbtide.control.core.chores import Expired, Failed, FindExpired, Outcome
 from ebbtide.control.core.clearing import RETRY_S, Clearing
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
+from ebbtide.control.core.remnants import Remnants
 from ebbtide.control.settings import Tuning
 
 _EXPIRED_AT_ONCE = 64
 _LOOK_EVERY_S = 1.0
+_REMNANTS_S = 3600.0  # a machine that the cloud will not let go of has long since powered itself off
 
 
 class Retention:
     """Carries out deletions, and finds the jobs that have expired."""
 
     def __init__(
-        self, outbox: Outbox, tuning: Tuning, archiver: Archiver, accounts: Accounts, erasing: dict[str, ErasingRecord]
+        self,
+        outbox: Outbox,
+        tuning: Tuning,
+        archiver: Archiver,
+        accounts: Accounts,
+        remnants: Remnants,
+        erasing: dict[str, ErasingRecord],
     ) -> None:
         self.erasing = erasing  # deleted jobs, whose ids cannot be used again yet
         self.erasures = Clearing(outbox, self._erased)
@@ -33,9 +41,10 @@ class Retention:
         self._tuning = tuning
         self._archiver = archiver
         self._accounts = accounts
+        self._remnants = remnants
         self._emptied: dict[str, None] = {}  # erased once, and to be erased again when nothing can write any more
         self._last_pass: set[str] = set()
-        self._look_at = -math.inf
+        self._look_at = self._recheck_at = -math.inf
         for job in erasing:
             self.erasures.add(job, None, -math.inf)
 
@@ -58,8 +67,10 @@ class Retention:
         self._erase(now, job.id)
 
     def advance(self, now: float) -> None:
-        for job in [job for job in self._emptied if job not in self._last_pass and self._is_quiet(now, job)]:
-            self._erase(now, job)
+        if self._emptied and now >= self._recheck_at:
+            self._recheck_at = now + _LOOK_EVERY_S
+            for job in [job for job in self._emptied if job not in self._last_pass and self._is_quiet(now, job)]:
+                self._erase(now, job)
         self.erasures.advance(now)
         if now < self._look_at or not (self._tuning.retain_s or self._tuning.max_ended_jobs):
             return
@@ -95,7 +106,12 @@ class Retention:
         return now >= ended_at + (self._tuning.retain_s or math.inf)
 
     def _is_quiet(self, now: float, job: str) -> bool:
-        return now >= self.erasing[job].quiet_at and not self._archiver.is_storing(job)
+        age_s = now - self.erasing[job].quiet_at
+        return (
+            age_s >= 0
+            and not self._archiver.is_storing(job)
+            and (age_s > _REMNANTS_S or not self._remnants.remain(job))
+        )
 
     def _erase(self, now: float, job: str) -> None:
         if self._is_quiet(now, job):

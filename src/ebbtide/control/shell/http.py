@@ -44,6 +44,8 @@ def application(office: Office) -> web.Application:
         try:
             return await handler(request)
         except Refusal as refusal:
+            if request.writer.output_size and request.transport:  # a streamed answer must not pass for a whole one
+                request.transport.abort()
             return _problem(_STATUS.get(type(refusal), 500), str(refusal))
         except web.HTTPException as error:
             return _problem(error.status, f"{error.reason}: {request.method} {request.path[:200]}")
@@ -83,7 +85,10 @@ def application(office: Office) -> web.Application:
                 await spell.committed()  # these tell of the state too
                 raise
             response = answer if isinstance(answer, web.StreamResponse) else _json(answer)
-            await spell.committed(answer.id if isinstance(answer, api.JobStatus) and request.method == "GET" else None)
+            if not response.prepared:  # a route that streams has waited for the commit itself
+                await spell.committed(
+                    answer.id if isinstance(answer, api.JobStatus) and request.method == "GET" else None
+                )
             return response
 
         return handle
