@@ -11,7 +11,7 @@ import pytest
 from ebbtide.control.core.commands import InvalidError
 from ebbtide.policy.registry import POLICIES
 from ebbtide.protocol.jobs import JobSpec, Limits
-from tests.control.fuzz import fuzz
+from tests.control.fuzz import fuzz, fuzz_cluster
 from tests.control.served import SUBMISSION
 from tests.control.world import World
 
@@ -20,6 +20,10 @@ from tests.control.world import World
 async def test_odd_requests_do_no_harm(rig, seed):
     statuses = await fuzz(rig, seed, 1500)
     assert min(statuses[200], statuses[400], statuses[404]) > 20, statuses
+
+
+def test_odd_requests_do_no_harm_to_a_running_cluster(start_cluster):
+    assert fuzz_cluster(start_cluster(cloud={"quota": 3}), 0, 1500)[200] > 100
 
 
 @pytest.mark.parametrize(
@@ -43,7 +47,7 @@ async def test_a_value_that_cannot_be_recorded_is_refused_by_name(rig, value, ca
 
 @pytest.mark.parametrize("policy", POLICIES)
 def test_a_job_that_is_accepted_with_extreme_options_runs(policy):
-    """The fuzzer's jobs mostly wait for machines. These run, so the policy and the allocator compute with the values."""
+    """The fuzzer's jobs mostly wait for machines. These run, so that their policy computes with the values."""
     names = [field.name for field in dataclasses.fields(POLICIES[policy]) if field.init]
     for name, value in itertools.product(names, [-1e308, -1, 0, 5e-324, 1e-9, 2.0**63, 1e19, 1e308]):
         world = World()

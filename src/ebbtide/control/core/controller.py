@@ -30,7 +30,7 @@ from ebbtide.control.core.beats import Beats
 from ebbtide.control.core.diary import Diary
 from ebbtide.control.core.hearing import TICK_S, Hearing
 from ebbtide.control.core.job import Job, Surroundings
-from ebbtide.control.core.keys import CLUSTER, Keys, RequestRecord
+from ebbtide.control.core.keys import CLUSTER, Keys
 from ebbtide.control.core.machines import Machines
 from ebbtide.control.core.outbox import PULSE, Adopt, Batch, Chore, Discard, Outbox
 from ebbtide.control.core.planning import Planner
@@ -75,7 +75,7 @@ class Controller:
         self.agents = Agents(outbox, loaded.folder("agents", stored.AgentRecord), self.beats)
         self.machines = Machines(now, setup.pool, speed, stem, records, cluster, outbox, self.hearing)
         self.ledger = ledger = self.machines.ledger
-        self.keys = Keys(outbox, tuning, loaded.folder("keys", RequestRecord))
+        self.keys = Keys(outbox, tuning, loaded.folder("keys", stored.KeyRecord))
         self.uploads = Uploads(outbox, loaded.folder("uploads", stored.UploadRecord))
         self.accounts = Accounts(
             outbox,

@@ -1,6 +1,5 @@
 """Idempotency keys, and the fate of each scaling request. A key is written atomically with its request's effect."""
 
-from collections.abc import Mapping
 from typing import Literal
 
 from msgspec import structs
@@ -16,12 +15,8 @@ KEPT_S = 7 * 86400.0  # or `retain_s`, if that is shorter. A submission's key co
 _EXPIRED_A_TICK = 100
 
 
-class RequestRecord(KeyRecord):
-    refusal: str | None = None  # why the job's state forbade the request
-
-
 class Keys:
-    def __init__(self, outbox: Outbox, tuning: Tuning, records: Mapping[str, KeyRecord]) -> None:
+    def __init__(self, outbox: Outbox, tuning: Tuning, records: dict[str, KeyRecord]) -> None:
         self._outbox = outbox
         self._tuning = tuning
         self.known = dict(sorted(records.items(), key=lambda item: item[1].at))
