@@ -39,6 +39,18 @@ async def test_a_message_may_be_longer_than_any_frame(host, authority, monkeypat
 
 
 @on_uvloop
+async def test_a_link_is_given_no_more_than_a_slice_beyond_what_the_kernel_takes(authority, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(mesh, "SLICE_BYTES", 1 << 20)
+    sender, _, events = await pair("127.0.0.1", authority.issue("job-1"))
+    sender.post([1], peer.Ready(1))
+    assert not sender.has_room(1)  # or a stream would pile up behind that message
+    sender.post([1], peer.Failed("x" * (40 << 20)))
+    sender.flush()
+    assert sender._links[1].backlog < 2 << 20
+    await until(lambda: len(events) == 2)
+
+
+@on_uvloop
 async def test_what_a_pull_does_not_take_waits_for_the_loop_and_keeps_its_order(host, authority):  # noqa: F811
     sender, receiver, events = await pair(host, authority.issue("job-1"))
     taken = []

@@ -8,7 +8,7 @@ in `runtime.relay`. Large values do not travel here: the blocks send them to eac
 from collections.abc import Sequence
 from functools import lru_cache
 from itertools import chain
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 from msgspec import Struct
@@ -19,6 +19,7 @@ from ebbtide.job.values import dumps, loads
 from ebbtide.protocol.jobs import MAX_BLOCKS
 
 BROADCAST, GATHER, ALLGATHER, SCATTER = "broadcast", "gather", "allgather", "scatter"
+MOST_REDUCED_BYTES = 1 << 32  # the limit of msgpack
 WORLD = 0  # the number of the group of all blocks
 
 # Floats and tuples of floats travel bare, since most reductions are of those. Every other value is encoded.
@@ -104,7 +105,11 @@ def mismatch(iteration: int, block: int, call: Call, other: int, other_call: Cal
 def _wire(value: Any) -> Wire:
     kind = type(value)
     bare = kind is float or (kind is tuple and set(map(type, value)) == {float})
-    return value if bare else dumps(value)
+    if bare:
+        return cast(Wire, value)
+    if len(encoded := dumps(value)) >= MOST_REDUCED_BYTES:
+        raise JobError(f"a value to reduce must be under {MOST_REDUCED_BYTES >> 30} GiB: reduce it in parts")
+    return encoded
 
 
 def _reduced(call: Call, iteration: int, size: int, nodes: tuple[int, ...], values: list[Any]) -> tuple[Any, Any]:

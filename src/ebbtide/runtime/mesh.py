@@ -94,10 +94,23 @@ class Mesh:
             if len(messages) > 1 and sum(map(len, messages)) < SLICE_BYTES:
                 link.send(_encode([*map(msgspec.Raw, messages)]))
             else:
-                for message in messages:
-                    link.send(b"\x91" + message)
+                self._send_singly(seat, link, messages)
             if not link.has_room:
                 self._congested.add(seat)
+
+    def _send_singly(self, seat: int, link: Link, messages: list[bytes]) -> None:
+        for at, message in enumerate(messages):
+            # A full slice waits for the one before it, because the event loop breaks a link that holds 2 GiB unsent.
+            if len(message) > SLICE_BYTES and not link.has_room:
+                self._outbox[seat] = messages[at:]
+                return
+            link.send(b"\x91" + message)
+
+    def _found_room(self) -> None:
+        if self._outbox:
+            self._loop.call_soon(self.flush)
+        if self.on_room:
+            self.on_room()
 
     def send_now(self, seat: int, encoded: bytes) -> None:
         """Sends at once if nothing is queued for the seat, and else posts. It needs no running event loop."""
@@ -136,7 +149,7 @@ class Mesh:
     def has_room(self, seat: int) -> bool:
         """Whether a message for the seat would leave at once."""
         link = self._link(seat)
-        return link is not None and link.has_room
+        return link is not None and link.has_room and seat not in self._outbox
 
     def _link(self, seat: int) -> Link | None:
         link = self._links.get(seat)
@@ -154,7 +167,7 @@ class Mesh:
                 machine_local=place.machine == self._seat.machine,
                 large_records=True,
             )
-            link.on_room = self.on_room
+            link.on_room = self._found_room
         return link
 
     def _accept(self, link: Link) -> None:
@@ -163,7 +176,7 @@ class Mesh:
             link.close()
             return
         link.on_frame, link.on_close = partial(self._receive, seat), partial(self._close, seat)
-        link.on_room = self.on_room
+        link.on_room = self._found_room
         if self._links.setdefault(seat, link) is link:
             self._opened(seat)
         else:
