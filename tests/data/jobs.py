@@ -72,3 +72,42 @@ class Shipped(ebbtide.Job):
 
     def result(self, block, state):
         return int(np.load("table.npy").sum())
+
+
+class Snapshots(Shipped):
+    """Each block emits 4 MiB in each of the first `count` iterations."""
+
+    blocks = 2
+
+    def __init__(self, count, until):
+        self.count, self.until = count, until
+
+    def step(self, block, state):
+        if block.iteration < self.count:
+            block.emit(np.full(4 << 17, block.iteration))
+        else:
+            time.sleep(0.02)
+        return Path(self.until).exists()
+
+    def result(self, block, state):
+        return None
+
+
+class Heavy(ebbtide.Job):
+    """A checkpoint of it takes 40 MiB."""
+
+    blocks = 2
+
+    def __init__(self, until):
+        self.until = until
+
+    def setup(self, block):
+        return np.zeros(20 << 17, np.int64)
+
+    def step(self, block, state):
+        time.sleep(0.02)
+        state[0] += 1
+        return Path(self.until).exists()
+
+    def result(self, block, state):
+        return int(state[0])

@@ -3,12 +3,14 @@
 import h5py
 import numpy as np
 import pytest
+import scipy.sparse
 
 import ebbtide
 from ebbtide.client import ClientError, files
-from ebbtide.job import gathering, tiles
+from ebbtide.job import gathering, tiles, values
 from ebbtide.job.check import check
 from ebbtide.job.tiles import Tile, TiledArray, as_slices, bytes_reader
+from ebbtide.store.published import StoredValue
 from tests.data import jobs
 
 WHOLE = np.arange(7 * 9 * 4.0).reshape(7, 9, 4)
@@ -55,6 +57,33 @@ def test_unlike_values_fit_only_hdf5_and_a_refusal_leaves_the_old_file(tmp_path)
     assert [file.read_text() for file in tmp_path.iterdir()] == ["old"]
     with h5py.File(files.save(value, tmp_path / "a.h5")) as saved:
         assert saved["value/1"][:].tolist() == [1, 1, 1] and saved["value/2"].shape is None
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        WHOLE,
+        np.asfortranarray(WHOLE),
+        [WHOLE, WHOLE],
+        (np.zeros(0), np.zeros(0)),
+        WHOLE.astype(">i2"),
+        np.ones(999, "f4,i8"),
+    ],
+)
+def test_a_stored_value_is_saved_without_being_loaded(value, tmp_path):
+    encoded = values.dumps(value)
+    path = files.save(StoredValue(len(encoded), bytes_reader(encoded)).outline(), tmp_path / "a.npy")
+    np.testing.assert_array_equal(np.load(path), value, strict=True)
+
+
+@pytest.mark.parametrize(
+    "value", [scipy.sparse.eye_array(999, format="csr"), np.random.Generator(np.random.MT19937(0))]
+)
+def test_a_stored_value_that_is_no_array_is_refused_plainly(value, tmp_path):
+    encoded = values.dumps(value)
+    for name in ("a.npz", "a.h5"):
+        with pytest.raises(ClientError, match=r"save .*\.json"):
+            files.save(StoredValue(len(encoded), bytes_reader(encoded)).outline(), tmp_path / name)
 
 
 def test_an_input_reads_npy_hdf5_and_raw_files_alike(tmp_path):

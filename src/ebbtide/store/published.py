@@ -3,6 +3,7 @@
 import threading
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import lru_cache, partial
 from itertools import groupby
@@ -44,9 +45,11 @@ class StoredValue:
                 return array.read(whole(array.shape)).T
             return array if np.prod(shape) * dtype.itemsize > SMALL_BYTES else array.read(whole(shape))
 
-        if self.size <= SMALL_BYTES:
-            return self.load()
-        return values.outline(self.read(0, min(self.size, values.head_length(self.read(0, SMALL_BYTES)))), stand_in)
+        if self.size > SMALL_BYTES:
+            head = self.read(0, min(self.size, values.head_length(self.read(0, SMALL_BYTES))))
+            with suppress(TypeError, ValueError, AttributeError):  # a sparse matrix or a generator needs real arrays
+                return values.outline(head, stand_in)
+        return self.load()
 
 
 @dataclass(frozen=True, slots=True)

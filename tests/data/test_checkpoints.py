@@ -1,0 +1,74 @@
+"""What a checkpoint store does about damage and lack of room, without a cluster."""
+
+import msgspec
+import pytest
+
+from ebbtide.job import values
+from ebbtide.job.output import Emitted
+from ebbtide.store import directory
+from ebbtide.store.blobs import StoreFullError
+from ebbtide.store.checkpoint import SPARE_LINKS, Draft, Piece, Shelf, output_key
+from ebbtide.store.directory import DirectoryBlobs
+from ebbtide.store.published import Published
+
+
+@pytest.fixture
+def shelf(tmp_path):
+    return Shelf(DirectoryBlobs(directory.found(tmp_path)), "j")
+
+
+def save(shelf, iteration, base, term=1, final=False):
+    """A checkpoint that publishes the number of the iteration before it."""
+    emitted = [Emitted(iteration - 1, 0, values.dumps(iteration - 1))]
+    pieces = [Piece("state", 0, memoryview(b"state")), Piece("output", 0, memoryview(msgspec.msgpack.encode(emitted)))]
+    pieces += [] if base else [Piece("constant", 0, memoryview(b"constant"))]
+    return shelf.commit(Draft(iteration, term, pieces, [], base, b"", final))
+
+
+def chain(shelf, length):
+    saves = [save(shelf, 1, None)]
+    while len(saves) < length:
+        saves.append(save(shelf, len(saves) + 1, saves[-1][1]))
+    return saves
+
+
+@pytest.mark.parametrize("first", range(10 - SPARE_LINKS + 1))
+def test_lost_indexes_cost_only_their_own_output(shelf, first):
+    saves, lost = chain(shelf, 10), range(first, first + SPARE_LINKS)
+    shelf.blobs.delete([saves[at][1].output.key + suffix for at in lost for suffix in ("", ".copy")])
+    published = Published(shelf, saves[-1][1])
+    assert [record.value.load() for record in published.emitted()] == [at for at in range(10) if at not in lost]
+    assert len(published.losses) == SPARE_LINKS
+
+
+def test_every_object_but_the_states_can_be_lost(shelf):
+    ref, manifest = chain(shelf, 3)[-1]
+    keys = shelf.blobs.keys("jobs/j/")
+    shelf.blobs.delete([key for key in keys if key + ".copy" in keys])
+    assert shelf.manifest(ref) == manifest and len(shelf.outputs(ref)) == 3
+    assert {bytes(piece.data) for piece in shelf.read(manifest.extents)} == {b"state", b"constant"}
+
+
+def test_an_attempt_that_finds_the_store_full_leaves_nothing(shelf, monkeypatch):
+    put = shelf.blobs.put
+
+    def put_but_states(key, parts):
+        if "/state/" in key:
+            raise StoreFullError("no room")
+        put(key, parts)
+
+    monkeypatch.setattr(shelf.blobs, "put", put_but_states)
+    with pytest.raises(StoreFullError):
+        save(shelf, 1, None)
+    assert shelf.blobs.keys("jobs/j/") == []
+
+
+@pytest.mark.parametrize("final", [False, True])
+def test_only_what_was_rolled_back_is_discarded(shelf, final):
+    restored, manifest = save(shelf, 3, chain(shelf, 2)[-1][1], final=final)
+    shelf.blobs.put(output_key("j", 3 + final, 1) + ".0", [b"stored ahead of that checkpoint"])
+    save(shelf, 5, manifest, term=2)
+    kept = shelf.blobs.keys("jobs/j/")
+    save(shelf, 5, manifest, term=1)
+    shelf.discard_rolled_back(2, restored)
+    assert shelf.blobs.keys("jobs/j/") == kept
