@@ -70,7 +70,7 @@ def _hear_in_charge(job: Job, now: float, report: JobReport) -> None:
         job.record_checkpoint(now, report.offer, finished_at)
     if report.failed is not None and record.term == report.term and not job.ended:
         job.end(now, "failed", report.failed)
-    if report.load and job.ended:
+    if report.load and record.state == "completed":
         timekeeping.record_verdict(job, now, report.load)
     if report.load and record.state == "running" and seating.members:
         _weigh(job, now, report)
