@@ -3,6 +3,9 @@
 Figures are from `python -m benchmarks.agent`, with the real runtime as idle workers, on a 32-core AMD EPYC virtual
 machine that was busy with other work. Times run from the controller's order, or the kill, to the report's arrival.
 
+Since this was written, templates no longer load the job and each seat has a keeper for its parent: see
+[workers-like-scripts.md](workers-like-scripts.md).
+
 ## The problem
 
 Every new term is all fresh processes, so the time to start a worker is part of every recovery. Workers must therefore
@@ -72,8 +75,3 @@ A fourth turned up on the way: a restore that waited for a dead store restarted 
 so kept its machines for as long as both outages lasted. That wait now excuses only the stall.
 
 The new times are from the coordinator's rules in virtual time, in `tests/runtime/test_recovery.py`.
-
-## Known gaps
-
-A program that a job starts is not ended with its seat, only with the machine; one that leaves the process group is not
-ended at all. A control group for each seat would fix both, but needs privileges that a simulated machine lacks.

@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 from ebbtide.agent import machine as m
 from ebbtide.agent.logs import MACHINE_BYTES, Logs
 from ebbtide.agent.settings import Timeouts
+from ebbtide.job.position import Position
 from ebbtide.net.identity import Identity
 from ebbtide.protocol.control import Orders, SeatOrder, Ticket
 from ebbtide.protocol.jobs import JobSpec, Limits
@@ -63,10 +64,10 @@ class Driver:
         del self.live[process]
         self.do(self.machine.gone(process, "killed by SIGKILL", self.now))
 
-    def wait(self, seconds, step=1):
+    def wait(self, seconds, step=1, positions=None):
         for _ in range(seconds // step):
             self.now += step
-            self.do(self.machine.tick(self.now))
+            self.do(self.machine.tick(self.now, positions or {}))
 
     def seats(self):
         return {a.order.seat: process for process, a in self.live.items() if isinstance(a, m.StartSeat)}
@@ -245,3 +246,38 @@ def test_ports_are_reported_together_unless_the_seats_are_slow_to_start():
         driver.announce(driver.seats()[seat])
         reported.append(driver.machine.changed)
     assert reported == [False, True, False, True]
+
+
+def started_worker():
+    driver = Driver()
+    driver.order(1)
+    driver.announce(worker := driver.seats()[1])
+    return driver, worker
+
+
+def test_only_time_in_the_jobs_code_within_one_iteration_counts_as_a_stall():
+    driver, worker = started_worker()
+
+    def work(seconds, iteration=None, step=1):
+        for _ in range(seconds // step):
+            driver.machine.serving(driver.now)
+            driver.wait(step, step, {} if iteration is None else {worker: Position(2, iteration, "step")})
+
+    work(590, iteration=3)
+    work(590, iteration=4)
+    work(900)  # waiting for a neighbour
+    work(80, iteration=4, step=80)  # the machine was frozen
+    work(9, iteration=4)
+    assert not driver.all(m.Kill)
+    work(2, iteration=4)
+    assert driver.all(m.Kill) == [m.Kill(worker, with_stack=True)]
+    driver.machine.gone(worker, m.Ending("after a long time", "kill", " in block 2, iteration 4"), driver.now)
+    (seat,) = driver.machine.seats()
+    assert (seat.ended, seat.blame) == ("stalled for 600 s (the job's stall_s) in block 2, iteration 4", "job")
+
+
+def test_a_crash_keeps_its_cause_though_the_seat_was_dismissed_meanwhile():
+    driver, worker = started_worker()
+    driver.order()
+    driver.do(driver.machine.gone(worker, m.Ending("killed by SIGSEGV", "job", " in block 2"), driver.now))
+    assert driver.all(m.Note)[-1].facts["why"] == "killed by SIGSEGV in block 2"

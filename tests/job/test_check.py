@@ -95,3 +95,8 @@ def test_faults_of_the_plain_run_are_raised(checked, tmp_path, monkeypatch):
     with pytest.raises(JobError, match=r"No such file.*table\.csv"):
         checked(reads)
     assert checked(reads, include=["table.csv"]).ok
+
+
+def test_an_array_that_the_result_hook_writes_is_compared(checked):
+    report = checked("seen.append(1)", "block.write('n', [len(seen)], slice(block.index, block.index + 1), 12)")
+    assert "Block 0 differs in the result: output" in report.summary

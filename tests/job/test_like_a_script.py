@@ -79,6 +79,11 @@ HABITS = {
         "self.file = open('scratch', 'w+'); self.file.write(str(os.getpid())); self.file.flush()",
         "state['seen'] = open('scratch').read() == str(os.getpid())",
     ),
+    "a bare fork": (
+        "def forked():\n    return os.waitpid(os.fork() or sys.exit(0), 0)[1]",
+        "self.status = forked()",
+        "state['seen'] = self.status",
+    ),
     "a thread pool": (
         "from concurrent.futures import ThreadPoolExecutor\nPOOL = ThreadPoolExecutor(2)\nPOOL.submit(int).result()",
         "pass",
@@ -120,6 +125,12 @@ def test_each_worker_has_random_streams_of_its_own(run_job, tmp_path):
     build = "self.draws = [random.random(), np.random.rand(), np.random.default_rng().random()]"
     _, result = run_job(write_job(tmp_path, "import random, numpy as np", build, "state['seen'] = self.draws"))
     assert len({draw for draws in result for draw in draws}) == 12
+
+
+def test_a_child_that_a_step_forks_never_acts_as_a_worker(run_job, tmp_path):
+    step = "state['seen'] = os.waitstatus_to_exitcode(os.waitpid(os.fork() or sys.exit(3), 0)[1])"
+    job, result = run_job(write_job(tmp_path, step=step))
+    assert (result, job.rollbacks) == ([3] * 4, 0), job.error
 
 
 KERNEL = """

@@ -17,13 +17,13 @@ from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from ebbtide.job import fresh, loader, local, trial, values
 from ebbtide.job.advice import advise
 from ebbtide.job.api import JobError
 from ebbtide.job.collectives import when
-from ebbtide.job.engine import SLICE_S, Engine, Stage
+from ebbtide.job.engine import SLICE_S, Engine, Held, Stage
 from ebbtide.job.inputs import LocalFiles, use_source
 from ebbtide.job.mpi_guard import refuse_mpi
 from ebbtide.job.program import Program
@@ -91,7 +91,10 @@ class _Lockstep:
                 stop = local.perform(stage, iteration, self._moved)
                 if stage is Stage.RESULT:
                     result = next(engine.result for engine in self._moved if 0 in engine.held)
-                    return _compare(0, iteration, "result", self._plain.result, result)
+                    difference = _compare(0, iteration, "result", self._plain.result, result)
+                    for index, moved in self._moved_blocks():
+                        difference = difference or _compare_outputs(index, iteration, self._plain.held[index], moved)
+                    return difference
                 difference = self._compare_blocks(iteration, states)
         except JobError as error:
             return Difference(error.block, iteration, f"only the moved run fails: {error}")
@@ -113,20 +116,32 @@ class _Lockstep:
                 worker.stock(index, values.loads(self._constants[index]))
                 worker.adopt(index, values.loads(self._states.pop(index)), [])
 
+    def _moved_blocks(self) -> list[tuple[int, Held]]:
+        return sorted(item for engine in self._moved for item in engine.held.items())
+
     def _compare_blocks(self, iteration: int, states: Mapping[int, bytearray]) -> Difference | None:
-        for index, moved in sorted(item for engine in self._moved for item in engine.held.items()):
+        for index, moved in self._moved_blocks():
             plain = self._plain.held[index]
             self._states[index] = local.encode_state(moved.state, index, iteration)
-            outputs = [values.dumps([values.loads(item.value) for item in run.outputs]) for run in (plain, moved)]
-            plain.outputs.clear()
-            pairs: list[tuple[Any, ...]] = [("state", states[index], self._states[index]), ("output", *outputs)]
+            pairs: list[tuple[Any, ...]] = [("state", states[index], self._states[index])]
             if iteration < 0:
                 self._constants[index] = values.dumps(moved.constant)
                 pairs.insert(0, ("constant", values.dumps(plain.constant), self._constants[index]))
             for name, left, right in pairs:
                 if difference := _compare(index, iteration, name, left, right):
                     return difference
+            if difference := _compare_outputs(index, iteration, plain, moved):
+                return difference
         return None
+
+
+def _compare_outputs(block: int, iteration: int, plain: Held, moved: Held) -> Difference | None:
+    """Compares, and then forgets, what a block has emitted or written in both runs."""
+    runs = plain.outputs, moved.outputs
+    emitted = [values.dumps([values.loads(item.value) for item in run]) for run in runs]
+    places = [values.dumps([item.part and structs.astuple(item.part) for item in run]) for run in runs]
+    plain.outputs.clear()
+    return _compare(block, iteration, "output", *emitted) or _compare(block, iteration, "place of output", *places)
 
 
 def _compare(block: int, iteration: int, name: str, plain: Any, moved: Any) -> Difference | None:

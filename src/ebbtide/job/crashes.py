@@ -51,6 +51,17 @@ def record_in(file: int) -> None:
         faulthandler.disable()
         faulthandler.unregister(_STACK)
         signal.signal(_STACK, signal.SIG_IGN)
+        if tracker.in_job:
+            tracker.on_leave = end_forked_child
+
+    def end_forked_child() -> NoReturn:
+        """A child that the job has forked must never return into Ebbtide, where it would act as a second worker."""
+        failure = sys.exception()
+        cause = failure and failure.__cause__
+        if isinstance(cause, SystemExit) and isinstance(cause.code, int | None):
+            exit_at_once(cause.code or 0)
+        print(failure or "a process that the job forked has returned from its hook", file=sys.stderr)
+        exit_at_once(1)
 
     os._exit = record_and_exit
     os.register_at_fork(after_in_child=stop_recording)

@@ -14,7 +14,7 @@ from ebbtide.job.api import Job, JobError
 from ebbtide.job.program import Program, split_target
 from ebbtide.job.project import Plan, plan
 
-__all__ = ["Plan", "bundle", "copy_for_one_process", "load", "pack", "plan", "split_target", "unpack", "write"]
+__all__ = ["Plan", "bundle", "copy_for_one_process", "load", "plan", "split_target", "unpack", "write"]
 
 MAX_BUNDLE_BYTES = 64 << 20  # before compression, for a bundle that is held in memory
 SMALL_FILE_BYTES = 1 << 20  # a larger file is neither compressed, nor copied for each process
@@ -38,18 +38,13 @@ def write(chosen: Plan, file: IO[bytes]) -> None:
                     shutil.copyfileobj(source, destination, SMALL_FILE_BYTES)
 
 
-def pack(chosen: Plan) -> bytes:
-    """Returns the bundle of a job whose files are small enough to hold in memory."""
+def bundle(target: str, include: Iterable[str | os.PathLike[str]] = ()) -> tuple[bytes, str]:
+    """Returns the bundle of a small job in memory, and the job's entry within it. It does not build the job."""
+    chosen = plan(target, include)
     if chosen.size > MAX_BUNDLE_BYTES:
         raise JobError(f"the job's code is over the limit of {MAX_BUNDLE_BYTES >> 20} MiB")
     write(chosen, archive := io.BytesIO())
-    return archive.getvalue()
-
-
-def bundle(target: str, include: Iterable[str | os.PathLike[str]] = ()) -> tuple[bytes, str]:
-    """Plans and packs a bundle without building the job. Returns it with the job's entry."""
-    chosen = plan(target, include)
-    return pack(chosen), chosen.entry
+    return archive.getvalue(), chosen.entry
 
 
 def unpack(archive: IO[bytes] | bytes | memoryview, folder: str | os.PathLike[str]) -> None:

@@ -39,19 +39,28 @@ class Tracker:
     def __init__(self) -> None:
         self.on_enter: Callable[[], object] = lambda: None
         self.on_leave: Callable[[], object] = lambda: None
+        self._depth = 0  # over 1 while a step calls `ebbtide.run` on some other job
         self.record_in(memoryview(bytearray(RECORD_BYTES)))
+
+    @property
+    def in_job(self) -> bool:
+        return self._depth > 0
 
     def record_in(self, memory: memoryview) -> None:
         self.words = memory.cast("q")
 
     def enter(self, activity: str, iteration: int = -1, block: int = -1) -> None:
-        words = self.words
-        words[BLOCK], words[_ITERATION], words[_ACTIVITY] = block, iteration, _CODES[activity]
-        self.on_enter()
+        self._depth += 1
+        if self._depth == 1:
+            words = self.words
+            words[BLOCK], words[_ITERATION], words[_ACTIVITY] = block, iteration, _CODES[activity]
+            self.on_enter()
 
     def leave(self) -> None:
-        self.words[_ACTIVITY] = 0
-        self.on_leave()
+        self._depth -= 1
+        if not self._depth:
+            self.words[_ACTIVITY] = 0
+            self.on_leave()
 
 
 tracker = Tracker()
