@@ -109,6 +109,15 @@ class ScratchThatIsTidiedAway(Base):
         self.scratch[:] = 0
 
 
+class OnlyInAMessage(Base):
+    count = 0
+
+    def work(self, block, state):
+        self.count += 1
+        self.scratch = state["u"] + self.count
+        state["u"] += block.exchange({block.index ^ 1: self.scratch})[block.index ^ 1]
+
+
 class SharedCounterMadeInSetup(Base):
     def setup(self, block):
         self.count = 0
@@ -256,6 +265,16 @@ class Scratch(Base):
     @functools.cache
     def factor(parity):
         return 0.25 + parity
+
+
+class BufferWithAStaleTail(Base):
+    def cache(self, block):
+        return np.zeros(40)
+
+    def work(self, block, state):
+        count = (30, 0, 5)[block.iteration % 3]
+        block.cache[:count] = state["u"][:count]
+        state["u"][:count] += block.exchange({block.index ^ 1: block.cache})[block.index ^ 1][:count]
 
 
 class CacheMirrorsState(Base):

@@ -38,6 +38,7 @@ def log_of(client, job):
         ("LargeState", ["cache.before"]),
         ("ScratchHeldOverACall", ["state['u']", "self.scratch"]),
         ("ScratchThatIsTidiedAway", ["self.scratch"]),
+        ("OnlyInAMessage", ["(exchange): the value sent"]),
         ("SharedCounterMadeInSetup", ["self.count"]),
         ("WrittenInSetup", ["self.dt"]),
         ("WrittenInSetupReadInResult", ["`result`, tried after", "result['mass'] is 4.0"]),
@@ -77,6 +78,12 @@ def test_a_job_that_merely_varies_is_told_so_and_goes_on(client, tmp_path, name)
     assert job.state == "completed", job.error
     if name != "UnseededCoins":  # whose repeats may all come out alike
         eventually(lambda: "is not reproducible" in log_of(client, job.id))
+
+
+def test_old_contents_of_a_send_buffer_are_no_fault(client, tmp_path):
+    job = client.wait(submit(client, "BufferWithAStaleTail", tmp_path), timeout_s=100)
+    assert job.state == "completed", job.error
+    eventually(lambda: "old contents of scratch space" in log_of(client, job.id))
 
 
 def test_a_repeat_changes_none_of_the_jobs_files(client, tmp_path):

@@ -8,6 +8,7 @@ from ebbtide.job.fiber import Fiber
 from ebbtide.workload import synthetic
 from ebbtide.workload.costs import Costs
 from ebbtide.workload.format import parse
+from ebbtide.workload.pacer import MOST_CARRIED_S
 from ebbtide.workload.synthetic import Synthetic, neighbours
 
 KINDS = ["stencil", "relaxation", "sweep"]
@@ -39,6 +40,7 @@ class Oversleeper:
 @pytest.fixture
 def clock(monkeypatch):
     monkeypatch.setattr(synthetic, "time", Oversleeper(0.002))
+    monkeypatch.setattr("ebbtide.workload.pacer.time", synthetic.time)
     return synthetic.time
 
 
@@ -111,7 +113,7 @@ def test_a_freeze_is_not_caught_up_on(clock):
     pacer.spend(1.0, clock.now)
     clock.over_s = 0.0
     pacer.spend(1.0, clock.now)
-    assert clock.now == 32 - synthetic.MOST_CARRIED_S
+    assert clock.now == 32 - MOST_CARRIED_S
 
 
 def test_a_slow_machine_slows_a_job_that_is_already_running(clock, tmp_path, monkeypatch):

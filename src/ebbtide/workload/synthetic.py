@@ -16,15 +16,13 @@ import numpy as np
 from xxhash import xxh3_64_intdigest, xxh3_128_digest, xxh3_128_hexdigest
 
 import ebbtide
-from ebbtide.cloud.simulated import slowdown
 from ebbtide.workload.costs import Costs
 from ebbtide.workload.format import Job, Kind
+from ebbtide.workload.pacer import Pacer
 
 ROWS = 64
 EXCHANGES = {"stencil": 1, "relaxation": 2, "sweep": 0}
 MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)  # odd, so multiplying by it loses nothing
-# A longer delay is a freeze, not an oversleep. Catching up on it would hide what a paused machine costs.
-MOST_CARRIED_S = 0.25
 
 
 def neighbours(kind: Kind, blocks: int, seed: int) -> list[list[int]]:
@@ -53,26 +51,6 @@ def _key(job: Job, seed: int) -> int:
 
 def partners_of(job: Job, seed: int) -> list[list[int]]:
     return neighbours(job.kind, job.blocks, _key(job, seed))
-
-
-class Pacer:
-    """Makes one process's time in the job's code add up to the stated costs.
-
-    Whatever a sleep runs over, and whatever arithmetic follows it, comes off the next sleep.
-    """
-
-    def __init__(self, speed: float) -> None:
-        self._speed = speed
-        self._slowdown = slowdown.watch()
-        self._owed_s = 0.0
-
-    def spend(self, cost_s: float, since: float) -> None:
-        """Counts the real time from `since`, and sleeps what is then left of `cost_s`."""
-        self._owed_s = max(self._owed_s, -MOST_CARRIED_S) + cost_s * self._slowdown[0] / self._speed
-        left_s = self._owed_s - (time.perf_counter() - since)
-        if cost_s and left_s > 0:
-            time.sleep(left_s)
-        self._owed_s -= time.perf_counter() - since
 
 
 class Synthetic(ebbtide.Job):

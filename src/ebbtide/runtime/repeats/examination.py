@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from ebbtide.job.collectives import when
 from ebbtide.job.engine import Stage
 from ebbtide.runtime.repeats.clocks import Clock
-from ebbtide.runtime.repeats.judge import Finding, differences, judge
+from ebbtide.runtime.repeats.judge import Finding, Residue, differences, judge, leftovers
 from ebbtide.runtime.repeats.outcome import Outcome
 from ebbtide.runtime.repeats.recording import Sample
 
@@ -23,11 +23,12 @@ class Examination:
 
     samples: list[Sample]  # all of one stage
     earliest: list[Sample]  # the worker's first recordings, in which hooks left something behind
-    has_residue: bool
+    residue: Residue
     ignored: set[str]  # the leaves of this stage that are known to vary; it grows
     most_trials: int  # how many samples may be repeated in processes of their own
     descending: bool  # the order of the blocks within an iteration
     hidden: str | None = None
+    remark: str | None = None
     doubts: list[str] = field(default_factory=list)
 
     def carry_out(self, run: Run) -> None:
@@ -41,11 +42,22 @@ class Examination:
         trials = 0
         for sample, repeat in reversed(repeats):
             broke = repeat.stopped and not sample.outcome.stopped and not self.doubts
-            if trials < self.most_trials and (broke or differences(sample.outcome, repeat, self.ignored)):
+            if trials < self.most_trials and (self._differs(sample, repeat) or broke):
                 trials += 1
                 self._record(sample, self._try(sample, run))
                 if self.hidden or len(self.doubts) >= MOST_DOUBTS:
                     return
+
+    def _differs(self, sample: Sample, repeat: Outcome) -> bool:
+        unequal = differences(sample.outcome, repeat, self.ignored)
+        stale = leftovers(sample.outcome, repeat, unequal) if self.residue is Residue.ARRAYS else set()
+        if stale and not self.remark:
+            self.remark = (
+                f"in {when(sample.recording.iteration)}, block {sample.recording.block} sends an array that holds "
+                "old contents of scratch space. The answer is right if the receiver ignores them, "
+                "which `ebbtide check` tests."
+            )
+        return len(unequal) > len(stale)
 
     def _work_out_echoes(self, run: Run) -> None:
         if echoes := [(sample.after, sample) for sample in self.samples if sample.after]:
@@ -70,14 +82,14 @@ class Examination:
             warm.append(last)
             in_setup = recording.stage is Stage.SETUP
             if clock is Clock.FROZEN:
-                unequal = differences(sample.outcome, first, self.ignored) or (in_setup and differences(first, last))
+                unequal = self._differs(sample, first) or (in_setup and differences(first, last))
                 if not unequal and not first.stopped:
                     break
                 continue
-            finding = judge(sample.outcome, cold, warm, self.has_residue)
+            finding = judge(sample.outcome, cold, warm, self.residue)
             if in_setup and not finding.hidden and not finding.doubt:
                 # The first block to be set up on a worker finds nothing left behind, but a second one would.
-                finding = judge(sample.outcome, warm, cold, self.has_residue)
+                finding = judge(sample.outcome, warm, cold, self.residue)
             if not finding.hidden:
                 break
         return finding

@@ -49,6 +49,7 @@ class Gate:
         self._parts: list[Send] = []
         self._finishing = self._failed = self._began = False
         self._plan, self._coordinator = 0, -1
+        self._held_at = 0.0
         self._gives = False
         self._cold: dict[int, list[int]] = {}  # newcomers that may need warming up, with the blocks that they take
         self._warming: set[int] = set()
@@ -63,6 +64,8 @@ class Gate:
             return
         self._first_calls.observe(engine.stage, float(engine.timings().sum()))
         samples = inspector.end_round()
+        if engine.stage is Stage.RESULT:
+            self._do(Note("inspected", {"seconds": inspector.spent_s}))
         if inspector.also_record and engine.stage is Stage.STEP:
             self._offer(samples)
         if self._ready or self._parts:
@@ -96,6 +99,7 @@ class Gate:
             self._ready = send
         elif isinstance(message, peer.Part) and self._keeps_checkpoint():
             self._parts.append(send)
+            self._held_at = time.perf_counter()
             if not self._finishing:
                 self._loop.call_later(LONGEST_CHECKPOINT_HOLD_S, self._give_up_holding, send)
         else:
@@ -120,6 +124,9 @@ class Gate:
             self._ready = None
         while self._parts and not self._keeps_checkpoint():
             self._do(self._parts.pop(0))
+            self._do(
+                Note("checkpoint_held", {"seconds": time.perf_counter() - self._held_at, "final": self._finishing})
+            )
         if not self._ready and not self._parts:
             self._inspector.hurry.clear()
 

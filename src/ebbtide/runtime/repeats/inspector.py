@@ -7,14 +7,15 @@ from typing import Any
 
 from ebbtide.job.api import Block
 from ebbtide.job.engine import Engine, Stage
+from ebbtide.protocol.jobs import HIDDEN_STATE
 from ebbtide.runtime.repeats.examination import Examination
+from ebbtide.runtime.repeats.judge import Residue
 from ebbtide.runtime.repeats.launcher import Launcher
 from ebbtide.runtime.repeats.recording import Recorder, Sample, Spool, echo_of_result
 from ebbtide.runtime.repeats.schedule import MOST_BYTES, SMALL_BYTES, Order, Schedule
 from ebbtide.runtime.repeats.survey import Survey, describe
 from ebbtide.runtime.seat import Seat
 
-HIDDEN_STATE = "hidden state"  # the cause of a job's failure begins with these words
 MOST_EARLIEST_BYTES = 16 * SMALL_BYTES
 MOST_EARLIEST_ROUNDS = 4
 MOST_DOUBTS_SHOWN = 3
@@ -43,14 +44,21 @@ class Inspector:
         self._earliest: list[list[Sample]] = []  # by round
         self._running: dict[int, bool] = {}  # for each examination under way, whether it has to be waited for
         self._running_required = 0
+        self._remarked = False
+        self._echoed_whole = False  # the latest trial of `result` got to its end in every block
         self._ignored: dict[Stage, set[str]] = {stage: set() for stage in Stage}
         self._batches = self._doubts = self._places = self._hooks_begun = 0
         self._first_at: float | None = None
-        self._began_at = self._began_cpu_s = 0.0
+        self._began_at = self._began_cpu_s = self._required_s = 0.0
 
     @property
     def _elapsed_s(self) -> float:
         return 0.0 if self._first_at is None else self._began_at - self._first_at
+
+    @property
+    def spent_s(self) -> float:
+        """How much of the worker's own time has gone on surveys and recordings."""
+        return self._required_s + self.schedule.looking.spent_s + self.schedule.recording.spent_s
 
     @property
     def busy(self) -> bool:
@@ -69,7 +77,9 @@ class Inspector:
             self._first_at = self._began_at
         if engine.owned != self._blocks:
             self._take_blocks(list(engine.owned))
-        if engine.stage is Stage.RESULT and not self._result_may_read():
+        if engine.stage is Stage.RESULT and not (
+            self._result_may_read() and (schedule.cheap or not self._echoed_whole)
+        ):
             order = Order()
         else:
             order = schedule.order(engine.stage, self._elapsed_s, *self._backlog())
@@ -95,8 +105,7 @@ class Inspector:
         return (self._optional_s, self._optional_bytes) if self._optional else (0.0, 0)
 
     def _result_may_read(self) -> bool:
-        self._look()
-        return self._survey.result_may_read()
+        return self._survey.result_may_read(closely=not self.schedule.cheap)
 
     def _call_hook(self, stage: Stage, block: Block, state: Any) -> Any:
         if block.index in self._unsurveyed:
@@ -137,8 +146,13 @@ class Inspector:
         schedule.ended(stage, cpu_s)
         began = time.perf_counter()
         samples = self._take_samples(recorders, cpu_s) if wanted and (usable or self.also_record) else []
-        if not owed and stage is Stage.STEP:
-            schedule.recording.spent_s += recording_s + time.perf_counter() - began
+        recording_s += time.perf_counter() - began
+        if samples:
+            schedule.block_recording_s = recording_s / len(samples)
+        if owed or stage is not Stage.STEP:
+            self._required_s += recording_s
+        else:
+            schedule.recording.spent_s += recording_s
         if usable:
             self._file(stage, samples, required=bool(owed) or appeared, appeared=appeared)
         if self._required and (not schedule.owing or not schedule.cheap or stage is not Stage.STEP):
@@ -158,7 +172,7 @@ class Inspector:
         if stage is Stage.RESULT:
             self._required += samples
             return
-        tries_result = required and self._survey.result_may_read()
+        tries_result = required and self._result_may_read()
         if tries_result:
             echoes = (echo_of_result(one, self._engine.held[one.recording.block]) for one in samples)
             self._required += filter(None, echoes)
@@ -206,7 +220,11 @@ class Inspector:
         examination = Examination(
             samples,
             [one for earliest in self._earliest for one in earliest],
-            schedule.has_residue,
+            Residue.ARRAYS
+            if self._survey.has_changed_arrays
+            else Residue.PLAIN
+            if schedule.has_residue
+            else Residue.NONE,
             set(self._ignored[stage]),
             most_trials=6 if schedule.cheap else 2,
             descending=number % 2 == 0 if budgeted else True,
@@ -228,9 +246,14 @@ class Inspector:
         self._running_required -= not budgeted
         stage = examination.samples[0].recording.stage
         self._ignored[stage] |= examination.ignored
+        if examination.samples[0].after:
+            self._echoed_whole = not any(one.outcome.stopped for one in examination.samples)
         self.schedule.repeating.spent_s += cpu_s if budgeted else 0.0
         for doubt in examination.doubts[: max(MOST_DOUBTS_SHOWN - self._doubts, 0)]:
             print(f"ebbtide: {doubt}. The job goes on, but hidden state cannot be ruled out there.")
+        if examination.remark and not self._remarked:
+            self._remarked = True
+            print(f"ebbtide: {examination.remark}")
         self._doubts += len(examination.doubts)
         self.schedule.fruitless += budgeted and bool(examination.doubts)
         if examination.hidden and not self.failure:
@@ -240,6 +263,6 @@ class Inspector:
                 f"{HIDDEN_STATE}: {examination.hidden}.{suspects} A block that moves leaves such state behind, "
                 "and the blocks of one worker share it. Keep whatever changes in the block's `state`."
             )
-        schedule = self.schedule
-        facts = {"stage": stage.value, "samples": len(examination.samples), "cpu_s": cpu_s, "required": not budgeted}
-        self._on_judged(facts | {"worker_s": schedule.looking.spent_s + schedule.recording.spent_s})
+        self._on_judged(
+            {"stage": stage.value, "samples": len(examination.samples), "cpu_s": cpu_s, "required": not budgeted}
+        )

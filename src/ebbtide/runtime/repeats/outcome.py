@@ -17,12 +17,14 @@ MOST_KEYS = 256  # a larger dict is one leaf
 MOST_ITEMS = 16  # so is a longer list or array
 SAMPLES = 16
 SEPARATOR = "\0"  # between the parts of a leaf's path
+SENT = "the value sent"  # in the path of whatever reaches another block unchanged
 _TEXT_CHARS = 80
 
 
 class Leaf(Struct, array_like=True, gc=False):
     text: str  # equal for equal values, and fit to show
-    sample: tuple[float, ...] = ()  # some of its numbers, if they are floating-point
+    sample: tuple[float, ...] = ()  # some of its numbers; none for a lone integer
+    array: bool = False  # it stands for a whole array
     container: bool = False  # the text gives only its keys or its length, and its items are leaves of their own
 
 
@@ -36,7 +38,8 @@ class Outcome(Struct):
     drew_entropy: bool = False  # it asked the system for random bytes
     generators: list[int] = []  # the final states of the generators outside the state that it drew from
 
-    def add(self, path: str, value: Any) -> None:
+    def add(self, path: str, value: Any, whole_arrays: bool = False) -> None:
+        """Adds the leaves of a value. Small arrays are split into their elements, unless `whole_arrays` is set."""
         kind = type(value)
         if kind is float:
             self.leaves[path] = Leaf(repr(value), (value,))
@@ -45,31 +48,31 @@ class Outcome(Struct):
         elif kind is str and len(value) <= _TEXT_CHARS:
             self.leaves[path] = Leaf(ascii(value))
         elif isinstance(value, np.ndarray | np.generic):
-            self._add_array(path, np.asarray(value))
+            self._add_array(path, np.asarray(value), whole_arrays)
         elif isinstance(value, SimpleNamespace):
-            self.add(path, vars(value))
+            self.add(path, vars(value), whole_arrays)
         elif isinstance(value, Mapping) and len(value) <= MOST_KEYS:
-            self._add_items(path, f"a dict with the keys {list(value)!a}", value.items())
+            self._add_items(path, f"a dict with the keys {list(value)!a}", value.items(), whole_arrays)
         elif isinstance(value, list | tuple) and len(value) <= MOST_ITEMS:
-            self._add_items(path, f"a sequence of {len(value)}", enumerate(value))
+            self._add_items(path, f"a sequence of {len(value)}", enumerate(value), whole_arrays)
         else:
             self.leaves[path] = Leaf(f"a {kind.__name__} with the checksum {_checksum(value)}")
 
-    def _add_items(self, path: str, text: str, items: Iterable[tuple[Any, Any]]) -> None:
+    def _add_items(self, path: str, text: str, items: Iterable[tuple[Any, Any]], whole_arrays: bool) -> None:
         self.leaves[path] = Leaf(text, container=True)
         if path.count(SEPARATOR) < values.MAX_DEPTH:
             for key, item in items:
-                self.add(f"{path}{SEPARATOR}[{key!a}]", item)
+                self.add(f"{path}{SEPARATOR}[{key!a}]", item, whole_arrays)
 
-    def _add_array(self, path: str, array: Any) -> None:
+    def _add_array(self, path: str, array: Any, whole: bool) -> None:
         numeric = array.dtype.kind in "biuf" and array.itemsize <= 8
         if numeric and not array.ndim:
             self.add(path, array.item())
-        elif numeric and array.size <= MOST_ITEMS:
-            self._add_items(path, f"an array of shape {array.shape}", enumerate(array.ravel().tolist()))
+        elif numeric and array.size <= MOST_ITEMS and not whole:
+            self._add_items(path, f"an array of shape {array.shape}", enumerate(array.ravel().tolist()), whole)
         else:
-            sample = array.flat[:: array.size // SAMPLES | 1].real.tolist() if array.dtype.char in "fdFD" else ()
-            self.leaves[path] = Leaf(f"an array with the checksum {_checksum(array)}", tuple(sample))
+            sample = array.flat[:: array.size // SAMPLES | 1].real if numeric or array.dtype.char in "FD" else ()
+            self.leaves[path] = Leaf(f"an array with the checksum {_checksum(array)}", tuple(map(float, sample)), True)
 
 
 def _checksum(value: Any) -> str:

@@ -21,7 +21,7 @@ from ebbtide.job.fiber import Alone
 from ebbtide.job.frozen import freeze
 from ebbtide.job.output import ArrayPart
 from ebbtide.job.tape import Call, TapedBlock
-from ebbtide.runtime.repeats.outcome import SEPARATOR, Leaf, Outcome
+from ebbtide.runtime.repeats.outcome import SENT, SEPARATOR, Leaf, Outcome
 
 INLINE_BYTES = 16 << 10  # a larger value goes to the spool's file
 MOST_MEMORY_BYTES = 16 << 20  # for one spool's small values and leaves
@@ -137,7 +137,9 @@ class _Notes:
         self.calls += 1
         self.outcome.leaves[f"call {self.calls}"] = Leaf(f"{call.name}{call.partner}")
         if call.sent is not None:
-            self.outcome.add(f"call {self.calls}{SEPARATOR} ({call.name}): the value sent", call.sent)
+            reduced = call.name.lower() == "allreduce"
+            path = f"call {self.calls}{SEPARATOR} ({call.name}): {'the value reduced' if reduced else SENT}"
+            self.outcome.add(path, call.sent, whole_arrays=not reduced)
 
     def note_return(self, recording: Recording, returned: Any) -> None:
         self.outcome.leaves[f"call {self.calls + 1}"] = Leaf("not made")

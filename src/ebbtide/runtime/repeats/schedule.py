@@ -53,6 +53,7 @@ class Schedule:
         self.steps = 0  # iterations that this worker has finished
         self.large = False  # an iteration does not fit in SMALL_BYTES
         self.has_residue = False
+        self.block_recording_s = 0.0  # what recording one block's iteration last cost
         self.fruitless = 0  # how many optional batches have ended in doubt
         self.joined = False  # its blocks came from running workers, which had already judged them
         self._load_s = load_s
@@ -84,7 +85,7 @@ class Schedule:
             return Order(self._blocks, SETUP_BYTES if stage is Stage.SETUP else MOST_BYTES)
         if self.owing and self.steps:  # in its first iteration a worker is much like a fresh process
             return Order(sorted(self.owing)[: self._at_once or None], MOST_BYTES)
-        if self.steps >= 2 and self.recording.left_s(elapsed_s) <= 0:
+        if self.steps >= 2 and self.recording.left_s(elapsed_s) <= self.block_recording_s:
             return Order()
         affordable = self.repeating.left_s(elapsed_s) > self.start_s + backlog_s + self._step_s / len(self._blocks)
         room = affordable and backlog_bytes < BACKLOG_BYTES

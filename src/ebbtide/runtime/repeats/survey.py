@@ -65,6 +65,7 @@ class _Walk:
     def __init__(self, job: Job, skipped: set[Place]) -> None:
         self.sums: dict[Place, xxhash.xxh3_64] = {}
         self.opaque: set[Place] = set()
+        self.arrays: set[Place] = set()
         self.generators: dict[Place, int] = {}
         self.code: dict[str, set[CodeType]] = {}  # the user's functions, by each name that leads to them
         self._own_modules = {kind.__module__ for kind in type(job).__mro__ if kind not in Job.__mro__}
@@ -119,6 +120,7 @@ class _Walk:
         if issubclass(kind, np.ndarray):
             self._array(place, value, depth)
         elif issubclass(kind, bytearray):
+            self.arrays.add(place)
             self._add(place, value)
         elif issubclass(kind, ModuleType):
             self._module(vars(value))
@@ -139,6 +141,7 @@ class _Walk:
 
     def _array(self, place: Place, array: Any, depth: int) -> None:
         array = np.asarray(array)
+        self.arrays.add(place)
         if array.dtype.hasobject:
             self._items(place, array.flat, depth)
         elif array.nbytes <= MOST_ARRAY_BYTES:
@@ -256,6 +259,7 @@ class Survey:
         self.changed: set[Place] = set()
         self.opaque: set[Place] = set()  # these may have changed
         self._job = job
+        self._arrays: set[Place] = set()
         self._code: dict[str, set[CodeType]] = {}
         self._modules, self._module_count = _users_modules(), len(sys.modules)
         self._first: dict[int | None, dict[Place, int]] = {None: self._checksums(None, job)}
@@ -263,6 +267,10 @@ class Survey:
     @property
     def residue(self) -> set[Place]:
         return self.changed | self.opaque
+
+    @property
+    def has_changed_arrays(self) -> bool:
+        return bool(self.opaque) or any(place[:end] in self.changed for place in self._arrays for end in (1, 2, 3))
 
     def add_cache(self, block: int, cache: Any) -> None:
         """Called before the block first runs on this worker."""
@@ -298,12 +306,16 @@ class Survey:
         except Exception:  # a thread of the job changed a container, or an object is not what its class claims
             walk.opaque.add(("self" if block is None else "cache",))
         self.opaque |= walk.opaque
+        self._arrays |= walk.arrays
         for name, code in walk.code.items():
             self._code.setdefault(name, set()).update(code)
         return {place: hasher.intdigest() for place, hasher in walk.sums.items()}
 
-    def result_may_read(self) -> bool:
-        """Whether the `result` hook, or any of the user's functions that it names, names a part of the residue."""
+    def result_may_read(self, closely: bool) -> bool:
+        """Whether the `result` hook, or any of the user's functions that it names, names a part of the residue.
+
+        With `closely`, naming the cache is not enough: the code has to name the very member that has changed.
+        """
         if type(self._job).result is Job.result:
             return False
         names, pending = {"result"}, list(self._code.get("result", ()))
@@ -317,6 +329,8 @@ class Survey:
         anything = not names.isdisjoint({"vars", "globals", "__dict__", "getattr"})
         if not names.isdisjoint((*random.__all__, *np.random.__all__, "rvs")):
             names.add(GENERATORS)
+        if closely and ("cache",) not in self.residue and names.isdisjoint({"values", "items", "asdict"}):
+            names.discard("cache")
         return any(anything or not names.isdisjoint(place) for place in self.residue)
 
 

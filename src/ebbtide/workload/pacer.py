@@ -1,0 +1,32 @@
+"""Sleeps out the costs of a replayed job.
+
+It is apart from the job's own file so that workers do not take its running balance for state that the job may depend
+on, and repeat every replayed job's steps to find out.
+"""
+
+import time
+
+from ebbtide.cloud.simulated import slowdown
+
+# A longer delay is a freeze, not an oversleep. Catching up on it would hide what a paused machine costs.
+MOST_CARRIED_S = 0.25
+
+
+class Pacer:
+    """Makes one process's time in the job's code add up to the stated costs.
+
+    Whatever a sleep runs over, and whatever arithmetic follows it, comes off the next sleep.
+    """
+
+    def __init__(self, speed: float) -> None:
+        self._speed = speed
+        self._slowdown = slowdown.watch()
+        self._owed_s = 0.0
+
+    def spend(self, cost_s: float, since: float) -> None:
+        """Counts the real time from `since`, and sleeps what is then left of `cost_s`."""
+        self._owed_s = max(self._owed_s, -MOST_CARRIED_S) + cost_s * self._slowdown[0] / self._speed
+        left_s = self._owed_s - (time.perf_counter() - since)
+        if cost_s and left_s > 0:
+            time.sleep(left_s)
+        self._owed_s -= time.perf_counter() - since
