@@ -22,7 +22,8 @@ class WithRings:
             post=lambda seats, message: self.send(seats[0], message),
             send_now=lambda seat, data: self.send(seat, msgspec.Raw(data)),
         )
-        self.neighbours, self._looking = Neighbours(mesh, self.host), False
+        self.neighbours = Neighbours(mesh, self.host)
+        self._looking = self._fell_asleep = False
         self.neighbours.attach(self.core)
         self.core.engine.board.attend = lambda: self._coin() and self.core.attend(self.neighbours.poll)
         self.on_message = self._on_message
@@ -46,13 +47,19 @@ class WithRings:
 
     def act(self):
         super().act()
-        if not self._looking:
+        if self._fell_asleep:  # in this very event; the next one wakes it
+            self._fell_asleep = False
+        elif not self._looking:
             self._looking = True
             self.after(self.kernel.latency() / 4, self._look)
-        elif self._looking == "no more":
-            self._looking = False
 
     def _look(self):
         self.neighbours.awake()
-        busy = self.neighbours.poll() or self.neighbours.backlogs or self._coin()
-        self._looking = "no more" if not busy and self.neighbours.may_sleep() else False
+        if self.neighbours.poll() or self._coin():
+            self._looking = False
+        else:  # a message may come between its last look and its request to be woken
+            self.after(self.kernel.latency(), self._fall_asleep)
+
+    def _fall_asleep(self):
+        self._looking = False
+        self._fell_asleep = not self.neighbours.backlogs and self.neighbours.may_sleep()
