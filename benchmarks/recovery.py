@@ -30,7 +30,6 @@ from ebbtide.cloud.provider import Enlistment
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cluster import CloudConfig, ClusterConfig, up
 from ebbtide.cluster.deployment import AUTHORITY
-from ebbtide.control.settings import Tuning
 from ebbtide.history import History
 from ebbtide.net.authority import Authority
 
@@ -100,7 +99,6 @@ def started(replicated: bool = True, **cloud: object) -> Iterator[Rig]:
             history=str(Path(folder, "history")),
             replicated=replicated,
             cloud=structs.replace(CloudConfig(boot_s=(0.2, 0.5)), **cloud),
-            tuning=Tuning(max_rollbacks=1000),  # trials follow each other faster than checkpoints do
         )
         with up(config) as cluster:
             yield Rig(cluster)

@@ -19,7 +19,9 @@ The final checkpoint used to hold the states and the result together. Options:
 | Store the states and their manifest, and only then run `result` | yes | yes |
 
 We took the third. The second manifest points at the first one's states, so nothing is stored twice. It costs one more
-message round and one more commit. The coordinator does not wait for the controller between the two.
+message round and one more commit. The coordinator does not wait for the controller between the two. In the live
+tests the second checkpoint followed the first by 23 to 145 ms, the result hook included (directory store, load average 38
+on 32 cores).
 
 ## Checkpoints with no controller
 

@@ -61,6 +61,17 @@ def test_a_job_that_cannot_save_is_cancelled_all_the_same(world: World) -> None:
     assert world.status(job).saved == 10
 
 
+@pytest.mark.parametrize("command", ["suspend", "cancel"])
+def test_a_job_that_is_slow_to_load_stops_at_once(world: World, command: str) -> None:
+    job = world.submit()
+    reach(world, job, "starting")
+    for _ in range(100):
+        world.coordinators.clear()
+        world.run(0.05)
+    getattr(world.commands, command)(world.now, world.key(), job)
+    assert world.status(job).state in ("suspended", "cancelled")
+
+
 def test_a_failed_job_keeps_a_checkpoint_offered_with_its_failure_and_resumes(world: World) -> None:
     job = world.start()
     run_past_a_checkpoint(world, job)

@@ -92,6 +92,16 @@ def test_cancel_and_down_save_a_running_job(cluster, client, tmp_path):
     assert_clean(cluster)
 
 
+def test_down_names_a_job_that_could_not_save(start_cluster, tmp_path):
+    cluster = start_cluster(tuning={"suspend_s": 1, "save_every_s": 1000})
+    with cluster.client() as client:
+        job = submit(client, iterations=10_000, nap_s=0.01)
+        eventually(lambda: client.job(job).iteration)
+    (folder,) = cluster.directory.glob(f"**/jobs/{job}")
+    (folder / "state").touch()  # a file, where its checkpoints need a folder
+    assert f"{job} ran out of time" in run_command("down", "-C", cluster.directory, cwd=tmp_path).stderr
+
+
 def test_a_limit_suspends_a_job_and_says_why(cluster, client, tmp_path):
     def ebbtide(*words, status=0):
         return run_command(*words, "-C", cluster.directory, cwd=tmp_path, status=status)

@@ -119,6 +119,8 @@ def down(erase: bool, now: bool, place: Path | None) -> None:
         outcome = cluster.down(erase=erase, report=bar.show)
     if (stopped := stopped or outcome.suspended) and not erase:
         click.echo(f"Suspended {', '.join(stopped)}. After the next `ebbtide up`, run `ebbtide resume --all`.")
+    for job, reason in outcome.unsaved.items():
+        output.remark(f"Warning: {job} ran out of time ({reason}), and keeps only its last checkpoint.")
     if was_up and not outcome.heard and not erase:
         click.echo("No controller answered, so unfinished jobs go on from their checkpoints at the next `ebbtide up`.")
     if outcome.terminated:

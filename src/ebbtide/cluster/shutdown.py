@@ -29,6 +29,7 @@ POLL_S = 0.1
 
 class Shutdown(Struct):
     suspended: list[str] = []  # the jobs that it stopped, and that `resume` continues after the next `up`
+    unsaved: dict[str, str] = {}  # those that had to stop without saving again, and what each was waiting for
     terminated: list[str] = []  # machines that no controller was there to release
     heard: bool = False  # a controller took part; if none did, unfinished jobs resume at the next `up`
 
@@ -48,10 +49,12 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
             teardown = client.teardown(0, save=not erase)
             outcome.suspended, outcome.heard = teardown.suspended, True
             if teardown.saving:
-                _await_saving(client, report)
+                waited = _await_saving(client, report)
                 # A job that could not save for a suspension on request has run on, and is stopped now.
                 outcome.suspended = list(dict.fromkeys(outcome.suspended + client.teardown(0, save=False).suspended))
                 _await_saving(client, report)
+                if not erase:
+                    outcome.unsaved = _unsaved(client, waited)
             report("releasing machines")
             if own_cloud:
                 _await_terminations(client)
@@ -81,12 +84,20 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
     return outcome
 
 
-def _await_saving(client: Client, report: Callable[[str], None]) -> None:
-    """The controller bounds this wait, by `tuning.suspend_s`."""
+def _await_saving(client: Client, report: Callable[[str], None]) -> dict[str, tuple[int, str]]:
+    """Returns each job's iteration when first seen, and its last reason. `tuning.suspend_s` bounds the wait."""
+    waited: dict[str, tuple[int, str]] = {}
     while saving := [job for job in client.fleet().jobs if job.state == "suspending"]:
+        for job in saving:
+            waited[job.id] = waited[job.id][0] if job.id in waited else job.iteration, job.reason
         others = f" (and {len(saving) - 1} more)" if len(saving) > 1 else ""
         report(f"{saving[0].id}{others}: {saving[0].reason}")
         time.sleep(POLL_S)
+    return waited
+
+
+def _unsaved(client: Client, waited: dict[str, tuple[int, str]]) -> dict[str, str]:
+    return {job.id: waited[job.id][1] for job in client.fleet().jobs if job.iteration < waited.get(job.id, (0,))[0]}
 
 
 def _await_terminations(client: Client) -> None:

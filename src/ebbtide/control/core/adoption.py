@@ -5,6 +5,7 @@ import math
 from ebbtide.control.core.outbox import Adopt, Outbox
 from ebbtide.protocol.jobs import CheckpointRef
 
+CURRENT_BEATS = 3  # a coordinator that has missed this many reports may have saved more than the controller knows
 RETRY_S = 1.0
 PATIENCE_S = 60.0  # if the store cannot be searched for this long, the job goes on from its recorded checkpoint
 
@@ -24,8 +25,14 @@ class Adoption:
         """Whether the coordinator has just said that it has no checkpoint beyond what the controller knows of."""
         return now < self._current_until
 
-    def keep_current(self, until: float) -> None:
-        self._current_until = until
+    def begin_term(self) -> None:
+        """A coordinator gets its first directive only once it has reported, so until then it can store nothing."""
+        self._current_until = math.inf
+
+    def heard(self, now: float, beat_s: float, has_newer: bool | None) -> None:
+        """A coordinator has reported. `has_newer` is None if it is not in charge, and so cannot say."""
+        until = -math.inf if has_newer else now + CURRENT_BEATS * beat_s
+        self._current_until = min(until, self._current_until) if has_newer is None else until
 
     @property
     def is_searching(self) -> bool:

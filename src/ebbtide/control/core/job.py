@@ -30,12 +30,11 @@ from ebbtide.control.settings import Tuning
 from ebbtide.pool.glue import demand_of
 from ebbtide.pool.plan import Demand, Grant, Stage
 from ebbtide.protocol.api import ENDED, JobState, Sample
-from ebbtide.protocol.control import BEAT_S, Blame, Broken, Directive, LogChunk, Phase
+from ebbtide.protocol.control import Blame, Broken, Directive, LogChunk, Phase
 from ebbtide.protocol.jobs import CheckpointRef
 
 _ERROR_CHARS = 16_000
 _REF_CHARS = 1000
-_CURRENT_BEATS = 3  # a coordinator that has missed this many reports may have saved more than the controller knows
 _HOSTS = 256  # former machines whose log lines are still taken
 
 
@@ -121,9 +120,6 @@ class Job:
         until = record.suspended_at or record.ended_at or now
         return 0.0 if began is None else max(0.0, until - began - record.suspended_s)
 
-    def heard_of_all_checkpoints(self, now: float) -> None:
-        self.adoption.keep_current(now + _CURRENT_BEATS * BEAT_S * self.around.beats.jobs)
-
     def save(self) -> None:
         self._outbox.write(self.id, f"jobs/{self.id}", self.record)
         self._outbox.stale_jobs[self.id] = None
@@ -186,7 +182,7 @@ class Job:
             self.diary.decide(now, "grant", grant.reason)
             return
         self.around.hearing.expect_job(self.id, now + self.around.tuning.start_s)
-        self.heard_of_all_checkpoints(now)
+        self.adoption.begin_term()
         self._run_s_before_term = self.seating.record.run_s
         if self.record.launched_at is None and self.record.started_at is None:
             self.record.launched_at, self.record.suspended_at = now, None

@@ -1,7 +1,5 @@
 """What a coordinator's report does to its job."""
 
-import math
-
 from ebbtide.control.core import timekeeping
 from ebbtide.control.core.diary import RESIZES_A_PAGE
 from ebbtide.control.core.job import Job
@@ -22,7 +20,9 @@ def hear(job: Job, now: float, report: JobReport) -> bool:
         return True
     job.serials[report.seat] = report.serial
     # Successors have higher numbers, so a lower one is a predecessor's report that was late.
-    if report.phase not in ("waiting", "succeeded") and report.seat >= job.seating.record.in_charge:
+    in_charge = report.phase not in ("waiting", "succeeded") and report.seat >= job.seating.record.in_charge
+    job.adoption.heard(now, BEAT_S * job.around.beats.jobs, report.has_newer if in_charge else None)
+    if in_charge:
         _hear_in_charge(job, now, report)
     if report.broken and job.record.term == report.term and not job.ended:
         job.break_term(report.broken)
@@ -60,10 +60,6 @@ def _hear_in_charge(job: Job, now: float, report: JobReport) -> None:
             _resized(job, now, change)
     if report.load is not None:
         record.shadow_s = report.load.shadow_s
-    if report.has_newer:
-        job.adoption.keep_current(-math.inf)
-    else:
-        job.heard_of_all_checkpoints(now)
     if report.offer is not None:
         began_at, running_s = record.term_began_at, report.running_s
         finished_at = None if began_at is None or running_s is None else min(now, began_at + running_s)
