@@ -59,9 +59,11 @@ def test_with_everything_on_one_full_disk_commands_answer_and_jobs_end_rightly_a
 
 
 @may_mount
-def test_a_stopped_cluster_starts_on_a_full_disk_even_with_new_settings(tmp_path):
+def test_a_stopped_cluster_starts_on_a_full_disk_with_new_settings_and_deletes_a_job(tmp_path):
     disk = SmallDisk(tmp_path / "disk", 16)
     with quick_cluster(disk.folder) as cluster, cluster.client() as client:
         assert_right(client, client.submit(Chain, name="kept", workers=2).id, 12)
     with disk.kept_full(), quick_cluster(disk.folder, tuning=TUNING) as cluster, cluster.client() as client:
         assert_right(client, "kept", 12)
+        run_command("delete", "kept", "-C", cluster.directory, cwd=tmp_path)
+        eventually(lambda: not client.jobs() and not list(cluster.directory.glob("checkpoints/jobs/*/*")))

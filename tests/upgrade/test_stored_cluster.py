@@ -9,10 +9,12 @@ from pathlib import Path
 import msgspec
 import pytest
 
+import ebbtide
 from ebbtide.client import RefusedError
 from ebbtide.cluster import attach, deployment
 from ebbtide.net.authority import Authority
 from tests.conftest import eventually, run_command
+from tests.upgrade.jobs import Chain
 from tests.upgrade.make_stored_cluster import plain
 
 STORED = Path(__file__).with_name("cluster-0.2.0.tar.gz")
@@ -108,6 +110,15 @@ def test_a_suspended_job_resumes_from_its_checkpoint(upgraded, name):
     assert any(f"from iteration {before.saved} " in line.text for line in upgraded.logs(name))
 
 
+@pytest.mark.parametrize("name", ["failed-archived", "failed", "cancelled-archived", "cancelled"])
+def test_a_job_that_was_cut_short_shows_what_it_had_saved(upgraded, name):
+    saved = JOBS[name]["status"]["saved"]
+    assert plain(list(upgraded.outputs(name))) == [
+        output for output in JOBS[name]["whole"]["outputs"] if output[0] < saved
+    ]
+    assert plain(upgraded.state(name, 1)) == plain(ebbtide.run(Chain(saved)).states[1])
+
+
 @pytest.mark.parametrize("name", ["completed-archived", "completed", "killed"])
 def test_a_submission_id_still_counts(upgraded, name):
     with pytest.raises(RefusedError, match=JOBS[name]["status"]["id"]):
@@ -122,3 +133,7 @@ def test_all_is_still_there_after_this_version_has_run_and_restarted(tmp_path):
             eventually(lambda: not client.machines())
             cluster.restart(cluster.services("controller"))
             assert_all_is_there(client)
+            for name in "cancelled", "cancelled-archived":
+                client.resume(name)
+            for name in "cancelled", "cancelled-archived":
+                assert_whole_answer(client, name)

@@ -134,7 +134,6 @@ class _Spell:
 
     async def commit(self, *parts: Mapping[str, bytes | None]) -> None:
         steps = [split(writes) for writes in parts]
-
         await self._run(lambda: self._write(steps))
 
     async def deposed(self) -> None:
