@@ -130,7 +130,8 @@ def test_all_is_still_there_after_this_version_has_run_and_restarted(tmp_path):
         run_command("up", "-C", cluster.directory, cwd=tmp_path)
         with cluster.client() as client:
             assert_whole_answer(client, "killed")
-            eventually(lambda: not client.machines())
+            # Every ended job moves to the archive, so the next leader has to read them from there.
+            eventually(lambda: len(list(cluster.directory.glob("checkpoints/jobs/*/ended-*[0-9]"))) > len(ENDED))
             cluster.restart(cluster.services("controller"))
             assert_all_is_there(client)
             for name in "cancelled", "cancelled-archived":
