@@ -4,6 +4,7 @@ Bytes only pass through here. Each request carries one chunk at most, and only a
 """
 
 import asyncio
+import mmap
 import os
 import re
 import secrets
@@ -34,6 +35,7 @@ _MOST_OFFSET = 1 << 50
 _READABLE = re.compile(r"jobs/[^/]+/(state|constant|output|origin)/.+")
 
 _turns: WeakKeyDictionary[asyncio.AbstractEventLoop, asyncio.Semaphore] = WeakKeyDictionary()
+_spare_buffers: list[mmap.mmap] = []  # reused, since fresh pages cost more than filling them
 
 
 @asynccontextmanager
@@ -125,23 +127,30 @@ async def write_object(call: Call) -> None:
         raise TooLargeError(f"an object needs a Content-Length, of at most {CHUNK_BYTES} bytes")
     key = _checked(records.code_key(await _keep_open(call, upload), upload) + FILES_SUFFIX + request.match_info["name"])
 
-    def store(parts: list[bytes]) -> None:
+    def store(data: memoryview) -> None:
         try:
-            call.spell.outside.blobs.put(key, parts)
+            call.spell.outside.blobs.put(key, [data])
         except StoreFullError as error:
             raise ConflictError(str(error)) from None
 
     async with turn():
-        parts: list[bytes] = []
-        size = 0
-        try:
-            async for part, _ in request.content.iter_chunks():
-                parts.append(part)
-                if (size := size + len(part)) > CHUNK_BYTES:  # a compressed body can exceed its Content-Length
-                    raise TooLargeError(f"an object takes at most {CHUNK_BYTES} bytes")
-        except (web.RequestPayloadError, HttpProcessingError, ConnectionError) as error:
-            raise InvalidError(f"the body cannot be read: {str(error)[:200]}") from None
-        await call.stored(lambda: store(parts))
+        buffer = _spare_buffers.pop() if _spare_buffers else mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE)
+        size = await _receive(request, buffer)
+        await call.stored(lambda: store(memoryview(buffer)[:size]))
+        _spare_buffers.append(buffer)  # only now, since the thread of a request that was cancelled may still read it
+
+
+async def _receive(request: web.Request, buffer: mmap.mmap) -> int:
+    size = 0
+    try:
+        async for part, _ in request.content.iter_chunks():
+            if size + len(part) > len(buffer):  # a compressed body can exceed its Content-Length
+                raise TooLargeError(f"an object takes at most {len(buffer)} bytes")
+            buffer[size : size + len(part)] = part
+            size += len(part)
+    except (web.RequestPayloadError, HttpProcessingError, ConnectionError) as error:
+        raise InvalidError(f"the body cannot be read: {str(error)[:200]}") from None
+    return size
 
 
 async def abandon_upload(call: Call) -> None:

@@ -1,0 +1,271 @@
+"""Inputs, results and output on a real cluster, through the client and the command."""
+
+import base64
+import json
+import os
+import shutil
+import signal
+import urllib.request
+
+import h5py
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+import ebbtide
+from ebbtide.client import ClientError, RefusedError, relay, upload
+from ebbtide.client.access import read_access
+from ebbtide.client.errors import DamagedDataError
+from ebbtide.job import values
+from tests.conftest import eventually, quick_cluster, run_command
+from tests.data import jobs
+from tests.docs.pages import listings, shell
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory, request):
+    """A folder with an input, and a cluster that saves often. Its checkpoint store is `site.store`.
+
+    `site.client` goes through the controller, as one on another host would. The command reaches the folder itself.
+    """
+
+    class Site:
+        folder = tmp_path_factory.mktemp("site")
+        field = str(folder / "field.npy")
+
+        def complete(self, job, params=None, **options):
+            status = self.client.wait(
+                self.client.submit(job, params, workers=min(2, getattr(job, "blocks", 2)), **options).id, 120
+            )
+            assert status.state == "completed", status.error
+            return status.id
+
+        def command(self, *words, status=0):
+            return run_command(*words, "-C", self.folder / "cluster", cwd=self.folder, status=status)
+
+        def get(self, path):
+            access = read_access(self.folder / "cluster")
+            request = urllib.request.Request(
+                access.addresses[0] + path, None, {"Authorization": f"Bearer {access.token}"}
+            )
+            with urllib.request.urlopen(request) as response:
+                return response.read()
+
+        def objects(self, job, pattern="**/*"):
+            return sorted(path for path in (self.store / "jobs" / job).glob(pattern) if path.is_file())
+
+    site = Site()
+    np.save(site.field, np.random.default_rng(1).random((300, 401)))
+    patches = pytest.MonkeyPatch()
+    patches.setattr(relay, "own_folder", lambda path, key: None)
+    request.addfinalizer(patches.undo)
+    with quick_cluster(site.folder, tuning={"save_every_s": 0.3}) as cluster, cluster.client() as site.client:
+        site.store = next((site.folder / "cluster").rglob(".drafts")).parent
+        yield site
+
+
+def flip(path, at=None):
+    data = bytearray(path.read_bytes())
+    data[len(data) // 2 if at is None else at] ^= 1
+    path.write_bytes(data)
+
+
+def assert_as_local(client, job, local):
+    assert_array_equal(client.result(job), local.result, strict=True)
+    assert values.dumps(client.outputs(job)) == values.dumps(list(map(tuple, local.outputs)))
+    assert_array_equal(client.array(job, "final"), local.result)
+    for iteration in (0, local.iterations // 2, local.iterations - 1):
+        assert_array_equal(client.array(job, "u", iteration), local.arrays["u"][iteration])
+
+
+def test_what_blocks_write_is_fetched_by_range_in_every_format(site):
+    params = {"path": site.field, "iterations": 40}  # enough for the workers to store some ahead of a checkpoint
+    job, local = site.complete(jobs.Smooth, params), ebbtide.run(jobs.Smooth(**params))
+    client, snapshots = site.client, np.array(list(local.arrays["u"].values()))
+    assert_as_local(client, job, local)
+    assert client.arrays(job, range(38, 99)) == {
+        "u": ((300, 401), "float64", [38, 39]),
+        "final": ((300, 401), "float64", [40]),
+    }
+    assert_array_equal(client.array(job, "u", region=np.s_[100:200:3, 7]), snapshots[-1, 100:200:3, 7])
+    assert [row[:2] for row in client.outputs(job, 3)] == [(3, block) for block in range(6)]
+
+    site.command("result", job, "--array", "u", "--iterations", "5:30:10", "--save", "u.npy")
+    assert_array_equal(np.load(site.folder / "u.npy"), snapshots[5:30:10], strict=True)
+    site.command("result", job, "--array", "u", "--iterations", ":", "--save", "u.h5")
+    site.command("result", job, "--outputs", "--iterations", "2:4", "--save", "outputs.h5")
+    with h5py.File(site.folder / "u.h5") as arrays, h5py.File(site.folder / "outputs.h5") as outputs:
+        assert_array_equal(arrays["u"], snapshots)
+        assert_array_equal(arrays["u.iteration"], range(40))
+        assert_array_equal(outputs["value/row"], [one.value["row"] for one in local.outputs[12:24]])
+        assert_array_equal(outputs["iteration"], [2] * 6 + [3] * 6)
+    assert "u: float64, shape (300, 401), in 40 iterations" in site.command("result", job, "--arrays").stdout
+    assert "It has: u in iterations 0 to 39" in site.command("result", job, "--array", "v", status=1).stderr
+
+
+def test_inputs_in_fortran_order_and_hdf5_give_the_same_answer(site):
+    field = np.load(site.field)
+    np.save(site.folder / "fortran.npy", np.asfortranarray(field))
+    with h5py.File(site.folder / "field.h5", "w") as file:
+        file["u"] = field
+    digest = ebbtide.run(jobs.Smooth(site.field)).digest
+    for words in (["-p", "path=fortran.npy"], ["-p", "path=field.h5", "-p", "dataset=u"]):
+        job = site.command("submit", f"{jobs.__file__}:Smooth", *words, "-n", 2, "--wait", "--parsable").stdout.strip()
+        assert site.client.digest(job) == digest
+
+
+def test_large_values_bypass_the_checkpoint_and_the_older_routes_stream_them(site):
+    job, ramp = site.complete(jobs.Large), np.arange(33 << 17)
+    assert max(path.stat().st_size for path in site.objects(job)) == 8 << 20
+    assert_array_equal(site.client.result(job)["ramp"], ramp * 0.5)
+    site.client.save(job, site.folder / "result.npz")
+    site.client.save(job, site.folder / "outputs.npy", outputs=True)
+    assert_array_equal(np.load(site.folder / "result.npz")["ramp"], ramp * 0.5)
+    assert_array_equal(np.load(site.folder / "outputs.npy"), [ramp, ramp + 1])
+    answer, outputs = (json.loads(site.get(f"/v1/jobs/{job}/{part}")) for part in ("result", "outputs"))
+    assert_array_equal(values.loads(base64.b64decode(answer["value"]))["ramp"], ramp * 0.5)
+    assert (answer["digest"], answer["iterations"]) == (site.client.digest(job), 1)
+    assert_array_equal([values.loads(base64.b64decode(one["value"])) for one in outputs], [ramp, ramp + 1])
+    assert values.loads(site.get(f"/v1/jobs/{job}/blocks/1")) == {}
+
+
+def test_shipped_files_pass_64_mib_and_a_repeated_submission_stores_nothing_more(site, tmp_path):
+    shutil.copy(jobs.__file__, tmp_path)
+    np.save(tmp_path / "table.npy", table := np.random.default_rng(0).integers(0, 256, 70 << 20, np.uint8))
+
+    def submit():
+        return site.client.submit(f"{tmp_path}/jobs.py:Shipped", include=["table.npy"], submission_id="large").id
+
+    job = site.client.wait(submit(), 120).id
+    assert site.client.result(job) == table.sum()
+    before = site.objects(job, "code*/*")
+    assert (submit(), site.objects(job, "code*/*")) == (job, before)
+    np.save(tmp_path / "table.npy", table[::-1])
+    with pytest.raises(RefusedError, match="different job"):
+        submit()
+
+
+def test_an_upload_that_fails_leaves_nothing(site, monkeypatch):
+    versions, before = iter(range(9)), set(site.store.glob("jobs/*/code*/*"))
+    monkeypatch.setattr(upload, "_version", lambda path: next(versions))
+    with pytest.raises(ClientError, match="changed while it was being uploaded"):
+        site.client.submit(jobs.Smooth, {"path": site.field})
+    eventually(lambda: set(site.store.glob("jobs/*/code*/*")) == before)
+
+
+@pytest.mark.parametrize("fate", ["running", "suspended", "cancelled", "failed"])
+def test_a_job_that_has_not_completed_can_be_read(site, fate):
+    client, params = site.client, {"path": site.field, "nap_s": 0.03, "until": "/never"}
+    job = client.submit(jobs.Smooth, params | {"fail_at": 30 if fate == "failed" else None}, workers=2).id
+    eventually(lambda: client.job(job).saved)
+    if fate in ("suspended", "cancelled"):
+        (client.suspend if fate == "suspended" else client.cancel)(job)
+    eventually(lambda: client.job(job).state == fate)
+    state, outputs = client.state(job, 0), client.outputs(job)
+    local = ebbtide.run(jobs.Smooth(site.field, until="/never"), outputs[-1][0] + 1)
+    assert values.dumps(outputs) == values.dumps(list(map(tuple, local.outputs)))
+    assert float(state["u"].sum()) in [one.value["total"] for one in local.outputs if one.block == 0]
+    assert_array_equal(client.array(job, "u", 0), local.arrays["u"][0])
+    with pytest.raises(RefusedError, match=f"no result: it is {fate}"):
+        client.result(job)
+    client.cancel(job)
+
+
+def test_output_is_published_once_through_moves_and_a_crash(site):
+    client, params = site.client, {"path": site.field, "iterations": 120, "nap_s": 0.01}
+    job = client.submit(jobs.Smooth, params, workers=2, policy="fixed").id
+    for workers in (5, 1, 3):
+        client.wait_scaled(job, client.scale(job, workers).key, 60)
+    for seat in client.seats(job):
+        if seat.role == "worker" and seat.pid:
+            os.kill(seat.pid, signal.SIGKILL)
+            break
+    assert client.wait(job, 120).rollbacks == 1
+    assert_as_local(client, job, ebbtide.run(jobs.Smooth(**params | {"nap_s": 0})))
+
+
+def test_a_flipped_byte_in_any_object_of_a_completed_job_costs_nothing(site):
+    params = {"path": site.field, "iterations": 12, "nap_s": 0.03}
+    job, local = site.complete(jobs.Smooth, params), ebbtide.run(jobs.Smooth(**params | {"nap_s": 0}))
+    term = site.client.job(job).term
+    for path in [*site.objects(job, "output/*"), *site.objects(job, "state/*")]:
+        flip(path)
+        assert_as_local(site.client, job, local)
+        flip(path)
+    assert site.client.job(job).term == term, "nothing had to be recomputed"
+
+
+@pytest.mark.parametrize("victim", ["manifest", "result", "state", "array"])
+def test_what_is_damaged_in_every_copy_at_the_end_is_recomputed(site, victim):
+    params = {"path": site.field, "iterations": 12, "nap_s": 0.03}
+    job, local = site.complete(jobs.Smooth, params), ebbtide.run(jobs.Smooth(**params | {"nap_s": 0}))
+    saved = json.loads(site.get(f"/v1/jobs/{job}/checkpoint"))
+    keys = {kind: key for kind, _, key, *_ in saved["manifest"]["extents"]}
+    keys |= {"manifest": saved["ref"]["key"], "array": saved["manifest"]["output"][2]}
+    for path in site.store.glob(f"{keys[victim]}*"):
+        flip(path)
+    assert values.dumps([site.client.state(job, block) for block in range(6)]) == values.dumps(local.states)
+    assert_as_local(site.client, job, local)
+    assert any("recomputed" in line.text for line in site.client.logs(job))
+
+
+def test_a_job_resumes_with_its_code_input_and_constants_damaged(site):
+    client, params = site.client, {"path": site.field, "iterations": 60, "nap_s": 0.01}
+    job = client.submit(jobs.Smooth, params, workers=2).id
+    eventually(lambda: client.job(job).saved)
+    client.suspend(job)
+    saved = eventually(lambda: (status := client.job(job)).state == "suspended" and status).saved
+    victims = [*site.objects(job, "code*.zip"), *site.objects(job, "code*/*.0"), site.objects(job, "constant/*")[0]]
+    for path in victims:
+        flip(path)
+    eventually(lambda: not any((site.folder / "cluster").rglob(f"*{job}*/code")))
+    client.resume(job)
+    status = client.wait(job, 120)
+    assert (len(victims), status.state, status.rollbacks) == (3, "completed", 0)
+    assert any(f"from iteration {saved} " in line.text for line in client.logs(job))
+    assert_as_local(client, job, ebbtide.run(jobs.Smooth(**params | {"nap_s": 0})))
+
+
+@pytest.mark.parametrize("victim", ["index", "piece"])
+def test_output_that_is_damaged_in_every_copy_is_named_and_the_rest_is_delivered(site, victim):
+    params = {"path": site.field, "iterations": 30, "nap_s": 0.03}
+    job, local = site.complete(jobs.Smooth, params), ebbtide.run(jobs.Smooth(**params | {"nap_s": 0}))
+    names = sorted({path.name[:12] for path in site.objects(job, "output/*.copy")})
+    by_size = sorted(site.objects(job, f"output/{names[1]}*.copy"), key=lambda path: path.stat().st_size)
+    copy = by_size[0 if victim == "index" else -1]
+    flip(copy)
+    flip(copy.with_suffix(""))
+    with pytest.raises(
+        DamagedDataError, match=f"between iterations {int(names[0])} and {int(names[1])}.*{copy.stem}"
+    ) as caught:
+        site.client.outputs(job)
+    kept = [tuple(one) for one in local.outputs if not int(names[0]) <= one.iteration < int(names[1])]
+    assert len(caught.value.losses) == 1
+    assert {values.dumps(one) for one in kept} <= {values.dumps(one) for one in caught.value.intact}
+    done = site.command("result", job, "--outputs", "--save", "rest.npz", status=1)
+    assert "Wrote all that is intact" in done.stderr and copy.stem in done.stderr
+    assert len(np.load(site.folder / "rest.npz")["iteration"]) == len(caught.value.intact)
+    assert len(site.client.outputs(job, range(int(names[1]) + 1, 30))) == 6 * (29 - int(names[1]))
+
+
+def test_a_large_value_waits_out_an_outage_and_the_status_says_why(site, tmp_path):
+    client, drafts = site.client, site.store / ".drafts"
+    job = client.submit(jobs.Large, {"start": str(tmp_path / "start")}, workers=1).id
+    eventually(lambda: client.job(job).state == "running")
+    drafts.rename(site.store / ".aside")
+    try:
+        (tmp_path / "start").touch()
+        assert "cannot write" in eventually(lambda: client.job(job).save_trouble)
+    finally:
+        (site.store / ".aside").rename(drafts)
+    assert client.wait(job, 120).rollbacks == 0
+    assert [value[0] for _, _, value in client.outputs(job)] == [0, 1]
+
+
+def test_the_listings_of_the_manual(site, tmp_path):
+    (tmp_path / "blur.py").write_text(*listings("docs/data.md", "python"))
+    for line in listings("docs/data.md", "console")[0].splitlines():
+        shell(line.removeprefix("$ "), tmp_path, EBBTIDE_CLUSTER=str(site.folder / "cluster"))
+    with h5py.File(tmp_path / "film.h5") as film:
+        assert film["snapshot"].shape == (4, 256, 256) and list(film["snapshot.iteration"]) == [20, 30, 40, 50]
+    assert np.load(tmp_path / "u.npy").shape == (256, 256)
