@@ -4,14 +4,17 @@ import contextlib
 import os
 import select
 import signal
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 from msgspec import Struct
 
 from ebbtide import linux
+from ebbtide.job import keeper
 
 MARK_VARIABLE = "EBBTIDE_DEPLOYMENT"
+KEEPERS_S = 10.0  # how long keepers have to clean up after their machines
 
 
 class Process(Struct, frozen=True):
@@ -91,3 +94,12 @@ def marked(deployment: str) -> list[Process]:
             if process and mark in Path(entry.path, "environ").read_bytes().split(b"\0"):
                 found.append(process)
     return found
+
+
+def await_keepers(deployment: str) -> None:
+    """Call it before killing what is left: only its keeper can find a job's daemon that has cleared its environment."""
+    deadline = time.monotonic() + KEEPERS_S
+    for process in marked(deployment):
+        with contextlib.suppress(OSError):  # it has ended meanwhile
+            if Path(f"/proc/{process.pid}/comm").read_bytes().rstrip() == keeper.NAME.encode():
+                process.wait(deadline - time.monotonic())

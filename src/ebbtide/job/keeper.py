@@ -55,15 +55,21 @@ def fork_kept(channel: socket.socket, folders: Sequence[str] = ()) -> int:
     linux.name_process(NAME)
     linux.adopt_orphans()
     # The path is kept short, since multiprocessing makes sockets in it.
-    keeper, temporary = os.getpid(), tempfile.mkdtemp(prefix="ebb-")
+    keeper, temporary = os.getpid(), os.path.join(tempfile.gettempdir(), f"ebb-{os.urandom(5).hex()}")
+    detached, detaching = os.pipe()
     if (kept := os.fork()) == 0:
         linux.name_process("ebb-job")
         linux.die_with_parent()
+        os.close(detaching)
+        os.read(detached, 1)  # until the keeper has left the group, one signal could kill both and leave things behind
+        os.close(detached)
         if os.getppid() != keeper:
             os._exit(1)
+        os.mkdir(temporary, 0o700)
         os.environ["TMPDIR"] = tempfile.tempdir = temporary
         return keeper
     os.setsid()
+    os.close(detaching)
     _report(channel, Ended(_wait_for(kept, channel)))
     channel.close()
     _end_descendants()
