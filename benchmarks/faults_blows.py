@@ -244,7 +244,7 @@ class Storm:
                 if (handoff := self._handoff(draw, 2.0)) is None:
                     return
                 job, seats = handoff.job, handoff.parties
-            elif jobs := [job.id for job in self._client.jobs() if job.state in ("running", "recovering")]:
+            elif jobs := [job.id for job in self._client.jobs(["running", "recovering"])]:
                 job = draw.choice(jobs)
                 seats = self._client.seats(job)
             else:

@@ -74,6 +74,17 @@ def test_a_deleted_jobs_submission_id_makes_a_new_job_that_runs_the_new_code(cli
         client.delete(job)
 
 
+def test_while_the_store_is_down_list_shows_the_unfinished_jobs_and_says_what_it_lacks(cluster, client, tmp_path):
+    client.set_pool(max_machines=0)
+    client.cancel(client.submit(TALLY, name="archived").id)
+    client.submit(TALLY, name="waiting")
+    await_archived(cluster, 1)
+    store = (cluster.directory / "checkpoints").rename(tmp_path / "unmounted")
+    done = commands(cluster, tmp_path)("list", status=1)
+    store.rename(cluster.directory / "checkpoints")
+    assert "waiting" in done.stdout and "ended jobs cannot be listed" in done.stderr
+
+
 @may_mount
 def test_on_a_full_disk_new_jobs_are_refused_and_delete_makes_room(tmp_path):
     disk = SmallDisk(tmp_path / "disk", 48)

@@ -19,4 +19,4 @@ def archived_entry(core, blobs, name):
 
 def lending(core, blobs, now, name):
     entry = archived_entry(core, blobs, name)
-    return core.lending(now, [(entry, Catalogue(Documents(blobs)).load(entry))] if entry else [])
+    return core.archiver.lending(now, [(entry, Catalogue(Documents(blobs)).load(entry))] if entry else [])

@@ -8,11 +8,12 @@ import click
 
 from ebbtide.cli import output
 from ebbtide.cli.options import job_argument, json_option, with_client
-from ebbtide.client import Client
+from ebbtide.client import Client, ClientError, UnreachableError
 from ebbtide.protocol import api
 from ebbtide.units import size_text
 
 ENDED_IN_A_TABLE = 1000
+_ENDED_PATIENCE_S = 3.0  # the leader has just answered, so a longer wait would be for the checkpoint store
 
 
 def elapsed_s(job: api.JobSummary) -> float | None:
@@ -54,8 +55,12 @@ def list_jobs(
         return output.print_json(jobs) if as_json else _print_jobs(jobs)
     found = {job.id: job for job in client.jobs(wanted - api.ENDED, before=older)}
     try:
-        ended = client.jobs(wanted & api.ENDED, last=ENDED_IN_A_TABLE + 1, before=older)
+        ended = client.with_patience(_ENDED_PATIENCE_S).jobs(
+            wanted & api.ENDED, last=ENDED_IN_A_TABLE + 1, before=older
+        )
         found.update((job.id, job) for job in ended[-ENDED_IN_A_TABLE:])
+    except UnreachableError as error:
+        raise ClientError(f"ended jobs cannot be listed just now: {error}") from None
     finally:  # ended jobs are in the checkpoint store, and the others are worth seeing while that is down
         _print_jobs(sorted(found.values(), key=api.list_position))
     if len(ended) > ENDED_IN_A_TABLE:

@@ -1,5 +1,6 @@
 """One method for each thing that a user can ask of a cluster."""
 
+import copy
 import math
 import re
 import secrets
@@ -43,6 +44,13 @@ class Client(DataCalls):
     def connect(cls, place: Path | str | None = None, *, patience_s: float = PATIENCE_S) -> Self:
         """`place` is a cluster's directory, its TOML file or its client.json. By default, as for the commands."""
         return cls(read_access(find_cluster(place)), patience_s=patience_s)
+
+    def with_patience(self, patience_s: float) -> Self:
+        """A client of the same cluster that gives up after this long. It needs no closing of its own."""
+        other = copy.copy(self)
+        other._transport = copy.copy(self._transport)
+        other._transport.patience_s = patience_s
+        return other
 
     def close(self) -> None:
         self._history.close()

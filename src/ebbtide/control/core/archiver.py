@@ -8,7 +8,8 @@ checkpoint store is down or full, ended jobs stay where they are. `control.archi
 
 import math
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from itertools import islice
 
 from msgspec import structs
@@ -42,7 +43,10 @@ _JOB_ID = re.compile(r"j[0-9a-f]{10}")
 
 
 class Archiver:
-    """Decides which jobs are in the archive. `describe` gives a job's summary and its cost at fixed size."""
+    """Decides which jobs are in the archive.
+
+    `describe` gives a job's summary and its cost at fixed size, and `load` builds a job from its records.
+    """
 
     def __init__(
         self,
@@ -52,11 +56,13 @@ class Archiver:
         jobs: dict[str, Job],
         storage: Storage,
         describe: Callable[[float, Job], tuple[JobSummary, float]],
+        load: Callable[[str, stored.SpecRecord, stored.Loaded], Job],
     ) -> None:
         self._outbox = outbox
         self._jobs = jobs
         self._storage = storage
         self._describe = describe
+        self._load = load
         # The folder has a name of its own, since two deployments may be given the same bucket.
         self.record = loaded.folder("archive", ArchiveRecord).get("root") or ArchiveRecord(Root(f"archive/{stem}"))
         self.ended: dict[str, Job] = {}  # those that are still in memory
@@ -114,7 +120,28 @@ class Archiver:
         for stage in (self.ended, self._ready, self._leaving):
             stage.pop(job, None)
 
-    def recall(self, now: float, job: Job, entry: Entry) -> None:
+    @contextmanager
+    def lending(self, now: float, archived: Iterable[tuple[Entry, StoredJob]]) -> Iterator[None]:
+        """Puts archived jobs in memory for one command. Those that it changes stay, and are recorded again."""
+        lent = {entry.id: (self._revive(entry, job), entry) for entry, job in archived}
+        self._jobs.update((id, job) for id, (job, _) in lent.items())
+        try:
+            yield
+        finally:
+            for job, entry in lent.values():
+                if self._outbox.backlog(job.id):
+                    self._recall(now, job, entry)
+                else:
+                    del self._jobs[job.id]
+
+    def _revive(self, entry: Entry, archived: StoredJob) -> Job:
+        loaded = stored.Loaded(archived.records)
+        job = self._load(entry.id, loaded.folder("specs", stored.SpecRecord)[entry.id], loaded)
+        job.diary.restore(archived.diary, job.record.resizes)
+        self._storage.usage[job] = Usage(entry.summary.stored_bytes or 0)
+        return job
+
+    def _recall(self, now: float, job: Job, entry: Entry) -> None:
         """Puts an archived job back in the records, in the same atomic write as the change that was just made to it."""
         for key, record in _records_of(job).items():
             self._outbox.write(job.id, key, record)

@@ -16,11 +16,10 @@ So the state in memory runs ahead of the records, and nothing may leave except t
 state must wait for the next batch's commit before telling anyone, unless `is_recorded` says otherwise.
 """
 
-import contextlib
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
-from ebbtide.control.archive.formats import Entry, ErasingRecord, StoredJob
+from ebbtide.control.archive.formats import ErasingRecord
 from ebbtide.control.core import chores, reports, stopping, summaries
 from ebbtide.control.core import records as stored
 from ebbtide.control.core.accounts import Accounts
@@ -95,7 +94,7 @@ class Controller:
         )
         self._calls = RollCalls(outbox, self.hearing, tuning.roll_call_s)
         self.storage = Storage(outbox, self.active)
-        self.archiver = Archiver(outbox, loaded, stem, self.jobs, self.storage, self._describe)
+        self.archiver = Archiver(outbox, loaded, stem, self.jobs, self.storage, self._describe, self._load)
         self._remnants = Remnants(self.agents, ledger.by_state[State.RELEASING])
         erasing = loaded.folder("erasing", ErasingRecord)
         self.retention = Retention(outbox, tuning, self.archiver, self.accounts, self._remnants, erasing)
@@ -158,20 +157,6 @@ class Controller:
                 self.archiver.done(now, chore, outcome)
             case chores.FindExpired():
                 self.retention.found(now, chore, outcome)
-
-    @contextlib.contextmanager
-    def lending(self, now: float, archived: Iterable[tuple[Entry, StoredJob]]) -> Iterator[None]:
-        """Puts archived jobs among `jobs` for one command. Those that it changes stay, and are recorded again."""
-        lent = {entry.id: (self._revive(entry, job), entry) for entry, job in archived}
-        self.jobs.update((id, job) for id, (job, _) in lent.items())
-        try:
-            yield
-        finally:
-            for job, entry in lent.values():
-                if self.outbox.backlog(job.id):
-                    self.archiver.recall(now, job, entry)
-                else:
-                    del self.jobs[job.id]
 
     def add_job(self, id: str, submitted: stored.SpecRecord) -> Job:
         record, diary = stored.JobRecord.new(submitted), Diary(id, self.outbox)
@@ -278,13 +263,6 @@ class Controller:
     def _load(self, id: str, submitted: stored.SpecRecord, loaded: stored.Loaded) -> Job:
         record, seats = loaded.one(f"jobs/{id}", stored.JobRecord), loaded.one(f"seats/{id}", stored.SeatsRecord)
         return Job(id, submitted, record, seats, Diary(id, self.outbox, loaded), self._around)
-
-    def _revive(self, entry: Entry, archived: StoredJob) -> Job:
-        loaded = stored.Loaded(archived.records)
-        job = self._load(entry.id, loaded.folder("specs", stored.SpecRecord)[entry.id], loaded)
-        job.diary.restore(archived.diary, job.record.resizes)
-        self.storage.usage[job] = chores.Usage(entry.summary.stored_bytes or 0)
-        return job
 
     def _take_over(self, now: float, loaded: stored.Loaded) -> None:
         specs = loaded.folder("specs", stored.SpecRecord)

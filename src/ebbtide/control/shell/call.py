@@ -114,7 +114,7 @@ class Call:
         """Like `Spell.apply`, for a change that looks for these jobs. Those that are archived are lent to the core."""
 
         def with_jobs(now: float, found: Mapping[str, tuple[Entry, StoredJob]]) -> T:
-            with self.core.lending(now, list(found.values())):
+            with self.core.archiver.lending(now, list(found.values())):
                 return change(now)
 
         return await self._resolve(names, lambda entry: (entry, self.spell.catalogue.load(entry)), with_jobs)
