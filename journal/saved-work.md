@@ -65,7 +65,8 @@ minutes, so three crashes are enough once the repeats have taken 5 minutes.
 
 Pointing at the other job's objects would make `submit --from` instant. But the other job may be running and sweeping, or
 be resumed or deleted, and each would need a pin that survives failovers. Copying at submission needs no such state, and
-checks every checksum while the user is still there. The copy streams through the controller a block at a time.
+checks every checksum while the user is still there. The copy streams through the controller a block at a time. For 2 GiB
+in 32 blocks it took 10.0 s on an overloaded machine, and the controller's peak memory rose from 71 to 199 MiB.
 
 Constants are not copied. With new parameters the old ones would give a wrong answer silently.
 

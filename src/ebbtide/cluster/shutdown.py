@@ -11,7 +11,7 @@ from msgspec import Struct
 from ebbtide.client import Client, ClientError
 from ebbtide.cluster import deployment
 from ebbtide.cluster.errors import ClusterError
-from ebbtide.cluster.processes import marked
+from ebbtide.cluster.processes import await_keepers, marked
 from ebbtide.cluster.services import stop_all
 
 if TYPE_CHECKING:
@@ -144,6 +144,7 @@ def sweep_machines(cluster: "Cluster", outcome: Shutdown) -> list[str]:
 
 def _kill_strays(name: str) -> list[str]:
     """Repeats, since a process may fork between being listed and being killed."""
+    await_keepers(name)
     deadline = time.monotonic() + STRAY_S
     while (strays := marked(name)) and time.monotonic() < deadline:
         for process in strays:
