@@ -86,9 +86,21 @@ class PreviousInCache(Base):
         block.cache["before"][:] = state["u"]
 
 
-class LargeState(PreviousInCache):
+class Large(Base):
+    """Too large to be repeated without need. It runs until it is stopped."""
+
+    iterations = 10**9
+
     def setup(self, block):
         return super().setup(block) | {"field": np.ones(1 << 19)}
+
+
+class LargeWithPreviousInCache(Large, PreviousInCache):
+    pass
+
+
+class LargeWithCounterInOneBlock(Large, CounterInOneBlock):
+    pass
 
 
 class ScratchHeldOverACall(Base):

@@ -35,7 +35,7 @@ def log_of(client, job):
         ("Iterator", ["self.ticks"]),
         ("DefaultArgument", ["output[0]", "DefaultArgument.work"]),
         ("PreviousInCache", ["state['u']", "cache.before"]),
-        ("LargeState", ["cache.before"]),
+        ("LargeWithCounterInOneBlock", ["block 3", "self.count"]),
         ("ScratchHeldOverACall", ["state['u']", "self.scratch"]),
         ("ScratchThatIsTidiedAway", ["self.scratch"]),
         ("OnlyInAMessage", ["(exchange): the value sent"]),
@@ -60,6 +60,20 @@ def test_hidden_state_fails_the_job_and_is_named(client, tmp_path, name, named):
     job = client.wait(submit(client, name, tmp_path), timeout_s=100)
     assert job.state == "failed" and job.error.startswith("hidden state: block"), job.error
     assert all(words in job.error for words in named), job.error
+
+
+@pytest.mark.parametrize("loss", ["move", "restore"])
+def test_a_costly_job_is_repeated_once_its_cache_is_at_stake(client, tmp_path, loss):
+    job = submit(client, "LargeWithPreviousInCache", tmp_path, nap=0.01)
+    eventually(lambda: client.job(job).iteration > 10)
+    if loss == "move":
+        client.scale(job, 4)
+    else:
+        client.suspend(job)
+        eventually(lambda: client.job(job).state == "suspended")
+        client.resume(job)
+    ended = client.wait(job, timeout_s=100)
+    assert ended.state == "failed" and "cache.before" in ended.error and not client.resizes(job)
 
 
 @pytest.mark.parametrize(

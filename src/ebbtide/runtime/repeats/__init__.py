@@ -10,6 +10,7 @@ worker share it, so the answer would depend on the job's size.
     outcome     summarises all that a hook produced, as values that can be compared one by one
     examination runs repeats in fresh processes (`process`), which cannot affect the world (`sandbox`, `diversion`)
     judge       tells hidden state from clocks, unseeded generators and other things that merely vary
-    inspector   ties these to a worker, and holds back the messages that would let a wrong answer stand
+    inspector   surveys and records a worker's rounds; `examiner` has the samples examined in the background
+    gate        ties these to a worker, and holds back the messages that would let a wrong answer stand
     warmup      has a newcomer play a recording before it joins
 """

@@ -7,9 +7,10 @@ from dataclasses import dataclass, field
 from ebbtide.job.collectives import when
 from ebbtide.job.engine import Stage
 from ebbtide.runtime.repeats.clocks import Clock
-from ebbtide.runtime.repeats.judge import Finding, Residue, differences, judge, leftovers
+from ebbtide.runtime.repeats.judge import Finding, differences, judge, leftovers
 from ebbtide.runtime.repeats.outcome import Outcome
 from ebbtide.runtime.repeats.recording import Sample
+from ebbtide.runtime.repeats.survey import Place, Residue
 
 MOST_DOUBTS = 2  # an examination then ends, since a job that varies may do so in a new way in every sample
 NEXT_SECOND_S = 1.1  # before the last repeat, so that a timestamp in whole seconds has changed
@@ -28,6 +29,7 @@ class Examination:
     most_trials: int  # how many samples may be repeated in processes of their own
     descending: bool  # the order of the blocks within an iteration
     hidden: str | None = None
+    changed: set[Place] = field(default_factory=set)  # what the repeats left behind outside the caches
     remark: str | None = None
     doubts: list[str] = field(default_factory=list)
 
@@ -39,6 +41,7 @@ class Examination:
         if len(batch) == 1 and batch[0].recording.stage is Stage.SETUP:
             batch *= 2  # in place of a second block
         repeats = list(zip(batch, run(batch, Clock.SLEEPLESS, False), strict=True))
+        self.changed.update(repeats[-1][1].changed)
         trials = 0
         for sample, repeat in reversed(repeats):
             broke = repeat.stopped and not sample.outcome.stopped and not self.doubts
@@ -50,12 +53,11 @@ class Examination:
 
     def _differs(self, sample: Sample, repeat: Outcome) -> bool:
         unequal = differences(sample.outcome, repeat, self.ignored)
-        stale = leftovers(sample.outcome, repeat, unequal) if self.residue is Residue.ARRAYS else set()
+        stale = leftovers(sample.outcome, repeat, unequal, self.residue)
         if stale and not self.remark:
             self.remark = (
-                f"in {when(sample.recording.iteration)}, block {sample.recording.block} sends an array that holds "
-                "old contents of scratch space. The answer is right if the receiver ignores them, "
-                "which `ebbtide check` tests."
+                "a block sends an array that holds old contents of scratch space. "
+                "The answer is right if the receiver ignores them, which `ebbtide check` tests."
             )
         return len(unequal) > len(stale)
 

@@ -17,8 +17,10 @@ from ebbtide.job.engine import Engine, Stage
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Note, Send, Ship
 from ebbtide.runtime.repeats import warmup
+from ebbtide.runtime.repeats.examiner import Examiner
 from ebbtide.runtime.repeats.inspector import Inspector
 from ebbtide.runtime.repeats.recording import Recording, Sample
+from ebbtide.runtime.repeats.schedule import Schedule
 from ebbtide.runtime.seat import Seat
 from ebbtide.runtime.worker.cargo import BULK_BYTES
 
@@ -43,7 +45,9 @@ class Gate:
         """`do` carries out an action of the gate's own. `act` lets the shell catch up, after an event not its own."""
         self._seat, self._engine, self._fail, self._do, self._act = seat, engine, fail, do, act
         self._loop = asyncio.get_running_loop()
-        self._inspector = Inspector(seat, engine, self._loop.call_soon_threadsafe, self._on_judged)
+        self._schedule = Schedule(seat.load_s)
+        self._examiner = Examiner(seat, self._schedule, self._loop.call_soon_threadsafe, self._on_judged)
+        self._inspector = Inspector(engine, self._schedule, self._examiner, seat.scratch)
         self._first_calls = warmup.FirstCalls()
         self._ready: Send | None = None
         self._parts: list[Send] = []
@@ -91,7 +95,7 @@ class Gate:
 
     def holds(self, send: Send) -> bool:
         """Takes a `Ready` or a `Part` that has to wait, and sends it later."""
-        inspector, message = self._inspector, send.message
+        message = send.message
         if isinstance(message, peer.Ready):
             self._gives, held = False, self._gives and self._keeps_blocks()
             if not held:
@@ -104,19 +108,17 @@ class Gate:
                 self._loop.call_later(LONGEST_CHECKPOINT_HOLD_S, self._give_up_holding, send)
         else:
             return False
-        inspector.hurry.set()
+        self._examiner.hurry.set()
         return True
 
     def _keeps_blocks(self) -> bool:
-        inspector = self._inspector
-        unjudged = inspector.busy or bool(inspector.schedule.owing) or not self._first_calls.known
+        unjudged = self._examiner.busy or self._schedule.owes or not self._first_calls.known
         return self._failed or unjudged or bool(self._cold or self._warming)
 
     def _keeps_checkpoint(self) -> bool:
-        inspector = self._inspector
         if self._failed or self._finishing:
-            return self._failed or inspector.busy
-        return inspector.schedule.cheap and inspector.owes
+            return self._failed or self._examiner.busy
+        return self._schedule.cheap and self._examiner.owes
 
     def _release(self) -> None:
         if self._ready and not self._keeps_blocks():
@@ -128,7 +130,7 @@ class Gate:
                 Note("checkpoint_held", {"seconds": time.perf_counter() - self._held_at, "final": self._finishing})
             )
         if not self._ready and not self._parts:
-            self._inspector.hurry.clear()
+            self._examiner.hurry.clear()
 
     def _give_up_holding(self, part: Send) -> None:
         """The job may have ended with a repeat still owed, which the worker learns only after this checkpoint."""
@@ -140,9 +142,9 @@ class Gate:
 
     def _on_judged(self, facts: dict[str, object]) -> None:
         self._do(Note("repeated", facts))
-        if self._inspector.failure and not self._failed:
+        if self._examiner.failure and not self._failed:
             self._failed = True
-            self._fail(self._inspector.failure)
+            self._fail(self._examiner.failure)
         self._release()
         self._act()
 
@@ -150,7 +152,7 @@ class Gate:
 
     def _prepare(self, coordinator: int, order: peer.Prepare) -> None:
         inspector, first_calls = self._inspector, self._first_calls
-        inspector.schedule.joined |= bool(order.takes) and not self._began
+        self._schedule.joined |= bool(order.takes) and not self._began
         self._plan, self._coordinator, self._gives = order.plan, coordinator, bool(order.gives)
         self._ready, self._warming, inspector.also_record = None, set(), ()
         cold = defaultdict(list)
@@ -164,7 +166,7 @@ class Gate:
                 self._ask_for_time()
 
     def _ask_for_time(self) -> None:
-        expected_s = self._first_calls.slow_s * bool(self._cold) + self._inspector.schedule.start_s
+        expected_s = self._first_calls.slow_s * bool(self._cold) + self._schedule.start_s
         if expected_s > SETTLING_S:
             self._do(Send([self._coordinator], peer.Delayed(self._plan, DEADLINE_FACTOR * expected_s)))
 
@@ -173,7 +175,7 @@ class Gate:
             self._cold = {}
             return
         blocks = [block for taken in self._cold.values() for block in taken]
-        self._inspector.also_record = blocks[:1] if self._inspector.schedule.large else blocks
+        self._inspector.also_record = blocks[:1] if self._schedule.large else blocks
         self._ask_for_time()
 
     def _offer(self, samples: list[Sample]) -> None:
@@ -205,6 +207,6 @@ class Gate:
         if not self._began:
             began_s, began_cpu_s = time.perf_counter(), time.process_time()
             stopped = warmup.warm_up(self._engine.job, self._seat, _decode_recordings(body), head.writes)
-            self._inspector.schedule.spent_on_first_calls(time.process_time() - began_cpu_s)
+            self._schedule.spent_on_first_calls(time.process_time() - began_cpu_s)
             self._do(Note("warmed", {"seconds": time.perf_counter() - began_s, "stopped": stopped}))
         self._do(Send([giver], peer.Warmed(head.plan)))

@@ -8,22 +8,14 @@ A leaf on which the processes disagree merely varies, and proves nothing. A leaf
 not with the block's owner is hidden state, unless a reason below explains it. In doubt the job goes on.
 """
 
-import enum
 import math
 from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass, field
 
 from ebbtide.runtime.repeats.outcome import SENT, SEPARATOR, Leaf, Outcome
+from ebbtide.runtime.repeats.survey import Residue
 
 ROUNDING = 1e-11  # relative. Libraries that choose their kernels by timing them differ by less from process to process
-
-
-class Residue(enum.Enum):
-    """What the owner's survey has seen change."""
-
-    NONE = enum.auto()
-    PLAIN = enum.auto()
-    ARRAYS = enum.auto()  # or something opaque, which may hold arrays
 
 
 @dataclass(frozen=True)
@@ -43,7 +35,7 @@ def differences(one: Outcome, other: Outcome, ignored: Container[str] = ()) -> l
     ]
 
 
-def leftovers(owner: Outcome, repeat: Outcome, paths: Iterable[str]) -> set[str]:
+def leftovers(owner: Outcome, repeat: Outcome, paths: Iterable[str], residue: Residue) -> set[str]:
     """Those of the differing leaves that may be no more than old contents of a scratch array, in a message.
 
     Solvers send such bytes all the time, in the corners of a face or the tail of a buffer, and receivers ignore them.
@@ -54,6 +46,8 @@ def leftovers(owner: Outcome, repeat: Outcome, paths: Iterable[str]) -> set[str]
         unequal = sum(left != right for left, right in zip(ours.sample, theirs.sample, strict=False))
         return ours.array and (unequal < len(ours.sample) or len(set(theirs.sample)) < 2)
 
+    if residue.places == residue.plain:
+        return set()
     return {path for path in paths if SENT in path and may_be_leftover(owner.leaves[path], repeat.leaves[path])}
 
 
@@ -65,15 +59,14 @@ def judge(owner: Outcome, cold: Sequence[Outcome], warm: Sequence[Outcome], resi
     raised = all(run.stopped for run in cold) and not any(run.stopped for run in warm)
     repeats = warm if raised else cold
     unequal = differences(owner, repeats[0])
-    if residue is Residue.ARRAYS:
-        unequal = differences(owner, repeats[0], leftovers(owner, repeats[0], unequal))
+    unequal = differences(owner, repeats[0], leftovers(owner, repeats[0], unequal, residue))
     if _is_random(repeats):
         return Finding(None, "it draws random numbers that have no fixed seed" if unequal else None, set(unequal))
     varying = _varying(repeats) | _varying(warm)
     steady = [path for path in unequal if not _merely_varies(path, varying, [*repeats, *warm])]
     # Where the warm run differs from the cold one, running the job's code is seen to cause the difference.
     caused = set(differences(cold[0], warm[0]))
-    excuse = _excuse(owner, repeats, steady, residue is not Residue.NONE)
+    excuse = _excuse(owner, repeats, steady, bool(residue.places))
     for path in steady:
         if path in caused or not excuse:
             ours, theirs = owner.leaves[path].text, repeats[0].leaves[path].text

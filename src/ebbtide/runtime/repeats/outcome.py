@@ -33,6 +33,7 @@ class Outcome(Struct):
 
     leaves: dict[str, Leaf] = {}
     stopped: str | None = None  # why the hook did not reach its end
+    changed: list[tuple[str, ...]] = []  # in the last outcome of a batch: the residue that the batch has left
     # Only a repeat with a distorted clock finds out the following.
     read_outside: bool = False  # it read a file that has changed since, asked about its process, or ran a program
     drew_entropy: bool = False  # it asked the system for random bytes

@@ -25,7 +25,7 @@ from ebbtide.runtime.repeats.clocks import Clock, distort
 from ebbtide.runtime.repeats.diversion import Diversion
 from ebbtide.runtime.repeats.outcome import Outcome
 from ebbtide.runtime.repeats.recording import Recording, furnish, play
-from ebbtide.runtime.repeats.survey import generator_states
+from ebbtide.runtime.repeats.survey import Survey, generator_states
 
 ANSWER_FILE = "outcomes"
 _PROCESS_FACTS = (
@@ -85,7 +85,14 @@ class _Repeater:
         self._held: dict[int, Held] = {}
         self._generators: dict[tuple[str, ...], int] = {}  # as they were before the hook
 
-    def repeat(self, recording: Recording) -> Outcome:
+    def repeat_all(self) -> list[Outcome]:
+        survey = Survey(self._job)
+        outcomes = [self._repeat(recording) for recording in self._request.recordings]
+        survey.look({})
+        outcomes[-1].changed = list(survey.places)
+        return outcomes
+
+    def _repeat(self, recording: Recording) -> Outcome:
         if not self._request.keep_caches or self._request.recordings[0].stage is Stage.SETUP:
             self._held.clear()
         self._diversion.read_outside, self._influences.entropy = self._loaded_outside, False
@@ -120,7 +127,7 @@ def main() -> None:
     with Diversion(folder, folder / "diverted") as diversion:
         try:
             repeater = _Repeater(request, diversion)
-            outcomes = [repeater.repeat(recording) for recording in request.recordings]
+            outcomes = repeater.repeat_all()
         except JobError as error:
             last_line = str(error).splitlines()[-1]
             outcomes = [Outcome(stopped=f"the job does not load in a repeat ({last_line!a:.300})")] * len(

@@ -167,14 +167,14 @@ class Recorder(_Notes):
     def __init__(self, stage: Stage, spool: Spool, watch_writes: bool = False) -> None:
         super().__init__()
         self.spent_s = 0.0  # on recording
-        self._stage, self._spool = stage, spool
+        self._stage, self.spool = stage, spool
         self._recording: Recording | None = None
         self._watch_writes, self._wrote, self._write_calls = watch_writes, False, 0
 
     def run(self, hook: Callable[[Stage, Block, Any], Any], block: Block, state: Any) -> Any:
         began = time.perf_counter()
         with suppress(SpoolFullError, JobError):  # a state that cannot be sent is reported where it has to be
-            self._recording = Recording(self._stage, block.iteration, block.index, self._spool.keep(state))
+            self._recording = Recording(self._stage, block.iteration, block.index, self.spool.keep(state))
         self.spent_s += time.perf_counter() - began
         if self._recording is None:
             return hook(self._stage, block, state)
@@ -210,22 +210,22 @@ class Recorder(_Notes):
         reply = call.make()
         began = time.perf_counter()
         try:
-            self._spool.count((len(self.outcome.leaves) - leaves) * LEAF_BYTES, in_memory=True)
+            self.spool.count((len(self.outcome.leaves) - leaves) * LEAF_BYTES, in_memory=True)
             if call.name != "emit":
                 brought = reply if call.filled is None else arrays.checked(call.filled)
-                self._recording.replies.append((call.name, self._spool.keep(brought)))
+                self._recording.replies.append((call.name, self.spool.keep(brought)))
         except SpoolFullError:
             self.outcome.stopped = "the recording is full"
         self.spent_s += time.perf_counter() - began
         return reply
 
-    def sample(self, held: Held, cpu_s: float, wall_s: float) -> Sample | None:
+    def sample(self, held: Held, cpu_s: float, wall_s: float, compared: bool) -> Sample | None:
         """Called before the block next runs. Returns None if not even the block's state had room."""
         if self._recording is None:
             return None
-        if not self.outcome.stopped:
+        if compared and not self.outcome.stopped:
             self.note_block(self._stage, held)
-        return Sample(self._recording, self.outcome, held.constant, self._spool, cpu_s, wall_s, self._wrote)
+        return Sample(self._recording, self.outcome, held.constant, self.spool, cpu_s, wall_s, self._wrote)
 
 
 def echo_of_result(after: Sample, held: Held) -> Sample | None:

@@ -1,25 +1,30 @@
-"""Decides what a worker records, and when the recordings are repeated. It has no I/O and no clock of its own.
+"""Decides what a worker records, and which recordings it must have judged. It has no I/O and no clock of its own.
 
-A job that leaves no residue pays for little more than the survey. When residue appears, every block on the worker
-*owes* one repeat. That repeat is *required*: whatever it costs, the worker neither gives a block away nor lets the job
-complete before it is judged. All other repeats are *optional*, and are taken for as long as the budgets below allow.
-They find hidden state that shows only now and then.
+A job that leaves no residue pays for little more than the survey. Residue puts the worker in *debt*, which falls due
+once the residue could matter: when a block moves, after a restore, or if blocks share it. Some blocks then *owe* a
+repeat. That repeat is *required*: whatever it costs, the worker neither gives a block away nor lets the job complete
+before it is judged. All other repeats are *optional*, and are taken as far as the budgets allow. They find hidden state
+that shows only now and then.
+
+A job is *cheap* if repeating all of its blocks costs next to nothing. Its debts fall due at once, for every block.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from ebbtide.job.engine import Stage
+from ebbtide.runtime.repeats.survey import Place, Residue
 
 SMALL_BYTES = 1 << 20  # an iteration up to this size is recorded whole, on the chance that it proves of interest
-SETUP_BYTES = 64 << 20
-MOST_BYTES = 512 << 20  # on disk, for one iteration's recordings. Beyond it only the first calls are compared
+SETUP_BYTES = 16 << 20
+MOST_BYTES = 1 << 30  # on disk, for one iteration's recordings. Beyond it only the first calls are compared
 BACKLOG_BYTES = 32 << 20  # of optional recordings that wait
 PROCESS_S = 0.3  # the processor time in which Python starts and imports NumPy
-CHEAP_S = 1.0  # up to this, a repeat of all the worker's blocks is cheap
+CHEAP_STEP_S, CHEAP_START_S = 0.03, 1.5  # processor time, for a worker's iteration and for a fresh process
+ALL_BLOCKS_S = 0.25  # if an iteration takes longer, only a sample of the blocks owe a repeat
 FIRST_GAP_S = 2.0  # between batches of optional repeats; it doubles
-MOST_FRUITLESS = 2  # after this many, nothing waits for optional repeats
-MOST_DEAR_ROUNDS = 3  # residue that keeps appearing in new places requires no more repeats than this, unless cheap
+MOST_FRUITLESS = 2  # once this many optional batches have ended in doubt, nothing waits for another
+MOST_COSTLY_DEBTS = 3  # residue that keeps appearing in new places makes no more debts than this, unless cheap
 
 
 @dataclass
@@ -46,22 +51,25 @@ class Schedule:
     """One worker's plan. Times are seconds since the worker's first round."""
 
     def __init__(self, load_s: float) -> None:
-        self.looking = Budget(0.15, 0.002)  # the worker's own time, for surveys
+        self.looking = Budget(0.15, 0.001)  # the worker's own time, for surveys
         self.recording = Budget(0.05, 0.001)  # the worker's own time, for optional recordings
-        self.repeating = Budget(2.0, 0.003)  # processor time at the lowest priority, for optional repeats
+        self.repeating = Budget(0.0, 0.003)  # processor time at the lowest priority, for optional repeats
+        self.residue = Residue()
         self.owing: set[int] = set()
         self.steps = 0  # iterations that this worker has finished
         self.large = False  # an iteration does not fit in SMALL_BYTES
-        self.has_residue = False
+        self.joined = False  # its blocks came from running workers, which had already judged them
+        self.exposed = False  # a block has left its residue behind, or is about to, or the residue is a likely fault
         self.block_recording_s = 0.0  # what recording one block's iteration last cost
         self.fruitless = 0  # how many optional batches have ended in doubt
-        self.joined = False  # its blocks came from running workers, which had already judged them
         self._load_s = load_s
         self._first_calls_s = 0.0  # processor time that a fresh process spends once, as on compiling
-        self._step_s = 0.0  # processor time of the latest iteration
+        self._step_s = 0.0  # processor time of an iteration; before the first, of the setup
         self._blocks: Sequence[int] = ()
+        self._unsampled: set[int] = set()
+        self._in_debt = self._repeated_unseen = False
+        self._debts = self._turn = 0
         self._at_once = 0  # how many owing blocks fit in one recording; 0 while all do
-        self._turn = self._rounds = 0
         self._batch_at_s = self._gap_s = FIRST_GAP_S
 
     @property
@@ -71,35 +79,77 @@ class Schedule:
 
     @property
     def cheap(self) -> bool:
-        return self.start_s + self._step_s <= CHEAP_S
+        return not self.large and self._step_s <= CHEAP_STEP_S and self.start_s <= CHEAP_START_S
+
+    @property
+    def matters(self) -> bool:
+        """Whether the residue could have changed the answer. If not, each block is just like a rank of `mpiexec`."""
+        return self.cheap or self.exposed or self.shares_residue
+
+    @property
+    def shares_residue(self) -> bool:
+        return bool(self.residue.shared) and len(self._blocks) > 1
+
+    @property
+    def owes(self) -> bool:
+        return bool(self.owing) or (self._in_debt and self.matters)
 
     def take_blocks(self, blocks: Sequence[int]) -> None:
-        if self.has_residue and len(self._blocks) == 1 < len(blocks):  # only now can two blocks spoil what they share
-            self.owing.update(blocks)
-        self._blocks = blocks
+        was_alone, self._blocks = len(self._blocks) == 1, blocks
+        self._in_debt |= was_alone and self.shares_residue
         self.owing.intersection_update(blocks)
+
+    def found(self, residue: Residue) -> None:
+        """Residue has appeared in a new place."""
+        self.residue = residue
+        self._debts += 1
+        judged_elsewhere = self.joined and self.steps < 2
+        self._in_debt |= self.cheap or (not judged_elsewhere and self._debts <= MOST_COSTLY_DEBTS)
+
+    def repeated(self, changed: Collection[Place]) -> None:
+        """The sampled blocks' repeats have changed these places. Any other shared place is some other block's doing."""
+        if any(place not in changed for place in self.residue.plain & self.residue.shared):
+            self.owing.update(self._unsampled.intersection(self._blocks))
+        self._unsampled = set()
 
     def order(self, stage: Stage, elapsed_s: float, backlog_s: float, backlog_bytes: int) -> Order:
         """`backlog_s` and `backlog_bytes` measure the optional samples that wait for a repeat."""
         if stage is not Stage.STEP:
             return Order(self._blocks, SETUP_BYTES if stage is Stage.SETUP else MOST_BYTES)
-        if self.owing and self.steps:  # in its first iteration a worker is much like a fresh process
+        if not self.steps:  # in its first iteration a worker is much like a fresh process, so it owes nothing yet
+            return Order(self._blocks)
+        if self._in_debt and self.matters:
+            self._in_debt = False
+            self.owing.update(sample := self.sample())
+            self._unsampled = set(self._blocks).difference(sample)
+        if self.owing:
             return Order(sorted(self.owing)[: self._at_once or None], MOST_BYTES)
-        if self.steps >= 2 and self.recording.left_s(elapsed_s) <= self.block_recording_s:
+        if self.steps > 1 and self.recording.left_s(elapsed_s) <= self.block_recording_s:
             return Order()
         affordable = self.repeating.left_s(elapsed_s) > self.start_s + backlog_s + self._step_s / len(self._blocks)
-        room = affordable and backlog_bytes < BACKLOG_BYTES
-        if not self.large:
-            return Order(self._blocks if room or self.steps < 2 else ())
-        if room and not backlog_bytes and (self.has_residue or self.checks_unseen):
+        if self.cheap:
+            return Order(self._blocks if (affordable and backlog_bytes < BACKLOG_BYTES) or self.steps == 1 else ())
+        if affordable and not backlog_bytes and self.wants_optional:
             self._turn += 1
             return Order([self._blocks[self._turn % len(self._blocks)]], MOST_BYTES)
         return Order()
 
+    def sample(self) -> Sequence[int]:
+        """The blocks whose repeats can stand for all: one for each way in which caches have changed."""
+        blocks, residue = self._blocks, self.residue
+        if self._step_s <= ALL_BLOCKS_S and not self.large:
+            return blocks
+        kinds = {residue.by_block.get(block): block for block in reversed(blocks)}
+        # Of the blocks that share an array, the last to write it finds it as it left it.
+        return sorted({*kinds.values(), *(blocks[-1:] if residue.shared - residue.plain else ())})
+
     @property
-    def checks_unseen(self) -> bool:
-        """One worker of each job repeats one iteration anyway, for state in installed packages, which is unseen."""
-        return self.steps == 1 and 0 in self._blocks and self.cheap and not self.joined
+    def wants_optional(self) -> bool:
+        """With no residue, one worker of a job still repeats once, for state that installed packages keep unseen."""
+        return bool(self.residue.places) or (self.steps > 0 and 0 in self._blocks and not self._repeated_unseen)
+
+    def took_optional(self) -> None:
+        self._repeated_unseen = True
 
     def should_look(self, elapsed_s: float) -> bool:
         return self.steps < 2 or self.looking.left_s(elapsed_s) > 0
@@ -114,37 +164,31 @@ class Schedule:
         self._at_once = len(order.blocks) // 2
         return False
 
-    def found_residue(self) -> bool:
-        """Residue has appeared in a new place. Returns whether that requires repeats."""
-        if not self.has_residue:
-            self.has_residue, self.recording.allowance_s = True, 0.5
-        self._rounds += 1
-        known = self.joined and self.steps < 2
-        required = self.cheap or (not known and self._rounds <= MOST_DEAR_ROUNDS)
-        if required:
-            self.owing.update(self._blocks)
-        return required
-
     def spent_on_first_calls(self, cpu_s: float) -> None:
         self._first_calls_s += cpu_s
 
     def ended(self, stage: Stage, cpu_s: float) -> None:
+        """A round has taken this much processor time."""
         if stage is Stage.SETUP:
             self.spent_on_first_calls(cpu_s / len(self._blocks))
-        elif stage is Stage.STEP:
-            if self.steps == 1:
-                self.spent_on_first_calls(max(self._step_s - cpu_s, 0.0))
-            self.steps, self._step_s = self.steps + 1, cpu_s
+        elif self.steps == 1:
+            self.spent_on_first_calls(max(self._step_s - cpu_s, 0.0))
+        self._step_s = cpu_s if self.steps < 2 else 0.9 * self._step_s + 0.1 * cpu_s
+        self.steps += stage is Stage.STEP
+        # Counters and the like are what shows only now and then, so a cheap job that has some is watched for longer.
+        generous = self.cheap and bool(self.residue.plain)
+        self.recording.allowance_s = 0.5 if generous else 0.05
+        self.repeating.allowance_s = 2.0 if generous else self.start_s + 0.1 if self.cheap else 0.0
 
     def batch_is_due(self, elapsed_s: float) -> bool:
         """Whether to repeat the optional samples now. A process costs as much as many small repeats, so they gather."""
-        if elapsed_s < self._batch_at_s and self.has_residue and not self.large:
+        if elapsed_s < self._batch_at_s and self.residue.places and self.cheap:
             return False
         self._gap_s *= 2
         self._batch_at_s = elapsed_s + self._gap_s
         return True
 
-    def worth_waiting(self, elapsed_s: float, repeats_s: float) -> bool:
-        """Whether a move, or the job's end, should wait for optional repeats that take this long."""
-        affordable = self.start_s + repeats_s <= max(CHEAP_S, self.repeating.share * elapsed_s)
-        return affordable and not self.large and self.fruitless < MOST_FRUITLESS
+    @property
+    def waits_for_optional(self) -> bool:
+        """Whether a move, or the job's end, should wait for optional repeats."""
+        return self.cheap and self.fruitless < MOST_FRUITLESS

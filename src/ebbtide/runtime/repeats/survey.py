@@ -16,8 +16,9 @@ import re
 import sys
 import threading
 from collections import deque
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
+from dataclasses import dataclass, field
 from pathlib import PurePath
 from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
@@ -27,6 +28,7 @@ import xxhash
 
 from ebbtide.job import numerics
 from ebbtide.job.api import Job
+from ebbtide.job.engine import Held
 from ebbtide.runtime.repeats.callers import is_users_file
 
 Place = tuple[str, ...]  # such as ("self", "stats", "calls") or ("cache", "work")
@@ -35,7 +37,7 @@ GENERATORS = "global generator"
 NAMED_DEPTH = 3  # anything deeper shares the checksum of the place that holds it
 MOST_KEYS = 64  # so does every item of a larger dict
 MOST_OBJECTS = 20_000  # in one place. A larger place, like an object that Python cannot see into, counts as opaque
-MOST_ARRAY_BYTES = 128 << 20
+MOST_ARRAY_BYTES = 1 << 20  # so does a larger array that can be written, since reading it would cost too much
 _DEEPEST = 40
 
 _ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, range, slice})
@@ -252,25 +254,36 @@ def generator_states(job: Job, cache: Any) -> dict[Place, int]:
     return walk.generators
 
 
+@dataclass(frozen=True)
+class Residue:
+    """The places outside the blocks' states that have changed, or may have."""
+
+    places: frozenset[Place] = frozenset()
+    opaque: frozenset[Place] = frozenset()  # those that cannot be read, or are too large to
+    plain: frozenset[Place] = frozenset()  # those that hold no array, such as counters, timers and generators
+    shared: frozenset[Place] = frozenset()  # those outside the caches
+    by_block: Mapping[int, frozenset[Place]] = field(default_factory=dict)  # those first seen to change in its cache
+
+
 class Survey:
     """Remembers how the job and each cache began, and reports the places that have changed since."""
 
     def __init__(self, job: Job) -> None:
-        self.changed: set[Place] = set()
-        self.opaque: set[Place] = set()  # these may have changed
+        self.places: set[Place] = set()  # that have changed, or are opaque. They are not read again
         self._job = job
+        self._opaque: set[Place] = set()
         self._arrays: set[Place] = set()
+        self._by_block: dict[int, frozenset[Place]] = {}
         self._code: dict[str, set[CodeType]] = {}
         self._modules, self._module_count = _users_modules(), len(sys.modules)
         self._first: dict[int | None, dict[Place, int]] = {None: self._checksums(None, job)}
 
-    @property
-    def residue(self) -> set[Place]:
-        return self.changed | self.opaque
-
-    @property
-    def has_changed_arrays(self) -> bool:
-        return bool(self.opaque) or any(place[:end] in self.changed for place in self._arrays for end in (1, 2, 3))
+    def residue(self) -> Residue:
+        places = frozenset(self.places)
+        holding_arrays = {place[:end] for place in self._arrays for end in range(1, NAMED_DEPTH + 1)}
+        shared = frozenset(place for place in places if place[0] != "cache")
+        plain = places - self._opaque - holding_arrays
+        return Residue(places, frozenset(self._opaque), plain, shared, dict(self._by_block))
 
     def add_cache(self, block: int, cache: Any) -> None:
         """Called before the block first runs on this worker."""
@@ -279,44 +292,46 @@ class Survey:
     def drop_cache(self, block: int) -> None:
         self._first.pop(block, None)
 
-    def look(self, caches: Mapping[int, Any]) -> None:
-        """Adds to `changed` and `opaque`. A place that is in either is not read again."""
+    def look(self, held: Mapping[int, Held]) -> None:
+        """Adds to `places`."""
         if len(sys.modules) != self._module_count:
             self._modules, self._module_count = _users_modules(), len(sys.modules)
-        roots: dict[int | None, Any] = {block: cache for block, cache in caches.items() if block in self._first}
+        roots: dict[int | None, Any] = {block: one.cache for block, one in held.items() if block in self._first}
         roots[None] = self._job
         unequal: set[Place] = set()
         for block, root in roots.items():
             if (now := self._checksums(block, root)) != (first := self._first[block]):
-                unequal.update(place for place in now.keys() | first.keys() if now.get(place) != first.get(place))
+                found = {place for place in now.keys() | first.keys() if now.get(place) != first.get(place)}
+                unequal |= found
+                if block is not None:
+                    self._by_block[block] = self._by_block.get(block, frozenset()) | found
         if unequal:
-            known = self.residue | unequal
-            self.changed |= {
-                place for place in unequal - self.opaque if known.isdisjoint((place[:1], place[:2])[: len(place) - 1])
-            }
+            known = self.places | unequal
+            self.places |= {place for place in unequal if known.isdisjoint(place[:end] for end in range(len(place)))}
             # An object that two places share counts in the first, so leaving places out can change the others' sums.
-            self._first = {block: self._checksums(block, root) for block, root in roots.items()}
+            self._first |= {block: self._checksums(block, root) for block, root in roots.items()}
 
     def _checksums(self, block: int | None, root: Any) -> dict[Place, int]:
         if root is None:
             return {}
-        walk = _Walk(self._job, self.residue)
+        walk = _Walk(self._job, self.places)
         try:
             walk.visit_job(root, self._modules) if block is None else walk.visit(("cache",), root)
         except Exception:  # a thread of the job changed a container, or an object is not what its class claims
             walk.opaque.add(("self" if block is None else "cache",))
-        self.opaque |= walk.opaque
+        self._opaque |= walk.opaque
+        self.places |= walk.opaque
         self._arrays |= walk.arrays
         for name, code in walk.code.items():
             self._code.setdefault(name, set()).update(code)
         return {place: hasher.intdigest() for place, hasher in walk.sums.items()}
 
-    def result_may_read(self, closely: bool) -> bool:
-        """Whether the `result` hook, or any of the user's functions that it names, names a part of the residue.
+    def result_may_read(self, places: Collection[Place], closely: bool) -> bool:
+        """Whether the `result` hook, or any of the user's functions that it names, names a part of these places.
 
         With `closely`, naming the cache is not enough: the code has to name the very member that has changed.
         """
-        if type(self._job).result is Job.result:
+        if not places or type(self._job).result is Job.result:
             return False
         names, pending = {"result"}, list(self._code.get("result", ()))
         while pending:
@@ -329,9 +344,9 @@ class Survey:
         anything = not names.isdisjoint({"vars", "globals", "__dict__", "getattr"})
         if not names.isdisjoint((*random.__all__, *np.random.__all__, "rvs")):
             names.add(GENERATORS)
-        if closely and ("cache",) not in self.residue and names.isdisjoint({"values", "items", "asdict"}):
+        if closely and ("cache",) not in places and names.isdisjoint({"values", "items", "asdict"}):
             names.discard("cache")
-        return any(anything or not names.isdisjoint(place) for place in self.residue)
+        return any(anything or not names.isdisjoint(place) for place in places)
 
 
 def describe(places: Iterable[Place]) -> str:
