@@ -4,7 +4,7 @@ import pytest
 
 import ebbtide
 from ebbtide.cloud.simulated import slowdown
-from ebbtide.job.fiber import Fiber
+from ebbtide.job.messages import Messages
 from ebbtide.workload import synthetic
 from ebbtide.workload.costs import Costs
 from ebbtide.workload.format import parse
@@ -64,7 +64,7 @@ def test_the_answer_depends_on_the_work_and_not_on_timing(kind, clock):
 
 @pytest.mark.parametrize(("kind", "exchanges"), [("stencil", 1), ("relaxation", 2), ("sweep", 0)])
 def test_one_wrong_bit_in_any_message_changes_the_answer(kind, exchanges, monkeypatch):
-    exchange, seen, victim = Fiber.exchange, [], None
+    exchange, seen, victim = Messages.exchange, [], None
 
     def faulty(block, outgoing):
         arrived = exchange(block, outgoing)
@@ -74,7 +74,7 @@ def test_one_wrong_bit_in_any_message_changes_the_answer(kind, exchanges, monkey
                 arrived[source] = message[:-1] + bytes([message[-1] ^ 1])
         return arrived
 
-    monkeypatch.setattr(Fiber, "exchange", faulty)
+    monkeypatch.setattr(Messages, "exchange", faulty)
     spec = job(kind, blocks=4, iterations=3)
     answers = {answer(spec)}
     count = len(seen)

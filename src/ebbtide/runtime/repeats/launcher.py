@@ -15,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 
+from ebbtide import linux
 from ebbtide.runtime.repeats import process
 from ebbtide.runtime.repeats.clocks import Clock
 from ebbtide.runtime.repeats.outcome import Outcome
@@ -79,7 +80,7 @@ class Launcher:
         return outcomes
 
     def _serve(self, request: process.Request, environment: dict[str, str], patience_s: float) -> None:
-        with open(os.memfd_create("request"), "w+b") as file:  # it holds the job's credentials, so not on disk
+        with open(linux.memfd_create("request"), "w+b") as file:  # it holds the job's credentials, so not on disk
             file.write(msgspec.msgpack.encode(request))
             file.seek(0)
             command, nowhere = [sys.executable, "-P", "-m", process.__name__], subprocess.DEVNULL
