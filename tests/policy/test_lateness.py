@@ -7,7 +7,7 @@ from tests.policy.rig import Solver
 
 
 def told(solver, *, starting_s=0.5, outage_s=0.0, ended=False, can_speed_up=False):
-    times = Times(solver.now + starting_s + outage_s, starting_s, 0.0)
+    times = Times(solver.now + starting_s + outage_s, starting_s, 0.0, restarted=outage_s > 0)
     return lateness(solver.gauge.load(), times, 1.1, ended, can_speed_up)
 
 

@@ -14,6 +14,7 @@ class Times(NamedTuple):
     total_s: float
     starting_s: float  # of the total: until its first iteration
     finishing_s: float  # from the end of its last iteration, until its result was stored
+    restarted: bool = False  # it has rolled back or been suspended
 
 
 def lateness(load: Load, times: Times, stretch: float, ended: bool, can_speed_up: bool) -> str | None:
@@ -40,11 +41,11 @@ def lateness(load: Load, times: Times, stretch: float, ended: bool, can_speed_up
 
 def _causes(load: Load, times: Times) -> str:
     """The largest parts of the time that the job has taken beyond its baseline."""
-    outside_s = times.starting_s + times.finishing_s
+    outside_s = times.starting_s + times.finishing_s if times.restarted else times.total_s - load.wall_s
     losses = {
         "starting and storing the result": outside_s - load.setup_s,
         "Ebbtide's overhead and pauses": load.lost_s,
-        "rollbacks and waiting to recover": times.total_s - outside_s - load.wall_s,
+        "rollbacks and restarts": times.total_s - outside_s - load.wall_s,
         "fewer or slower workers than its fixed size": load.wall_s - load.lost_s - (load.shadow_s - load.setup_s),
     }
     worst = sorted(losses, key=losses.__getitem__, reverse=True)

@@ -28,7 +28,7 @@ def _judge(job: Job, now: float, load: Load) -> str | None:
     record, speed, wait = job.record, job.around.speed, job.sizing.wait
     starting_s = record.started_at - record.launched_at if record.started_at and record.launched_at else 0.0
     finishing_s = now - record.finished_at if record.finished_at else 0.0
-    times = Times(job.time_s(now) * speed, starting_s * speed, finishing_s * speed)
+    times = Times(job.time_s(now) * speed, starting_s * speed, finishing_s * speed, record.term > 1)
     free_to_grow = record.pinned is None and not (wait and wait.refused)
     can_speed_up = free_to_grow and job.size < max(record.limits.workers, job.wanted)
     return lateness(load, times, record.limits.stretch, job.ended, can_speed_up)
