@@ -30,8 +30,11 @@ TALLY = f"{Path(__file__).parents[1] / 'cli' / 'tally.py'}:Tally"
 PATIENCE_S = 0.25  # a request may be one that waits, and a caller that hangs up is a case to try as well
 PATHS = [(method, "/v1" + re.sub(r":.*\}", "}", path)) for method, path, _ in ROUTES]
 PATHS += [("GET", path) for path in ("/health", "/metrics", "/", "/static/{name}")]
-# The stand-ins for coordinators store nothing, so their checkpoints read as damaged.
-_TRUE_CAUSES = (b"still being deleted", b"is missing or cut short")
+_TRUE_CAUSES = (  # of a status of 500 or more
+    b"still being deleted",
+    b"is missing or cut short",  # the stand-ins for coordinators store nothing
+    b".files/part in ",  # the upload was abandoned, and deleted, while this part was being written
+)
 
 
 class Complaints(logging.Handler):

@@ -49,9 +49,10 @@ async def test_a_value_that_cannot_be_recorded_is_refused_by_name(rig, value, ca
 def test_a_job_that_is_accepted_with_extreme_options_runs(policy):
     """The fuzzer's jobs mostly wait for machines. These run, so that their policy computes with the values."""
     names = [field.name for field in dataclasses.fields(POLICIES[policy]) if field.init]
-    for name, value in itertools.product(names, [-1e308, -1, 0, 5e-324, 1e-9, 2.0**63, 1e19, 1e308]):
+    often = {"tick_s": 1} if "tick_s" in names else {}
+    for name, value in itertools.product(names, [-1e308, -1e9, -1, 0, 5e-324, 1e-9, 1e9, 2.0**63, 1e308]):
         world = World()
-        spec = JobSpec("job", "job.py:Job", {}, 64, Limits(4, 1, 16), policy, {name: value})
+        spec = JobSpec("job", "job.py:Job", {}, 64, Limits(4, 1, 16), policy, {**often, name: value})
         with contextlib.suppress(InvalidError):
             job = world.commands.submit(world.now, "key", spec, "sum").id
             world.until(lambda world=world, job=job: world.status(job).saved == 15)

@@ -34,6 +34,8 @@ def make_policy(name: str, options: Mapping[str, float] | None = None) -> Policy
         if not isinstance(value, int | float) or not math.isfinite(value) or types[key](value) != value:
             wanted = {float: "a finite number", int: "a whole number", bool: "0 or 1"}[types[key]]
             raise ValueError(f"policy {name}: {key} must be {wanted}, not {value!r}")
+        if value and not 1e-9 <= abs(value) <= 1e9:  # or a product or quotient of options could overflow
+            raise ValueError(f"policy {name}: {key} must be 0, or from 1e-9 to 1e9 in size, not {value!r}")
         values[key] = types[key](value)
     try:
         return POLICIES[name](**values)
