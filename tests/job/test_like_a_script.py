@@ -1,6 +1,7 @@
 """A job on real workers behaves as it does under `python job.py`, whatever its import and constructor do."""
 
 import json
+import os
 import subprocess
 import sys
 import textwrap
@@ -9,7 +10,7 @@ import pytest
 
 from ebbtide import JobError
 from tests.agent.rig import is_running
-from tests.conftest import eventually, run_command
+from tests.conftest import eventually, quick_cluster, run_command
 
 JOB = """
 import os, sys
@@ -198,3 +199,13 @@ def test_the_build_at_submission_leaves_no_daemon_behind(run_job, tmp_path):
     pids = [int(pid) for pid in notes.read_text().split()]
     assert len(pids) >= 5, "one for the build at submission, and one for each worker"
     eventually(lambda: not any(map(is_running, pids)))
+
+
+def test_down_leaves_no_daemon_or_temporary_file(tmp_path):
+    notes = tmp_path / "notes"
+    daemon = f"""env -i setsid sh -c 'trap "" TERM; echo $$ $0 >> {notes}; exec sleep 600' $TMPDIR &"""
+    target = write_job(tmp_path, step=f"os.system({daemon!r}); __import__('time').sleep(600)")
+    with quick_cluster(tmp_path) as cluster, cluster.client() as client:
+        client.submit(target, workers=1)
+        pid, folder = eventually(lambda: notes.exists() and notes.read_text().split())
+    assert not is_running(int(pid)) and not os.path.exists(folder)
