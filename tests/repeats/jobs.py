@@ -397,6 +397,20 @@ class WritesFiles(Scratch):
             file[str(len(file))] = block.iteration
 
 
+class Wide(Scratch):
+    blocks = 24
+
+
+class WideWithCounterInOneBlock(Wide):
+    count = 0
+
+    def work(self, block, state):
+        super().work(block, state)
+        if block.index == 17:
+            self.count += 1
+            state["x"] += self.count
+
+
 class SlowFirstCall(Base):
     """Notes when each iteration ran, and where. Its first step in a process takes as long as a compiler might."""
 

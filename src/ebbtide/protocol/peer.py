@@ -116,6 +116,19 @@ class Delayed(_Message, frozen=True):
     for_s: float
 
 
+class Claim(_Message, frozen=True):
+    """Asks whether to make a repeat of this kind, or to leave that to other workers. Answered by `ClaimAnswer`."""
+
+    seat: int
+    number: int
+    kind: str
+
+
+class ClaimAnswer(_Message, frozen=True):
+    number: int
+    granted: bool
+
+
 class Done(_Message, frozen=True):
     iteration: int
     epoch: int
@@ -322,6 +335,8 @@ PeerMessage = (
     | Probe
     | Ready
     | Delayed
+    | Claim
+    | ClaimAnswer
     | Contribute
     | Done
     | Blocked

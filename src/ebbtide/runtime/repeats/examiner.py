@@ -5,7 +5,9 @@ import time
 from collections.abc import Callable, Collection
 
 from ebbtide.job.engine import Stage
+from ebbtide.job.values import checksum
 from ebbtide.protocol.jobs import HIDDEN_STATE
+from ebbtide.runtime.repeats.claims import Claimant
 from ebbtide.runtime.repeats.examination import Examination
 from ebbtide.runtime.repeats.launcher import Launcher
 from ebbtide.runtime.repeats.recording import Sample
@@ -24,6 +26,7 @@ class Examiner:
         self,
         seat: Seat,
         schedule: Schedule,
+        claimant: Claimant,
         later: Callable[..., object],
         on_judged: Callable[[dict[str, object]], None],
     ) -> None:
@@ -34,11 +37,12 @@ class Examiner:
         self.echoed_whole = False  # the latest trial of `result` got to its end in every block
         self.backlog_s, self.backlog_bytes = 0.0, 0  # of the optional samples that wait
         self._seat, self._schedule, self._later, self._on_judged = seat, schedule, later, on_judged
+        self._claimant = claimant
         self._loaded_at = time.time() - seat.load_s
         self._optional: list[Sample] = []
         self._running = self._awaited = self._running_required = 0
         self._ignored: dict[Stage, set[str]] = {stage: set() for stage in Stage}
-        self._batches = 0
+        self._batches = self._examinations = 0
         self._remarks: set[str] = set()
 
     @property
@@ -91,13 +95,27 @@ class Examiner:
         launcher = Launcher(self._seat, self.hurry if awaited else threading.Event(), schedule.start_s, self._loaded_at)
         self._count(1, required, awaited)
 
+        self._examinations += 1
+        number, kind = self._examinations, self._kind(samples, required)
+
         def examine() -> None:
             try:
-                examination.carry_out(launcher.run)
+                if kind is None or self._claimant.ask(number, kind):
+                    examination.carry_out(launcher.run)
+                else:
+                    examination.changed.update(examination.residue.places)  # so that no other block here owes one
             finally:
                 self._later(self._judged, examination, launcher.cpu_s, required, awaited)
 
         threading.Thread(target=examine, name="repeat", daemon=True).start()
+
+    def _kind(self, samples: list[Sample], required: bool) -> str | None:
+        """What to claim, if anything. Block 0 often has duties of its own, so its required repeats are always made."""
+        first = samples[0].recording
+        if not self._schedule.wide or (required and any(one.recording.block == 0 for one in samples)):
+            return None
+        facts = first.stage.value, first.echo, 0 if required else self._batches, sorted(self._schedule.residue.places)
+        return checksum([ascii(facts).encode()])
 
     def _count(self, change: int, required: bool, awaited: bool) -> None:
         self._running += change
@@ -112,7 +130,7 @@ class Examiner:
         if samples[0].after:
             self.echoed_whole = not any(one.outcome.stopped for one in samples)
         if not required:
-            schedule.repeating.spent_s += cpu_s
+            schedule.repeating.spent_s += cpu_s or schedule.start_s  # a turn that was left to others counts too
             schedule.fruitless += bool(examination.doubts)
         elif stage is Stage.STEP:
             schedule.repeated(examination.changed)

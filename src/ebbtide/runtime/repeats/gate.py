@@ -10,6 +10,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
@@ -17,6 +18,7 @@ from ebbtide.job.engine import Engine, Stage
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Note, Send, Ship
 from ebbtide.runtime.repeats import warmup
+from ebbtide.runtime.repeats.claims import WIDE_WORKERS, Claimant
 from ebbtide.runtime.repeats.examiner import Examiner
 from ebbtide.runtime.repeats.inspector import Inspector
 from ebbtide.runtime.repeats.recording import Recording, Sample
@@ -46,7 +48,9 @@ class Gate:
         self._seat, self._engine, self._fail, self._do, self._act = seat, engine, fail, do, act
         self._loop = asyncio.get_running_loop()
         self._schedule = Schedule(seat.load_s)
-        self._examiner = Examiner(seat, self._schedule, self._loop.call_soon_threadsafe, self._on_judged)
+        later: Callable[..., object] = self._loop.call_soon_threadsafe
+        self._claimant = Claimant(seat.order.seat, partial(later, self._claim))
+        self._examiner = Examiner(seat, self._schedule, self._claimant, later, self._on_judged)
         self._inspector = Inspector(engine, self._schedule, self._examiner, seat.scratch)
         self._first_calls = warmup.FirstCalls()
         self._ready: Send | None = None
@@ -86,8 +90,13 @@ class Gate:
                     self._warming.discard(sender)
                     self._release()
                 return True
+            case peer.ClaimAnswer():
+                self._claimant.hear(message)
+                return True
+            case peer.Go(new=peer.Epoch() as epoch):
+                self._coordinator, self._schedule.wide = epoch.coordinator, len(set(epoch.owners)) > WIDE_WORKERS
             case peer.Prepare():
-                self._prepare(sender, message)
+                self._prepare(message)
             case peer.SaveFinalStates() | peer.Finish():
                 self._finishing, self._ready, self._cold, self._inspector.also_record = True, None, {}, ()
                 self._inspector.flush(final=True)
@@ -140,6 +149,10 @@ class Gate:
             self._release()
             self._act()
 
+    def _claim(self, claim: peer.Claim) -> None:
+        self._do(Send([self._coordinator], claim))
+        self._act()
+
     def _on_judged(self, facts: dict[str, object]) -> None:
         self._do(Note("repeated", facts))
         if self._examiner.failure and not self._failed:
@@ -150,10 +163,10 @@ class Gate:
 
     # The side of a worker that gives blocks away.
 
-    def _prepare(self, coordinator: int, order: peer.Prepare) -> None:
+    def _prepare(self, order: peer.Prepare) -> None:
         inspector, first_calls = self._inspector, self._first_calls
         self._schedule.joined |= bool(order.takes) and not self._began
-        self._plan, self._coordinator, self._gives = order.plan, coordinator, bool(order.gives)
+        self._plan, self._gives = order.plan, bool(order.gives)
         self._ready, self._warming, inspector.also_record = None, set(), ()
         cold = defaultdict(list)
         for block, seat in order.gives.items():

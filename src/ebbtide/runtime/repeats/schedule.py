@@ -58,6 +58,7 @@ class Schedule:
         self.owing: set[int] = set()
         self.steps = 0  # iterations that this worker has finished
         self.large = False  # an iteration does not fit in SMALL_BYTES
+        self.wide = False  # the job has so many workers that a few of them stand for the rest
         self.joined = False  # its blocks came from running workers, which had already judged them
         self.exposed = False  # a block has left its residue behind, or is about to, or the residue is a likely fault
         self.block_recording_s = 0.0  # what recording one block's iteration last cost
@@ -79,7 +80,7 @@ class Schedule:
 
     @property
     def cheap(self) -> bool:
-        return not self.large and self._step_s <= CHEAP_STEP_S and self.start_s <= CHEAP_START_S
+        return not (self.large or self.wide) and self._step_s <= CHEAP_STEP_S and self.start_s <= CHEAP_START_S
 
     @property
     def matters(self) -> bool:

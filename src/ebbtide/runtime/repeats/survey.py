@@ -344,8 +344,11 @@ class Survey:
         anything = not names.isdisjoint({"vars", "globals", "__dict__", "getattr"})
         if not names.isdisjoint((*random.__all__, *np.random.__all__, "rvs")):
             names.add(GENERATORS)
-        if closely and ("cache",) not in places and names.isdisjoint({"values", "items", "asdict"}):
-            names.discard("cache")
+        if closely and names.isdisjoint({"values", "items", "asdict"}):
+            plain = self.residue().plain
+            places = [
+                place[1 if place in plain else -1 :] if place[0] == "cache" and place[1:] else place for place in places
+            ]
         return any(anything or not names.isdisjoint(place) for place in places)
 
 
