@@ -62,7 +62,8 @@ class Watchdog:
         With no controller, the machines go `ABANDONED_S` later: that wait counts towards the three times.
         """
         round_s = self._round_s + self._excused_s
-        waits = (round_s, iteration_s), (min(self._quiet_s, round_s), self._longest_quiet_s)
+        longest_quiet_s = self._longest_quiet_s or iteration_s  # with none seen, the whole iteration may be silent
+        waits = (round_s, iteration_s), (min(self._quiet_s, round_s), longest_quiet_s)
         return any(waited_s > max(OVERDUE_S, 3 * before_s - ABANDONED_S) for waited_s, before_s in waits)
 
     def answered(self, seat: int, blocked: Blocked) -> None:
