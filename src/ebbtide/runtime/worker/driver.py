@@ -22,6 +22,9 @@ ON_LINKS_S = 1.0  # for this long after a message has taken a link, more are exp
 # Waking an idle core costs as much as several reductions. So once its blocks have waited a few times in an iteration, a
 # worker polls for a while before it sleeps. It offers its core to others between polls, and sleeps if one takes it.
 FEW_WAITS, POLL_S, CORE_TAKEN_S = 4, 0.01, 0.0005
+# What takes the core may keep it for a whole time slice, even at low priority, whereas a sleeper that is woken gets it
+# back at once. So after that the worker does not poll for this many times as long as it lost, within a limit.
+SHY_FACTOR, LONGEST_SHY_S = 20, 0.5
 LOOPLESS_S = 0.0002  # between two turns of the event loop, in which this process's other threads can run too
 RETRY_S = 0.001  # nothing announces that a full ring has room again
 
@@ -36,7 +39,7 @@ class Driver:
         self._loop = asyncio.get_running_loop()
         self.streams: list[Stream] = []
         self._scheduled = self._on_links = False
-        self._poll_until = self._on_links_until = self._turn_until = 0.0
+        self._poll_until = self._on_links_until = self._turn_until = self._shy_until = 0.0
         core.engine.board.attend = self._attend
 
     def schedule(self) -> None:
@@ -103,7 +106,7 @@ class Driver:
     def _wait(self) -> bool:
         """Polls for a short while, and returns whether there is news. Clears `_poll_until` if it is time to sleep."""
         now, neighbours = perf_counter(), self._neighbours
-        if now > self._poll_until or self._core.waits < FEW_WAITS:
+        if not self._shy_until < now < self._poll_until or self._core.waits < FEW_WAITS:
             self._poll_until = 0.0
             return False
         deadline, readers, on_links = now + LOOPLESS_S, neighbours.readers, self._on_links or neighbours.used_link
@@ -111,14 +114,14 @@ class Driver:
             deadline = now
         while True:
             os.sched_yield()
+            before, now = now, perf_counter()
+            if now - before > CORE_TAKEN_S:
+                self._poll_until, self._shy_until = 0.0, now + min(SHY_FACTOR * (now - before), LONGEST_SHY_S)
             for reader in readers:
                 if reader.words[0] != reader.seen:
                     return True
             if on_links and neighbours.pull():
                 return True
-            before, now = now, perf_counter()
-            if now - before > CORE_TAKEN_S:
-                self._poll_until = 0.0
             if now > deadline:
                 return False
 
