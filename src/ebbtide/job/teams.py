@@ -1,6 +1,6 @@
 """The blocks of one group that are on one worker. They enter each collective one by one, and leave it together."""
 
-from collections.abc import Container, Sequence
+from collections.abc import Collection, Sequence
 from typing import Any
 
 from ebbtide.job import collectives
@@ -12,9 +12,10 @@ _BLOCKS_NAMED = 6
 class Team:
     """Gathers what this worker's blocks pass to a collective of their group, and holds the verdict for them."""
 
-    def __init__(self, number: int, members: Sequence[int], here: Container[int]) -> None:
+    def __init__(self, number: int, members: Sequence[int], here: Collection[int]) -> None:
         self.number, self.members = number, members
-        self.ranks = [rank for rank, block in enumerate(members) if block in here]  # their numbers in the group
+        # The numbers that this worker's blocks have in the group.
+        self.ranks = sorted(here) if number == WORLD else [rank for rank, block in enumerate(members) if block in here]
         self.blocks = [members[rank] for rank in self.ranks]
         self.places = {block: place for place, block in enumerate(self.blocks)}
         self.turn = 0  # how many collectives it has completed in this iteration

@@ -23,7 +23,7 @@ class Route:
     above: int | None  # it sends its merged contribution there, and gets the result from there
     below: list[int]  # it merges their contributions, and sends them the result
     others: list[int]  # the other leaders, if it is one of a few
-    relays: Mapping[int, int]  # `above`, for every worker that has one
+    relays: Mapping[int, int]  # `above`, for every worker below this one, and perhaps others
     ideal_s: float  # how long MPI would take
 
     def towards(self, seat: int | None) -> int | None:
@@ -57,13 +57,17 @@ def choose_relays(machines: Mapping[int, str], bulky: bool = False) -> dict[int,
 
 
 def route_of(seat: int, machines: Mapping[int, str], bulky: bool) -> Route:
+    ideal_s, here = collective_s(len(machines), len(set(machines.values()))), machines[seat]
+    mates = {other: here for other, machine in machines.items() if machine == here}
+    if seat != min(mates):  # only a leader needs the other machines, and every worker does this in a resize's pause
+        machines = mates
     relays = choose_relays(machines, bulky)
     # Other machines come first, since the result takes longest to reach them.
     below = sorted(
         (one for one in relays if relays[one] == seat), key=lambda one: (machines[one] == machines[seat], one)
     )
     others = [] if seat in relays else sorted(machines.keys() - relays.keys() - {seat})
-    return Route(relays.get(seat), below, others, relays, collective_s(len(machines), len(set(machines.values()))))
+    return Route(relays.get(seat), below, others, relays, ideal_s)
 
 
 def collective_links(machines: Mapping[int, str]) -> Iterator[tuple[int, int]]:

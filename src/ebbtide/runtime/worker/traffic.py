@@ -3,14 +3,14 @@
 Every message between workers is counted at both ends, so that the coordinator can tell a deadlock from a slow link.
 """
 
-from collections import Counter
 from collections.abc import Callable, Container, Mapping, Sequence
 from dataclasses import dataclass, field
+from operator import countOf
 from typing import Any, Protocol
 
 from ebbtide.job import collectives
 from ebbtide.job.api import JobError
-from ebbtide.job.collectives import GATHER, Contribution, Verdict
+from ebbtide.job.collectives import GATHER, WORLD, Contribution, Verdict
 from ebbtide.job.engine import Engine
 from ebbtide.job.fiber import LARGE_BYTES, LEND_BYTES, Letter
 from ebbtide.job.loans import Lent, Loan, Spans
@@ -104,7 +104,7 @@ class Traffic:
     def take_up(self, epoch: peer.Epoch, places: Mapping[int, peer.Place]) -> None:
         self._epoch, self._owners, self._routes = epoch.number, epoch.owners, {}
         self._machines = {seat: places[seat].machine for seat in set(epoch.owners)}
-        self._neighbours = Counter(self._machines.values())[places[self._seat].machine]
+        self._neighbours = countOf(self._machines.values(), places[self._seat].machine)
         self._ideal.restart()
 
     def begin(self, iteration: int) -> None:
@@ -224,9 +224,10 @@ class Traffic:
         if (route := self._routes.get(name := (team.members, team.bulky))) is None:
             if len(self._routes) >= _ROUTES_KEPT:
                 self._routes.clear()
-            seats = {self._owners[block] for block in team.members}
-            route = route_of(self._seat, {seat: self._machines[seat] for seat in seats}, team.bulky)
-            self._routes[name] = route
+            machines = self._machines
+            if group != WORLD:
+                machines = {seat: machines[seat] for seat in map(self._owners.__getitem__, team.members)}
+            route = self._routes[name] = route_of(self._seat, machines, team.bulky)
         return route
 
     def _contribute(self, own: Contribution) -> None:
