@@ -148,6 +148,8 @@ class SavedData:
             except DamagedError as error:
                 if not attempts_left or not self._renew(str(error)):
                     raise DamagedDataError([str(error)]) from None
+            except IndexError:  # in the caller's `region`
+                raise
             except (LookupError, JobError) as error:
                 raise RefusedError(404 if isinstance(error, LookupError) else 409, str(error)) from None
         if published.losses:
