@@ -43,8 +43,8 @@ def test_lost_indexes_cost_only_their_own_output(shelf, first):
 
 def test_every_object_but_the_states_can_be_lost(shelf):
     ref, manifest = chain(shelf, 3)[-1]
-    keys = shelf.blobs.keys("jobs/j/")
-    shelf.blobs.delete([key for key in keys if key + ".copy" in keys])
+    spared = manifest.find("state").key, ".copy"
+    shelf.blobs.delete([key for key in shelf.blobs.keys("jobs/j/") if not key.endswith(spared)])
     assert shelf.manifest(ref) == manifest and len(shelf.outputs(ref)) == 3
     assert {bytes(piece.data) for piece in shelf.read(manifest.extents)} == {b"state", b"constant"}
 
