@@ -17,3 +17,6 @@ against a whole cluster, where they reach real agents.
 | --- | --- |
 | The `hpa` policy with `target=1e-320` raised `OverflowError` at every report of that job (seed 101). | Policy options are bounded in size. Our own table of extreme options had missed it, by stopping before the policy's first tick. |
 | `Expect:` with a byte that is not UTF-8 is answered with 500. aiohttp fails to encode its own refusal, before any of our code runs. | Left: only that request is affected, and the fuzzer checks as much. |
+
+After these, seeds 101 to 113 against stand-ins and 200 to 204 against a cluster, of 6,000 requests each, found no harm.
+Seed 108 first failed on a 503 for a part whose upload was being abandoned. That answer is true, so the fuzzer allows it.
