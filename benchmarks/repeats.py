@@ -1,14 +1,15 @@
 """What looking for hidden state costs a real solver: `python -m benchmarks.repeats`.
 
-Each solver of `benchmarks.solvers` runs with a step counter and a timer on `self`, so that every block has to be
-repeated. The workers' own histories give the parts of the cost. Repeats run at the lowest priority, so their processor
-time is an upper bound on what they take from the job.
+Each solver of `benchmarks.solvers` runs with a step counter and a timer on `self`, so that it has residue that its
+blocks share. The workers' own histories give the parts of the cost. Repeats run at the lowest priority, so their
+processor time is an upper bound on what they take from the job.
 """
 
 import argparse
 import json
 import shutil
 import tempfile
+import time
 from collections import Counter
 from pathlib import Path
 
@@ -50,6 +51,7 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--blocks", type=int, default=1, help="for each worker")
     parser.add_argument("--iterations", type=int, default=120)
+    parser.add_argument("--move", action="store_true", help="halve the job at its fifth iteration")
     options = parser.parse_args()
     print("| solver | job, s | surveys and recordings, s | wait at the end, s | repeats' processor time, s |")
     print("| --- " * 5 + "|")
@@ -64,6 +66,10 @@ def main() -> None:
                 params = {"solver": solver, "workers": options.workers, "iterations": options.iterations}
                 params["blocks"] = options.workers * options.blocks
                 job = client.submit(f"{folder}/job/timed.py:Timed", params, workers=options.workers, policy="fixed")
+                if options.move:
+                    while client.job(job.id).iteration < 5:
+                        time.sleep(0.1)
+                    client.scale(job.id, options.workers // 2)
                 status = client.wait(job.id)
                 assert status.state == "completed", status.error
                 spent = worst_worker(folder / "history", job.id)

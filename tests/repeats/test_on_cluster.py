@@ -1,5 +1,6 @@
 """Hidden state and warming up, on real workers."""
 
+import json
 import os
 from pathlib import Path
 
@@ -7,6 +8,7 @@ import h5py
 import pytest
 
 import ebbtide
+from ebbtide.runtime.repeats import claims
 from tests.conftest import eventually
 from tests.repeats import jobs
 
@@ -109,6 +111,16 @@ def test_a_repeat_changes_none_of_the_jobs_files(client, tmp_path):
     assert (tmp_path / "replaced").read_text() == "5\n"
     with h5py.File(tmp_path / "compiled.h5") as file:
         assert [file[name][()] for name in file] == list(range(6))
+
+
+def test_few_workers_of_a_wide_job_repeat_but_an_odd_one_always_does(client, shared_cluster, tmp_path):
+    job = client.wait(submit(client, "Wide", tmp_path, workers=12), timeout_s=100)
+    assert job.state == "completed", job.error
+    histories = (file.read_text() for file in (shared_cluster.directory.parent / "history").glob("worker-*.jsonl"))
+    events = [json.loads(line) for text in histories if job.id in text for line in text.splitlines()]
+    assert 1 <= sum(event["e"] == "repeated" and event["cpu_s"] > 0 for event in events) <= claims.GRANTS + 1
+    job = client.wait(submit(client, "WideWithCounterInOneBlock", tmp_path, workers=12), timeout_s=100)
+    assert job.state == "failed" and "block 17" in job.error
 
 
 def grow(client, name, folder):

@@ -161,9 +161,9 @@ def test_optional_repeats_wait_for_their_share_of_the_time():
 )
 def test_newcomers_are_warmed_up_only_if_first_calls_were_slow(setup_s, steps_s, slow):
     first_calls = FirstCalls()
-    first_calls.observe(Stage.SETUP, setup_s)
+    first_calls.observe(Stage.SETUP, setup_s, kept_something=True)
     for step_s in steps_s:
-        first_calls.observe(Stage.STEP, step_s)
+        first_calls.observe(Stage.STEP, step_s, kept_something=True)
     assert first_calls.known and (first_calls.slow_s > 15 if slow else not first_calls.slow_s)
 
 

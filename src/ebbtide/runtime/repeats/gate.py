@@ -70,8 +70,8 @@ class Gate:
                 self._record_for_newcomers()
             inspector.begin_round()
             return
-        self._first_calls.observe(engine.stage, float(engine.timings().sum()))
         samples = inspector.end_round()
+        self._first_calls.observe(engine.stage, float(engine.timings().sum()), bool(self._schedule.residue.shared))
         if engine.stage is Stage.RESULT:
             self._do(Note("inspected", {"seconds": inspector.spent_s}))
         if inspector.also_record and engine.stage is Stage.STEP:

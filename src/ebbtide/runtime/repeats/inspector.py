@@ -103,6 +103,7 @@ class Inspector:
         recorders, self._recorders = self._recorders, {}
         recording_s = sum(recorder.spent_s for recorder in recorders.values())
         own_s = recording_s + schedule.looking.spent_s - self._began_looking_s
+        self._engine.ideal.lag_s -= own_s  # it was timed as the job's own, but would not have been spent under MPI
         cpu_s = max(time.thread_time() - self._began_cpu_s - own_s, 0.0)
         owed = stage is Stage.STEP and not schedule.owing.isdisjoint(order.blocks)
         overflowed = any(recorder.spool.overflowed for recorder in recorders.values())

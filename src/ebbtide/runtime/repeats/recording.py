@@ -8,6 +8,7 @@ import weakref
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
@@ -25,6 +26,7 @@ from ebbtide.runtime.repeats.outcome import SENT, SEPARATOR, Leaf, Outcome
 
 INLINE_BYTES = 16 << 10  # a larger value goes to the spool's file
 MOST_MEMORY_BYTES = 16 << 20  # for one spool's small values and leaves
+MOST_PORTABLE_BYTES = 128 << 20  # of replies, in a recording that is sent to a newcomer
 LEAF_BYTES = 250  # about what Python needs for one
 MOST_ECHO_BYTES, MOST_ECHOES = 1 << 20, 200
 
@@ -111,12 +113,14 @@ class Sample:
     after: "Sample | None" = None  # for an echo: the hook that has to run first, to leave something behind
 
     def portable(self) -> Recording:
-        """The recording with all its values in memory, to send to another machine."""
+        """The recording with its values in memory, to send to another machine. A long one loses its last calls."""
         recording = self.recording
+        sizes = accumulate(len(reply) if isinstance(reply, bytes) else reply[2] for _, reply in recording.replies)
+        kept = sum(size <= MOST_PORTABLE_BYTES for size in sizes)
         return structs.replace(
             recording,
             state=recording.state and bytes(_read(recording.state)),
-            replies=[(name, bytes(_read(reply))) for name, reply in recording.replies],
+            replies=[(name, bytes(_read(reply))) for name, reply in recording.replies[:kept]],
             constant=values.dumps(self.constant),
         )
 

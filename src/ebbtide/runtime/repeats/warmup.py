@@ -7,6 +7,7 @@ diverted, and what it prints is dropped. Only what the job's code keeps in memor
 import gc
 import io
 import os
+import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
@@ -24,6 +25,7 @@ from ebbtide.runtime.seat import Seat
 
 SLOW_FIRST_STEP_S = 0.2  # a first iteration that takes this much longer than the next makes warming up worthwhile
 SLOW_LATER_S = 1.0  # so does a setup this long, which may have compiled the kernels, or one later iteration
+_COMPILERS = ("numba", "jax", "torch", "taichi", "warp", "cffi", "pyfftw", "devito", "pystencils")
 
 
 class FirstCalls:
@@ -38,9 +40,11 @@ class FirstCalls:
     def known(self) -> bool:
         return self._steps >= 2 or (self._steps == 1 and self._last_s < SLOW_FIRST_STEP_S)
 
-    def observe(self, stage: Stage, busy_s: float) -> None:
+    def observe(self, stage: Stage, busy_s: float, kept_something: bool) -> None:
+        """`kept_something` says that the job has left something on itself or in a module, such as a memo."""
         if stage is Stage.SETUP:
-            excess_s, least_s = busy_s, SLOW_LATER_S
+            prepared = kept_something or not sys.modules.keys().isdisjoint(_COMPILERS)
+            excess_s, least_s = busy_s * prepared, SLOW_LATER_S
         elif self._steps == 1:
             excess_s, least_s = self._last_s - 1.1 * busy_s, SLOW_FIRST_STEP_S
         else:
