@@ -12,8 +12,9 @@ import pytest
 
 from ebbtide.cluster import Cluster
 from ebbtide.control.core import planning, records, uploads
+from ebbtide.control.core.chores import Measure
 from ebbtide.control.core.commands import BusyError, job_id
-from ebbtide.control.core.outbox import Discard
+from ebbtide.control.core.outbox import Adopt, Discard
 from ebbtide.control.shell.switchboard import _Line
 from ebbtide.net.acceptor import Acceptor
 from ebbtide.net.sockets import listen
@@ -102,7 +103,7 @@ def test_only_an_abandoned_bundle_is_deleted_even_after_a_takeover(
     world.run(15)
     world.blobs.down = False
     world.run(30)
-    assert [chore for chore in world.chores if isinstance(chore, Discard)] == [
+    assert [chore for chore in world.chores if not isinstance(chore, Measure | Adopt)] == [
         Discard(job, abandoned, records.code_key(job, abandoned))
     ] * 2
     assert not [key for key in world.store if key.startswith("uploads/")]
