@@ -10,7 +10,8 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.mutation.mutants import MUTANTS, SEEDS
+from tests.mutation.mutant import SEEDS
+from tests.mutation.mutants import MUTANTS
 
 ROOT = Path(__file__).parents[2]
 TESTS_FAILED = 1  # pytest's status; any other means that it did not get as far
@@ -54,7 +55,9 @@ def _try(original, mutant, seeds):
     done = _run(copy, mutant.caught_by, seeds)
     shutil.rmtree(copy)
     if not mutant.caught_by.startswith(SEEDS):
-        return f"`{mutant.caught_by.partition('::')[2]}`" if done.returncode == TESTS_FAILED else None
+        # An error in a fixture has the same status, but shows only that the edit broke something else.
+        found = done.returncode == TESTS_FAILED and re.search(r"^FAILED \S+::(.*)", done.stdout, re.MULTILINE)
+        return found[1][:200] if found else None
     found = re.search(r"^seed (\d+): (.*)", done.stdout, re.MULTILINE)
     return found and f"seed {found[1]}: {found[2][:100]}"
 
@@ -64,10 +67,10 @@ def _run(copy, test, seeds, jobs=1):
     command = [
         sys.executable,
         "-m",
-        *(simulate if test.startswith(SEEDS) else ["pytest", "-qx", "--timeout=120", test]),
+        *(simulate if test.startswith(SEEDS) else ["pytest", "-qx", "-rf", "--timeout=120", test]),
     ]
     path = os.pathsep.join([str(ROOT / ".tools" / "bin"), os.environ["PATH"]])
-    environment = {**os.environ, "PYTHONPATH": str(copy / "src"), "PATH": path}
+    environment = {**os.environ, "PYTHONPATH": str(copy / "src"), "PATH": path, "COLUMNS": "300"}
     return subprocess.run(command, cwd=copy, env=environment, capture_output=True, text=True, stdin=subprocess.DEVNULL)
 
 

@@ -5,7 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.mutation.mutants import MUTANTS, SEEDS
+from tests.mutation.mutant import SEEDS
+from tests.mutation.mutants import MUTANTS
 
 ROOT = Path(__file__).parents[2]
 

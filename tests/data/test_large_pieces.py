@@ -1,0 +1,24 @@
+"""A piece of a checkpoint that is too large to read at once is still checked before any of it is used."""
+
+import pytest
+
+from ebbtide.store import checkpoint
+from ebbtide.store.redundancy import COPY_SUFFIX, DamagedError
+from tests.sim.seats import MemoryBlobs
+
+DATA = bytes(range(256)) * 4
+
+
+def test_a_large_piece_is_checked_before_a_range_of_it_is_read(monkeypatch):
+    monkeypatch.setattr(checkpoint, "READ_BYTES", 100)
+    monkeypatch.setattr(checkpoint, "CHUNK_BYTES", 100)
+    blobs = MemoryBlobs()
+    shelf, piece = checkpoint.Shelf(blobs, "j"), checkpoint.Piece("constant", 0, memoryview(DATA))
+    _, manifest = shelf.commit(checkpoint.Draft(1, 1, [piece], [], None, b"", False))
+    (extent,) = manifest.extents
+
+    blobs.objects[extent.key] = DATA[:-1] + b"x"
+    assert shelf.ranges_of(extent)(1000, 24) == DATA[1000:]
+    blobs.objects[extent.key + COPY_SUFFIX] = b"x" + DATA[1:]
+    with pytest.raises(DamagedError, match="no intact copy"):
+        shelf.ranges_of(extent)

@@ -1,0 +1,41 @@
+"""A mutant is a safety rule, the edit to `src/ebbtide` that takes it out, and the test that must then fail."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+SEEDS = "seeds"  # the simulation's first seeds catch it, with no test written for the purpose
+CHATTY_SEEDS = "seeds --chatty"
+
+
+@dataclass(frozen=True)
+class Mutant:
+    name: str
+    rule: str
+    caught_by: str
+    edits: tuple[tuple[str, str, str], ...]  # file, text that is there once, replacement
+
+    def sources(self, package: Path) -> dict[str, str]:
+        """The files that it changes, as changed."""
+        changed: dict[str, str] = {}
+        for file, old, new in self.edits:
+            text = changed.get(file) or (package / file).read_text()
+            if text.count(old) != 1:
+                raise LookupError(f"{self.name}: {file} has {old!r} {text.count(old)} times, not once")
+            changed[file] = text.replace(old, new)
+        return changed
+
+
+def mutant(name, rule, caught_by, *edits):
+    return Mutant(name, rule, caught_by, edits)
+
+
+# Source files, and then groups of tests, that mutants of several areas name.
+CONTROLLER, JOB, SEATING = "control/core/controller.py", "control/core/job.py", "control/core/seating.py"
+HEARING, COMMANDS, AGENTS = "control/core/hearing.py", "control/core/commands.py", "control/core/agents.py"
+REPORTS = "control/core/reports.py"
+COORDINATOR, STEERING = "runtime/coordinator/core.py", "runtime/coordinator/steering.py"
+SUCCESSION = "runtime/coordinator/succession.py"
+WORKER, WATCHDOG = "runtime/worker/core.py", "runtime/coordinator/watchdog.py"
+LEDGER, ALLOCATOR, AGENT, SHELF = "pool/ledger.py", "pool/allocator.py", "agent/machine.py", "store/checkpoint.py"
+SCENARIOS = "tests/sim/test_scenarios.py::test_"
+TERMS, RECORDS = "tests/control/test_terms.py::test_", "tests/store/test_records_contract.py::test_"

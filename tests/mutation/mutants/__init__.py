@@ -1,0 +1,6 @@
+"""All the mutants, in one module for each area."""
+
+from tests.mutation.mutants import answers, handoffs, leaks, messages, races, repeated_requests, saved_work, stores
+
+AREAS = races, leaks, handoffs, repeated_requests, saved_work, stores, messages, answers
+MUTANTS = [mutant for area in AREAS for mutant in area.MUTANTS]

@@ -1,0 +1,106 @@
+"""Rules that stop a job whose answer would be wrong: unlike machines, hidden state and leftover MPI calls."""
+
+from tests.mutation.mutant import COMMANDS, mutant
+
+GATE, SCHEDULE, JUDGE = "runtime/repeats/gate.py", "runtime/repeats/schedule.py", "runtime/repeats/judge.py"
+LOADING, MPI_GUARD = "runtime/loading.py", "job/mpi_guard.py"
+ON_CLUSTER = "tests/repeats/test_on_cluster.py::test_"
+
+MUTANTS = [
+    mutant(
+        "mixed-arithmetic",
+        "A job is given only machines that compute alike",
+        "tests/pool/test_matching.py::test_a_restore_with_no_match_waits_names_the_difference_and_stops_buying",
+        ("pool/matching.py", "if len(kinds) <= 1 and not self._searches and not parked:", "if not parked:"),
+    ),
+    mutant(
+        "shared-stream",
+        "Each worker has a random stream of its own",
+        "tests/job/test_like_a_script.py::test_each_worker_has_random_streams_of_its_own",
+        (LOADING, "np.random.seed()", "pass"),
+    ),
+    mutant(
+        "hidden-forgiven",
+        "A worker that finds hidden state fails its job",
+        ON_CLUSTER + "a_costly_job_is_repeated_once_its_cache_is_at_stake[restore]",
+        (GATE, "if self._examiner.failure and not self._failed:", "if False:"),
+    ),
+    mutant(
+        "moved-unjudged",
+        "No block leaves its worker before the repeats are judged",
+        ON_CLUSTER + "a_costly_job_is_repeated_once_its_cache_is_at_stake[move]",
+        (GATE, "self._gives and self._keeps_blocks()", "False"),
+    ),
+    mutant(
+        "completed-unjudged",
+        "No job completes before the repeats are judged",
+        ON_CLUSTER + "hidden_state_fails_the_job_and_is_named",
+        (GATE, "isinstance(message, peer.Part) and self._keeps_checkpoint():", "False:"),
+    ),
+    mutant(
+        "exposed-unrepeated",
+        "A costly job is repeated once a move or a restore could change its answer",
+        ON_CLUSTER + "a_costly_job_is_repeated_once_its_cache_is_at_stake",
+        (SCHEDULE, "self.cheap or self.exposed or ", "self.cheap or "),
+    ),
+    mutant(
+        "shared-unrepeated",
+        "A costly job is repeated if its blocks share what they leave behind",
+        ON_CLUSTER + "hidden_state_fails_the_job_and_is_named[LargeWithCounterInOneBlock-named5]",
+        (SCHEDULE, " or self.shares_residue", ""),
+    ),
+    mutant(
+        "varying-blamed",
+        "A value on which the repeats disagree is not taken for hidden state",
+        ON_CLUSTER + "a_job_that_merely_varies_is_told_so_and_goes_on",
+        (JUDGE, " if not _merely_varies(path, varying, [*repeats, *warm])]", "]"),
+    ),
+    mutant(
+        "repeat-unconfined",
+        "A repeat cannot change the job's files",
+        ON_CLUSTER + "a_repeat_changes_none_of_the_jobs_files",
+        ("runtime/repeats/process.py", "sandbox.confine(folder, request.ticket.blobs)", "pass"),
+    ),
+    mutant(
+        "joins-cold",
+        "A newcomer makes its slow first call before it joins",
+        ON_CLUSTER + "a_newcomer_makes_its_slow_first_call_before_it_joins",
+        (GATE, " or bool(self._cold or self._warming)", ""),
+    ),
+    mutant(
+        "hidden-resumed",
+        "A job that keeps hidden state is not resumed",
+        "tests/control/test_saved_work.py::test_a_job_that_keeps_hidden_state_is_not_resumed",
+        (COMMANDS, 'if (record.error or "").startswith(HIDDEN_STATE):', "if False:"),
+    ),
+    mutant(
+        "mpi-on-cluster",
+        "A worker refuses a leftover MPI call",
+        "tests/live/test_leftover_mpi.py::test_a_leftover_call_fails_a_job_on_a_cluster",
+        (LOADING, "    refuse_mpi()\n", ""),
+    ),
+    mutant(
+        "mpi-in-run",
+        "`ebbtide.run` refuses a leftover MPI call",
+        "tests/job/test_mpi_guard.py::test_a_leftover_call_is_named",
+        ("job/local.py", " refusing_mpi(),", ""),
+    ),
+    mutant(
+        "mpi-swallowed",
+        "A job's own fallback cannot swallow that refusal",
+        "tests/job/test_mpi_guard.py::test_a_leftover_call_is_named",
+        (MPI_GUARD, "LeftoverMpiCall(BaseException)", "LeftoverMpiCall(Exception)"),
+    ),
+    mutant(
+        "mpi-imported-late",
+        "MPI is guarded even if a hook is the first to import it",
+        "tests/job/test_mpi_guard.py::test_a_leftover_call_is_named",
+        (MPI_GUARD, "sys.meta_path.insert(0, self)", "pass"),
+    ),
+    mutant(
+        "mpi-at-import",
+        "`ebbtide.run` refuses an MPI call that the job made when it was imported",
+        "tests/job/test_mpi_guard.py::test_a_leftover_call_is_named",
+        ("job/local.py", "refuse_earlier_calls(job)", "pass"),
+    ),
+]

@@ -1,0 +1,54 @@
+"""Rules that keep messages, collectives and output exact, whatever the job's size."""
+
+from tests.mutation.mutant import CHATTY_SEEDS, SEEDS, mutant
+
+TRAFFIC, NEIGHBOURS = "runtime/worker/traffic.py", "runtime/worker/neighbours.py"
+SHARING = "tests/runtime/test_sharing.py::test_"
+
+MUTANTS = [
+    mutant(
+        "arrival-order",
+        "Reductions combine in an order fixed by block number",
+        SEEDS,
+        ("job/collectives.py", "first.size, keys, operands)", "first.size, tuple(sorted(keys)), operands)"),
+    ),
+    mutant(
+        "turns-mixed",
+        "A machine's leader that is one collective ahead is counted apart",
+        CHATTY_SEEDS,
+        (TRAFFIC, "name = part.group, part.turn", "name = part.group, 0"),
+    ),
+    mutant(
+        "output-twice", "Output is published once", SEEDS, ("runtime/worker/copies.py", "one.outputs.clear()", "pass")
+    ),
+    mutant(
+        "output-dropped",
+        "Output that is not yet saved moves with its block",
+        SEEDS,
+        ("runtime/worker/cargo.py", "Move(iteration, block, held.outputs)", "Move(iteration, block, [])"),
+    ),
+    mutant(
+        "lost-wake-up",
+        "A worker looks at its rings once more before it sleeps",
+        SHARING + "a_fault_amid_messages_of_every_kind_costs_time_and_not_the_answer",
+        (NEIGHBOURS, "return all(reader.words[0] == reader.seen for reader in self.readers)", "return True"),
+    ),
+    mutant(
+        "ring-overwritten",
+        "A ring's memory is used again only after it has been read",
+        SHARING + "a_fault_amid_messages_of_every_kind_costs_time_and_not_the_answer",
+        ("net/ring.py", "if words[_TAKEN] == written:", "if True:"),
+    ),
+    mutant(
+        "loan-returned-early",
+        "A sender's array stays lent until the receiver has copied it",
+        SHARING + "a_fault_amid_messages_of_every_kind_costs_time_and_not_the_answer",
+        (TRAFFIC, "self._lent[self._loans] = loan", "self._lent[self._loans] = loan; loan.give_back()"),
+    ),
+    mutant(
+        "ring-across-machines",
+        "Workers share memory only within a machine",
+        SHARING + "workers_share_memory_only_with_those_of_their_own_machine",
+        (NEIGHBOURS, " and self._mesh.places[seat].machine == self._machine", ""),
+    ),
+]

@@ -1,0 +1,57 @@
+"""Requests, reports and links that are repeated or out of date."""
+
+from tests.mutation.mutant import AGENT, AGENTS, COMMANDS, SEEDS, TERMS, mutant
+
+MUTANTS = [
+    mutant(
+        "key-ignored",
+        "A repeated key has no further effect",
+        SEEDS,
+        (COMMANDS, "return record is not None", "return False"),
+    ),
+    mutant(
+        "key-unrecorded",
+        "A key is recorded with its effect",
+        SEEDS,
+        (
+            "control/core/keys.py",
+            "        self.known[key] = record\n        self._save(key, record)\n",
+            "        self.known[key] = record\n",
+        ),
+    ),
+    mutant(
+        "submitted-twice",
+        "A repeated submission makes one job",
+        SEEDS,
+        (
+            COMMANDS,
+            "if job := self.vet(key, spec, code_checksum, from_job):",
+            "if self.vet(key, spec, code_checksum, from_job) and False:",
+        ),
+    ),
+    mutant(
+        "any-incarnation",
+        "An agent ignores orders for an earlier run of itself",
+        "tests/agent/test_machine.py::test_row_13_an_older_controller_has_no_effect",
+        (AGENT, "orders.incarnation != self._incarnation or ", ""),
+    ),
+    mutant(
+        "stale-agent",
+        "Reports of an agent's earlier run count for nothing",
+        TERMS + "a_restarted_agent_has_lost_its_seats_and_its_old_reports_count_for_nothing",
+        (AGENTS, "return report.incarnation in agent.record.retired", "return False"),
+    ),
+    mutant(
+        "restart-unnoticed",
+        "A restarted agent has lost its seats",
+        SEEDS,
+        (AGENTS, "return known is not None", "return False"),
+    ),
+    mutant(
+        "other-term-joins",
+        "A link is let in only by the seat and term that it was meant for",
+        "tests/runtime/test_fencing.py::test_a_seat_of_another_term_is_not_let_in",
+        ("runtime/mesh.py", 'return f"{term}/{seat}"', 'return f"0/{seat}"'),
+        ("runtime/mesh.py", "term != str(self._seat.order.term) or ", ""),
+    ),
+]

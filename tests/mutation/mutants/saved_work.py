@@ -1,0 +1,94 @@
+"""Rules that keep a job's saved work until its owner deletes it, in the records and then in the archive."""
+
+from tests.mutation.mutant import COMMANDS, JOB, SEEDS, mutant
+
+ARCHIVE, SAVED_WORK = "tests/control/test_archive.py::test_", "tests/control/test_saved_work.py::test_"
+
+MUTANTS = [
+    mutant(
+        "adopt-unfenced",
+        "A controller closes a term to deletions before it adopts a checkpoint",
+        "tests/store/test_offers.py::test_what_is_adopted_is_never_deleted_by_a_coordinator_that_runs_on",
+        ("store/offers.py", "if any(key.startswith(folder + _CLOSED) for key in keys):", "if False:"),
+    ),
+    mutant(
+        "offer-deleted",
+        "A coordinator never deletes a checkpoint that it has offered",
+        SEEDS,
+        (
+            "runtime/coordinator/unrecorded.py",
+            "replaced, self.newest = self.newest, ref",
+            "replaced, self.newest = self.newest or self.offer, ref",
+        ),
+    ),
+    mutant(
+        "never-adopts",
+        "A term is not ended without the checkpoints that it announced",
+        SEEDS,
+        ("control/core/adoption.py", "if self._search is None and not self.is_current(now):", "if False:"),
+    ),
+    mutant(
+        "step-after-last",
+        "A term that is restored from the final states takes no step",
+        SEEDS,
+        ("runtime/coordinator/saving.py", "        self.has_final_states = ref.stopped\n", ""),
+    ),
+    mutant(
+        "origin-forgotten",
+        "A job that started from another never falls back to its setup",
+        SAVED_WORK + "a_job_whose_origin_is_damaged_fails_and_never_runs_its_setup",
+        (JOB, "else self.submitted.origin", "else None"),
+    ),
+    mutant(
+        "machines-blamed",
+        "Lost machines never fail a job",
+        SAVED_WORK + "lost_machines_never_fail_a_job_and_it_waits_longer_each_time",
+        ("control/core/setbacks.py", 'record.kills += blame == "kill"', 'record.kills += blame != "job"'),
+    ),
+    mutant(
+        "down-unsaved",
+        "A teardown releases no machine before its jobs have saved",
+        SAVED_WORK + "a_teardown_releases_no_machine_before_its_jobs_have_saved",
+        ("control/core/machines.py", "if self.cluster.torn_down and all_idle and", "if self.cluster.torn_down and"),
+    ),
+    mutant(
+        "erase-unfenced",
+        "Listed keys are deleted only after a write has shown that this controller still leads",
+        ARCHIVE + "the_late_chores_of_a_deposed_leader_harm_nothing",
+        ("control/core/clearing.py", "self._outbox.prove_leadership()", "pass"),
+    ),
+    mutant(
+        "collect-later-pages",
+        "No page of a later catalogue is collected",
+        "tests/store/test_tree.py::test_a_late_collection_spares_later_versions_and_removes_what_a_lost_writer_left",
+        ("store/tree.py", "<= root.generation]", ">= 0]"),
+    ),
+    mutant(
+        "leave-before-root",
+        "A job leaves the records only after a catalogue that lists it is recorded",
+        ARCHIVE + "through_crashes_and_outages_every_job_is_found_once_until_it_is_deleted",
+        (
+            "control/core/archiver.py",
+            "outbox.write(_ROOT, _ROOT, self.record)",
+            "outbox.write_last(_ROOT, self.record)",
+        ),
+    ),
+    mutant(
+        "id-reused-early",
+        "A deleted job's id is not used again while a machine may hold the old job",
+        ARCHIVE + "a_deleted_jobs_id_is_not_reused_while_a_machine_that_was_cut_off_may_run_it",
+        ("control/core/retention.py", "not self._remnants.remain(job)", "True"),
+    ),
+    mutant(
+        "refusal-forgotten",
+        "A request that the job's state forbade stays refused",
+        ARCHIVE + "a_late_copy_of_a_refused_deletion_deletes_nothing",
+        (COMMANDS, "self._core.keys.add(key, KeyRecord(action, now, refusal=why))", "pass"),
+    ),
+    mutant(
+        "body-unchecked",
+        "No value that cannot be recorded gets past the API",
+        "tests/control/test_fuzz.py::test_a_value_that_cannot_be_recorded_is_refused_by_name",
+        ("control/shell/bodies.py", '_check(body, "$", MAX_DEPTH)', "pass"),
+    ),
+]
