@@ -79,7 +79,7 @@ class Inspector:
         if stage is Stage.STEP and not self._schedule.steps:
             self._first_steps_begun += 1
             if self._first_steps_begun == 2:  # the first block waits in a call, and may later tidy away what it wrote
-                self._survey.look(self._engine.held)
+                self._survey.look({})
         self._schedule.looking.spent_s += time.perf_counter() - began
         if recorder := self._recorders.get(block.index):
             return recorder.run(self._engine.call_job, block, state)

@@ -40,7 +40,7 @@ MOST_OBJECTS = 20_000  # in one place. A larger place, like an object that Pytho
 MOST_ARRAY_BYTES = 1 << 20  # so does a larger array that can be written, since reading it would cost too much
 _DEEPEST = 40
 
-_ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, range, slice})
+_ATOMS = frozenset({type(None), type(...), bool, int, float, complex, str, bytes, range, slice})
 _INERT = (
     *(np.dtype, np.ufunc, np.generic, PurePath, re.Pattern, enum.Enum, decimal.Decimal, datetime.date, property),
     *(datetime.timedelta, logging.Logger, logging.Handler, type(threading.Lock()), type(threading.RLock())),
