@@ -92,6 +92,7 @@ class Load:
         self._client, self._history, self._seed, self._iterations = client, history, seed, iterations
         self._closing = Event()
         self._deadline = float("inf")
+        self._cancelled: set[str] = set()  # the jobs that this load has asked to cancel
         self._threads = ThreadPoolExecutor(2 * lanes)
         self._lanes = [self._threads.submit(self._lane, number) for number in range(lanes)]
 
@@ -138,6 +139,9 @@ class Load:
                 return
             if asked and status.pinned not in (None, asked[next(reversed(asked))]):
                 self.troubles.append(f"job {job} is pinned at {status.pinned}, which is not the last size asked for")
+            if status.state == "cancelled" and job not in self._cancelled:
+                self.troubles.append(f"job {job} was cancelled unasked: {status.reason}")
+                return
             if status.state in ("suspended", "cancelled"):
                 self._unless_ended(client.resume, job)
             elif status.state == "running" and not self._closing.is_set():
@@ -153,6 +157,7 @@ class Load:
         if chance < 0.01:
             self._unless_ended(client.suspend, job)
         elif chance < 0.015:
+            self._cancelled.add(job)
             self._insist(client.cancel, job)
         elif chance < 0.06:
             self._unless_ended(client.unpin, job)

@@ -82,3 +82,17 @@ towards taking no step, since that mistake is visible, and `submit` prints what 
 
 After `down` and `up`, jobs stay suspended until `resume --all`. Resuming by itself would buy machines for whoever only
 wanted to read a result.
+
+## What the checks found
+
+The campaign ran with the default `[tuning]`, and with clients that also cancel and resume. Nothing was wrong in 400 faults
+(e8aa7a5), 1,001 faults (de9b323) or 251 faults with large state (ff67d2c). The load average reached 400 during the
+second. That run resumed 11 ended jobs and adopted no checkpoint, so adoption on Garage was tried by hand: with all three
+controllers dead and then every seat killed, a job of 130 iterations completed in its first term.
+
+The simulation's new stories failed four times in about 5,000 seeds, each time through the rig. An owner forgot to resume a
+second time, or to lift a limit. The judge did not expect a cancellation and a resumption in one commit. And a deposed
+leader read an archive entry that its successor had deleted, which no client can see.
+
+A review found that the audit had become looser than before: it let an ended job go on with no request to resume it. Each
+reopening now needs one.

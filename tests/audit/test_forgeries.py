@@ -326,6 +326,27 @@ def a_completed_job_is_reopened_with_no_damage(h):
     h.first("controller", "ended")["state"] = h.first("controller", "reopened")["was"] = "completed"
 
 
+def drop_the_request_to_resume(h):
+    h.drop(asked := next(event for event in h.all("client", "request") if event["path"].endswith("/resume")))
+    h.drop(h.first("controller", "request", key=asked["key"]))
+
+
+@caught_by("reopened")
+def a_cancelled_job_is_reopened_unasked(h):
+    drop_the_request_to_resume(h)
+
+
+@caught_by("inherited")
+def a_new_leader_revives_a_cancelled_job_unasked(h):
+    drop_the_request_to_resume(h)
+    ended, (*_, saved) = (
+        h.first("controller", "ended"),
+        h.all("controller", "saved", term=h.first("controller", "ended")["term"]),
+    )
+    found = {"t": ended["t"], "term": ended["term"] + 1, "assignment": 1000, "checkpoints": [saved]}
+    h.put_after(ended, h.first("controller", "inherited") | found)
+
+
 @caught_by("reopened")
 def a_running_job_is_reopened(h):
     h.drop(h.first("controller", "ended"))

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Mapping
 from itertools import pairwise
+from urllib.parse import unquote
 
 from .reading import Event
 from .records import JobRecord, seats_of
@@ -55,6 +56,17 @@ def granted_sizes(clients: list[Event], records: list[Event]) -> dict[str, set[i
         if (scale := _scale_status(event)) and scale["state"] == "granted" and event["key"] in jobs:
             sizes.setdefault(jobs[event["key"]], set()).add(scale["workers"])
     return sizes
+
+
+def count_resumes(job: str, record: JobRecord, sent: list[Event]) -> int:
+    """How many requests asked to resume the job. `sent` holds the clients' own notes of them, for all jobs.
+
+    The clients' notes count too, since a leader may carry a request out and die before it notes that.
+    """
+    actions = {event["key"]: event["action"] for event in record.events if event["e"] == "request"}
+    names = {job, *(action.removeprefix("submit ") for action in actions.values() if action.startswith("submit "))}
+    keys = {key for key, action in actions.items() if action.startswith("resume ")}
+    return len(keys | {event["key"] for event in sent if unquote(event["path"].split("/")[-2]) in names})
 
 
 def judge_job(checks: Checks, job: str, record: JobRecord, terms: Mapping[int, Term], granted: set[int]) -> None:

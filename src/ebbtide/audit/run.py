@@ -79,6 +79,7 @@ class _Audit:
             files[file.head["job"]].append(file)
         starts, ends = _per_job(agents, "seat_started"), _per_job(agents, "seat_ended")
         results, granted = _per_job(told, "result"), requests.granted_sizes(told, committed)
+        resumes = [event for event in told if event["e"] == "request" and event["path"].endswith("/resume")]
         expected = {event["job"]: event for event in injected if event["e"] == "expected"}
         damaged = {job for blow in self._blows if blow["what"] == "damage_checkpoint" for job in blow["jobs"]}
         deaths: dict[object, float] = {event["machine"]: event["t"] for event in books if event["e"] == "ended"}
@@ -96,7 +97,7 @@ class _Audit:
                         self._used[machine].append((since, until))
                 for ended in ends[job]:
                     handoff.judge_dismissal(checks, ended, record)
-                saving.judge_record(checks, job, record, job in damaged)
+                saving.judge_record(checks, job, record, job in damaged, requests.count_resumes(job, record, resumes))
                 saving.judge_terms(checks, job, record, terms, job in damaged)
                 requests.judge_job(checks, job, record, terms, granted.get(job, set()))
                 requests.judge_seats(checks, job, record, [file.head for file in files[job]], starts[job])

@@ -11,8 +11,11 @@ from .terms import SETUP, Term
 from .verdict import Checks
 
 
-def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool) -> None:
-    """`damaged`: an injector spoilt one of the job's checkpoints, which alone excuses going back past one."""
+def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, resumes: int) -> None:
+    """`damaged`: an injector spoilt one of the job's checkpoints, which alone excuses going back past one.
+
+    `resumes` counts the requests to resume the job. Each excuses one reopening after it failed or was cancelled.
+    """
     term, assignment, ended = 1, 0, None
     last: Event | None = record.origin
     for event in record.events:
@@ -40,13 +43,14 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool) -> 
             case "ended":
                 ended = event["state"]
             case "reopened":
-                may = ended == event["was"] and (ended != "completed" or damaged)
-                checks["reopened"].expect(may, "job %s was reopened while it was %s", job, ended or "unfinished")
-                ended = None
+                may = ended == event["was"] and (damaged if ended == "completed" else resumes > 0)
+                checks["reopened"].expect(may, "job %s was %s, and was reopened unasked", job, ended or "unfinished")
+                ended, resumes = None, resumes - (ended != "completed")
             case "inherited":
                 newest = event["checkpoints"][-1] if event["checkpoints"] else record.origin
-                if event["term"] > term and (ended != "completed" or damaged):
-                    ended = None  # a leader has reopened it, and died before it could say so
+                if ended and event["term"] > term and (damaged if ended == "completed" else resumes > 0):
+                    # A leader has reopened the job, and died before it could say so.
+                    ended, resumes = None, resumes - (ended != "completed")
                 whole = event["term"] >= term and (event["assignment"] or 0) >= assignment
                 checks["inherited"].expect(
                     whole and (_rank(newest) >= _rank(last) or damaged) and ended in (None, event["state"]),
