@@ -9,6 +9,7 @@ import logging
 import os
 import random
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -429,6 +430,16 @@ class SlowFirstCall(Base):
 
     def result(self, block, state):
         return block.gather(state)
+
+
+class SlowFirstCallInALibrary(SlowFirstCall):
+    """Like a compiler, it leaves no mark in the job's own objects. So a move has no repeat to wait for."""
+
+    def work(self, block, state):
+        if sys.getrecursionlimit() != 4321:
+            time.sleep(self.first_call_s)
+            sys.setrecursionlimit(4321)
+        state.setdefault("pids", []).append(os.getpid())
 
 
 class SlowFirstCallThatWrites(SlowFirstCall):

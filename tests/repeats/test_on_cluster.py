@@ -138,6 +138,11 @@ def test_a_newcomer_makes_its_slow_first_call_before_it_joins(client, tmp_path):
     assert moved["seconds"][0] > jobs.SlowFirstCall.first_call_s > moved["seconds"][-1]
 
 
+def test_a_job_does_not_pause_while_a_newcomer_warms_up(client, tmp_path):
+    job, _ = grow(client, "SlowFirstCallInALibrary", tmp_path)
+    assert client.resizes(job)[0].pause_s < jobs.SlowFirstCall.first_call_s / 2
+
+
 def test_warming_up_writes_and_prints_nothing(client, tmp_path):
     job, states = grow(client, "SlowFirstCallThatWrites", tmp_path)
     assert max(state["seconds"][-1] for state in states) < jobs.SlowFirstCall.first_call_s

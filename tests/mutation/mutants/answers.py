@@ -65,6 +65,12 @@ MUTANTS = [
         "joins-cold",
         "A newcomer makes its slow first call before it joins",
         ON_CLUSTER + "a_newcomer_makes_its_slow_first_call_before_it_joins",
+        (GATE, "self._cold = cold if first_calls.slow_s or not first_calls.known else {}", "self._cold = {}"),
+    ),
+    mutant(
+        "joins-warming",
+        "No block moves to a newcomer that is still warming up",
+        ON_CLUSTER + "a_job_does_not_pause_while_a_newcomer_warms_up",
         (GATE, " or bool(self._cold or self._warming)", ""),
     ),
     mutant(

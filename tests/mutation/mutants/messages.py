@@ -30,7 +30,7 @@ MUTANTS = [
     mutant(
         "lost-wake-up",
         "A worker looks at its rings once more before it sleeps",
-        SHARING + "a_fault_amid_messages_of_every_kind_costs_time_and_not_the_answer",
+        "tests/runtime/test_wake_ups.py::test_a_message_that_comes_after_the_last_look_keeps_a_worker_awake",
         (NEIGHBOURS, "return all(reader.words[0] == reader.seen for reader in self.readers)", "return True"),
     ),
     mutant(

@@ -151,6 +151,7 @@ MUTANTS = [
             "needed = {*report.holding, *report.members, report.seat}",
             "needed = {*report.holding, report.seat}",
         ),
+        (SEATING, "in report.members if number in self.seats", "in report.holding if number in report.members"),
     ),
     mutant(
         "busy-is-dead",
