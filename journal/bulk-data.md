@@ -43,10 +43,18 @@ uploaded at 0.57 GiB/s and fetched at 0.49, beside a `cp` at 1.6-1.8: about a th
 - A reused, aligned buffer in place of a list of received parts took the controller's whole CPU from 3.2 to 2.1-2.4 s a
   GiB, and the loop's share not at all.
 - A larger read buffer in aiohttp changed nothing, though I had expected its flow control to be the cost.
+- Nor did sending only two bodies at once, which I tried in case all six requests were waiting for the disk together.
 
 So a client that can see the store's folder uses it directly (fc2f1f8), and the relay is for all others. Giving clients
 the S3 key would take the controller out of that path too. I did not, since the key outlives the token and opens every
 job's data. Signed URLs would be the next step, if a real S3 service makes the controller's link the limit.
+
+## Against the target
+
+The target was over half the speed of copying. On the folder's host, every leg of the first 10 GiB run met it (0.55,
+1.05, 0.72 and 0.56). In the second only the blocks' reads did (0.36, 1.32, 0.36 and 0.49), with no change on that path.
+An experiment of mine was writing to the disk during part of its way out, but not during its upload, and I did not find
+the cause. It needs a run on an idle disk. The two legs of one way together came to 0.21-0.36 of a single copy.
 
 ## Smaller things
 
