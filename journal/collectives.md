@@ -1,5 +1,7 @@
 # How a collective travels
 
+The relays and roads below have since been replaced: see [the data plane](data-plane.md).
+
 ## Problem
 
 Every worker sent its part of a collective to the coordinator, which answered each. A solver with 50 reductions in a
