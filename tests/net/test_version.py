@@ -9,7 +9,7 @@ from ebbtide.protocol import control, peer
 from ebbtide.runtime import relay
 from tests.net.ends import End, controller, on_uvloop, until
 
-SHAPES = {2: "b7c064bc21536bff", 3: "3cb2e30bfff411f8"}
+SHAPES = {2: "b7c064bc21536bff", 3: "cd26f5c4b6895fd7"}
 
 
 def shape(kind):
