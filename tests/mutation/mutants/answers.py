@@ -29,13 +29,13 @@ MUTANTS = [
         "moved-unjudged",
         "No block leaves its worker before the repeats are judged",
         ON_CLUSTER + "a_costly_job_is_repeated_once_its_cache_is_at_stake[move]",
-        (GATE, "self._gives and self._keeps_blocks()", "False"),
+        (GATE, "unjudged = self._examiner.busy or self._schedule.owes or", "unjudged ="),
     ),
     mutant(
         "completed-unjudged",
         "No job completes before the repeats are judged",
         ON_CLUSTER + "hidden_state_fails_the_job_and_is_named",
-        (GATE, "isinstance(message, peer.Part) and self._keeps_checkpoint():", "False:"),
+        (GATE, "return self._failed or self._examiner.busy", "return self._failed"),
     ),
     mutant(
         "exposed-unrepeated",
@@ -54,6 +54,12 @@ MUTANTS = [
         "A value on which the repeats disagree is not taken for hidden state",
         ON_CLUSTER + "a_job_that_merely_varies_is_told_so_and_goes_on",
         (JUDGE, " if not _merely_varies(path, varying, [*repeats, *warm])]", "]"),
+    ),
+    mutant(
+        "chance-blamed",
+        "Unseeded random numbers on which the repeats agree by chance are not taken for hidden state",
+        "tests/repeats/test_parts.py::test_a_difference_with_another_explanation_is_only_a_doubt",
+        (JUDGE, "if _is_random(repeats):", "if False:"),
     ),
     mutant(
         "repeat-unconfined",
