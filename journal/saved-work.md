@@ -65,8 +65,20 @@ minutes, so three crashes are enough once the repeats have taken 5 minutes.
 
 Pointing at the other job's objects would make `submit --from` instant. But the other job may be running and sweeping, or
 be resumed or deleted, and each would need a pin that survives failovers. Copying at submission needs no such state, and
-checks every checksum while the user is still there. The copy streams through the controller a block at a time. For 2 GiB
-in 32 blocks it took 10.0 s on an overloaded machine, and the controller's peak memory rose from 71 to 199 MiB.
+checks every checksum while the user is still there. The first copy passed through the controller a block at a time.
+For 2 GiB in 32 blocks it took 10.0 s on an overloaded machine, and the controller's peak memory rose from 71 to 199 MiB.
+
+An independent test found three faults in it. Its memory grew with the size of a block and the number of submissions.
+It was stored once, though nothing can recompute it. And on a nearly full store it was taken for an outage, so `submit`
+went on retrying (we stopped it after 40 s; its limit was 30 minutes). The copy now goes into chunks with parity, two
+copies at a time, after a check for room. Five submissions at once, each of three 256 MiB blocks, on four busy cores:
+
+| how a large state is read | time for all | controller's peak memory, from 71 MiB | slowest `status` |
+| --- | --- | --- | --- |
+| checked first and then read again, six chunks ahead | 9.4 s | 578 MiB | 116 ms |
+| once, a chunk at a time, checked at its end (chosen) | 6.4 s | 232 MiB | 17 ms |
+
+A damaged newest checkpoint used to refuse the submission. It now falls back to the one before, as `resume` does.
 
 Constants are not copied. With new parameters the old ones would give a wrong answer silently.
 

@@ -2,9 +2,14 @@
 
 import json
 
+import pytest
+
 import ebbtide
 from ebbtide.audit import audit
+from ebbtide.client import RefusedError
+from ebbtide.cluster import shutdown
 from tests.conftest import eventually, quick_cluster, run_command
+from tests.live import chain
 from tests.small_disk import SmallDisk, may_mount
 from tests.upgrade.jobs import Chain
 
@@ -67,3 +72,31 @@ def test_a_stopped_cluster_starts_on_a_full_disk_with_new_settings_and_deletes_a
         assert_right(client, "kept", 12)
         run_command("delete", "kept", "-C", cluster.directory, cwd=tmp_path)
         eventually(lambda: not client.jobs() and not list(cluster.directory.glob("checkpoints/jobs/*/*")))
+
+
+@may_mount
+def test_a_store_with_room_for_two_checkpoints_lets_a_job_finish_and_refuses_a_copy_of_it(tmp_path):
+    disk = SmallDisk(tmp_path / "disk", 20)
+    params = {"iterations": 60, "nap_s": 0.02, "words": 240_000}  # 7.3 MiB in all
+    stores = {"checkpoints": str(disk.folder / "store")}
+    with quick_cluster(tmp_path, tuning=TUNING, stores=stores) as cluster, cluster.client() as client:
+        job = client.submit(chain.Chain, params, workers=2, policy="fixed").id
+        assert client.wait(job, 120).state == "completed"
+        assert client.result(job) == chain.answer(*[31] * 60)
+        with pytest.raises(RefusedError, match=f"nearly full.*needs 14.7 MiB.*{job}"):
+            client.submit(chain.Chain, params, workers=2, from_job=job)
+
+
+@may_mount
+def test_down_says_that_the_store_is_full_and_does_not_wait_long_for_room(tmp_path, monkeypatch):
+    monkeypatch.setattr(shutdown, "FULL_STORE_S", 1.0)
+    disk, said = SmallDisk(tmp_path / "disk", 8), []
+    settings = {"tuning": {**TUNING, "suspend_s": 10_000}, "stores": {"checkpoints": str(disk.folder / "store")}}
+    with quick_cluster(tmp_path, **settings) as cluster, cluster.client() as client:
+        job = client.submit(Chain, {"iterations": 100_000, "nap_s": 0.02}, workers=2, policy="fixed").id
+        eventually(lambda: client.job(job).saved)
+        with disk.kept_full():
+            eventually(lambda: (status := client.job(job)).save_trouble and status.iteration > status.saved + 50)
+            outcome = cluster.down(report=said.append)
+    assert any("store is full. Make room" in line for line in said)
+    assert "store is full" in outcome.unsaved[job]

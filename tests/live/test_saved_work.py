@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from ebbtide.audit import audit
-from ebbtide.client import RefusedError
+from ebbtide.client import ClientError, RefusedError
 from ebbtide.cluster import up
 from tests.conftest import eventually, run_command
 from tests.live.chain import answer
@@ -76,6 +76,59 @@ def test_a_job_starts_from_another_and_outlives_its_files(start_cluster):
     assert_clean(cluster)
 
 
+def objects(cluster, job, folder):
+    """Largest first."""
+    found = (path for path in cluster.directory.glob(f"**/jobs/{job}/{folder}/**/*") if path.is_file())
+    return sorted(found, key=lambda path: -path.stat().st_size)
+
+
+def finish_with_damaged_last_states(cluster, client, **params):
+    job = submit(client, iterations=30, nap_s=0.05, words=10_000, **params)
+    assert client.wait(job, 100).saved == 30
+    next(path for path in objects(cluster, job, "state") if path.name.startswith(f"{30:012d}")).unlink()
+    return job
+
+
+def test_a_job_starts_from_the_older_checkpoint_if_the_newest_is_damaged(start_cluster, tmp_path):
+    cluster, trap = start_cluster(tuning={"save_every_s": 0.2}), tmp_path / "trap"
+    trap.touch()
+    with cluster.client() as client:
+        source = finish_with_damaged_last_states(cluster, client, trap=str(trap))
+        with pytest.raises(RefusedError, match=r"damaged.*without --result-only"):
+            submit(client, source, keep_iterating=False)
+        job = submit(client, source)
+        assert 0 < client.job(job).origin.iteration < 30
+        assert result(client, job) == answer(*[31] * 30)
+        assert any("is damaged" in line.text for line in client.logs(job))
+
+
+def test_the_state_that_a_job_starts_from_survives_a_lost_object(start_cluster):
+    cluster = start_cluster(speed=20)
+    with cluster.client() as client:
+        source = submit(client, iterations=10, words=1000)
+        assert_right(client, source, 10)
+        client.set_pool(max_machines=0)
+        eventually(lambda: not client.machines(), 100)
+        job, digest = submit(client, source, iterations=10, words=1000), client.digest(source)
+        client.delete(source)
+        next(path for path in objects(cluster, job, "origin") if path.suffix == ".0").unlink()
+        client.set_pool(max_machines=4)
+        assert (result(client, job), client.digest(job)) == (answer(*[31] * 10), digest)
+        assert client.state(job, 3)["ballast"].tolist() == [3] * 1000
+
+
+def test_a_fetch_never_takes_an_older_state_for_one_that_could_not_be_recomputed(start_cluster, tmp_path):
+    cluster, trap = start_cluster(tuning={"save_every_s": 0.2}), tmp_path / "trap"
+    with cluster.client() as client:
+        job = finish_with_damaged_last_states(cluster, client, trap=str(trap))
+        trap.touch()
+        with pytest.raises(ClientError, match=r"stopped before recomputing it.*licence server"):
+            client.state(job, 0)
+        trap.unlink()
+        client.resume(job)
+        assert_right(client, job, 30)
+
+
 def test_cancel_and_down_save_a_running_job(cluster, client, tmp_path):
     job = submit(client, iterations=80, nap_s=0.05)
     reached = eventually(lambda: client.job(job).iteration)
@@ -87,6 +140,7 @@ def test_cancel_and_down_save_a_running_job(cluster, client, tmp_path):
     with up(cluster.config) as again, again.client() as client:
         status = client.job(job)
         assert (status.state, status.saved >= reached, status.rollbacks) == ("suspended", True, 0)
+        assert client.wait(job, 10).stop_cause == "shutdown"
         assert job in run_command("resume", "--all", "-C", cluster.directory, cwd=tmp_path).stdout
         assert_right(client, job, 80)
     assert_clean(cluster)
@@ -111,6 +165,7 @@ def test_a_limit_suspends_a_job_and_says_why(cluster, client, tmp_path):
         "submit", CHAIN, "-p", "iterations=60", "-p", "nap_s=0.1", "-n", 4, "--max-time", "0.05m", "--wait", status=1
     )
     assert "time limit of 3 s" in done.stderr
+    assert client.wait("chain", 10).stop_cause == "limit"
     assert "--max-time" in ebbtide("resume", "chain", status=1).stderr
     ebbtide("resume", "chain", "--max-time", 0)
     assert_right(client, "chain", 60)

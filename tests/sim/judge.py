@@ -347,7 +347,7 @@ class Judge:
         if job.damaged and ref.key not in self.blobs.objects:
             return  # a term that knew nothing of the damage may sweep what its successors save again
         manifest, params = Shelf(self.blobs, name).manifest(ref), self.world.client.jobs[name].params
-        job.needs[ref.key] += [extent.key for extent in manifest.extents]
+        job.needs[ref.key] += [extent.key + (".0" if extent.span else "") for extent in manifest.extents]
         demand(job.damaged or all(key in self.blobs.objects for key in job.needs[ref.key]), "%s is not whole", ref)
         demand(manifest.digest == reference(**params | {"iterations": ref.iteration}).digest, "%s has wrong bits", ref)
 

@@ -58,9 +58,7 @@ def start_another_from_it(world, job, wait_s):
         if checkpoints := world.judge.jobs[job].record.checkpoints:
             ref = checkpoints[-1]
             try:
-                world.client.submit_from(
-                    job, lambda new: copy_states(world.judge.blobs, job, ref, new, "1", ref.stopped)
-                )
+                world.client.submit_from(job, lambda new: copy_states(world.judge.blobs, ref, new, "1", ref.stopped))
             except (BlobsError, DamagedError):
                 assert world.judge.jobs[job].damaged
 

@@ -195,8 +195,7 @@ def _follow(client: Client, job: api.JobStatus) -> api.JobStatus:
     with Bar(job.name) as bar:
         relay = threading.Thread(target=_relay_logs, args=(client, job.id, bar), daemon=True)
         relay.start()
-        # Nobody may be there to raise a job's limit, so a script must not wait for that.
-        while job.state not in api.ENDED and (job.state, job.stop_cause) != ("suspended", "limit"):
+        while not job.has_stopped:
             running = f"iteration {job.iteration}, {size(job)} workers, load {output.number(job.load)}"
             running += f"; {job.late}" if job.late else ""
             bar.show(running if job.state == "running" else f"{job.state}: {job.reason}")

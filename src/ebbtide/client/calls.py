@@ -141,9 +141,12 @@ class Client(DataCalls):
         return status
 
     def wait(self, job: str, timeout_s: float = float("inf")) -> api.JobStatus:
-        """Returns once the job has completed, failed or been cancelled. Raises `TimeoutError` after `timeout_s`."""
+        """Returns once the job has ended, or has been suspended by a limit, a full store or `down`.
+
+        It waits through a suspension that somebody asked for. Raises `TimeoutError` after `timeout_s`.
+        """
         deadline = time.monotonic() + timeout_s
-        while (status := self.job(job, _poll_s(deadline))).state not in api.ENDED:
+        while not (status := self.job(job, _poll_s(deadline))).has_stopped:
             if time.monotonic() >= deadline:
                 raise TimeoutError(f"job {job} is still {status.state} after {timeout_s:g} s: {status.reason}")
             job = status.id  # its name may pass to a newer job

@@ -32,7 +32,7 @@ log = logging.getLogger(__name__)
 
 
 class SavedData:
-    """Serves one call of `DataCalls`. `wait` returns a job's status once it has ended."""
+    """Serves one call of `DataCalls`. `wait` returns a job's status once it has stopped."""
 
     def __init__(self, transport: Transport, job: str, wait: Callable[[str], api.JobStatus]) -> None:
         self._transport, self._job, self._wait = transport, job, wait
@@ -164,7 +164,8 @@ class SavedData:
             log.warning("Job %s is being recomputed from an earlier checkpoint, because %s", self._job, cause)
             body = msgspec.json.encode(Damage(damaged.ref, cause[:1000]))
             self._transport.request("POST", job_path(self._job, "recompute"), body, secrets.token_hex(12))
-            self._wait(self._job)
+            if (status := self._wait(self._job)).state != "completed":
+                raise ClientError(f"{cause}, and the job has stopped before recomputing it: {status.reason}")
             self._newest = self._checkpoint()
         return self._newest.ref != damaged.ref
 

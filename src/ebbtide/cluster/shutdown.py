@@ -13,6 +13,7 @@ from ebbtide.cluster import deployment
 from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.processes import await_keepers, marked
 from ebbtide.cluster.services import stop_all
+from ebbtide.store.blobs import means_full
 
 if TYPE_CHECKING:
     from ebbtide.cluster.cluster import Cluster
@@ -24,6 +25,7 @@ SWEEP_S = 90.0
 SILENT_CLOUD_S = 15.0
 LISTING_LAG_S = 15.0  # a machine that has just been launched may be missing from the cloud's list for this long
 STRAY_S = 10.0
+FULL_STORE_S = 30.0  # for the operator to make room for the jobs' checkpoints
 POLL_S = 0.1
 
 
@@ -50,7 +52,7 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
             outcome.suspended, outcome.heard = teardown.suspended, True
             if teardown.saving:
                 waited = _await_saving(client, report)
-                # A job that could not save for a suspension on request has run on, and is stopped now.
+                # Stops the jobs that found the store full, and any whose suspension on request was called off.
                 outcome.suspended = list(dict.fromkeys(outcome.suspended + client.teardown(0, save=False).suspended))
                 _await_saving(client, report)
                 if not erase:
@@ -85,13 +87,25 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
 
 
 def _await_saving(client: Client, report: Callable[[str], None]) -> dict[str, tuple[int, str]]:
-    """Returns each job's iteration when first seen, and its last reason. `tuning.suspend_s` bounds the wait."""
+    """Returns each job's iteration when first seen, and its last reason.
+
+    `tuning.suspend_s` bounds the wait. It ends sooner if the store has no room for any of the jobs that are left.
+    """
     waited: dict[str, tuple[int, str]] = {}
+    full_since = None
     while saving := [job for job in client.fleet().jobs if job.state == "suspending"]:
         for job in saving:
             waited[job.id] = waited[job.id][0] if job.id in waited else job.iteration, job.reason
         others = f" (and {len(saving) - 1} more)" if len(saving) > 1 else ""
-        report(f"{saving[0].id}{others}: {saving[0].reason}")
+        news = saving[0].reason
+        if all(means_full(client.job(job.id).save_trouble) for job in saving):
+            full_since = full_since or time.monotonic()
+            if (left_s := full_since + FULL_STORE_S - time.monotonic()) <= 0:
+                break
+            news = f"the checkpoint store is full. Make room within {left_s:.0f} s, or the unsaved iterations are lost"
+        else:
+            full_since = None
+        report(f"{saving[0].id}{others}: {news}")
         time.sleep(POLL_S)
     return waited
 

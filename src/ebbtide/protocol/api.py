@@ -104,6 +104,11 @@ class JobSummary(Struct, frozen=True, kw_only=True):
     late: str | None = None  # a sentence with the cause, if it is late or will be
     stored_bytes: int | None = None  # in the checkpoint store; None until it has been measured
 
+    @property
+    def has_stopped(self) -> bool:
+        """Whether to stop waiting: it has ended, or was suspended unasked, so that nobody may come to resume it."""
+        return self.state in ENDED or (self.state == "suspended" and self.stop_cause not in (None, "request"))
+
 
 def sortable(amount: float) -> str:
     """A time or a size as text that sorts as the number does."""

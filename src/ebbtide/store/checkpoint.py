@@ -8,13 +8,13 @@ A manifest is indexed by block, so a job of any size can restore it. Nothing is 
 which is kept by whatever points to it, and in the end by the controller's record. Blocks' states can be recomputed
 from an earlier checkpoint, and are stored once. Everything else is stored twice.
 
-Format 2 added the second copies, the `spares` of the chain of indexes, parts of arrays, and references to values that
+Format 2 added the second copies, the `spares` of the chain of indexes, parts of arrays, and values and states that
 are stored in chunks. A checkpoint of format 1 is one of format 2 that has none of these.
 """
 
 import secrets
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import groupby
@@ -28,7 +28,7 @@ from ebbtide.job.output import Emitted
 from ebbtide.job.tiles import ReadBytes, bytes_reader
 from ebbtide.protocol.jobs import CheckpointRef
 from ebbtide.store.blobs import Blobs, BlobsError, Buffer, MissingBlobError, Objects, StoreFullError
-from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, in_background, referenced
+from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, Span, in_background, referenced
 from ebbtide.store.redundancy import COPY_SUFFIX, get_checked, put_twice
 from ebbtide.store.redundancy import DamagedError as DamagedError
 
@@ -57,6 +57,7 @@ class Extent(Struct, frozen=True, array_like=True):
     offset: int
     length: int
     checksum: str
+    span: Span | None = None  # if it lies in chunks with parity, and not in the one object `key`
 
 
 class _Versioned(Struct):
@@ -83,9 +84,13 @@ class Manifest(Struct, frozen=True):
     spares: list[Extent] = []  # the few indexes before `output`, newest first, in case that one is lost
 
     @property
+    def states(self) -> list[Extent]:
+        """In the order of their blocks."""
+        return sorted((extent for extent in self.extents if extent.kind == "state"), key=lambda extent: extent.block)
+
+    @property
     def digest(self) -> str:
-        states = sorted((extent for extent in self.extents if extent.kind == "state"), key=lambda extent: extent.block)
-        return values.digest([extent.checksum for extent in states])
+        return values.digest([extent.checksum for extent in self.states])
 
     def find(self, kind: Kind, block: int = 0) -> Extent:
         for extent in self.extents:
@@ -139,7 +144,7 @@ class CheckpointReader:
     def read(self, extents: Sequence[Extent]) -> Iterator[Piece]:
         for run in _runs(extents):
             start, data = run[0].offset, memoryview(b"")
-            if len(run) > 1:
+            if len(run) > 1 and run[0].span is None:
                 with suppress(MissingBlobError):
                     data = memoryview(self._objects.get(run[0].key, start, run[-1].offset + run[-1].length - start))
             for extent in run:
@@ -148,26 +153,41 @@ class CheckpointReader:
                 yield Piece(extent.kind, extent.block, part if intact else self.piece(extent))
 
     def piece(self, extent: Extent) -> memoryview:
+        if extent.span:
+            return self.chunks.read(extent.span).toreadonly()
         return get_checked(self._objects, extent.key, extent.checksum, extent.offset, extent.length)
 
     def ranges_of(self, extent: Extent) -> ReadBytes:
         """Checks a piece of any size in bounded memory, and returns a call that reads it by offset and length."""
+        if extent.span:
+            return partial(self.chunks.read, extent.span)
         if extent.length <= READ_BYTES:
             return bytes_reader(self.piece(extent))
-
-        def read(key: str, offset: int, length: int) -> Buffer:
-            try:
-                return self._objects.get(key, extent.offset + offset, length)
-            except MissingBlobError:
-                raise DamagedError(f"{key} is missing or cut short") from None
-
         for key in (extent.key, extent.key + COPY_SUFFIX):
-            starts = range(0, extent.length, CHUNK_BYTES)
-            reads = (partial(read, key, start, min(CHUNK_BYTES, extent.length - start)) for start in starts)
+            read = partial(self._read_range, key, extent.offset)
+            reads = (partial(read, *chunk) for chunk in _in_chunks(extent))
             with suppress(DamagedError):
                 if values.checksum(in_background(reads)) == extent.checksum:
-                    return partial(read, key)
+                    return read
         raise DamagedError(f"{extent.key} is missing or fails its checksum, and has no intact copy")
+
+    def copy_state(self, extent: Extent, write: Callable[[Buffer], object]) -> None:
+        """Passes a block's state to `write`, one chunk at a time. Damage is raised only after it has been written."""
+        read = self.ranges_of(extent) if extent.span else partial(self._read_range, extent.key, extent.offset)
+
+        def written() -> Iterator[Buffer]:
+            for chunk in _in_chunks(extent):
+                write(data := read(*chunk))
+                yield data
+
+        if values.checksum(written()) != extent.checksum:
+            raise DamagedError(f"{extent.key} fails its checksum")
+
+    def _read_range(self, key: str, start: int, offset: int, length: int) -> Buffer:
+        try:
+            return self._objects.get(key, start + offset, length)
+        except MissingBlobError:
+            raise DamagedError(f"{key} is missing or cut short") from None
 
     def resolve(self, value: Buffer) -> Buffer:
         """The encoded value itself, given either that or a reference to it."""
@@ -325,6 +345,11 @@ def _name_of(key: str) -> tuple[int, int]:
     """The iteration and the term in a key that `_new_key` made."""
     iteration, term, _ = key.rpartition("/")[2].split("-", 2)
     return int(iteration), int(term)
+
+
+def _in_chunks(extent: Extent) -> Iterator[tuple[int, int]]:
+    """The offset within the piece and the length of each read."""
+    return ((start, min(CHUNK_BYTES, extent.length - start)) for start in range(0, extent.length, CHUNK_BYTES))
 
 
 def _runs(extents: Sequence[Extent]) -> Iterator[list[Extent]]:

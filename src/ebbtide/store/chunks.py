@@ -65,6 +65,12 @@ class Span(Struct, frozen=True, array_like=True):
             start += length
 
 
+def with_parity(size: int) -> int:
+    """How much a stream of this many bytes takes in the store."""
+    stripes, rest = divmod(size, STRIPE_CHUNKS * CHUNK_BYTES)
+    return size + stripes * CHUNK_BYTES + min(rest, CHUNK_BYTES)
+
+
 def as_reference(span: Span) -> bytes:
     """What stands in a checkpoint for an encoded value that is stored already."""
     return _REFERENCE + msgspec.msgpack.encode(span)

@@ -1,29 +1,54 @@
 """Gives a new job its own copy of another job's saved states, so that either job can be deleted without the other.
 
-    jobs/<id>/origin/<upload>/     the states and their manifest, which no sweep deletes
+    jobs/<id>/origin/<upload>/<nonce>/     the states and their manifest, which no sweep deletes
 
-Constant data is not copied, since the new job's code and parameters decide it. Nor is output.
+The new job cannot recompute these states, so they are stored end to end in chunks, with parity. Constant data is not
+copied, since the new job's code and parameters decide it. Nor is output.
 """
 
+import secrets
+from contextlib import suppress
+from itertools import accumulate
+
+from msgspec import structs
+
 from ebbtide.protocol.jobs import ORIGIN_TERM, CheckpointRef
-from ebbtide.store.blobs import Blobs
-from ebbtide.store.checkpoint import READ_BYTES, Draft, Extent, Piece, Shelf
+from ebbtide.store.blobs import Blobs, BlobsError
+from ebbtide.store.checkpoint import CheckpointReader, Draft, Extent, Shelf
+from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, with_parity
 
 
 def origin_folder(upload: str) -> str:
     return f"origin/{upload}/"
 
 
-def copy_states(blobs: Blobs, source: str, ref: CheckpointRef, job: str, upload: str, stopped: bool) -> CheckpointRef:
-    """Checks each state as it passes, and holds little more than one block, or `READ_BYTES`, in memory."""
-    old, new = Shelf(blobs, source), Shelf(blobs, job, origin_folder(upload))
-    copied: list[Extent] = []
-    pieces: list[Piece] = []
-    size = 0
-    for piece in old.read([extent for extent in old.manifest(ref).extents if extent.kind == "state"]):
-        pieces.append(piece)
-        size += piece.data.nbytes
-        if size >= READ_BYTES:
-            copied += new.store(ref.iteration, ORIGIN_TERM, pieces)
-            pieces, size = [], 0
-    return new.commit(Draft(ref.iteration, ORIGIN_TERM, pieces, copied, None, b"", False, stopped))[0]
+def size_of_copy(blobs: Blobs, ref: CheckpointRef) -> int:
+    """About how many bytes `copy_states` would store."""
+    return with_parity(sum(extent.length for extent in CheckpointReader(blobs).manifest(ref).states))
+
+
+def copy_states(blobs: Blobs, ref: CheckpointRef, job: str, upload: str, stopped: bool) -> CheckpointRef:
+    """Checks each state, and holds only a few chunks in memory. A copy that fails deletes what it has stored."""
+    reader, shelf = CheckpointReader(blobs), Shelf(blobs, job, f"{origin_folder(upload)}{secrets.token_hex(8)}/")
+    states = reader.manifest(ref).states
+    small = {extent.block: extent for extent in states if extent.length <= CHUNK_BYTES}
+    in_order: list[Extent] = []
+    try:
+        with ChunkWriter(blobs, shelf.new_key("state", ref.iteration, ORIGIN_TERM)) as writer:
+            for piece in reader.read(list(small.values())):  # many at a time
+                writer.write(piece.data)
+                in_order.append(small[piece.block])
+            for extent in states:
+                if extent.block not in small:
+                    reader.copy_state(extent, writer.write)
+                    in_order.append(extent)
+        span, offsets = writer.span, accumulate((extent.length for extent in in_order), initial=0)
+        copied = [
+            structs.replace(extent, key=span.key, offset=offset, span=span.part(offset, extent.length))
+            for extent, offset in zip(in_order, offsets, strict=False)
+        ]
+        return shelf.commit(Draft(ref.iteration, ORIGIN_TERM, [], copied, None, b"", False, stopped))[0]
+    except Exception:
+        with suppress(BlobsError):
+            shelf.erase()
+        raise

@@ -200,15 +200,12 @@ class Commands:
         self._core.machines.reopen()
         return self._done(now, key, action, job)
 
-    def recompute(self, now: float, name: str, damaged: CheckpointRef, cause: str, before: int | None = None) -> Job:
-        """Runs the end of a completed job again, if its final checkpoint is still the `damaged` one.
-
-        If the damage is in the output of some iteration, `before` names it, and no later checkpoint is used.
-        """
+    def recompute(self, now: float, name: str, damaged: CheckpointRef, cause: str) -> Job:
+        """Runs the end of a completed job again, if its final checkpoint is still the `damaged` one."""
         job = self._writable(name)
         record = job.record
         if record.state == "completed" and record.checkpoints[-1] == damaged:
-            record.checkpoints = [ref for ref in record.checkpoints[:-1] if before is None or ref.iteration <= before]
+            record.checkpoints = record.checkpoints[:-1]
             job.reopen(now, f"its stored result is damaged, and is being recomputed: {cause}")
             self._core.machines.reopen()
             self._changed(now, job)

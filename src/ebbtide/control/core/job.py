@@ -110,6 +110,12 @@ class Job:
         return self.record.checkpoints[-1] if self.record.checkpoints else self.submitted.origin
 
     @property
+    def restorable(self) -> list[CheckpointRef]:
+        """The resume point, and then what the job would fall back to if that were damaged."""
+        origin = self.submitted.origin
+        return [*reversed(self.record.checkpoints), *([origin] if origin else [])]
+
+    @property
     def saved_iteration(self) -> int:
         return self.resume_point.iteration if self.resume_point else 0
 

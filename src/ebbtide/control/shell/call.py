@@ -15,13 +15,13 @@ from aiohttp.http import HttpProcessingError
 
 from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.archive.formats import Entry, Query, StoredJob, View
-from ebbtide.control.core.commands import BusyError, InvalidError, Refusal, UnknownError
+from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError, Refusal, UnknownError
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
 from ebbtide.control.shell import bodies
 from ebbtide.control.shell.spell import Spell
 from ebbtide.protocol.api import KEY_HEADER, MAX_KEY_CHARS, MAX_WAIT_S
-from ebbtide.store.blobs import BlobsError, MissingBlobError
+from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError
 from ebbtide.store.checkpoint import DamagedError
 
 _SMALL_BODY_BYTES = 4096
@@ -135,6 +135,8 @@ class Call:
         """Does blocking work on the checkpoint store."""
         try:
             return await asyncio.get_running_loop().run_in_executor(threads, work)
+        except StoreFullError as error:  # unlike an outage, this does not pass while the client retries
+            raise ConflictError(f"{error}. `ebbtide storage` shows what could be deleted") from None
         except BlobsError as error:
             raise BusyError(f"the checkpoint store: {error}") from None
         except (DamagedError, MissingBlobError) as error:

@@ -17,13 +17,13 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from ebbtide.control.core import records, views
-from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError, UnknownError, job_id
+from ebbtide.control.core.commands import BusyError, InvalidError, UnknownError, job_id
 from ebbtide.control.shell import room
 from ebbtide.control.shell.call import Call, TooLargeError
 from ebbtide.protocol import api
 from ebbtide.protocol.data import MISSING_STATUS, Damage, SavedCheckpoint, Upload, UploadRequest
 from ebbtide.protocol.jobs import CheckpointRef
-from ebbtide.store.blobs import Buffer, DirectorySpec, MissingBlobError, StoreFullError
+from ebbtide.store.blobs import Buffer, DirectorySpec, MissingBlobError
 from ebbtide.store.checkpoint import CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES
 from ebbtide.store.keys import check_key
@@ -51,7 +51,7 @@ async def turn() -> AsyncIterator[None]:
 
 async def checkpoint(call: Call) -> web.Response:
     job, back = call.job, int(call.number("back", 0))
-    state, refs = job.record.state, [job.resume_point, *job.record.checkpoints[-2::-1]]
+    state, refs = job.record.state, job.restorable
     ref = refs[back] if back < len(refs) else None
 
     def describe() -> bytes:
@@ -127,16 +127,10 @@ async def write_object(call: Call) -> None:
         raise TooLargeError(f"an object needs a Content-Length, of at most {CHUNK_BYTES} bytes")
     key = _checked(records.code_key(await _keep_open(call, upload), upload) + FILES_SUFFIX + request.match_info["name"])
 
-    def store(data: memoryview) -> None:
-        try:
-            call.spell.outside.blobs.put(key, [data])
-        except StoreFullError as error:
-            raise ConflictError(str(error)) from None
-
     async with turn():
         buffer = _spare_buffers.pop() if _spare_buffers else mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE)
         size = await _receive(request, buffer)
-        await call.stored(lambda: store(memoryview(buffer)[:size]))
+        await call.stored(lambda: call.spell.outside.blobs.put(key, [memoryview(buffer)[:size]]))
         _spare_buffers.append(buffer)  # only now, since the thread of a request that was cancelled may still read it
 
 

@@ -10,7 +10,7 @@ from ebbtide.control.core.diary import Archive, lines_after
 from ebbtide.control.core.job import Job
 from ebbtide.control.shell import answers, ended, relay, room
 from ebbtide.control.shell.call import Call, TooLargeError
-from ebbtide.control.shell.origin import copy_origin
+from ebbtide.control.shell.origin import copy_origin, origin_bytes
 from ebbtide.control.shell.turns import in_slices
 from ebbtide.job import values
 from ebbtide.protocol import api
@@ -40,14 +40,19 @@ async def submit(call: Call) -> api.JobStatus:
     source = None if submission.from_job is None else await call.find(submission.from_job)
     if source:
         commands.vet_source(spec, source)
-    await room.check(call, 2 * len(submission.code))
+    await room.check(call, 2 * len(submission.code) + (await origin_bytes(call, source) if source else 0))
     upload = await relay.upload_for(call, submission)
     await call.spell.committed()
     await call.stored(lambda: put_twice(call.spell.outside.blobs, records.code_key(id, upload), [submission.code]))
-    origin = await copy_origin(call, submission, source, id, upload) if source else None
-    return await call.apply(
-        [id], lambda now: _status(call, commands.submit(now, key, spec, checksum, upload, source, origin))
-    )
+    origin, damage = await copy_origin(call, submission, source, id, upload) if source else (None, None)
+
+    def add(now: float) -> api.JobStatus:
+        job = commands.submit(now, key, spec, checksum, upload, source, origin)
+        if damage:
+            job.diary.remark(now, "start", f"it starts from an older checkpoint, since the newest is damaged: {damage}")
+        return _status(call, job)
+
+    return await call.apply([id], add)
 
 
 async def status(call: Call) -> api.JobStatus:

@@ -35,6 +35,7 @@ _STRAINED_SHARE = 0.25  # if passes would otherwise come less often than once a 
 _GATHER_S_A_LINK = 5e-6  # between batches: a large fleet, or a queue of events, makes them larger and fewer
 _LONGEST_GATHER_S = 0.03
 _SWEEP_S = 10.0
+_COPIES_AT_ONCE = 2  # of the states that new jobs start from
 _SCANS_AT_ONCE = 2  # of the catalogue of ended jobs. Its threads end when the spell is dropped
 _ALIVE_S = 1.0  # between the history's signs of life, from which an audit tells when machines were in nobody's care
 _LOGGED = frozenset({"term", "ended", "pool", "paused"})
@@ -58,6 +59,7 @@ class Spell:
         self.commands = Commands(self.core)
         self.catalogue = Catalogue(Documents(outside.blobs))
         self.scans = ThreadPoolExecutor(_SCANS_AT_ONCE, "catalogue")
+        self.copies = ThreadPoolExecutor(_COPIES_AT_ONCE, "origin")
         self._woken = asyncio.Event()
         self._inbox = Inbox(self.now)
         self.switchboard = Switchboard(self.core, self.now, self._woken.set, self._inbox.post)

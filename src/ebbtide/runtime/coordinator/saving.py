@@ -156,7 +156,7 @@ class Saving:
         pieces, save.pieces = save.pieces, []
         if save.final:
             assert self.base
-            save.extents += [extent for extent in self.base.extents if extent.kind == "state"]
+            save.extents += self.base.states
         return Draft(save.iteration, self._term, pieces, save.extents, self.base, save.gauge, save.final, save.stopped)
 
     def announced(self, closed: bool) -> None:

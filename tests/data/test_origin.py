@@ -1,0 +1,72 @@
+"""The copy of another job's states is whole, takes bounded memory, survives damage, and leaves nothing if it fails."""
+
+import numpy as np
+import pytest
+
+from ebbtide.store.blobs import StoreFullError
+from ebbtide.store.checkpoint import Draft, Piece, Shelf
+from ebbtide.store.chunks import CHUNK_BYTES
+from ebbtide.store.origin import copy_states, size_of_copy
+from ebbtide.store.redundancy import DamagedError
+from tests.sim.seats import MemoryBlobs
+
+SIZES = [5, 2 * CHUNK_BYTES + 3, 300_000, 1]
+STATES = {block: np.random.default_rng(block).bytes(size) for block, size in enumerate(SIZES)}
+
+
+@pytest.fixture
+def blobs():
+    return MemoryBlobs()
+
+
+@pytest.fixture
+def source(blobs):
+    pieces = [Piece("state", block, memoryview(data)) for block, data in STATES.items()]
+    return Shelf(blobs, "old").commit(Draft(7, 1, pieces, [], None, b"", False))[0]
+
+
+def states(blobs, ref):
+    shelf = Shelf(blobs, "new")
+    return {piece.block: bytes(piece.data) for piece in shelf.read(shelf.manifest(ref).extents)}
+
+
+def test_any_one_object_of_a_copy_can_be_lost(blobs, source):
+    ref = copy_states(blobs, source, "new", "1", False)
+    keys = blobs.keys("jobs/new/")
+    assert sum(len(blobs.objects[key]) for key in keys) == pytest.approx(size_of_copy(blobs, source), rel=0.001)
+    for key in keys:
+        lost = blobs.objects.pop(key)
+        assert states(blobs, ref) == STATES
+        assert states(blobs, copy_states(blobs, ref, "newer", "1", False)) == STATES
+        Shelf(blobs, "newer").erase()
+        blobs.objects[key] = lost
+
+
+def test_a_large_state_is_never_read_whole(blobs, source, monkeypatch):
+    lengths, get = [], blobs.get
+    monkeypatch.setattr(blobs, "get", lambda *where: lengths.append(len(data := get(*where))) or data)
+    copy_states(blobs, source, "new", "1", False)
+    assert max(lengths) == CHUNK_BYTES
+
+
+@pytest.mark.parametrize("block", [1, 2])
+def test_a_damaged_state_is_not_copied(blobs, source, block):
+    extent = Shelf(blobs, "old").manifest(source).find("state", block)
+    damaged = bytearray(blobs.objects[extent.key])
+    damaged[extent.offset + extent.length - 1] ^= 1
+    blobs.objects[extent.key] = bytes(damaged)
+    with pytest.raises(DamagedError):
+        copy_states(blobs, source, "new", "1", False)
+    assert blobs.keys("jobs/new/") == []
+
+
+def test_a_copy_that_fills_the_store_takes_back_what_it_wrote(blobs, source, monkeypatch):
+    def put_all_but_parity(key, parts, put=blobs.put):
+        if key.endswith(".p0"):
+            raise StoreFullError("no room")
+        put(key, parts)
+
+    monkeypatch.setattr(blobs, "put", put_all_but_parity)
+    with pytest.raises(StoreFullError):
+        copy_states(blobs, source, "new", "1", False)
+    assert blobs.keys("jobs/new/") == []
