@@ -46,7 +46,8 @@ An iteration of `transpose` on 8 workers of one block, in seconds, in three alte
 | rings, in fragments | 0.88, 1.15, 1.01 | 1.43 |
 | the sender's memory | 0.67, 0.64, 0.71 | 1.02 |
 
-All three stay in the code, because each is what is left where the system forbids the next.
+All three stay in the code, because each is what is left where the system forbids the next. With eight blocks a worker the last row was 1.47.
+A profile put 12% of that time in the reads, against 7% with one block, and 64% in the solver's own code.
 
 A lent array brings two dangers, and each has a rule.
 
@@ -78,8 +79,12 @@ The first row's code sent every message through the engine, the worker's list of
 of its own; setting `Board.send_now` and `Board.attend` to their defaults gives it. Now a block writes its message straight to the
 ring, and polls where it stands if no other block can run. The state machine is the same one: only the caller has changed.
 
-**No native module.** It would save most of the 50 us by which a halo exceeds MPI's, which is 5% of a solver that exchanges every
-millisecond, and nothing to any slower one. `make demo` may not need a compiler, so the matching would exist twice.
+A solver leaves the caches cold. With 8 MB written between calls, the time from the last worker's entry to the last one's exit was 87 to
+158 us for a halo (MPI: 57 and 59), and 72 to 202 us for `allreduce` (MPI: 60 and 66), in four runs.
+
+**No native module.** It could save most of that difference, which is 5 to 35% of a solver that makes one halo exchange and two reductions
+every millisecond, and little to any slower one. `make demo` may not need a compiler, so the matching would exist twice. Compiling these
+same modules with mypyc would avoid that, and has not been tried.
 
 **Not built: a table for reductions,** which every worker would read. By the costs above it would take about 15 us on 8 workers. It needs
 a second way to find mismatches and deadlocks, and to wake sleepers. It is the next step if 30 workers miss their target.

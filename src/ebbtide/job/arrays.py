@@ -28,26 +28,23 @@ def writable(array: Any) -> Array:
     return plain
 
 
-def bytes_in_place(array: Any) -> memoryview | None:
-    """A flat view of the array's own memory, or None if that is not contiguous."""
+def _view(array: Any) -> memoryview:
+    """A flat view of the bytes of any array that can be sent: of its own memory if that is contiguous."""
+    return np.ascontiguousarray(checked(array)).reshape(-1).view(np.uint8).data
+
+
+def bytes_to_send(array: Any) -> memoryview:
     try:
         if type(array) is np.ndarray and not array.dtype.hasobject:
             return array.data.cast("B")
     except (TypeError, ValueError):  # it is empty or not in C order, or its type has no buffer format
         pass
-    array = np.asarray(checked(array))
-    return array.reshape(-1).view(np.uint8).data if array.flags.c_contiguous else None
-
-
-def bytes_to_send(array: Any) -> memoryview:
-    view = bytes_in_place(array)
-    return np.ascontiguousarray(array).reshape(-1).view(np.uint8).data if view is None else view
+    return _view(array)
 
 
 def bytes_to_fill(array: Any) -> tuple[memoryview, tuple[Array, Array] | None]:
     """Where to write the bytes. If the array is not contiguous, also the array and the stand-in to copy it from."""
-    view = bytes_in_place(array)
-    if view is not None and not view.readonly:
-        return view, None
-    stand_in = np.empty(writable(array).shape, array.dtype)
-    return bytes_to_send(stand_in), (array, stand_in)
+    if (type(array) is np.ndarray and array.flags.carray) or writable(array).flags.c_contiguous:
+        return bytes_to_send(array), None
+    stand_in = np.empty(array.shape, array.dtype)
+    return _view(stand_in), (array, stand_in)

@@ -7,7 +7,6 @@ in `runtime.relay`. Large values do not travel here: the blocks send them to eac
 
 from collections.abc import Sequence
 from functools import lru_cache
-from itertools import chain
 from typing import Any, cast
 
 import numpy as np
@@ -117,7 +116,10 @@ def _reduced(call: Call, iteration: int, size: int, nodes: tuple[int, ...], valu
         nodes, values = reduce(call.name, size, nodes, values)
     except (ArithmeticError, TypeError, ValueError) as error:
         raise JobError(f"{call} failed in {when(iteration)}: {error}") from None
-    return nodes, [value if type(value) is float else _wire(value) for value in values]
+    for at, value in enumerate(values):
+        if type(value) is not float:
+            values[at] = _wire(value)
+    return nodes, values
 
 
 def leaves(ranks: Sequence[int], size: int) -> tuple[int, ...]:
@@ -141,18 +143,22 @@ def merge(parts: Sequence[Contribution]) -> Contribution:
     if len(parts) == 1:
         return first
     call, count, boxed, latest_s = first.call, 0, 0, 0.0
+    keys: tuple[int, ...] = ()
     values: list[Any] = []
     for part in parts:
         if part.call != call:
             raise mismatch(first.iteration, first.block, call, part.block, part.call)
+        keys += part.keys
         values += part.values
         count += part.count
         boxed |= part.boxed
         if part.latest_s > latest_s:
             latest_s = part.latest_s
-    keys = tuple(chain(*[part.keys for part in parts]))
     if call.name in REDUCTIONS:
-        operands = [loads(value) if type(value) is bytes else value for value in values]
+        operands = values  # decoded in place
+        for at, value in enumerate(values):
+            if type(value) is bytes:
+                operands[at] = loads(value)
         keys, values = _reduced(call, first.iteration, first.size, keys, operands)
     return Contribution(
         call, first.iteration, first.group, first.turn, first.size, first.block, count, keys, values, boxed, latest_s

@@ -121,4 +121,4 @@ def reduce(op: str, blocks: int, nodes: tuple[int, ...], values: list[Any]) -> t
     else:
         for left, right in steps:
             values[left] = _combine(op, values[left], values[right])
-    return remaining, [values[position] for position in positions]
+    return remaining, list(map(values.__getitem__, positions))

@@ -4,9 +4,10 @@ Every message between workers is counted at both ends, so that the coordinator c
 """
 
 from collections.abc import Callable, Container, Mapping, Sequence
-from dataclasses import dataclass, field
 from operator import countOf
 from typing import Any, Protocol
+
+from msgspec import Struct
 
 from ebbtide.job import collectives
 from ebbtide.job.api import JobError
@@ -59,11 +60,10 @@ class _ByActions:
         raise OSError("this worker cannot read the memory of others")
 
 
-@dataclass(slots=True)
-class _Collective:
+class _Collective(Struct):
     """What this worker has heard of one collective call."""
 
-    parts: dict[int, Contribution] = field(default_factory=dict)  # by the worker that sent them
+    parts: dict[int, Contribution] = {}  # by the worker that sent them
     route: Route | None = None  # known once this worker's own blocks have made the call
     merged: bool = False  # its own part now includes those of the workers below it
 
@@ -265,7 +265,7 @@ class Traffic:
         if route.above is not None:
             self._pass_up(route, parts[seat])
         else:
-            whole = collectives.merge([parts[seat], *map(parts.pop, route.others)])
+            whole = collectives.merge([parts[seat], *map(parts.pop, route.others)]) if route.others else parts[seat]
             self._resolve(route, whole, collectives.conclude(whole))
 
     def _resolve(self, route: Route, branch: Contribution, verdict: Verdict) -> None:
