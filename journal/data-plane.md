@@ -115,6 +115,9 @@ A waiting block also reads its links itself now, with no turn of the event loop.
 | read in place (942102a) | 118 | 124 | 223 |
 | MPI | 120 | 37 | 67 |
 
+On a host that was busier still, and before the rules for waiting were tuned, one later run gave 1.18 and 1.21 times MPI's iteration for `transpose`,
+and 1.88 and 1.40 for `krylov`; earlier runs had 1.02, 1.06 and, with one block, 1.00. Nothing here was measured on a real network.
+
 ## Waiting
 
 Waking a sleeper costs more than a reduction, so a worker polls, and yields its core between polls. A yield hands a whole time slice

@@ -12,17 +12,18 @@ from tests.net.ends import on_uvloop, until
 
 async def pair(address, identity):
     """Two meshes that are linked, and what the loop has told the second."""
-    meshes, events = [], []
+    meshes, told = [], ([], [])
     listeners = [sockets.listen(address) for _ in range(2)]
     for number, listener in enumerate(listeners):
         order, ticket = SeatOrder("job-1", 1, number, "worker"), types.SimpleNamespace(identity=identity)
         seat = types.SimpleNamespace(order=order, ticket=ticket, listener=listener, machine=str(number))
-        one = mesh.Mesh(seat, lambda _, messages: events.extend(messages), id, lambda *_: events.append("lost"))
+        events = told[number]
+        one = mesh.Mesh(seat, lambda _, new, to=events: to.extend(new), id, lambda *_, to=events: to.append("lost"))
         one.places = {at: peer.Place(sockets.address_of(each), str(at)) for at, each in enumerate(listeners)}
         await one.listen()
         meshes.append(one)
     await until(lambda: meshes[0].connect([1]) and meshes[1].connect([0]))
-    return *meshes, events
+    return *meshes, told[1]
 
 
 @on_uvloop
