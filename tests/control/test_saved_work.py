@@ -231,6 +231,15 @@ def test_a_full_store_costs_the_older_checkpoint_and_then_a_finished_job_its_mac
     assert "no room" in world.status(job).reason
 
 
+def test_retries_on_a_full_store_do_not_flood_the_log(world: World) -> None:
+    job = world.start()
+    for attempt in range(5):
+        world.coordinator(job).trouble = str(StoreFullError(f"cannot write object {attempt}"))
+        world.run(2)
+    assert world.status(job).save_trouble.endswith("object 4")
+    assert str(world.core.jobs[job].diary.lines).count("saving is delayed") == 1
+
+
 def test_the_store_is_not_searched_while_the_coordinator_is_heard(world: World) -> None:
     job = world.start()
     break_next_term(world, job, lambda seat: world.kill_seat(job, seat))

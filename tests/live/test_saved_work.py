@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -115,6 +116,18 @@ def test_the_state_that_a_job_starts_from_survives_a_lost_object(start_cluster):
         client.set_pool(max_machines=4)
         assert (result(client, job), client.digest(job)) == (answer(*[31] * 10), digest)
         assert client.state(job, 3)["ballast"].tolist() == [3] * 1000
+
+
+def test_every_fetch_waits_while_a_completed_job_is_recomputed(start_cluster):
+    cluster = start_cluster(tuning={"save_every_s": 1000})
+    with cluster.client() as client, ThreadPoolExecutor() as threads:
+        job = finish_with_damaged_last_states(cluster, client)
+        first = threads.submit(client.state, job, 2)
+        eventually(lambda: client.job(job).term == 2)
+        outputs = threads.submit(client.outputs, job)
+        assert client.result(job) == answer(*[31] * 30)
+        assert first.result()["x"] == answer(*[31] * 30)[2]
+        assert [iteration for iteration, _, _ in outputs.result()] == list(range(30))
 
 
 def test_a_fetch_never_takes_an_older_state_for_one_that_could_not_be_recomputed(start_cluster, tmp_path):

@@ -38,6 +38,8 @@ class SavedData:
         self._transport, self._job, self._wait = transport, job, wait
         self._newest = self._checkpoint()
         self._job = self._newest.job  # its name may pass to a newer job
+        if self._newest.recomputing:
+            self._await_recomputing("its stored result was damaged")
 
     def final(self, use: Callable[[Published], T]) -> T:
         """Reads from the checkpoint that holds the result."""
@@ -161,13 +163,16 @@ class SavedData:
         damaged, self._newest = self._newest, self._checkpoint()
         assert damaged.ref
         if damaged.state == "completed":
-            log.warning("Job %s is being recomputed from an earlier checkpoint, because %s", self._job, cause)
             body = msgspec.json.encode(Damage(damaged.ref, cause[:1000]))
             self._transport.request("POST", job_path(self._job, "recompute"), body, secrets.token_hex(12))
-            if (status := self._wait(self._job)).state != "completed":
-                raise ClientError(f"{cause}, and the job has stopped before recomputing it: {status.reason}")
-            self._newest = self._checkpoint()
+            self._await_recomputing(cause)
         return self._newest.ref != damaged.ref
+
+    def _await_recomputing(self, cause: str) -> None:
+        log.warning("Job %s is being recomputed from an earlier checkpoint, because %s", self._job, cause)
+        if (status := self._wait(self._job)).state != "completed":
+            raise ClientError(f"{cause}, and the job has stopped before recomputing it: {status.reason}")
+        self._newest = self._checkpoint()
 
     def _checkpoint(self, back: int = 0) -> SavedCheckpoint:
         reply = self._transport.request("GET", job_path(self._job, f"checkpoint?back={back}"), None, None, STORE_S)

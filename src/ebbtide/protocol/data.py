@@ -30,6 +30,7 @@ class SavedCheckpoint(Struct, frozen=True):
     manifest: Manifest | None
     damage: str | None = None  # why the manifest cannot be read
     folder: str | None = None  # the checkpoint store, if it is a folder; a client that can reach it needs no relay
+    recomputing: bool = False  # the job had completed, and is on its way to completing again
 
 
 class Damage(Struct, frozen=True):

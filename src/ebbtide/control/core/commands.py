@@ -205,7 +205,7 @@ class Commands:
         job = self._writable(name)
         record = job.record
         if record.state == "completed" and record.checkpoints[-1] == damaged:
-            record.checkpoints = record.checkpoints[:-1]
+            record.checkpoints, record.recomputing = record.checkpoints[:-1], True
             job.reopen(now, f"its stored result is damaged, and is being recomputed: {cause}")
             self._core.machines.reopen()
             self._changed(now, job)

@@ -323,6 +323,7 @@ class Job:
         if error and len(error) > _ERROR_CHARS:
             error = f"{error[: _ERROR_CHARS // 2]}\n...\n{error[-_ERROR_CHARS // 2 :]}"
         record.state, record.error, record.ended_at = state, error, now
+        record.recomputing = False
         record.finished_at = record.finished_at or now
         record.stop_cause = record.suspending_at = record.stop_by = None
         self.sample(now)

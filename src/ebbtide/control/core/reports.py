@@ -43,11 +43,7 @@ def _hear_in_charge(job: Job, now: float, report: JobReport) -> None:
         job.handoff = (report.seen, report.phase)
         if report.phase in ("preparing", "switching"):
             job.around.outbox.batch.handoffs.append(job.id)
-    if report.save_trouble != job.save_trouble:
-        job.save_trouble = report.save_trouble
-        news = f"saving is delayed: {job.save_trouble}" if job.save_trouble else "saving works again"
-        job.trouble_since = job.trouble_since or now if job.save_trouble else None
-        job.diary.remark(now, "saving", news)
+    _hear_of_saving(job, now, report.save_trouble)
     if means_full(job.save_trouble) and len(record.checkpoints) > 1 and report.offer is None:
         del record.checkpoints[0]
         job.diary.remark(now, "saving", "its older checkpoint is given up, to make room for the next")
@@ -70,6 +66,13 @@ def _hear_in_charge(job: Job, now: float, report: JobReport) -> None:
         timekeeping.record_verdict(job, now, report.load)
     if report.load and record.state == "running" and seating.members:
         _weigh(job, now, report)
+
+
+def _hear_of_saving(job: Job, now: float, trouble: str | None) -> None:
+    """Each retry names another object, so the log takes only a change in the kind of trouble."""
+    if (bool(trouble), means_full(trouble)) != (bool(job.save_trouble), means_full(job.save_trouble)):
+        job.diary.remark(now, "saving", f"saving is delayed: {trouble}" if trouble else "saving works again")
+    job.save_trouble, job.trouble_since = trouble, (job.trouble_since or now) if trouble else None
 
 
 def _settle(job: Job, now: float, report: JobReport) -> None:

@@ -53,13 +53,14 @@ async def checkpoint(call: Call) -> web.Response:
     job, back = call.job, int(call.number("back", 0))
     state, refs = job.record.state, job.restorable
     ref = refs[back] if back < len(refs) else None
+    recomputing = job.record.recomputing and state != "suspended"
 
     def describe() -> bytes:
         try:
-            manifest = CheckpointReader(call.spell.outside.blobs).manifest(ref) if ref else None
+            manifest, damage = CheckpointReader(call.spell.outside.blobs).manifest(ref) if ref else None, None
         except DamagedError as error:
-            return msgspec.json.encode(SavedCheckpoint(job.id, state, ref, None, str(error)))
-        return msgspec.json.encode(SavedCheckpoint(job.id, state, ref, manifest, None, _folder(call)))
+            manifest, damage = None, str(error)
+        return msgspec.json.encode(SavedCheckpoint(job.id, state, ref, manifest, damage, _folder(call), recomputing))
 
     return web.Response(body=await call.stored(describe), content_type="application/json")
 
