@@ -7,11 +7,12 @@ turn whenever it has something to do, and otherwise now and then. All waiting is
 import asyncio
 import os
 from collections.abc import Callable
-from time import perf_counter
+from time import perf_counter, thread_time
 
 from ebbtide.runtime.actions import Stream
 from ebbtide.runtime.worker.core import Worker
 from ebbtide.runtime.worker.neighbours import Neighbours
+from ebbtide.runtime.worker.polling import Polling
 
 # How long blocks that can run keep the worker from its sockets. User code leaves the processor's caches cold, so a look
 # costs about 0.2 ms, and nothing that it could find is needed while there is work in hand.
@@ -19,12 +20,7 @@ UNATTENDED_S = 0.1
 POLLED_EVERY_S = 0.0005  # a look at the rings is cheap, and may release a worker that has lent its memory
 ON_LINKS_S = 1.0  # for this long after a message has taken a link, more are expected there
 
-# Waking an idle core costs as much as several reductions. So once its blocks have waited a few times in an iteration, a
-# worker polls for a while before it sleeps. It offers its core to others between polls, and sleeps if one takes it.
-FEW_WAITS, POLL_S, CORE_TAKEN_S = 4, 0.01, 0.0005
-# What takes the core may keep it for a whole time slice, even at low priority, whereas a sleeper that is woken gets it
-# back at once. So after that the worker does not poll for this many times as long as it lost, within a limit.
-SHY_FACTOR, LONGEST_SHY_S = 20, 0.5
+CORE_TAKEN_S = 0.0005  # a polling worker offers its core to others, and one has taken it if this much time has passed
 LOOPLESS_S = 0.0002  # between two turns of the event loop, in which this process's other threads can run too
 RETRY_S = 0.001  # nothing announces that a full ring has room again
 
@@ -38,8 +34,9 @@ class Driver:
         self._core, self._neighbours, self._act, self._computed = core, neighbours, act, computed
         self._loop = asyncio.get_running_loop()
         self.streams: list[Stream] = []
-        self._scheduled = self._on_links = False
-        self._poll_until = self._on_links_until = self._turn_until = self._shy_until = 0.0
+        self._polling = Polling()
+        self._scheduled = self._on_links = self._polls = False
+        self._moved_at = self._polled_s = self._on_links_until = self._turn_until = 0.0
         core.engine.board.attend = self._attend
 
     def schedule(self) -> None:
@@ -52,6 +49,7 @@ class Driver:
         core, neighbours, act = self._core, self._neighbours, self._act
         neighbours.awake()
         began = now = perf_counter()
+        began_cpu_s, self._polled_s = thread_time(), 0.0
         if neighbours.used_link:
             neighbours.used_link, self._on_links_until = False, now + ON_LINKS_S
         self._on_links, self._turn_until = now < self._on_links_until, now + UNATTENDED_S
@@ -68,8 +66,7 @@ class Driver:
                 moved = True
                 act()
             if moved:
-                now = perf_counter()
-                self._poll_until = now + POLL_S
+                now = self._moved_at = perf_counter()
                 if now > self._turn_until or neighbours.needs_loop:
                     break
             elif self._wait():
@@ -77,8 +74,9 @@ class Driver:
             else:
                 break
         self._computed(now - began)
+        self._polling.account(perf_counter() - began, thread_time() - began_cpu_s, self._polled_s)
         act()
-        if moved or core.runnable or self._poll_until or not neighbours.may_sleep():
+        if moved or core.runnable or self._polls or not neighbours.may_sleep():
             self._loop.call_soon(self._turn)
             return
         self._scheduled = False
@@ -90,7 +88,7 @@ class Driver:
         now = perf_counter()
         if now > self._turn_until or self.streams:
             return False
-        self._poll_until = now + POLL_S
+        self._moved_at = now
         return self._core.attend(self._poll) and not self._neighbours.needs_loop
 
     def _look(self) -> bool:
@@ -104,10 +102,10 @@ class Driver:
         return self._look() or self._wait()
 
     def _wait(self) -> bool:
-        """Polls for a short while, and returns whether there is news. Clears `_poll_until` if it is time to sleep."""
+        """Polls for a short while, and returns whether there is news. Clears `_polls` if it is time to sleep."""
         now, neighbours = perf_counter(), self._neighbours
-        if not self._shy_until < now < self._poll_until or self._core.waits < FEW_WAITS:
-            self._poll_until = 0.0
+        self._polls = self._polling.goes_on(now, now - self._moved_at, self._core.waits)
+        if not self._polls:
             return False
         deadline, readers, on_links = now + LOOPLESS_S, neighbours.readers, self._on_links or neighbours.used_link
         if neighbours.needs_loop:
@@ -115,8 +113,9 @@ class Driver:
         while True:
             os.sched_yield()
             before, now = now, perf_counter()
+            self._polled_s += now - before
             if now - before > CORE_TAKEN_S:
-                self._poll_until, self._shy_until = 0.0, now + min(SHY_FACTOR * (now - before), LONGEST_SHY_S)
+                self._polling.core_taken(now, now - before)
             for reader in readers:
                 if reader.words[0] != reader.seen:
                     return True
