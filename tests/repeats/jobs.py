@@ -433,10 +433,15 @@ class SlowFirstCall(Base):
 
 
 class SlowFirstCallInALibrary(SlowFirstCall):
-    """Like a compiler, it leaves no mark in the job's own objects. So a move has no repeat to wait for."""
+    """Like a compiler, it leaves no mark in the job's own objects.
+
+    It is slow only in workers, so that a move that waits for a repeat does not thereby wait for the warm-up too.
+    """
+
+    first_call_s = 4.0
 
     def work(self, block, state):
-        if sys.getrecursionlimit() != 4321:
+        if sys.getrecursionlimit() != 4321 and Path("/proc/self/comm").read_text() == "ebb-worker\n":
             time.sleep(self.first_call_s)
             sys.setrecursionlimit(4321)
         state.setdefault("pids", []).append(os.getpid())

@@ -139,8 +139,9 @@ def test_a_newcomer_makes_its_slow_first_call_before_it_joins(client, tmp_path):
 
 
 def test_a_job_does_not_pause_while_a_newcomer_warms_up(client, tmp_path):
-    job, _ = grow(client, "SlowFirstCallInALibrary", tmp_path)
-    assert client.resizes(job)[0].pause_s < jobs.SlowFirstCall.first_call_s / 2
+    job, states = grow(client, "SlowFirstCallInALibrary", tmp_path)
+    assert states[0]["seconds"][0] > jobs.SlowFirstCallInALibrary.first_call_s
+    assert client.resizes(job)[0].pause_s < jobs.SlowFirstCallInALibrary.first_call_s / 2
 
 
 def test_warming_up_writes_and_prints_nothing(client, tmp_path):

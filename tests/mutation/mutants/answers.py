@@ -4,7 +4,7 @@ from tests.mutation.mutant import COMMANDS, mutant
 
 GATE, SCHEDULE, JUDGE = "runtime/repeats/gate.py", "runtime/repeats/schedule.py", "runtime/repeats/judge.py"
 LOADING, MPI_GUARD = "runtime/loading.py", "job/mpi_guard.py"
-ON_CLUSTER = "tests/repeats/test_on_cluster.py::test_"
+ON_CLUSTER, PARTS = "tests/repeats/test_on_cluster.py::test_", "tests/repeats/test_parts.py::test_"
 
 MUTANTS = [
     mutant(
@@ -40,13 +40,13 @@ MUTANTS = [
     mutant(
         "exposed-unrepeated",
         "A costly job is repeated once a move or a restore could change its answer",
-        ON_CLUSTER + "a_costly_job_is_repeated_once_its_cache_is_at_stake",
+        PARTS + "residue_that_cannot_have_mattered_is_repeated_only_once_it_can",
         (SCHEDULE, "self.cheap or self.exposed or ", "self.cheap or "),
     ),
     mutant(
         "shared-unrepeated",
         "A costly job is repeated if its blocks share what they leave behind",
-        ON_CLUSTER + "hidden_state_fails_the_job_and_is_named[LargeWithCounterInOneBlock-named5]",
+        PARTS + "one_block_stands_for_the_others_only_if_it_explains_the_residue",
         (SCHEDULE, " or self.shares_residue", ""),
     ),
     mutant(
@@ -58,7 +58,7 @@ MUTANTS = [
     mutant(
         "chance-blamed",
         "Unseeded random numbers on which the repeats agree by chance are not taken for hidden state",
-        "tests/repeats/test_parts.py::test_a_difference_with_another_explanation_is_only_a_doubt",
+        PARTS + "a_difference_with_another_explanation_is_only_a_doubt",
         (JUDGE, "if _is_random(repeats):", "if False:"),
     ),
     mutant(
