@@ -71,7 +71,7 @@ def test_files_of_settings_load(page, tmp_path):
 
 def test_the_changelog_has_every_format_at_its_version():
     source = ROOT / "src" / "ebbtide"
-    declaration = r"^(?:\w*(?:FORMAT|VERSION) = |    (?:format|version): (?:Literal\[|int = ))(\d+)"
+    declaration = r"^(?:\w*(?:FORMAT|VERSION) = |    (?:format|version): (?:Literal\[(?:\d+, )*|int = ))(\d+)"
     declared = {
         (version, str(file.relative_to(source)))
         for file in source.rglob("*.py")
