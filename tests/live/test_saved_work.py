@@ -53,6 +53,11 @@ def test_a_failure_in_the_result_hook_costs_no_iteration(start_cluster, tmp_path
     assert_clean(cluster)
 
 
+def test_the_traceback_of_a_failed_step_shows_only_the_jobs_own_code(client):
+    error = client.wait(submit(client, nap_s=-1), 100).error
+    assert error.count('File "') == 1 and "time.sleep(self.nap_s)" in error
+
+
 def test_a_job_starts_from_another_and_outlives_its_files(start_cluster):
     cluster = start_cluster(speed=20)
     client = cluster.client()

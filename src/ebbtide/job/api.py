@@ -39,7 +39,8 @@ class JobError(Exception):
             members = ", ".join(name for name in names if name[0] != "_" and name not in ("index", "count"))
             error.args = (f"a block has no `{error.name}`; it has index (MPI's rank), count (MPI's size), {members}",)
         report = traceback.TracebackException.from_exception(error)
-        ours = (f"{Path(__file__).parent}/", "<frozen importlib")
+        package = Path(__file__).parents[1]
+        ours = (f"{package}/job/", f"{package}/runtime/", "<frozen importlib")
         report.stack[:] = [frame for frame in report.stack if not frame.filename.startswith(ours)]
         text = "".join(clipped(part, PART_CHARS) for part in report.format()).rstrip()
         with suppress(OSError):  # a worker runs in its copy of the job's folder, whose path means nothing to the author
