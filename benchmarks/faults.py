@@ -14,21 +14,28 @@ import argparse
 import contextlib
 import sys
 import time
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
 
 from benchmarks.faults_blows import Injector, Storm
 from benchmarks.faults_large import StormOnParcels, draw_large_order, moments_struck, up_on_several_addresses
+from benchmarks.faults_leaks import LeakWatch
 from benchmarks.faults_load import Load, draw_order
+from benchmarks.faults_owners import STORIES, Owners, with_ported_jobs
 from ebbtide.audit import Verdict, audit
 from ebbtide.client import Client
 from ebbtide.client.access import read_access
 from ebbtide.cluster import CloudConfig, Cluster, ClusterConfig, attach, up
+from ebbtide.cluster.services import SETTINGS
+from ebbtide.control.settings import StoredSettings
 from ebbtide.history import History
+from ebbtide.store.blobs import open_blobs
 
 GAP_S = 0.3
+OUTAGES_S = (20.0, 45.0)
 QUIET_S = 240.0  # with no fault landing for this long, the cluster has stopped giving anything to aim at
 
 
@@ -54,14 +61,29 @@ def campaign(
     blackout_every: int = 200,
     gap_s: float = GAP_S,
     large: bool = False,
+    outages_s: Sequence[float] = (),
+    tried: Counter[str] | None = None,
     say: Callable[[str], None] = print,
 ) -> list[str]:
-    """Returns whatever the clients found wrong."""
+    """Returns whatever was found wrong. Given `tried`, the clients act as `Owners` too, and count what they judge."""
     with contextlib.closing(History("injector", cluster.history, seed=seed)) as history, cluster.client() as client:
         orders, weather = (draw_large_order, StormOnParcels) if large else (draw_order, Storm)
-        injector, load = Injector(cluster, history), Load(client, history, seed, jobs, iterations, orders)
-        storm = weather(injector, seed, faults, local=True, blackout_every=blackout_every, gap_s=gap_s)
-        return _weather(load, storm, injector, float("inf"), say)
+        if tried is None:
+            load = Load(client, history, seed, jobs, iterations, orders)
+        else:
+            orders = with_ported_jobs(orders, cluster.history.with_name("inputs"), large=large)
+            load = Owners(client, history, seed, jobs, iterations, orders)
+        injector = Injector(cluster, history)
+        storm = weather(
+            injector, seed, faults, local=True, blackout_every=blackout_every, gap_s=gap_s, outages_s=outages_s
+        )
+        with contextlib.closing(LeakWatch(cluster)) as watch:
+            troubles = _weather(load, storm, injector, float("inf"), say) + watch.finish()
+        if tried is not None:
+            tried += load.tried
+            tried["adopted"] = len(injector.recorded("controller", "adopted"))
+            troubles += unerased(cluster, load.deleted) + unadopted(injector)
+        return troubles
 
 
 def load_alone(place: Path, history_in: Path, seed: int, faults: int, jobs: int, seconds: float) -> list[str]:
@@ -76,7 +98,7 @@ def _weather(
     load: Load, storm: Storm | None, injector: Injector | None, seconds: float, say: Callable[[str], None]
 ) -> list[str]:
     began = landed_at = time.monotonic()
-    landed = 0
+    landed = shown = 0
     with contextlib.closing(load):
         try:
             while (left_s := began + seconds - time.monotonic()) > 0:
@@ -88,6 +110,8 @@ def _weather(
                 now = time.monotonic()
                 if injector and injector.dealt.total() > landed:
                     landed, landed_at = injector.dealt.total(), now
+                for trouble in load.troubles[shown : (shown := len(load.troubles))]:
+                    say(trouble)
                 say(f"{now - began:.0f} s: {landed} faults, {len(load.completed)} done, {len(load.troubles)} wrong")
                 if seconds == float("inf") and now - landed_at > QUIET_S:
                     load.troubles.append(f"no fault found a victim for {QUIET_S:g} s")
@@ -99,6 +123,30 @@ def _weather(
         load.finish()
     say(f"{len(load.completed)} jobs checked against one process in {time.monotonic() - began:.0f} s")
     return load.troubles
+
+
+def unerased(cluster: Cluster, deleted: set[str]) -> list[str]:
+    """Once the cluster is at rest, the store must hold nothing of a deleted job."""
+    settings = (cluster.services("controller")[0].folder / SETTINGS).read_bytes()
+    blobs = open_blobs(msgspec.json.decode(settings, type=StoredSettings).blobs)
+    left = {job: blobs.keys(f"jobs/{job}/") for job in deleted}
+    return [f"the deleted job {job} still stores {len(keys)} objects: {keys[:3]}" for job, keys in left.items() if keys]
+
+
+def unadopted(injector: Injector) -> list[str]:
+    """A job must go on from what it stored while no controller ran. Only its last checkpoint may be unannounced."""
+    troubles, offers = [], injector.recorded("coordinator", "offer")
+    ends = injector.recorded("injector", "healed", victim="controllers")
+    for outage, end in zip(injector.recorded("injector", "fault", what="kill_controllers"), ends, strict=True):
+        for term in injector.recorded("controller", "term", end["t"]):
+            before = (term["job"], term["term"] - 1)
+            stored = [
+                one for one in offers if (one["job"], one["term"]) == before and outage["t"] < one["t"] < end["t"]
+            ]
+            restored = term["restore"]["iteration"] if term["restore"] else -1
+            if len(stored) > 1 and restored < stored[-2]["iteration"]:
+                troubles.append(f"job {term['job']} went back to {restored}, but had stored {stored[-2]['iteration']}")
+    return troubles
 
 
 def crashes(cluster: Cluster) -> list[str]:
@@ -130,6 +178,9 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=10, help="at a time, of 2 to 8 workers each [10]")
     parser.add_argument("--gap", type=float, default=GAP_S, help="mean seconds between a lane's blows to seats [0.3]")
     parser.add_argument("--large", action="store_true", help="jobs of 25 to 70 MB, on hosts with their own addresses")
+    parser.add_argument(
+        "--outages", type=float, nargs="*", default=OUTAGES_S, metavar="S", help="spells with no controller [20 45]"
+    )
     parser.add_argument("-C", "--cluster", type=Path, help="its directory; without --faults, its client.json will do")
     parser.add_argument("--seconds", type=float, default=300.0, help="with -C, for how long to submit and scale [300]")
     given = parser.parse_args()
@@ -143,9 +194,10 @@ def main() -> None:
     elif directory.exists() and any(directory.iterdir()):
         parser.error(f"{directory} is not empty")
     else:
-        faults = given.faults or 1000
+        faults, tried = given.faults or 1000, Counter()
+        options = {"jobs": given.jobs, "gap_s": given.gap, "large": given.large, "outages_s": given.outages}
         with start(directory, given.seed, large=given.large) as cluster:
-            troubles = campaign(cluster, given.seed, faults, jobs=given.jobs, gap_s=given.gap, large=given.large)
+            troubles = campaign(cluster, given.seed, faults, tried=tried, **options)
         verdict = audit(cluster.history)
         (directory / "verdict.json").write_bytes(msgspec.json.encode(verdict))
         for what, (struck, inside) in sorted(verdict.faults.by_kind.items()):
@@ -158,6 +210,11 @@ def main() -> None:
             f"{sum(check.facts for check in verdict.checks):,} facts; the longest leak was {verdict.longest_leak_s} s"
         )
         troubles += verdict.complaints + crashes(cluster) + shortfalls(verdict)
+        for story in STORIES:
+            print(f"{tried[story]:5} times a client {story}")
+            troubles += [f"no client {story}"] * (not tried[story])
+        print(f"{tried['adopted']:5} checkpoints were adopted")
+        troubles += ["no checkpoint was adopted"] * (bool(given.outages) and not tried["adopted"])
         for moment, struck in moments_struck(cluster.history).items() if given.large else ():
             print(f"{struck:5} struck while {moment}")
             troubles += [f"no fault struck while {moment}"] * (not struck)

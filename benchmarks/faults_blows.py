@@ -117,6 +117,23 @@ class Injector:
         for member in members:
             member.resume()
 
+    def leaderless(self, for_s: float, victims: Sequence[tuple[str, SeatView]]) -> None:
+        """Kills every controller for `for_s`, and near the end the coordinators in `victims`, each of a job.
+
+        What those jobs saved meanwhile is known only to the store, so the next leader has to adopt it.
+        """
+        at, controllers = time.time(), self.cluster.services("controller")
+        groups = {controller.pid for controller in controllers}
+        self._kill([process for process in marked(self.cluster.name) if process.group in groups])
+        self.record("kill_controllers", at, None, for_s=for_s)
+        time.sleep(for_s - 2.0)
+        for job, seat in victims:
+            self.seat("kill_coordinator", job, seat)
+        time.sleep(2.0)
+        for controller in controllers:
+            controller.start()
+        self.history.note("healed", victim="controllers")
+
     def copy_disk(self, member: Service) -> None:
         """As a crash at this moment would leave it, for an `old` fault later on."""
         disk = member.folder / "data"
@@ -179,9 +196,18 @@ class Storm:
     """Strikes in several lanes at once, each with its own seeded draws, until `enough` faults have landed."""
 
     def __init__(
-        self, injector: Injector, seed: int, enough: int, *, local: bool, blackout_every: int, gap_s: float
+        self,
+        injector: Injector,
+        seed: int,
+        enough: int,
+        *,
+        local: bool,
+        blackout_every: int,
+        gap_s: float,
+        outages_s: Sequence[float] = (),
     ) -> None:
-        self._gap_s = gap_s
+        """`outages_s` are the lengths of the spells with no controller, which are spread evenly over the faults."""
+        self._gap_s, self._outages_s = gap_s, outages_s
         self._injector, self._cluster = injector, injector.cluster
         self._client = self._cluster.client(0.0)
         self._enough, self._local, self._blackout_every = enough, local, blackout_every
@@ -190,7 +216,7 @@ class Storm:
         lanes = [self._on_seats, self._on_seats, self._on_cloud]
         if local:
             lanes += [self._on_controllers, self._on_everything] + [self._on_stores] * self._cluster.config.replicated
-        lanes += self._further_lanes()
+        lanes += self._further_lanes() + [self._on_all_controllers] * bool(outages_s)
         self._threads = ThreadPoolExecutor(len(lanes))
         self._lanes = [
             self._threads.submit(self._repeat, lane, random.Random(f"{seed}/faults/{number}"))
@@ -265,6 +291,17 @@ class Storm:
             leader = self._cluster.leader(0.0)
             handoff = self._handoff(draw, 3.0)
             self._injector.service(what, leader, for_s, handoff and handoff.job)
+
+    def _on_all_controllers(self, draw: random.Random) -> None:
+        dealt, planned = self._injector.dealt, len(self._outages_s)
+        done = dealt["kill_controllers"]
+        if self._over.wait(0.5) or done == planned or dealt.total() < (done + 0.7) * self._enough / (planned + 0.5):
+            return
+        with self._controllers, self._aiming():
+            seats = [(job.id, seat) for job in self._client.jobs(["running"]) for seat in self._client.seats(job.id)]
+            leading = [(job, seat) for job, seat in seats if (seat.role, seat.state) == ("coordinator", "member")]
+            if leading:
+                self._injector.leaderless(self._outages_s[done], draw.sample(leading, (len(leading) + 1) // 2))
 
     def _on_stores(self, draw: random.Random) -> None:
         """One disk at a time, since the stores promise no more."""

@@ -2,6 +2,7 @@
 
 import importlib
 import os
+import subprocess
 import time
 
 import numpy as np
@@ -98,3 +99,85 @@ class Slabs(ebbtide.Job):
     def _pages(self, index, iteration):
         """One block in eight is small, so that a handoff uses both roads."""
         return (8 if index % 8 == 7 else self.pages) + self.swells * 3 * ((index + iteration // 7) % 3)
+
+
+class Ported(ebbtide.Job):
+    """Written like a port of an MPI program: it reads an input, uses mpi4py's calls on arrays, and writes snapshots.
+
+    Every word of every message bears on what follows. The `habit` is one of these:
+
+        tidy     it leaves nothing on `self`
+        scratch  it keeps buffers, a counter and a timer on `self`, none of which affects the answer
+        daemon   each of its workers starts a process in a new session, and never ends it
+        typo     its `result` raises an exception
+        hidden   a counter on `self` enters the state, so the cluster must fail the job
+    """
+
+    ROW = 4  # blocks in each group that `Split` makes
+
+    def __init__(self, field, iterations, habit, seed, block_s):
+        """`field` is a .npy file with a row for each block, whose length is a multiple of the number of blocks."""
+        self.field = ebbtide.Input(field)
+        self.blocks, self.words = self.field.shape
+        self.iterations, self.habit, self.seed, self.block_s = iterations, habit, seed, block_s
+        self.buffers, self.calls, self.spent_s, self.daemon = {}, 0, 0.0, None
+
+    def setup(self, block):
+        u = self.field[block.rank] ^ np.uint64(self.seed)
+        self._write(block, "snapshot", u[:64])
+        return {"u": u, "sum": 0.0}
+
+    def step(self, block, state):
+        began, u, rank, size = time.perf_counter(), state["u"], block.rank, block.size
+        hop = 1 + block.iteration % 5
+        heard, turned = self._buffer(block, "heard"), self._buffer(block, "turned")
+        requests = [block.Irecv(heard, (rank - hop) % size, tag=hop), block.Isend(u, (rank + hop) % size, tag=hop)]
+        if self.block_s:
+            heavy = (rank + block.iteration // 25) % size < size // 4
+            time.sleep(self.block_s * (2 if heavy else 0.7))
+        ebbtide.Request.Waitall(requests)
+        block.Alltoall(u.reshape(size, -1), turned.reshape(size, -1))
+        u *= np.uint64(6364136223846793005)
+        u += (heard >> 7) + (turned ^ (turned >> 29)) + self.field[rank, block.iteration % self.words]
+        row = block.Split((rank + block.iteration) % size // self.ROW, key=-rank)
+        row.Allreduce(u[::2] / 2**64, means := np.empty(len(u[::2])))
+        row.Bcast(heard, root=block.iteration % self.ROW)
+        u += heard.sum(keepdims=True) + (means * 2**50).astype(np.uint64).sum()
+        state["sum"] = block.allreduce(state["sum"] / size + float(u[-1]) / 2**64)
+        u[0] ^= np.uint64(state["sum"] * 2**40)
+        self._publish(block, u)
+        self._indulge_habit(u, began)
+        return block.iteration == self.iterations - 1
+
+    def result(self, block, state):
+        if self.habit == "typo":
+            raise NameError("a typo in the result")
+        self._write(block, "u", state["u"])
+        return block.gather(state["u"])
+
+    def _buffer(self, block, name):
+        buffers = self.buffers if self.habit == "scratch" else {}
+        if (block.rank, name) not in buffers:
+            buffers[block.rank, name] = np.empty(self.words, np.uint64)
+        return buffers[block.rank, name]
+
+    def _publish(self, block, u):
+        if block.iteration % 10 == 0:
+            self._write(block, "snapshot", u if block.iteration % 50 == 20 else u[:64])
+        if (block.iteration + block.rank) % 16 == 0:
+            block.emit(int(u[0]))
+        if block.iteration % 30 == block.rank == 7:
+            block.emit(np.tile(u, 12))
+
+    def _write(self, block, name, values):
+        region = (slice(block.rank, block.rank + 1), slice(0, len(values)))
+        block.write(name, values[np.newaxis], region, (block.size, len(values)))
+
+    def _indulge_habit(self, u, began):
+        if self.habit in ("scratch", "hidden"):
+            self.calls += 1
+            self.spent_s += time.perf_counter() - began
+        if self.habit == "hidden":
+            u += np.uint64(self.calls)
+        if self.habit == "daemon" and self.block_s and self.daemon is None:
+            self.daemon = subprocess.Popen(["sleep", "3600"], start_new_session=True)

@@ -4,17 +4,21 @@ import contextlib
 import random
 import secrets
 import time
+import traceback
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from threading import Event
 
 import ebbtide
 from benchmarks import faults_jobs
+from benchmarks.faults_reads import differences
 from ebbtide.client import Client, ClientError, RefusedError
+from ebbtide.client.errors import UnreachableError
 from ebbtide.history import History
-from ebbtide.job import values
+from ebbtide.protocol.api import JobStatus
 
 JOBS = Path(faults_jobs.__file__)
 BLOCKS = 24
@@ -31,14 +35,15 @@ class Order:
     workers: int
     policy: str
     key: str
+    options: dict[str, object] = field(default_factory=dict)  # further arguments of `Client.submit`
 
     def submit(self, client: Client, block_s: float = BLOCK_S, **more: object) -> str:
         target, params = f"{JOBS}:{self.kind.__name__}", {**self.params, "block_s": block_s, **more}
         sizes = {"workers": self.workers, "min_workers": 1, "max_workers": max(12, self.workers)}
-        return client.submit(target, params, policy=self.policy, submission_id=self.key, **sizes).id
+        return client.submit(target, params, policy=self.policy, submission_id=self.key, **sizes, **self.options).id
 
-    def reference(self):
-        return ebbtide.run(self.kind(**self.params, block_s=0))
+    def reference(self, max_iterations: int | None = None):
+        return ebbtide.run(self.kind(**self.params, block_s=0), max_iterations)
 
 
 Draw = Callable[[random.Random, int], Order]
@@ -68,18 +73,6 @@ def draw_order(draw: random.Random, iterations: int) -> Order:
     return Order(faults_jobs.Paced, params, workers, policy, secrets.token_hex(8))
 
 
-def differences(client: Client, job: str, expected) -> list[str]:
-    """Between all that a completed job has published and a run in one process, by their encoded bytes."""
-    answer = client.answer(job)
-    pairs = {
-        "digest": (answer.digest, expected.digest),
-        "iterations": (answer.iterations, expected.iterations),
-        "result": (client.result(job), expected.result),
-        "output": (client.outputs(job), [(one.iteration, one.block, one.value) for one in expected.outputs]),
-    }
-    return [name for name, (given, right) in pairs.items() if values.dumps(given) != values.dumps(right)]
-
-
 class Load:
     """`lanes` jobs at a time, from entering to `finish`. Whatever was wrong is then in `troubles`."""
 
@@ -88,6 +81,7 @@ class Load:
     ) -> None:
         self._orders = orders
         self.troubles: list[str] = []
+        self.tried: Counter[str] = Counter()  # how many replies of each kind were judged
         self.completed: dict[str, tuple[Order, object]] = {}
         self._client, self._history, self._seed, self._iterations = client, history, seed, iterations
         self._closing = Event()
@@ -109,13 +103,16 @@ class Load:
             lane.result()
         self._deadline = time.monotonic() + EMPTY_S
         with self._reporting("the last look"):
-            for job, (order, expected) in self.completed.items():
-                self._verify(job, order, expected)
+            self._look_again()
             spare = self._insist(self._client.pool).spare_machines
             while len(machines := self._insist(self._client.machines)) > spare and time.monotonic() < self._deadline:
                 time.sleep(0.5)
             if len(machines) > spare:
                 self.troubles.append(f"machines are still held: {[(one.id, one.state) for one in machines]}")
+
+    def _look_again(self) -> None:
+        for job, (order, expected) in self.completed.items():
+            self._verify(job, order, expected)
 
     def _lane(self, number: int) -> None:
         count = 0
@@ -126,31 +123,47 @@ class Load:
                 self._run(order, draw)
 
     def _run(self, order: Order, draw: random.Random) -> None:
-        client = self._client
-        job, again = self._twice(lambda: order.submit(client))
+        job, expected = self._submit(order), order.reference()
+        self._history.note("expected", job=job, digest=expected.digest)
+        if status := self._follow(job, order, expected, draw):
+            self._conclude(status, order, expected, draw)
+
+    def _submit(self, order: Order) -> str:
+        job, again = self._twice(lambda: order.submit(self._client))
         if job != again:
             self.troubles.append(f"one key made the jobs {job} and {again}")
-        expected = order.reference()
-        self._history.note("expected", job=job, digest=expected.digest)
-        asked: dict[str, int] = {}
+        return job
+
+    def _follow(self, job: str, order: Order, expected, draw: random.Random) -> JobStatus | None:
+        """Steers the job until it has completed or failed. Returns None if it was given up before that."""
+        client, asked = self._client, {}
         while (status := self._insist(client.job, job, draw.uniform(0.1, 0.8))).state not in ("completed", "failed"):
             if time.monotonic() > self._deadline:
                 self.troubles.append(f"job {job} is stuck: {status.state} at {status.iteration}: {status.reason}")
-                return
+                return None
             if asked and status.pinned not in (None, asked[next(reversed(asked))]):
                 self.troubles.append(f"job {job} is pinned at {status.pinned}, which is not the last size asked for")
             if status.state == "cancelled" and job not in self._cancelled:
                 self.troubles.append(f"job {job} was cancelled unasked: {status.reason}")
-                return
+                return None
+            if not self._attend(status, order, expected, draw):
+                return None
             if status.state in ("suspended", "cancelled"):
-                self._unless_ended(client.resume, job)
+                self._unless_ended(lambda job: client.resume(job, max_time_s=0), job)
             elif status.state == "running" and not self._closing.is_set():
                 self._steer(job, status.workers, asked, draw)
+        return status
+
+    def _attend(self, status: JobStatus, order: Order, expected, draw: random.Random) -> bool:
+        """Called with each status of a job that can still go on. Returns whether to keep following the job."""
+        return True
+
+    def _conclude(self, status: JobStatus, order: Order, expected, draw: random.Random) -> None:
         if status.state != "completed":
-            self.troubles.append(f"job {job} {status.state}: {status.error}")
+            self.troubles.append(f"job {status.id} {status.state}: {status.error}")
             return
-        self._verify(job, order, expected)
-        self.completed[job] = order, expected
+        self._verify(status.id, order, expected)
+        self.completed[status.id] = order, expected
 
     def _steer(self, job: str, size: int, asked: dict[str, int], draw: random.Random) -> None:
         client, chance = self._client, draw.random()
@@ -173,10 +186,16 @@ class Load:
                 self._insist(client.wait_scaled, job, key, draw.choice([0.0, 1.0, 3.0]))
 
     def _verify(self, job: str, order: Order, expected) -> None:
-        if wrong := self._insist(differences, self._client, job, expected):
-            self.troubles.append(f"job {job} differs from one process in its {', '.join(wrong)}")
+        self._judge("read a completed job", job, self._insist(differences, self._client, job, expected))
         if self._insist(order.submit, self._client) != job or self._insist(self._client.job, job).state != "completed":
             self.troubles.append(f"repeating the submission of job {job} made a new one")
+
+    def _judge(self, what: str, job: str, wrong: list[str]) -> None:
+        """Records the verdict on one reply. `wrong` names each part of it that is not as promised."""
+        self.tried[what] += 1
+        self._history.note("judged", what=what, job=job, wrong=wrong)
+        if wrong:
+            self.troubles.append(f"job {job}, when a client {what}: wrong {', '.join(wrong)}")
 
     def _twice(self, call: Callable):
         """Both at once, as when a caller retries what is still under way."""
@@ -194,8 +213,8 @@ class Load:
         while True:
             try:
                 return call(*arguments)
-            except ClientError as error:
-                if isinstance(error, RefusedError) or time.monotonic() > self._deadline:
+            except UnreachableError as error:
+                if time.monotonic() > self._deadline:
                     raise
                 self._history.note("retry", cause=str(error))
                 time.sleep(0.2)
@@ -205,4 +224,6 @@ class Load:
         try:
             yield
         except ClientError as error:
-            self.troubles.append(f"{subject}: {error}")
+            self.troubles.append(f"{subject}: {error!r}")
+        except Exception:
+            self.troubles.append(f"{subject}: {traceback.format_exc()}")

@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 
 from benchmarks.faults_blows import Injector
-from benchmarks.faults_load import churn, differences
+from benchmarks.faults_load import churn
+from benchmarks.faults_reads import differences
 from ebbtide.history import History
 from tests.conftest import eventually, quick_cluster
 

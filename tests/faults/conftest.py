@@ -4,7 +4,8 @@ import pytest
 
 from benchmarks.faults import crashes
 from benchmarks.faults_blows import Injector
-from benchmarks.faults_load import churn, differences
+from benchmarks.faults_load import churn
+from benchmarks.faults_reads import differences
 from ebbtide.audit import audit
 from ebbtide.history import History
 from tests.conftest import eventually

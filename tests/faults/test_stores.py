@@ -7,7 +7,8 @@ import pytest
 
 from benchmarks import faults
 from benchmarks.faults_blows import Injector
-from benchmarks.faults_load import churn, differences
+from benchmarks.faults_load import churn
+from benchmarks.faults_reads import differences
 from ebbtide.audit import audit
 from ebbtide.cloud.simulated.messages import LoseReply
 from ebbtide.history import History

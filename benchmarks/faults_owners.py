@@ -1,0 +1,182 @@
+"""Clients that also do what the owner of a job does with its saved work: read it, start from it, and delete it."""
+
+import random
+import secrets
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.faults_jobs import Ported
+from benchmarks.faults_load import BLOCKS, SIZES, Draw, Load, Order
+from benchmarks.faults_reads import differences_in_states, differences_so_far, published_from
+from ebbtide.client import RefusedError
+from ebbtide.protocol.api import JobStatus
+from ebbtide.protocol.jobs import HIDDEN_STATE
+
+HABITS = {"tidy": 3, "scratch": 5, "daemon": 2, "typo": 2, "hidden": 1}
+ARCHIVED_S = 10.0  # twice the time after which an ended job leaves for the archive
+STORIES = (  # a campaign in which one of these never happened has not tried it
+    "read a running job",
+    "read a stopped job",
+    "read a completed job",
+    "read an archived job",
+    "started from a job",
+    "deleted a job",
+    "listed the jobs",
+)
+
+
+def with_ported_jobs(others: Draw, folder: Path, *, large: bool) -> Draw:
+    """Makes half of the orders `Ported` jobs, whose inputs it writes to `folder`. Some get a limit on their time."""
+    lengths = [6144, 8192] if large else [4, 4, 512, 512, 2048]  # words between two blocks in an `Alltoall`
+    folder.mkdir()
+    for length in lengths:
+        field = np.random.default_rng(length).integers(1 << 63, size=(BLOCKS, BLOCKS * length), dtype=np.uint64)
+        np.save(folder / f"{length}.npy", field)
+
+    def draw_order(draw: random.Random, iterations: int) -> Order:
+        order = others(draw, iterations)
+        if draw.random() < 0.5:
+            params = {
+                "field": str(folder / f"{draw.choice(lengths)}.npy"),
+                "iterations": draw.randint(iterations // 8, iterations // (4 if large else 2)),
+                "habit": draw.choices(list(HABITS), list(HABITS.values()))[0],
+                "seed": draw.getrandbits(32),
+            }
+            order = replace(order, kind=Ported, params=params)
+        return replace(order, options={"max_time_s": draw.uniform(2.0, 15.0)}) if draw.random() < 0.3 else order
+
+    return draw_order
+
+
+class Owners(Load):
+    """A `Load` whose clients read, continue and delete their jobs too, and judge every reply."""
+
+    def __init__(self, *arguments: object) -> None:
+        self.deleted: set[str] = set()
+        self._kept: dict[str, float] = {}  # the completed jobs that no lane is using, and when each was first verified
+        self._ended: set[str] = set()  # every job that has ended for good, and that no lane has begun to delete
+        super().__init__(*arguments)
+
+    def _run(self, order: Order, draw: random.Random) -> None:
+        job = self._submit(order)
+        self._see_through(job, order, _mended(order).reference(), draw)
+        self._revisit(draw)
+
+    def _see_through(self, job: str, order: Order, expected, draw: random.Random) -> None:
+        self._history.note("expected", job=job, digest=expected.digest)
+        if not (status := self._follow(job, order, expected, draw)):
+            return
+        habit, error = order.params.get("habit"), status.error or ""
+        if habit == "hidden":
+            self._judge("ran hidden state", job, [f"end: {status.state}: {error}"] * (HIDDEN_STATE not in error))
+            self._ended.add(job)
+        elif habit == "typo" and "a typo in the result" in error:
+            self._judge("ran a typo", job, [f"last checkpoint: {status.saved}"] * (status.saved != expected.iterations))
+            self._read_stopped(status, order, expected, draw)
+            self._ended.add(job)
+            self._start_from(status, _mended(order), draw, delete=draw.random() < 0.5)
+        else:
+            self._conclude(status, order, expected, draw)
+
+    def _attend(self, status: JobStatus, order: Order, expected, draw: random.Random) -> bool:
+        if status.saved is None or order.params.get("habit") == "hidden":
+            return True
+        if status.state in ("suspended", "cancelled"):
+            self._read_stopped(status, order, expected, draw)
+            if status.state == "suspended":
+                refusal = self._refusal(self._client.delete, status.id)
+                self._judge("tried to delete an unfinished job", status.id, [f"answer: {refusal}"] * (refusal != 409))
+            elif draw.random() < 0.4 and not self._closing.is_set():
+                self._start_from(status, order, draw, delete=(delete := draw.random() < 0.5))
+                return not delete
+        elif draw.random() < 0.25:
+            wrong = self._insist(differences_so_far, self._client, status.id, expected, status.saved, draw)
+            self._judge("read a running job", status.id, wrong)
+        return True
+
+    def _conclude(self, status: JobStatus, order: Order, expected, draw: random.Random) -> None:
+        super()._conclude(status, order, expected, draw)
+        if (job := status.id) not in self.completed:
+            return
+        log = self._insist(lambda: [line.text for line in self._client.logs(job)])
+        self._judge("read a log", job, [f"remark: {text}" for text in log if "not reproducible" in text])
+        self._ended.add(job)
+        if "iterations" in order.params and draw.random() < 0.3 and not self._closing.is_set():
+            longer = replace(order, params={**order.params, "iterations": order.params["iterations"] + 20})
+            self._start_from(status, longer, draw, delete=draw.random() < 0.5)
+        elif draw.random() < 0.15:
+            self._delete(job)
+        if job not in self.deleted:
+            self._kept[job] = time.monotonic()
+
+    def _read_stopped(self, status: JobStatus, order: Order, expected, draw: random.Random) -> None:
+        client, job = self._client, status.id
+        states, blocks = _mended(order).reference(status.saved).states, draw.sample(range(BLOCKS), 3)
+        wrong = self._insist(differences_in_states, client, job, states, blocks)
+        wrong += self._insist(differences_so_far, client, job, expected, status.saved, draw)
+        if self._insist(client.job, job).term == status.term:  # a request to resume it that was slow may arrive late
+            self._judge("read a stopped job", job, wrong)
+
+    def _start_from(self, source: JobStatus, order: Order, draw: random.Random, *, delete: bool) -> None:
+        """Runs `order` from the state of `source`, which is deleted at once if `delete` is set."""
+        order = replace(order, key=secrets.token_hex(8), workers=draw.choice(SIZES), options={"from_job": source.id})
+        job = self._submit(order)
+        if delete:
+            self._delete(source.id)
+        began = self._insist(self._client.job, job).origin.iteration
+        self._judge("started from a job", job, [f"first iteration: {began}"] * (began != source.saved))
+        self._see_through(job, order, published_from(_mended(order).reference(), began), draw)
+
+    def _revisit(self, draw: random.Random) -> None:
+        """Reads again a job that has had time to reach the archive, and perhaps deletes it."""
+        old = [job for job, since in list(self._kept.items()) if time.monotonic() > since + ARCHIVED_S]
+        if old and (since := self._kept.pop(job := draw.choice(old), None)):
+            self._verify(job, *self.completed[job])
+            self.tried["read an archived job"] += 1
+            if draw.random() < 0.3:
+                self._delete(job)
+            else:
+                self._kept[job] = since
+        self._check_list()
+
+    def _delete(self, job: str) -> None:
+        self._ended.discard(job)
+        # A call whose answer was lost may have deleted the job, and then the next call finds nothing.
+        wrong = [] if (refusal := self._refusal(self._client.delete, job)) in (None, 404) else [f"answer: {refusal}"]
+        self.deleted.add(job)
+        self._judge("deleted a job", job, wrong + self._signs_of_life(job))
+
+    def _signs_of_life(self, job: str) -> list[str]:
+        calls = (self._client.job, self._client.outputs, self._client.resume)
+        return [f"answer to `{call.__name__}`" for call in calls if self._refusal(call, job) != 404]
+
+    def _check_list(self) -> None:
+        ended, deleted = set(self._ended), set(self.deleted)
+        listed = [job.id for job in self._insist(self._client.jobs)]
+        wrong = [f"absence of {job}" for job in (ended & self._ended).difference(listed)]
+        wrong += [f"presence of {job}" for job in listed if job in deleted or listed.count(job) > 1]
+        self._judge("listed the jobs", "any", wrong)
+
+    def _look_again(self) -> None:
+        for job in self.completed.keys() - self.deleted:
+            self._verify(job, *self.completed[job])
+        for job in self.deleted:
+            self._judge("looked for a deleted job", job, self._signs_of_life(job))
+        self._check_list()
+
+    def _refusal(self, call: Callable, job: str) -> int | None:
+        """The HTTP status with which the call is refused, if it is."""
+        try:
+            self._insist(call, job)
+        except RefusedError as error:
+            return error.status
+        return None
+
+
+def _mended(order: Order) -> Order:
+    """The same order with no typo in its `result`."""
+    return replace(order, params={**order.params, "habit": "tidy"}) if order.params.get("habit") == "typo" else order
