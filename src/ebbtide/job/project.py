@@ -1,6 +1,7 @@
 """Works out which files of a user's project a job needs, by reading its imports. It runs none of the user's code."""
 
 import ast
+import gc
 import os
 import threading
 from collections.abc import Iterable, Iterator, Sequence
@@ -13,7 +14,7 @@ from msgspec import Struct
 from ebbtide.job.api import JobError
 from ebbtide.job.program import PACKAGE_MARK, find_installed, split_target
 
-_PARSING = threading.Lock()  # Python 3.11 cannot parse source in two threads at once
+_PARSING = threading.Lock()  # held while the garbage collector is switched off
 
 
 class SeenImports(Struct, frozen=True):
@@ -64,11 +65,25 @@ def plan(target: str, include: Iterable[str | os.PathLike[str]] = (), seen: Seen
     return Plan(root, main, f"{entry}:{name}", sorted(files), sum(file.stat().st_size for file in files))
 
 
+def _parse(file: Path) -> ast.Module:
+    """Parses with the garbage collector off, since a collection is what lets another thread run in mid-parse.
+
+    Before Python 3.11.8 the parse fails if that thread parses anything too, as `numpy.load` does (CPython's gh-106905).
+    """
+    source = file.read_bytes()
+    with _PARSING:
+        was_enabled = gc.isenabled()
+        gc.disable()
+        try:
+            return ast.parse(source, str(file))
+        finally:
+            if was_enabled:
+                gc.enable()
+
+
 def _read_needs(file: Path) -> _Needs:
     needs = _Needs()
-    with _PARSING:
-        tree = ast.parse(file.read_bytes(), str(file))
-    for node in ast.walk(tree):
+    for node in ast.walk(_parse(file)):
         match node:
             case ast.Import(names=aliases):
                 needs.modules += [alias.name for alias in aliases]

@@ -1,0 +1,25 @@
+"""A client is safe to share among threads, whatever else those threads do."""
+
+import ast
+import gc
+import inspect
+
+from ebbtide.examples import heat
+from ebbtide.job.project import plan
+
+
+def test_planning_survives_other_code_that_parses_during_a_collection():
+    """The callback stands for another thread in `numpy.load`, which gets its turn when a finalizer runs."""
+
+    def parse_a_header(phase, info):
+        ast.literal_eval("{'shape': (1,)}")
+
+    thresholds = gc.get_threshold()
+    gc.set_threshold(50)
+    gc.callbacks.append(parse_a_header)
+    try:
+        assert plan(f"{inspect.getfile(heat)}:Heat").entry == "heat.py:Heat"
+    finally:
+        gc.callbacks.remove(parse_a_header)
+        gc.set_threshold(*thresholds)
+    assert gc.isenabled()
