@@ -122,6 +122,19 @@ def test_a_slow_commit_does_not_use_up_the_roll_call(world: World) -> None:
     assert [len(facts["workers"]) for facts in world.noted("assignment")] == [8, 8]
 
 
+def test_a_roll_call_that_waits_for_the_cause_ends_once_the_cause_is_known(world: World) -> None:
+    job = world.start(8)
+    world.core.jobs[job].record.setbacks = 1
+    coordinator, term = world.coordinator(job), world.status(job).term
+    coordinator.broken = Broken("a link was closed")
+    world.core.job_report(world.now, coordinator.name, coordinator.report(world.now))
+    world.run(0.1)
+    assert world.status(job).term == term
+    world.kill_seat(job, world.seats(job)[0])
+    world.run(0.2)
+    assert world.status(job).term == term + 1
+
+
 def test_a_report_counts_only_for_the_name_that_its_link_proved(world: World) -> None:
     mine, theirs = world.start(), world.start()
     failure = structs.replace(world.coordinator(theirs).report(world.now), failed="not so")

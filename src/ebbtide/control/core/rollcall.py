@@ -30,8 +30,10 @@ class RollCalls:
         self.pending = False  # a call may be ready to close
 
     def open(self, job: str, machines: list[str], lingers: bool) -> None:
-        """A call that lingers lasts its whole time, since a link can close before the agent knows how a seat died."""
-        if job in self._calls:
+        """A call lingers while the cause is awaited, since a link can close before the agent knows how a seat died."""
+        if call := self._calls.get(job):
+            if call.lingers and not lingers:
+                call.lingers, self.pending = False, True
             return
         called = [machine for machine in machines if self._hearing.trusts(machine)]
         self._calls[job] = _Call(called, lingers)
