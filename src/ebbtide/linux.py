@@ -41,9 +41,9 @@ def name_process(name: str) -> None:
         Path("/proc/self/comm").write_text(name)
 
 
-def children() -> Iterator[tuple[int, str]]:
-    """The pid and name of each child of this process. It reads a file for every process on the host, so it is slow."""
-    own = os.getpid()
+def children(parent: int | None = None) -> Iterator[tuple[int, str]]:
+    """The pid and name of each child of `parent`, or of this process. It reads a file for every process: it is slow."""
+    own = parent or os.getpid()
     for pid in filter(str.isdecimal, os.listdir("/proc")):
         with suppress(OSError, IndexError):  # the process has just ended
             head, _, tail = os.fsdecode(Path(f"/proc/{pid}/stat").read_bytes()).rpartition(") ")

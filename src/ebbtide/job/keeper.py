@@ -72,7 +72,7 @@ def fork_kept(channel: socket.socket, folders: Sequence[str] = ()) -> int:
     os.close(detaching)
     _report(channel, Ended(_wait_for(kept, channel)))
     channel.close()
-    _end_descendants()
+    end_descendants()
     for folder in (temporary, *folders):
         shutil.rmtree(folder, ignore_errors=True)
     os._exit(0)
@@ -114,7 +114,7 @@ def _report(channel: socket.socket, news: Stopped | Ended) -> None:
         channel.send(msgspec.msgpack.encode(news))
 
 
-def _end_descendants() -> None:
+def end_descendants() -> None:
     """Each child that dies leaves its own children to the keeper, so this goes on until the keeper has none."""
     deadline, warned = time.monotonic() + GRACE_S, set()
     while True:
@@ -130,3 +130,7 @@ def _end_descendants() -> None:
                 with contextlib.suppress(PermissionError):  # it runs as another user, and can only be waited for
                     os.kill(pid, signal.SIGKILL if late else signal.SIGTERM)
         time.sleep(_POLL_S if time.monotonic() < deadline + GRACE_S else GRACE_S)
+
+
+if __name__ == "__main__":  # a process that has adopted its orphans can become this program, to clean up and exit
+    end_descendants()

@@ -97,6 +97,11 @@ class Launcher:
             if lowered := not self._hurry.is_set():
                 os.setpriority(os.PRIO_PROCESS, child.pid, _LOWEST_PRIORITY)
             self._await(child.pid, patience_s, lowered)
+        except (_StarvedError, TimeoutError):  # it will not get to clean up, and a daemon is outside its group
+            for pid, _ in linux.children(child.pid):
+                with suppress(ProcessLookupError, PermissionError):
+                    os.kill(pid, signal.SIGKILL)
+            raise
         finally:
             with suppress(ProcessLookupError):
                 os.killpg(child.pid, signal.SIGKILL)  # and any pool that the job has started in it

@@ -6,15 +6,16 @@ import resource
 import sys
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 import msgspec
 from msgspec import Struct
 
 from ebbtide import linux
-from ebbtide.job import loader
+from ebbtide.job import keeper, loader
 from ebbtide.job.api import JobError
 from ebbtide.job.engine import Held, Stage
 from ebbtide.protocol.control import Ticket
@@ -119,6 +120,7 @@ class _Repeater:
 
 def main() -> None:
     linux.name_process("ebb-repeat")
+    linux.adopt_orphans()
     request = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Request)
     folder = Path(request.folder)
     loader.copy_for_one_process(Path(request.shipped), folder / loading.CODE_FOLDER)
@@ -134,7 +136,18 @@ def main() -> None:
                 request.recordings
             )
     (folder / ANSWER_FILE).write_bytes(msgspec.msgpack.encode((outcomes, sum(os.times()[:4]))))
-    os._exit(0)  # without running the job's exit handlers, or waiting for its threads
+    _clean_up_and_exit()
+
+
+def _clean_up_and_exit() -> NoReturn:
+    """Exits without running the job's exit handlers or waiting for its threads, and ends whatever the job has started.
+
+    Replacing the program stops those threads and closes their pipes, so resource trackers remove their shared memory.
+    """
+    with suppress(ChildProcessError):  # it has no children, which is the usual case
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        os.execv(sys.executable, [sys.executable, "-P", "-m", keeper.__name__])
+    os._exit(0)
 
 
 if __name__ == "__main__":
