@@ -35,6 +35,7 @@ from ebbtide.history import History
 from ebbtide.store.blobs import open_blobs
 
 GAP_S = 0.3
+TRACEBACK = b"Traceback (most recent call last):\n"  # a job's own is logged too, but quoted, on one line
 OUTAGES_S = (20.0, 45.0)
 QUIET_S = 240.0  # with no fault landing for this long, the cluster has stopped giving anything to aim at
 
@@ -152,7 +153,7 @@ def unadopted(injector: Injector) -> list[str]:
 def crashes(cluster: Cluster) -> list[str]:
     """A process of ours that dies of its own error is healed like any other, so only its log tells."""
     logs = [service.log for service in cluster.services() if service.kind not in ("etcd", "garage")]
-    found = [path for path in logs if path.exists() and b"Traceback" in path.read_bytes()]
+    found = [path for path in logs if path.exists() and TRACEBACK in path.read_bytes()]
     troubles = [f"{path} holds a traceback" for path in found]
     for path in cluster.history.glob("agent-*.jsonl"):
         for event in msgspec.json.Decoder().decode_lines(path.read_bytes()):

@@ -42,8 +42,11 @@ class LeakWatch:
         return [*self.troubles.values(), *troubles]
 
     def _strays(self) -> list[Process]:
-        services = {service.pid for service in self._cluster.services()}
-        return [process for process in marked(self._cluster.name) if process.group not in services]
+        """A service and its helpers work in the service's own folder, and nothing else does."""
+        folders = {service.folder.resolve() for service in self._cluster.services()}
+        return [
+            one for one in marked(self._cluster.name) if Path(os.path.realpath(f"/proc/{one.pid}/cwd")) not in folders
+        ]
 
     def _watch(self) -> None:
         while not self._over.wait(LOOK_S):

@@ -6,7 +6,7 @@ import secrets
 import time
 import traceback
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -111,8 +111,10 @@ class Load:
                 self.troubles.append(f"machines are still held: {[(one.id, one.state) for one in machines]}")
 
     def _look_again(self) -> None:
-        for job, (order, expected) in self.completed.items():
-            self._verify(job, order, expected)
+        self._verify_again(self.completed)
+
+    def _verify_again(self, jobs: Iterable[str]) -> None:
+        list(self._threads.map(lambda job: self._verify(job, *self.completed[job]), jobs))
 
     def _lane(self, number: int) -> None:
         count = 0
@@ -170,8 +172,7 @@ class Load:
         if chance < 0.01:
             self._unless_ended(client.suspend, job)
         elif chance < 0.015:
-            self._cancelled.add(job)
-            self._insist(client.cancel, job)
+            self._cancel(job)
         elif chance < 0.06:
             self._unless_ended(client.unpin, job)
         elif chance < 0.2 and asked:
@@ -184,6 +185,10 @@ class Load:
                 del asked[key]
             else:
                 self._insist(client.wait_scaled, job, key, draw.choice([0.0, 1.0, 3.0]))
+
+    def _cancel(self, job: str) -> None:
+        self._cancelled.add(job)
+        self._insist(self._client.cancel, job)
 
     def _verify(self, job: str, order: Order, expected) -> None:
         self._judge("read a completed job", job, self._insist(differences, self._client, job, expected))

@@ -93,6 +93,8 @@ class Owners(Load):
             elif draw.random() < 0.4 and not self._closing.is_set():
                 self._start_from(status, order, draw, delete=(delete := draw.random() < 0.5))
                 return not delete
+        elif status.id not in self._cancelled and draw.random() < 0.02 and not self._closing.is_set():
+            self._cancel(status.id)
         elif draw.random() < 0.25:
             wrong = self._insist(differences_so_far, self._client, status.id, expected, status.saved, draw)
             self._judge("read a running job", status.id, wrong)
@@ -162,8 +164,7 @@ class Owners(Load):
         self._judge("listed the jobs", "any", wrong)
 
     def _look_again(self) -> None:
-        for job in self.completed.keys() - self.deleted:
-            self._verify(job, *self.completed[job])
+        self._verify_again(self.completed.keys() - self.deleted)
         for job in self.deleted:
             self._judge("looked for a deleted job", job, self._signs_of_life(job))
         self._check_list()
