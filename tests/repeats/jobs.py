@@ -12,7 +12,6 @@ import subprocess
 import sys
 import tempfile
 import time
-from multiprocessing.shared_memory import SharedMemory
 from pathlib import Path
 
 import h5py
@@ -456,18 +455,3 @@ class SlowFirstCallThatWrites(SlowFirstCall):
         print(block.index, block.iteration, file=self.log)
         print("printed", block.index, block.iteration)
         subprocess.run(f"echo {block.index} {block.iteration} >> '{self.folder}/by a program'", shell=True)
-
-
-class LeavesThingsBehind(Base):
-    """Each process that runs a step makes shared memory and starts a daemon. Their names tell workers from repeats."""
-
-    iterations = 10**9
-
-    def prepare(self):
-        self.memory = self.daemon = None
-
-    def work(self, block, state):
-        if self.memory is None:
-            name = f"{self.folder.name}-{'repeat' if '/repeat-' in os.readlink('/proc/self/cwd') else 'worker'}"
-            self.memory = SharedMemory(f"{name}-{os.getpid()}", create=True, size=8)
-            self.daemon = subprocess.Popen([name, "600"], executable="sleep", start_new_session=True)

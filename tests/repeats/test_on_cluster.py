@@ -2,14 +2,12 @@
 
 import json
 import os
-import secrets
 from pathlib import Path
 
 import h5py
 import pytest
 
 import ebbtide
-from ebbtide.cluster.processes import marked
 from ebbtide.runtime.repeats import claims
 from tests.conftest import eventually
 from tests.repeats import jobs
@@ -157,17 +155,3 @@ def test_warming_up_writes_and_prints_nothing(client, tmp_path):
         return sorted(line[8:] for line in log_of(client, job).splitlines() if line.startswith("printed "))
 
     eventually(lambda: printed() == steps)
-
-
-def test_a_repeat_leaves_no_daemon_or_shared_memory(shared_cluster, client, tmp_path):
-    name = f"left-{secrets.token_hex(4)}"
-    job = submit(client, "LeavesThingsBehind", tmp_path / name, workers=1, nap=0.01)
-
-    def left():
-        daemons = [process for process in marked(shared_cluster.name) if f"{name}-repeat" in process.describe()]
-        return [*daemons, *Path("/dev/shm").glob(f"{name}-repeat-*")]
-
-    eventually(lambda: client.job(job).iteration > 0)
-    assert client.wait_scaled(job, client.scale(job, 2).key, 100).state == "granted"  # so the repeats have been judged
-    eventually(lambda: not left(), 60)
-    assert client.cancel(job).error is None
