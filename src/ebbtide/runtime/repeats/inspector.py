@@ -1,7 +1,8 @@
 """Surveys and records a worker's rounds as its schedule orders, and hands the samples to the examiner."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +28,7 @@ class Inspector:
         self._first_steps_begun = 0
         self._first_at: float | None = None
         self._began_at = self._began_cpu_s = self._began_looking_s = self._required_s = 0.0
+        self._looking_s = 0.0  # by the wall, on all surveys
 
     @property
     def _elapsed_s(self) -> float:
@@ -35,12 +37,12 @@ class Inspector:
     @property
     def spent_s(self) -> float:
         """How much of the worker's own time has gone on surveys and recordings."""
-        return self._required_s + self._schedule.looking.spent_s + self._schedule.recording.spent_s
+        return self._required_s + self._looking_s + self._schedule.recording.spent_s
 
     def begin_round(self) -> None:
         engine, schedule, examiner = self._engine, self._schedule, self._examiner
         self._began_at, self._began_cpu_s = time.perf_counter(), time.thread_time()
-        self._began_looking_s = schedule.looking.spent_s
+        self._began_looking_s = self._looking_s
         if self._first_at is None:
             self._first_at = self._began_at
             schedule.exposed |= engine.stage is not Stage.SETUP  # its blocks have moved here, or were restored
@@ -71,30 +73,38 @@ class Inspector:
         schedule = self._schedule
         return schedule.matters and self._result_may_read() and (schedule.cheap or not self._examiner.echoed_whole)
 
+    @contextmanager
+    def _surveying(self) -> Iterator[None]:
+        """The budget is charged processor time, since a busy host or a pause would otherwise use it up for hours."""
+        began, began_cpu_s = time.perf_counter(), time.thread_time()
+        yield
+        self._looking_s += time.perf_counter() - began
+        self._schedule.looking.spent_s += time.thread_time() - began_cpu_s
+
     def _call_hook(self, stage: Stage, block: Block, state: Any) -> Any:
-        began = time.perf_counter()
         if block.index in self._unsurveyed:
             self._unsurveyed.remove(block.index)
-            self._survey.add_cache(block.index, block.cache)
+            with self._surveying():
+                self._survey.add_cache(block.index, block.cache)
         if stage is Stage.STEP and not self._schedule.steps:
             self._first_steps_begun += 1
             if self._first_steps_begun == 2:  # the first block waits in a call, and may later tidy away what it wrote
-                self._survey.look({})
-        self._schedule.looking.spent_s += time.perf_counter() - began
+                with self._surveying():
+                    self._survey.look({})
         if recorder := self._recorders.get(block.index):
             return recorder.run(self._engine.call_job, block, state)
         return self._engine.call_job(stage, block, state)
 
     def _look(self) -> bool:
         """Returns whether residue has appeared in a new place."""
-        schedule, began = self._schedule, time.perf_counter()
-        self._survey.look(self._engine.held)
-        if appeared := self._survey.places != schedule.residue.places:
-            schedule.found(residue := self._survey.residue())
-            # A crash could take these away with the only evidence of them, and they are seldom mere scratch space.
-            from_setup = self._engine.stage is Stage.SETUP and bool(residue.plain)
-            schedule.exposed |= from_setup or self._survey.result_may_read(residue.plain, closely=True)
-        schedule.looking.spent_s += time.perf_counter() - began
+        schedule = self._schedule
+        with self._surveying():
+            self._survey.look(self._engine.held)
+            if appeared := self._survey.places != schedule.residue.places:
+                schedule.found(residue := self._survey.residue())
+                # A crash could take these away with the only evidence of them, and they are seldom mere scratch space.
+                from_setup = self._engine.stage is Stage.SETUP and bool(residue.plain)
+                schedule.exposed |= from_setup or self._survey.result_may_read(residue.plain, closely=True)
         return appeared
 
     def end_round(self) -> list[Sample]:
@@ -102,7 +112,7 @@ class Inspector:
         stage, schedule, order = self._engine.stage, self._schedule, self._order
         recorders, self._recorders = self._recorders, {}
         recording_s = sum(recorder.spent_s for recorder in recorders.values())
-        own_s = recording_s + schedule.looking.spent_s - self._began_looking_s
+        own_s = recording_s + self._looking_s - self._began_looking_s
         self._engine.ideal.lag_s -= own_s  # it was timed as the job's own, but would not have been spent under MPI
         cpu_s = max(time.thread_time() - self._began_cpu_s - own_s, 0.0)
         owed = stage is Stage.STEP and not schedule.owing.isdisjoint(order.blocks)

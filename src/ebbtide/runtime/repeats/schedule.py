@@ -51,7 +51,7 @@ class Schedule:
     """One worker's plan. Times are seconds since the worker's first round."""
 
     def __init__(self, load_s: float) -> None:
-        self.looking = Budget(0.15, 0.001)  # the worker's own time, for surveys
+        self.looking = Budget(0.15, 0.001)  # the worker's own processor time, for surveys
         self.recording = Budget(0.05, 0.001)  # the worker's own time, for optional recordings
         self.repeating = Budget(0.0, 0.003)  # processor time at the lowest priority, for optional repeats
         self.residue = Residue()
