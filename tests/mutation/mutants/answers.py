@@ -62,6 +62,12 @@ MUTANTS = [
         (JUDGE, "if _is_random(repeats):", "if False:"),
     ),
     mutant(
+        "pause-ends-surveys",
+        "A pause of the worker does not use up its time for looking for hidden state",
+        "tests/repeats/test_hostile_jobs.py::test_hidden_state_is_found_after_a_pause_in_a_survey",
+        ("runtime/repeats/inspector.py", "time.thread_time() - began_cpu_s", "time.perf_counter() - began"),
+    ),
+    mutant(
         "repeat-unconfined",
         "A repeat cannot change the job's files",
         ON_CLUSTER + "a_repeat_changes_none_of_the_jobs_files",

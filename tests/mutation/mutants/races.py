@@ -237,6 +237,12 @@ MUTANTS = [
         (ALLOCATOR, "FreeSlots(sizes[kind], used, self.last_resort)", "FreeSlots(sizes[kind], used)"),
     ),
     mutant(
+        "collects-while-parsing",
+        "No garbage collection runs while a job's source is parsed",
+        "tests/job/test_parsing_in_threads.py::test_planning_survives_other_code_that_parses_during_a_collection",
+        ("job/project.py", "        gc.disable()\n", ""),
+    ),
+    mutant(
         "wait-is-stall",
         "Only one iteration's time in the job's code counts as a stall",
         "tests/agent/test_machine.py::test_only_time_in_the_jobs_code_within_one_iteration_counts_as_a_stall",
