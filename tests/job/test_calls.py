@@ -69,6 +69,19 @@ def kept_group(block, state):
     block.cache[0].Barrier()
 
 
+def reused_before_wait(block, state, waits=True):
+    lent = np.zeros(1 << 17)
+    request = block.Isend(lent, (block.index + 1) % 3)
+    lent += 1
+    block.Recv(np.empty_like(lent), (block.index - 1) % 3)
+    if waits:
+        request.Wait()
+
+
+def around(block, sent, filled):
+    block.Sendrecv(sent, (block.index + 1) % 3, 0, filled, (block.index - 1) % 3)
+
+
 ONE = np.zeros(1)
 
 
@@ -86,6 +99,13 @@ ONE = np.zeros(1)
         (lambda b, s: b.Recv(np.broadcast_to(ONE, 1), 0), "read-only"),
         (lambda b, s: b.Irecv(ONE.copy(), 0) is None, "without a Wait"),
         (lambda b, s: b.Sendrecv(np.zeros(2), b.index, 0, ONE.copy(), b.index), "16 bytes, but the array has 8"),
+        (lambda b, s: around(b, np.zeros(1 << 17), np.zeros(1 << 16)), "1048576 bytes, but the array has 524288"),
+        (lambda b, s: around(b, np.zeros(2, "i8"), np.zeros(2)), r"\(float64\), but has a message .* \(int64\)"),
+        (lambda b, s: b.send(1, b.index) or b.Recv(ONE.copy(), b.index), "but has a message for recv from block 0"),
+        (reused_before_wait, "was changed before its Wait"),
+        (lambda b, s: reused_before_wait(b, s, waits=False), "was changed before its Wait"),
+        (lambda b, s: [b.Irecv(ONE, source) for source in (0, 1)], "fill the same array"),
+        (lambda b, s: b.Alltoall(np.zeros(3, "i8"), np.zeros(3)), "not 3 of int64 and 3 of float64"),
         (lambda b, s: b.Alltoall(np.zeros(4), np.zeros(4)), "3 equal parts"),
         (lambda b, s: b.Alltoall(*np.zeros((2, 3 + 3 * b.index))), r"block \d called Alltoall\(.*, but block \d"),
         (lambda b, s: b.Allreduce(*np.zeros((2, 1 + b.index))), r"called Allreduce\(\d of float64, \"sum\"\), but"),

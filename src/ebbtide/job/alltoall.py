@@ -19,15 +19,13 @@ from ebbtide.job.teams import Team
 if TYPE_CHECKING:
     from ebbtide.job.fiber import Fiber
 
-_BYTE = np.dtype(np.uint8)
-
 
 def transpose(fiber: "Fiber", team: Team, channel: int, sendbuf: Array, recvbuf: Array) -> None:
     outgoing, (incoming, strided) = arrays.bytes_to_send(sendbuf), arrays.bytes_to_fill(recvbuf)
     count = len(team.members)
-    if len(outgoing) != len(incoming) or sendbuf.size % count or recvbuf.size % count:
+    if sendbuf.size != recvbuf.size or sendbuf.dtype != recvbuf.dtype or sendbuf.size % count:
         raise JobError(
-            f"Alltoall takes two arrays of one size that can be cut into {count} equal parts, "
+            f"Alltoall takes two arrays of one size and type that can be cut into {count} equal parts, "
             f"not {sendbuf.size} of {sendbuf.dtype} and {recvbuf.size} of {recvbuf.dtype}"
         )
     if np.may_share_memory(sendbuf, recvbuf):
@@ -35,7 +33,7 @@ def transpose(fiber: "Fiber", team: Team, channel: int, sendbuf: Array, recvbuf:
     first, moved = fiber.index == team.blocks[0], Pending(fiber)
     team.buffers[fiber.index] = outgoing, incoming, moved
     fiber.sent.update(team.members)
-    call = call_on("Alltoall", 0, _BYTE, len(outgoing))
+    call = call_on("Alltoall", 0, sendbuf.dtype, sendbuf.size)
     verdict = fiber.collect(team, call, array("H", team.ranks).tobytes() if first else None)
     if first:
         sources, targets, waiting = zip(*[team.buffers.pop(block) for block in team.blocks], strict=True)

@@ -17,7 +17,7 @@ from ebbtide.job.calls import Calls
 from ebbtide.job.collectives import Call, Verdict
 from ebbtide.job.ideal import IdealClock
 from ebbtide.job.loans import Lent, Spans
-from ebbtide.job.mailbox import CONTEXT_SHIFT, Mailbox, Pending, Receive, describe
+from ebbtide.job.mailbox import CONTEXT_SHIFT, SOURCE_MASK, Lending, Mailbox, Pending, Receive, describe
 from ebbtide.job.teams import Team
 from ebbtide.job.values import as_received, encoded_if_under
 
@@ -87,6 +87,8 @@ class Fiber:
         self.sent: set[int] = set()  # the blocks that it has sent to
         self.loans: deque[Pending] = deque()
         self.open_receives = 0  # started by `Irecv`, and not yet waited for
+        self.filling: set[int] = set()  # the ids of the arrays of those receives
+        self.lendings: set[Lending] = set()  # started by `Isend`, and not yet waited for
         self.contexts = 0  # the highest number that `Split` has given to a group of this block
         self.groups: list[Subgroup] = []
 
@@ -209,6 +211,8 @@ class Fiber:
 
     def conclude(self) -> None:
         """Called when a hook has returned."""
+        while self.lendings:
+            next(iter(self.lendings)).Wait()
         self.enter()
         if self.open_receives:
             raise JobError(f"it returned without a Wait for {self.open_receives} of the requests that Irecv gave it")
@@ -225,7 +229,10 @@ class Fiber:
         keys = sorted(one.key for one in self.awaited if isinstance(one, Receive) and not one.done)
         if keys:
             sources = ", ".join(describe(key)[1] for key in keys)
-            return f"block {self.index} waits in {describe(keys[0])[0]} for {sources}"
+            waits = f"block {self.index} waits in {describe(keys[0])[0]} for {sources}"
+            # A message that has come from the awaited block, and does not match, is most likely the mistake.
+            unmatched = [key for key in self.mailbox.arrived if key & SOURCE_MASK == keys[0] & SOURCE_MASK]
+            return waits + (", but has a message for {} from {}".format(*describe(unmatched[0])) if unmatched else "")
         return f"block {self.index} waits until its message has been taken" if self.missing else None
 
 

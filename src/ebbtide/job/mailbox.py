@@ -1,7 +1,7 @@
 """Matches the messages that reach a block with the receives that it has started.
 
-A message is matched by its key, which packs the source block, the kind of call, the tag and the group into one integer.
-Messages with one key are matched in the order in which they were sent.
+A message is matched by its key, which packs the source block, the kind of call, the type of its elements, the tag and
+the group into one integer. Messages with one key are matched in the order in which they were sent.
 """
 
 from typing import TYPE_CHECKING, Any
@@ -19,16 +19,23 @@ if TYPE_CHECKING:
 SOURCE_MASK, KIND_MASK = 0xFFFF, 7 << 16
 # The kinds of message. The first three carry encoded values, and the last two the bare bytes of arrays.
 EXCHANGED, VALUE, COLLECTED, BYTES, TILES = (kind << 16 for kind in (0, 1, 2, 4, 5))
-TAG_SHIFT, CONTEXT_SHIFT = 19, 50
-MAX_TAG, MAX_CONTEXT = (1 << 31) - 1, (1 << 14) - 1
+ELEMENT_SHIFT, TAG_SHIFT, CONTEXT_SHIFT = 19, 24, 50
+MAX_TAG, MAX_CONTEXT = (1 << 26) - 1, (1 << 14) - 1
+SPOT_CHECKS = 128  # the bytes of a lent array that are compared, to see whether the job has changed it
+
+# The types of an array's elements, by NumPy's number for them. Some types have two numbers, as int64 has.
+_TYPE_NAMES = {np.dtype(code).num: np.dtype(code).name for code in np.typecodes["All"]}
+_ELEMENTS = ["", *sorted(set(_TYPE_NAMES.values()))]
+ELEMENT_KEYS = {number: _ELEMENTS.index(name) << ELEMENT_SHIFT for number, name in _TYPE_NAMES.items()}
 
 _RECEIVED_BY = {EXCHANGED: "exchange", VALUE: "recv", COLLECTED: "a collective", BYTES: "Recv", TILES: "Alltoall"}
 
 
 def describe(key: int) -> tuple[str, str]:
-    """The call that receives messages with this key; and their source, with their tag if they have one."""
-    tag = key >> TAG_SHIFT & MAX_TAG
-    return _RECEIVED_BY[key & KIND_MASK], f"block {key & SOURCE_MASK}" + (f" with tag {tag}" if tag else "")
+    """The call that receives messages with this key; and their source, with their tag and type if they have one."""
+    tag, element = key >> TAG_SHIFT & MAX_TAG, _ELEMENTS[key % (1 << TAG_SHIFT) >> ELEMENT_SHIFT]
+    source = f"block {key & SOURCE_MASK}" + f" with tag {tag}" * bool(tag) + f" ({element})" * bool(element)
+    return _RECEIVED_BY[key & KIND_MASK], source
 
 
 SENT = Request()  # for a send that needs its buffer no longer, or a call that had no partner
@@ -53,12 +60,31 @@ class Pending(Struct, Request, eq=False):
             self.fiber.leave()
 
 
+class Lending(Request):
+    """An `Isend` whose array is lent, not copied. What arrives would depend on timing if the job changed the array."""
+
+    def __init__(self, loan: Pending, data: memoryview, dest: object) -> None:
+        self._loan, self._dest = loan, dest
+        self._spots = data[:: len(data) // SPOT_CHECKS | 1]
+        self._seen = self._spots.tobytes()
+        loan.fiber.lendings.add(self)
+
+    def Wait(self) -> None:
+        lendings = self._loan.fiber.lendings
+        if self in lendings:
+            lendings.remove(self)
+            self._loan.Wait()
+            if self._spots.tobytes() != self._seen:
+                raise JobError(f"the array of an Isend to block {self._dest} was changed before its Wait")
+
+
 class Receive(Pending):
     """A receive of a value (if `target` is None), or of bytes into `target`."""
 
     key: int = 0
     target: memoryview | Spans | None = None
     strided: tuple[Array, Array] | None = None  # the caller's array, and the contiguous one that stands in for it
+    array: Any = None  # the caller's, if `Irecv` started the receive. Holding it keeps its id from being reused
     value: Any = None  # of a receive of bytes: None, or the size of a message that did not fit
     open: bool = True  # `Wait` has not been called
     arrival_s: float = 0.0  # these two are for the ideal clock, if the message comes from another worker
@@ -87,6 +113,8 @@ class Receive(Pending):
             size > target.nbytes or self.strided
         ):
             self.value = size
+            if kind not in (bytes, memoryview, _Parked):
+                _Parked(payload)  # the sender waits until its loan has been read
         elif kind is not bytes and kind is not memoryview:
             payload.read_into(target if isinstance(target, Spans) else Spans([target]), self.filled)
             return
@@ -107,6 +135,7 @@ class Receive(Pending):
             fiber.wait((self,))
         self.open = False
         fiber.open_receives -= 1
+        fiber.filling.discard(id(self.array))
         if self.take() is not None or self.strided:
             self._conclude()
         fiber.leave()

@@ -8,7 +8,18 @@ import numpy as np
 
 from ebbtide.job.api import ANY_SOURCE, PROC_NULL, Array, Group, JobError, Peer, Request
 from ebbtide.job.arrays import bytes_to_fill, bytes_to_send, checked
-from ebbtide.job.mailbox import BYTES, EXCHANGED, MAX_TAG, SENT, TAG_SHIFT, VALUE, Pending, Receive
+from ebbtide.job.mailbox import (
+    BYTES,
+    ELEMENT_KEYS,
+    EXCHANGED,
+    MAX_TAG,
+    SENT,
+    TAG_SHIFT,
+    VALUE,
+    Lending,
+    Pending,
+    Receive,
+)
 
 if TYPE_CHECKING:
     from ebbtide.job.fiber import Fiber
@@ -98,7 +109,7 @@ class Messages(Group):
         fiber.leave()
         return receives[0].take() if receives else None
 
-    def _start_send(self, buf: Array, dest: Peer, tag: int) -> Request:
+    def _start_send(self, buf: Array, dest: Peer, tag: int, returns_early: bool = False) -> Request:
         fiber = self._fiber
         if type(dest) is int and type(tag) is int and 0 <= dest < self.count and 0 <= tag <= MAX_TAG:
             destination, key = self._members[dest], self._channel | tag << TAG_SHIFT | BYTES
@@ -106,7 +117,9 @@ class Messages(Group):
             return SENT
         else:
             destination, key = block, self._key(BYTES, tag)
-        return fiber.send_bytes(destination, key | fiber.index, bytes_to_send(buf)) or SENT
+        data = bytes_to_send(buf)
+        loan = fiber.send_bytes(destination, key | ELEMENT_KEYS.get(buf.dtype.num, 0) | fiber.index, data)
+        return SENT if loan is None else Lending(loan, data, dest) if returns_early else loan
 
     def _start_receive(self, buf: "Array | None", source: Peer, tag: int) -> Request:
         fiber = self._fiber
@@ -116,7 +129,9 @@ class Messages(Group):
             return SENT
         else:
             key = self._key(BYTES, tag) | origin
-        receive = Receive(fiber, False, False, key, *bytes_to_fill(buf))
+        target, strided = bytes_to_fill(buf)
+        assert buf is not None
+        receive = Receive(fiber, False, False, key | ELEMENT_KEYS.get(buf.dtype.num, 0), target, strided)
         fiber.open_receives += 1
         fiber.mailbox.start(receive)
         return receive
@@ -124,7 +139,7 @@ class Messages(Group):
     def Isend(self, buf: Array, dest: Peer, tag: int = 0) -> Request:
         fiber = self._fiber
         fiber.enter()
-        request, board = self._start_send(buf, dest, tag), fiber.board
+        request, board = self._start_send(buf, dest, tag, returns_early=True), fiber.board
         if board.letters and not board.ready:
             # The message must travel while this block computes, since the worker has no other block to run meanwhile.
             heappush(board.ready, (fiber.calls, fiber.slot))
@@ -136,6 +151,11 @@ class Messages(Group):
         fiber = self._fiber
         fiber.enter()
         request = self._start_receive(buf, source, tag)
+        if type(request) is Receive and buf.size:
+            if id(buf) in fiber.filling:
+                raise JobError("two calls of Irecv fill the same array, so its contents would depend on timing")
+            request.array = buf
+            fiber.filling.add(id(buf))
         fiber.leave()
         return request
 
