@@ -34,6 +34,12 @@ def checked(tmp_path):
     return run
 
 
+def test_each_copy_of_a_job_may_set_the_start_method(tmp_path):
+    source = TEMPLATE.format(step="assert multiprocessing.get_start_method() == 'spawn'", result="None")
+    (tmp_path / "solver.py").write_text(f"import multiprocessing\nmultiprocessing.set_start_method('spawn')\n{source}")
+    assert check(f"{tmp_path}/solver.py:Solver").ok
+
+
 def test_a_sound_job_passes_and_leaves_no_trace(checked):
     path, heard = sys.path[:], []
     report = checked(

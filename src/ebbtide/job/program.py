@@ -11,6 +11,7 @@ import importlib
 import importlib.util
 import inspect
 import io
+import multiprocessing
 import os
 import pkgutil
 import signal
@@ -61,8 +62,8 @@ class Program:
     """A job's code, with the modules that it has imported.
 
     While the context is entered, the process has the program's modules, `__main__`, import path, arguments, empty
-    standard input, working directory and signal handlers. A worker enters once and stays. `check` keeps several
-    programs in one process, and enters each whenever its code is to run.
+    standard input, working directory, signal handlers and start method. A worker enters once and stays. `check` keeps
+    several programs in one process, and enters each whenever its code is to run.
     """
 
     def __init__(self, folder: str | os.PathLike[str], entry: str, unshipped: Iterable[str] = ()) -> None:
@@ -89,6 +90,7 @@ class Program:
         self._modules: dict[str, ModuleType] = {}
         self._directory = self.file.parent
         self._handlers: dict[int, Any] = {}  # by signal: those that the import or the constructor set
+        self._start_method: str | None = None  # of multiprocessing, which lets a program set it only once
         self._exits = ExitStack()
 
     def find_spec(self, name: str, *_: object) -> ModuleSpec | None:
@@ -99,6 +101,10 @@ class Program:
         self._exits.enter_context(chdir(self._directory))
         for number, handler in self._handlers.items():
             self._exits.callback(signal.signal, number, signal.signal(number, handler))
+        self._exits.callback(
+            multiprocessing.set_start_method, multiprocessing.get_start_method(allow_none=True), force=True
+        )
+        multiprocessing.set_start_method(self._start_method, force=True)
         sys.meta_path.insert(0, self)
         self._exits.callback(sys.meta_path.remove, self)
         arguments = [str(self.file)]
@@ -121,6 +127,7 @@ class Program:
 
     def __exit__(self, *_: object) -> None:
         self._path, self._directory = sys.path, Path.cwd()
+        self._start_method = multiprocessing.get_start_method(allow_none=True)
         self._exits.close()
 
     def _put_modules_away(self, before: set[str], outer: dict[str, ModuleType]) -> None:
