@@ -10,6 +10,7 @@ import signal
 import socket
 import sys
 import threading
+from collections import deque
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -22,10 +23,12 @@ from ebbtide.agent.machine import Ending
 from ebbtide.job import crashes, keeper
 from ebbtide.job.keeper import End, Ended, Stopped
 from ebbtide.job.position import Position
-from ebbtide.protocol.control import Blame, SeatOrder
+from ebbtide.protocol.control import BEAT_S, Blame, SeatOrder
 from ebbtide.runtime.loading import CODE_FOLDER
 
 _READ_BYTES = 1 << 20  # the most that a pipe can hold
+# The kernel counts a kill for memory at once, but the process is reported only when its gigabytes have been freed.
+DYING_BEATS = round(10 / BEAT_S)
 
 Base = tuple[int, socket.socket]  # its pid, and our end of its channel
 
@@ -109,7 +112,7 @@ class Children:
         self._children: dict[int, _Child] = {}
         self._numbers: dict[int, int] = {}  # of bases and templates, by pid
         self._loop = asyncio.get_running_loop()
-        self._out_of_memory_kills = linux.out_of_memory_kills()  # as of the last beat
+        self._out_of_memory_kills = deque([linux.out_of_memory_kills()], DYING_BEATS)  # as of each recent beat
         self._strays: set[int] = set()  # killed, and not yet reaped
         self._stray_search: asyncio.Task[None] | None = None
         self._search_again = False
@@ -152,7 +155,7 @@ class Children:
 
     def beat(self) -> None:
         self.reap()  # a process that was stopped before we adopted it raised no signal here
-        self._out_of_memory_kills = linux.out_of_memory_kills()
+        self._out_of_memory_kills.append(linux.out_of_memory_kills())
 
     def close(self) -> None:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
@@ -280,6 +283,7 @@ class Children:
         if not child.pid:
             return "it never started", "machine"
         why = crashes.describe(status)
-        if status == signal.SIGKILL and not child.doomed and linux.out_of_memory_kills() > self._out_of_memory_kills:
+        killed = status == signal.SIGKILL and not child.doomed
+        if killed and linux.out_of_memory_kills() > self._out_of_memory_kills[0]:
             return f"{why}, out of memory", "job"
         return why, "kill" if crashes.was_killed(status) else "job"
