@@ -77,3 +77,35 @@ stale when the block arrived. Jobs whose first calls were quick are not warmed u
 Replacing `MPI.COMM_WORLD` misses `comm = MPI.COMM_WORLD` in a module that was imported before `ebbtide.run`. So the guard wraps the
 methods of the compiled classes. `Get_rank` at import is refused too, although it may be unused: whatever is derived from it is
 silently wrong. `ebbtide.run` comes too late to see that call, and reads the module's assignments instead.
+
+## A second look, by someone who had written none of it
+
+New jobs were run on a real cluster, on a busy machine: each with 1.6 MB of state a block, so that none was cheap.
+
+| job | what went wrong | remedy |
+| --- | --- | --- |
+| All blocks leave the same residue, and one reads it | By design, only five workers of a wide job repeated. | At a move or a restore every block is repeated, once. |
+| A norm taken in iteration 0, a mask written in `setup`, a step length that adapts and then stays | Each completed with a wrong answer after a suspension: the restored job has no residue at all. | Residue that has stayed the same for three looks is repeated at once, and checkpoints wait for that. |
+| `if calls % 10 == 0`, and a first residual in the stopping test | Wrong answers: the recorded iteration is not one in which the number matters. | Probes. |
+| `(datetime.now() - start).seconds` in the state | A false alarm: every fresh process has just started, and a time zone cancels out. | `datetime.now` and `MPI.Wtime` are distorted too, and the pause of a second now comes between loading and playing. |
+
+**Every block, or a better aim?** I weighed aiming the sample by the lines that each block executes. It was not built: it
+cannot see `weight[block.index] * count`, and it needs tracing in the worker. In a job whose workers wait for each other, five
+workers that repeat cost about as much time as all of them do. What swamped the crowded host was each worker's *trials*, so
+those are now what is claimed, by the set of leaves that differ.
+
+**Settled residue.** My first version only started the repeat, and the three jobs still completed wrongly: the suspension
+overtook it. Hence the wait of checkpoints. To see that a place has stopped changing, the survey has to go on reading it, so an
+array that is large or known to change is read at 256 spots. That also tells which block's large array has changed.
+
+**Probes.** Writing any other value into a number is unsound: the index of a memo, once altered, makes a state that no real
+history could. So a counter must advance alike in two plays of one iteration, and a float must be one that a fresh process does
+not rebuild and that no clock changes. The watching integer was at first left on the job object, where the repeat's survey took
+it for the sampled block's doing, and a counter in another block was missed; an existing test showed that.
+
+**An unused rank.** Refusing `Get_rank` at import broke jobs that the release ran correctly. Returning a poisoned object would
+not work under `ebbtide.run`, which comes after the import. So the source is read, and a rank that can only reach a log passes.
+
+**Not done.** MPI calls from a shipped library would need its import table patched; refusing every library that links to MPI
+would break those that merely hold an unused driver. A halo that lags in a zeroed send buffer still completes with a wrong answer
+and a line in the log.

@@ -260,6 +260,77 @@ class CounterBesideALog(CounterInOneBlock):
         super().work(block, state)
 
 
+class CountedByAllReadByOne(Large):
+    """Every block has a worker to itself, and leaves the same residue there."""
+
+    blocks, count = 12, 0
+
+    def work(self, block, state):
+        self.count += 1
+        state["x"] += self.count * (block.index == 10)
+
+
+class ScratchThatOneBlockKeeps(Large):
+    blocks = 24
+
+    def cache(self, block):
+        return {"work": np.zeros(1 << 18)}
+
+    def work(self, block, state):
+        block.cache["work"] *= block.index == 19
+        block.cache["work"] += 1 + block.iteration
+        state["x"] += block.cache["work"][7]
+
+
+class MaskWrittenInSetup(Large):
+    def cache(self, block):
+        return {"mask": np.zeros(1 << 18)}
+
+    def setup(self, block):
+        block.cache["mask"][:] = 0.5
+        return super().setup(block)
+
+    def work(self, block, state):
+        state["x"] += block.cache["mask"][7]
+
+
+class StepLengthThatSettles(Large):
+    def cache(self, block):
+        return {"dt": 1.0}
+
+    def work(self, block, state):
+        block.cache["dt"] *= 0.5 if block.iteration < 5 else 1
+        state["x"] += block.cache["dt"]
+
+
+class FirstResidualInTheStoppingTest(Large):
+    started, first = False, 0.0
+
+    def step(self, block, state):
+        super().step(block, state)
+        residual = 1 / (1 + block.iteration)
+        if not self.started:
+            self.started, self.first = True, residual
+        return residual / self.first < 1e-9
+
+
+class EveryMillionthCall(Large):
+    count = 0
+
+    def work(self, block, state):
+        self.count += 1
+        if not self.count % 1_000_000:
+            state["x"] = 0.0
+
+
+class StopsOnItsOwnCount(Large):
+    def step(self, block, state):
+        global CALLS
+        super().step(block, state)
+        CALLS += 1
+        return self.iterations < CALLS
+
+
 # Harmless jobs. Each leaves residue, so that its steps are repeated.
 
 
@@ -323,6 +394,29 @@ class WrittenByTheCacheHook(Base):
 
     def work(self, block, state):
         state["x"] += self.weights[block.index]
+
+
+class NumbersThatOnlyPrint(Base):
+    iterations, calls, first, began = 12, 0, None, None
+
+    def step(self, block, state):
+        self.calls += 1
+        if self.first is None:
+            self.first, self.began = state["x"], time.time()
+        if self.calls % 50 == 0:
+            print(state["x"] / (1 + self.first))
+        return super().step(block, state) or time.time() - self.began > 1e4
+
+
+class SecondsSinceTheStart(Scratch):
+    def prepare(self):
+        self.began, self.clock = datetime.datetime.now(), np.datetime64("now")
+        self.nap = 0.15
+
+    def work(self, block, state):
+        super().work(block, state)
+        state["late"] = datetime.datetime.now() - self.began > datetime.timedelta(seconds=2)
+        state["seconds"] = int((np.datetime64("now") - self.clock).astype(int))
 
 
 @dataclasses.dataclass

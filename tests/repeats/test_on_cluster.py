@@ -1,5 +1,6 @@
 """Hidden state and warming up, on real workers."""
 
+import contextlib
 import json
 import os
 from pathlib import Path
@@ -8,6 +9,7 @@ import h5py
 import pytest
 
 import ebbtide
+from ebbtide.client.errors import RefusedError
 from ebbtide.runtime.repeats import claims
 from tests.conftest import eventually
 from tests.repeats import jobs
@@ -56,6 +58,11 @@ def log_of(client, job):
         ("OneIteration", ["iteration 0"]),
         ("CounterBesideTimings", ["block 3", "self.count"]),
         ("CounterBesideALog", ["block 3", "self.count"]),
+        ("MaskWrittenInSetup", ["cache.mask"]),
+        ("StepLengthThatSettles", ["cache.dt"]),
+        ("FirstResidualInTheStoppingTest", ["the vote to stop would differ", "if self.first were"]),
+        ("EveryMillionthCall", ["if self.count were 999999"]),
+        ("StopsOnItsOwnCount", ["the vote to stop would differ", "if jobs.CALLS were"]),
     ],
 )
 def test_hidden_state_fails_the_job_and_is_named(client, tmp_path, name, named):
@@ -64,22 +71,57 @@ def test_hidden_state_fails_the_job_and_is_named(client, tmp_path, name, named):
     assert all(words in job.error for words in named), job.error
 
 
+def suspend(client, job):
+    client.suspend(job)
+    return eventually(lambda: (state := client.job(job).state) in ("suspended", "failed") and state)
+
+
+def disturb(client, job, loss, workers):
+    eventually(lambda: client.job(job).iteration > 10)
+    if loss == "move":
+        client.scale(job, workers)
+    else:
+        assert suspend(client, job) == "suspended"
+        client.resume(job)
+
+
+@pytest.mark.parametrize(
+    ("name", "loss", "block"), [("CountedByAllReadByOne", "restore", 10), ("ScratchThatOneBlockKeeps", "move", 19)]
+)
+def test_no_block_of_a_wide_job_stands_for_another_that_moves(client, tmp_path, name, loss, block):
+    job = submit(client, name, tmp_path, workers=12, nap=0.05)
+    disturb(client, job, loss, 24)
+    ended = client.wait(job, timeout_s=100)
+    assert ended.state == "failed" and f"block {block} depends on hidden state" in ended.error
+
+
+def test_a_suspension_waits_for_residue_that_a_restore_would_not_show(client, tmp_path):
+    job = submit(client, "MaskWrittenInSetup", tmp_path, nap=0.02)
+    eventually(lambda: client.job(job).iteration > 5)
+    with contextlib.suppress(RefusedError):  # it may have failed already
+        suspend(client, job)
+    assert client.job(job).state == "failed"
+
+
 @pytest.mark.parametrize("loss", ["move", "restore"])
 def test_a_costly_job_is_repeated_once_its_cache_is_at_stake(client, tmp_path, loss):
     job = submit(client, "LargeWithPreviousInCache", tmp_path, nap=0.01)
-    eventually(lambda: client.job(job).iteration > 10)
-    if loss == "move":
-        client.scale(job, 4)
-    else:
-        client.suspend(job)
-        eventually(lambda: client.job(job).state == "suspended")
-        client.resume(job)
+    disturb(client, job, loss, 4)
     ended = client.wait(job, timeout_s=100)
     assert ended.state == "failed" and "cache.before" in ended.error and not client.resizes(job)
 
 
 @pytest.mark.parametrize(
-    "name", ["Base", "Scratch", "CacheMirrorsState", "TableThatOnlyGrows", "ReseededEachStep", "WrittenByTheCacheHook"]
+    "name",
+    [
+        "Base",
+        "Scratch",
+        "CacheMirrorsState",
+        "TableThatOnlyGrows",
+        "ReseededEachStep",
+        "WrittenByTheCacheHook",
+        "NumbersThatOnlyPrint",
+    ],
 )
 def test_a_harmless_job_gives_its_answer_with_no_remark(client, tmp_path, name):
     job = client.wait(submit(client, name, tmp_path), timeout_s=100)
@@ -88,7 +130,9 @@ def test_a_harmless_job_gives_its_answer_with_no_remark(client, tmp_path, name):
     assert "ebbtide:" not in log_of(client, job.id)
 
 
-@pytest.mark.parametrize("name", ["Timings", "UnseededCoins", "UnwrittenMemory", "ReadsAFileThatChanges"])
+@pytest.mark.parametrize(
+    "name", ["Timings", "UnseededCoins", "UnwrittenMemory", "ReadsAFileThatChanges", "SecondsSinceTheStart"]
+)
 def test_a_job_that_merely_varies_is_told_so_and_goes_on(client, tmp_path, name):
     job = client.wait(submit(client, name, tmp_path), timeout_s=100)
     assert job.state == "completed", job.error

@@ -149,6 +149,32 @@ def test_one_block_stands_for_the_others_only_if_it_explains_the_residue(changed
     assert ordered(schedule) == then
 
 
+def test_a_move_has_every_block_repeated_once_and_again_only_if_its_residue_grows():
+    schedule = costly([3, 4, 5], Residue(SCRATCH, by_block={3: SCRATCH, 4: SCRATCH}))
+    for residue, owing in [
+        (schedule.residue, [3, 4]),
+        (schedule.residue, []),
+        (Residue(SCRATCH, by_block=dict.fromkeys([3, 4, 5], SCRATCH)), [5]),
+    ]:
+        schedule.found(residue)
+        schedule.expect_move()
+        assert ordered(schedule) == owing
+        schedule.owing.clear()
+
+
+@pytest.mark.parametrize(("installer", "own"), [("pip", True), ("conda", False)])
+def test_a_package_installed_from_a_folder_is_the_users_own(tmp_path, installer, own):
+    site = tmp_path / "site-packages"
+    (site / "solver-1.dist-info").mkdir(parents=True)
+    for name, text in {"direct_url.json": "{}", "INSTALLER": installer, "RECORD": "solver/core.py,,\n"}.items():
+        (site / "solver-1.dist-info" / name).write_text(text)
+    code = (
+        f"from ebbtide.job.callers import is_users_file as f; print(f('{site}/solver/core.py'), f('{site}/other.py'))"
+    )
+    said = subprocess.check_output([sys.executable, "-c", code], env=os.environ | {"PYTHONPATH": str(site)}, text=True)
+    assert said == f"{own} False\n"
+
+
 def test_optional_repeats_wait_for_their_share_of_the_time():
     schedule = costly([3], IN_CACHE)
     due_s = (planning.PROCESS_S + 1.0) / schedule.repeating.share

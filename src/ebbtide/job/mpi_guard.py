@@ -3,14 +3,12 @@
 No worker is started by `mpiexec`, so `MPI.COMM_WORLD` holds one rank, and a leftover `comm.allreduce(x)` would return
 `x` with no error. While `refusing_mpi` is in force, such a call raises instead. Importing mpi4py, its constants,
 `MPI.Wtime`, and `MPI.COMM_SELF` with the communicators made from it mean the same at every size, and are left alone.
+So are a rank and a size that only a log can show.
 """
 
 import ast
-import ctypes
-import gc
 import inspect
 import sys
-import sysconfig
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from importlib.machinery import ModuleSpec
@@ -18,13 +16,16 @@ from types import ModuleType
 from typing import Any
 
 from ebbtide.job.api import Job, JobError
+from ebbtide.job.callers import is_users_file
+from ebbtide.job.compiled import replace_members
+from ebbtide.job.logged import is_only_logged
 
 _MODULE = "mpi4py.MPI"
 _PROPERTIES = ("rank", "size")
 _HARMLESS = frozenset({"Free", "free", "Get_attr", "Get_errhandler", "Set_errhandler", "Get_name", "Is_inter"})
+_QUESTIONS = frozenset({*_PROPERTIES, "Get_rank", "Get_size"})
 # Installed libraries that can use MPI often make these calls only to learn that they are running alone.
-_HARMLESS_IN_LIBRARIES = frozenset({*_PROPERTIES, "Get_rank", "Get_size", "Barrier", "barrier", "Dup", "Clone", "py2f"})
-_LIBRARY_FOLDERS = (sysconfig.get_path("purelib"), sysconfig.get_path("platlib"), "<frozen importlib")
+_HARMLESS_IN_LIBRARIES = frozenset({*_QUESTIONS, "Barrier", "barrier", "Dup", "Clone", "py2f"})
 
 
 class LeftoverMpiCall(BaseException):
@@ -37,6 +38,13 @@ def _explain(call: str) -> str:
         f"the job uses mpi4py's `{call}` on MPI.COMM_WORLD, or on a communicator made from it. Under Ebbtide that "
         f"communicator holds one rank, so the answer would be wrong. Use {instead} instead (see docs/porting.md)"
     )
+
+
+def _is_allowed(call: str, file: str, line: int) -> bool:
+    """Whether a call that the guard covers is harmless at this place in the source."""
+    if is_users_file(file) or file.startswith(("<string>", "<stdin>")):
+        return call in _QUESTIONS and is_only_logged(file, line, call)
+    return call in _HARMLESS_IN_LIBRARIES
 
 
 class _Guard:
@@ -80,21 +88,20 @@ class _Guard:
             return
         self._mpi, self._private = mpi, {mpi.COMM_SELF.handle}
         for kind in {kind for kind in vars(mpi).values() if isinstance(kind, type) and issubclass(kind, mpi.Comm)}:
-            # The job may hold COMM_WORLD already, so the classes are changed rather than the object replaced. They are
-            # compiled and refuse `setattr`, which leaves writing to the dict behind their read-only `__dict__`.
-            (members,) = gc.get_referents(vars(kind))
-            for name, member in list(members.items()):
+            # The job may hold COMM_WORLD already, so the classes are changed rather than the object replaced.
+            members: dict[str, object] = {}
+            for name, member in vars(kind).items():
                 if name in _PROPERTIES:
                     members[name] = property(self._wrap(name, member.__get__))
                 elif name[0] != "_" and callable(member) and not isinstance(member, classmethod | staticmethod):
                     members[name] = self._wrap(name, member)
-            ctypes.pythonapi.PyType_Modified(ctypes.py_object(kind))
+            replace_members(kind, members)
 
     def _wrap(self, call: str, method: Callable[..., Any]) -> Callable[..., Any]:
         def guarded(communicator: Any, /, *args: Any, **kwargs: Any) -> Any:
             if self.depth and self.refuses(communicator, call):
-                by_library = sys._getframe(1).f_code.co_filename.startswith((*_LIBRARY_FOLDERS, __file__))
-                if not (by_library and call in _HARMLESS_IN_LIBRARIES):
+                caller = sys._getframe(1)
+                if not _is_allowed(call, caller.f_code.co_filename, caller.f_lineno):
                     raise LeftoverMpiCall(_explain(call))
             made = method(communicator, *args, **kwargs)
             if isinstance(made, self._mpi.Comm):  # MPI reuses the handles of freed communicators
@@ -141,7 +148,9 @@ def refuse_earlier_calls(job: Job) -> None:
 
     for statement in _always_run(tree.body, type(job).__name__):
         for node in ast.walk(statement):
-            if isinstance(node, ast.Attribute) and _guard.refuses(resolve(node.value), node.attr):
+            if not isinstance(node, ast.Attribute) or not _guard.refuses(resolve(node.value), node.attr):
+                continue
+            if node.attr not in _QUESTIONS or not is_only_logged(str(module.__file__), node.lineno, node.attr):
                 raise JobError(f"{module.__file__}, line {node.lineno}: {_explain(node.attr)}")
 
 

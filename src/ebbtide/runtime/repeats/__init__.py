@@ -9,6 +9,7 @@ worker share it, so the answer would depend on the job's size.
     recording   records one hook of one block, and plays it back
     outcome     summarises all that a hook produced, as values that can be compared one by one
     examination runs repeats in fresh processes (`process`), which cannot affect the world (`sandbox`, `diversion`)
+    probes      alter a counter or a settled number, which may matter only in another iteration than the recorded one
     judge       tells hidden state from clocks, unseeded generators and other things that merely vary
     inspector   surveys and records a worker's rounds; `examiner` has the samples examined in the background
     gate        ties these to a worker, and holds back the messages that would let a wrong answer stand

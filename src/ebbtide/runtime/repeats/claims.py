@@ -1,7 +1,8 @@
 """Lets only a few workers of a wide job make the same kind of repeat.
 
 Workers with the same residue run the same code on it, so a few of them can stand for all. A worker whose residue is
-unlike the others', as when only one block keeps a counter, makes a claim of its own kind, which is always granted.
+unlike the others', as when only one block keeps a counter, makes a claim of its own kind, which is always granted. The
+repeats that a move or a restore requires are never claimed, but looking into a difference that they show is.
 """
 
 from collections import Counter

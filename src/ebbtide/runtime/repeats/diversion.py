@@ -18,7 +18,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, Self
 
-from ebbtide.runtime.repeats.callers import is_users_file, serves_job
+from ebbtide.job.callers import is_users_file, serves_job
 
 MOST_COPIED_BYTES = 64 << 20  # the private copy of a larger file begins empty
 _WRITE_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC

@@ -51,6 +51,11 @@ class Examiner:
         return bool(self.required or self._awaited)
 
     @property
+    def judging(self) -> bool:
+        """Some required repeat is under way."""
+        return bool(self._running_required)
+
+    @property
     def owes(self) -> bool:
         """Some required repeat is not judged yet, or not even recorded."""
         return bool(self.required or self._running_required) or self._schedule.owes
@@ -98,10 +103,14 @@ class Examiner:
         self._examinations += 1
         number, kind = self._examinations, self._kind(samples, required)
 
+        def may_try(paths: list[str]) -> bool:
+            """If the same values differ on many workers, as timings do, a few of them find out why."""
+            return not schedule.wide or self._claimant.ask(number, checksum([ascii(paths).encode()]))
+
         def examine() -> None:
             try:
                 if kind is None or self._claimant.ask(number, kind):
-                    examination.carry_out(launcher.run)
+                    examination.carry_out(launcher.run, may_try)
                 else:
                     examination.changed.update(examination.residue.places)  # so that no other block here owes one
             finally:
@@ -111,10 +120,17 @@ class Examiner:
 
     def _kind(self, samples: list[Sample], required: bool) -> str | None:
         """What to claim, if anything. Block 0 often has duties of its own, so its required repeats are always made."""
-        first = samples[0].recording
-        if not self._schedule.wide or (required and any(one.recording.block == 0 for one in samples)):
+        first, residue = samples[0].recording, self._schedule.residue
+        stand_alone = {0, *(self._schedule.at_stake if first.stage is Stage.STEP else ())}
+        if not self._schedule.wide or (required and any(one.recording.block in stand_alone for one in samples)):
             return None
-        facts = first.stage.value, first.echo, 0 if required else self._batches, sorted(self._schedule.residue.places)
+        facts = (
+            first.stage.value,
+            first.echo,
+            0 if required else self._batches,
+            sorted(residue.places),
+            sorted(residue.settled),
+        )
         return checksum([ascii(facts).encode()])
 
     def _count(self, change: int, required: bool, awaited: bool) -> None:

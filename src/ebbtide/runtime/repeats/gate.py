@@ -28,6 +28,7 @@ from ebbtide.runtime.worker.cargo import BULK_BYTES
 
 LONGEST_CHECKPOINT_HOLD_S = 5.0  # except at the job's end
 DEADLINE_FACTOR = 3  # the coordinator is asked to allow this many times what warming up and repeating should take
+ASK_AGAIN_S = 5.0
 SETTLING_S = 2.0  # a shorter wait is within any deadline
 
 _decode_recordings = msgspec.msgpack.Decoder(list[Recording]).decode
@@ -57,7 +58,7 @@ class Gate:
         self._parts: list[Send] = []
         self._finishing = self._failed = self._began = False
         self._plan, self._coordinator = 0, -1
-        self._held_at = 0.0
+        self._held_at = self._asked_at = 0.0
         self._gives = False
         self._cold: dict[int, list[int]] = {}  # newcomers that may need warming up, with the blocks that they take
         self._warming: set[int] = set()
@@ -78,6 +79,8 @@ class Gate:
             self._offer(samples)
         if self._ready or self._parts:
             self._release()
+        if self._ready and self._examiner.judging and time.perf_counter() - self._asked_at > ASK_AGAIN_S:
+            self._ask_for_time(ASK_AGAIN_S)  # a difference takes several processes, each with a time limit of its own
 
     def on_message(self, sender: int, message: peer.PeerMessage) -> bool:
         """Returns whether the message was meant for the gate alone."""
@@ -127,7 +130,7 @@ class Gate:
     def _keeps_checkpoint(self) -> bool:
         if self._failed or self._finishing:
             return self._failed or self._examiner.busy
-        return self._schedule.cheap and self._examiner.owes
+        return (self._schedule.cheap or self._schedule.fleeting) and self._examiner.owes
 
     def _release(self) -> None:
         if self._ready and not self._keeps_blocks():
@@ -143,7 +146,11 @@ class Gate:
 
     def _give_up_holding(self, part: Send) -> None:
         """The job may have ended with a repeat still owed, which the worker learns only after this checkpoint."""
-        if not self._failed and any(held is part for held in self._parts):
+        if self._failed or not any(held is part for held in self._parts):
+            return
+        if self._schedule.fleeting and self._examiner.judging:
+            self._loop.call_later(LONGEST_CHECKPOINT_HOLD_S, self._give_up_holding, part)
+        else:
             self._parts.clear()
             self._do(part)
             self._release()
@@ -178,8 +185,9 @@ class Gate:
             if self._keeps_blocks():
                 self._ask_for_time()
 
-    def _ask_for_time(self) -> None:
-        expected_s = self._first_calls.slow_s * bool(self._cold) + self._schedule.start_s
+    def _ask_for_time(self, at_least_s: float = 0.0) -> None:
+        self._asked_at = time.perf_counter()
+        expected_s = max(self._first_calls.slow_s * bool(self._cold) + self._schedule.checking_s, at_least_s)
         if expected_s > SETTLING_S:
             self._do(Send([self._coordinator], peer.Delayed(self._plan, DEADLINE_FACTOR * expected_s)))
 

@@ -1,7 +1,7 @@
 """Surveys and records a worker's rounds as its schedule orders, and hands the samples to the examiner."""
 
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -9,9 +9,11 @@ from typing import Any
 from ebbtide.job.api import Block
 from ebbtide.job.engine import Engine, Stage
 from ebbtide.runtime.repeats.examiner import Examiner
+from ebbtide.runtime.repeats.outcome import Number
+from ebbtide.runtime.repeats.probes import Numbers
 from ebbtide.runtime.repeats.recording import Recorder, Sample, Spool, echo_of_result
 from ebbtide.runtime.repeats.schedule import MOST_BYTES, SETUP_BYTES, Order, Schedule
-from ebbtide.runtime.repeats.survey import Survey
+from ebbtide.runtime.repeats.survey import Place, Survey
 
 
 class Inspector:
@@ -46,6 +48,7 @@ class Inspector:
         if self._first_at is None:
             self._first_at = self._began_at
             schedule.exposed |= engine.stage is not Stage.SETUP  # its blocks have moved here, or were restored
+            schedule.restored = schedule.exposed and not schedule.joined
         if engine.owned != self._blocks:
             self._take_blocks(list(engine.owned))
         if engine.stage is Stage.RESULT and not self._result_needs_repeat():
@@ -95,17 +98,24 @@ class Inspector:
             return recorder.run(self._engine.call_job, block, state)
         return self._engine.call_job(stage, block, state)
 
-    def _look(self) -> bool:
+    def _look(self, after_round: bool) -> bool:
         """Returns whether residue has appeared in a new place."""
         schedule = self._schedule
         with self._surveying():
-            self._survey.look(self._engine.held)
-            if appeared := self._survey.places != schedule.residue.places:
-                schedule.found(residue := self._survey.residue())
+            self._survey.look(self._engine.held, after_round)
+            before, residue = schedule.residue, self._survey.residue()
+            if residue != before:
+                settled = (self._numbers(block, residue.settled - before.settled) for block in self._blocks)
+                schedule.found(residue, any(type(one) is float for numbers in settled for one in numbers.values()))
+            if appeared := residue.places != before.places:
                 # A crash could take these away with the only evidence of them, and they are seldom mere scratch space.
-                from_setup = self._engine.stage is Stage.SETUP and bool(residue.plain)
-                schedule.exposed |= from_setup or self._survey.result_may_read(residue.plain, closely=True)
+                schedule.fleeting |= self._engine.stage is Stage.SETUP and bool(residue.plain)
+                schedule.exposed |= schedule.fleeting or self._survey.result_may_read(residue.plain, closely=True)
         return appeared
+
+    def _numbers(self, block: int, places: Iterable[Place]) -> dict[Place, Number]:
+        held = self._engine.held.get(block)
+        return Numbers(self._engine.job, held and held.cache).read(places)
 
     def end_round(self) -> list[Sample]:
         """Returns the samples of this round."""
@@ -122,7 +132,7 @@ class Inspector:
             schedule.owing.difference_update(order.blocks)
         looks, optional = schedule.should_look(self._elapsed_s), schedule.wants_optional
         schedule.ended(stage, cpu_s)
-        appeared = stage is not Stage.RESULT and looks and self._look()
+        appeared = stage is not Stage.RESULT and looks and self._look(after_round=True)
         began, samples = time.perf_counter(), []
         if self.also_record or (usable and (optional or appeared or stage is not Stage.STEP)):
             samples = self._take_samples(recorders, cpu_s, appeared)
@@ -175,6 +185,8 @@ class Inspector:
             return
         tried_result = False
         if owed or (appeared and schedule.cheap):
+            for one in samples:
+                one.numbers = self._numbers(one.recording.block, schedule.residue.plain)
             examiner.required += samples
             tried_result = self._try_result(samples)
         elif schedule.cheap or schedule.steps > 1:
@@ -192,8 +204,9 @@ class Inspector:
     def flush(self, final: bool) -> None:
         """Blocks are about to leave, or the job to end: starts all that is worth waiting for."""
         schedule, examiner = self._schedule, self._examiner
-        schedule.exposed |= not final
-        self._look()
+        if not final:
+            schedule.expect_move()
+        self._look(after_round=False)
         if final and schedule.owes and not schedule.cheap and len(examiner.earliest) > 1:
             examiner.required += examiner.earliest.pop()  # there will be no other iteration to record
         examiner.start_required()

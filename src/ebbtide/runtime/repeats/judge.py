@@ -23,6 +23,7 @@ class Finding:
     hidden: str | None = None  # what differs, if there is hidden state
     doubt: str | None = None  # otherwise why the difference proves nothing, if there is one
     varying: set[str] = field(default_factory=set)  # the leaves that are not worth comparing again
+    coarse: bool = False  # the hidden state shows in whole numbers, which compiled code may have drawn alike by chance
 
 
 def differences(one: Outcome, other: Outcome, ignored: Container[str] = ()) -> list[str]:
@@ -70,11 +71,23 @@ def judge(owner: Outcome, cold: Sequence[Outcome], warm: Sequence[Outcome], resi
     for path in steady:
         if path in caused or not excuse:
             ours, theirs = owner.leaves[path].text, repeats[0].leaves[path].text
-            return Finding(f"{_name(path)} is {ours:.200} on its worker, but {theirs:.200} in a fresh process")
+            hidden = f"{_name(path)} is {ours:.200} on its worker, but {theirs:.200} in a fresh process"
+            return Finding(
+                hidden, coarse=bool(residue.opaque) and all(map(float.is_integer, repeats[0].leaves[path].sample))
+            )
     if unequal:
         why = excuse if steady else "it depends on the clock, or on something else that varies from run to run"
         return Finding(None, f"{_name(unequal[0])} differs because {why}", varying | set(unequal))
     return Finding(None, None if owner.stopped else repeats[0].stopped, varying)
+
+
+def changed_by_probe(usual: Sequence[Outcome], altered: Sequence[Outcome]) -> str | None:
+    """The name of a leaf that is the same in all usual runs, and another in all altered ones."""
+    if _is_random(usual) or _is_random(altered) or any(run.stopped or run.read_outside for run in usual):
+        return None
+    varying = _varying(usual) | _varying(altered)
+    paths = differences(usual[0], altered[0])
+    return next((_name(path) for path in paths if not _merely_varies(path, varying, [*usual, *altered])), None)
 
 
 def _name(path: str) -> str:

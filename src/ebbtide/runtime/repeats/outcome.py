@@ -20,6 +20,8 @@ SEPARATOR = "\0"  # between the parts of a leaf's path
 SENT = "the value sent"  # in the path of whatever reaches another block unchanged
 _TEXT_CHARS = 80
 
+Number = bool | int | float
+
 
 class Leaf(Struct, array_like=True, gc=False):
     text: str  # equal for equal values, and fit to show
@@ -28,12 +30,22 @@ class Leaf(Struct, array_like=True, gc=False):
     container: bool = False  # the text gives only its keys or its length, and its items are leaves of their own
 
 
+class Reading(Struct, array_like=True):
+    """What a play did to a number outside the state."""
+
+    place: tuple[str, ...]
+    before: Number | None
+    after: Number
+    gaps: list[int]  # for each comparison of an integer: how much larger it would have had to be, to tip it
+
+
 class Outcome(Struct):
     """What one run of a hook produced, in the order in which it did."""
 
     leaves: dict[str, Leaf] = {}
     stopped: str | None = None  # why the hook did not reach its end
     changed: list[tuple[str, ...]] = []  # in the last outcome of a batch: the residue that the batch has left
+    readings: list[Reading] = []  # of the places that the recording watches
     # Only a repeat with a distorted clock finds out the following.
     read_outside: bool = False  # it read a file that has changed since, asked about its process, or ran a program
     drew_entropy: bool = False  # it asked the system for random bytes

@@ -17,14 +17,15 @@ from msgspec import Struct
 from ebbtide import linux
 from ebbtide.job import keeper, loader
 from ebbtide.job.api import JobError
+from ebbtide.job.callers import called_by_job, serves_job
 from ebbtide.job.engine import Held, Stage
 from ebbtide.protocol.control import Ticket
 from ebbtide.runtime import loading
 from ebbtide.runtime.repeats import sandbox
-from ebbtide.runtime.repeats.callers import called_by_job, serves_job
-from ebbtide.runtime.repeats.clocks import Clock, distort
+from ebbtide.runtime.repeats.clocks import Clock, after_loading, distort
 from ebbtide.runtime.repeats.diversion import Diversion
-from ebbtide.runtime.repeats.outcome import Outcome
+from ebbtide.runtime.repeats.outcome import Outcome, Reading
+from ebbtide.runtime.repeats.probes import Numbers
 from ebbtide.runtime.repeats.recording import Recording, furnish, play
 from ebbtide.runtime.repeats.survey import Survey, generator_states
 
@@ -83,6 +84,8 @@ class _Repeater:
         diversion.changed_since = request.loaded_at
         self._job = loading.build_job(request.ticket, Path(request.folder, loading.CODE_FOLDER))
         self._loaded_outside, diversion.changed_since = diversion.read_outside, request.recorded_at
+        after_loading(request.clock)
+        self._readings: Callable[[], list[Reading]] = list
         self._held: dict[int, Held] = {}
         self._generators: dict[tuple[str, ...], int] = {}  # as they were before the hook
 
@@ -98,6 +101,7 @@ class _Repeater:
             self._held.clear()
         self._diversion.read_outside, self._influences.entropy = self._loaded_outside, False
         outcome = play(self._job, recording, partial(self._furnish, recording))
+        outcome.readings, self._readings = self._readings(), list
         outcome.read_outside = self._diversion.read_outside or self._influences.identity
         outcome.drew_entropy = self._influences.entropy
         after = self._generator_states(recording)
@@ -109,6 +113,9 @@ class _Repeater:
         if recording.block not in self._held:
             self._held[recording.block] = furnish(self._job, recording)
             self._generators = self._generator_states(recording) | self._generators
+        numbers = Numbers(self._job, self._held[recording.block].cache)
+        numbers.write(recording.written)
+        self._readings = numbers.watch(recording.watched)
         return self._held[recording.block]
 
     def _generator_states(self, recording: Recording) -> dict[tuple[str, ...], int]:

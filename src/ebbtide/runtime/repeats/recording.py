@@ -7,7 +7,7 @@ import time
 import weakref
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import accumulate
 from pathlib import Path
 from typing import Any
@@ -22,7 +22,7 @@ from ebbtide.job.fiber import Alone
 from ebbtide.job.frozen import freeze
 from ebbtide.job.output import ArrayPart
 from ebbtide.job.tape import Call, TapedBlock
-from ebbtide.runtime.repeats.outcome import SENT, SEPARATOR, Leaf, Outcome
+from ebbtide.runtime.repeats.outcome import SENT, SEPARATOR, Leaf, Number, Outcome
 
 INLINE_BYTES = 16 << 10  # a larger value goes to the spool's file
 MOST_MEMORY_BYTES = 16 << 20  # for one spool's small values and leaves
@@ -43,6 +43,8 @@ class Recording(Struct):
     replies: list[tuple[str, Stored]] = []  # each call's name, and what it brought back
     constant: Stored | None = None  # added only when the recording leaves the worker
     echo: bool = False  # the hook has not really run, so its calls are answered as if every block were like this one
+    watched: list[tuple[str, ...]] = []  # places outside the state whose numbers a repeat is to report
+    written: list[tuple[tuple[str, ...], Number]] = []  # numbers that a probe puts there first
 
 
 class SpoolFullError(Exception):
@@ -111,6 +113,7 @@ class Sample:
     wall_s: float  # how long the worker's whole round took
     wrote: bool = False  # the hook wrote to some file, pipe or socket; known only if the recorder watched for that
     after: "Sample | None" = None  # for an echo: the hook that has to run first, to leave something behind
+    numbers: dict[tuple[str, ...], Number] = field(default_factory=dict)  # in the residue, after the hook's round
 
     def portable(self) -> Recording:
         """The recording with its values in memory, to send to another machine. A long one loses its last calls."""

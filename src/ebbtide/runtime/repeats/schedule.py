@@ -1,10 +1,14 @@
 """Decides what a worker records, and which recordings it must have judged. It has no I/O and no clock of its own.
 
 A job that leaves no residue pays for little more than the survey. Residue puts the worker in *debt*, which falls due
-once the residue could matter: when a block moves, after a restore, or if blocks share it. Some blocks then *owe* a
-repeat. That repeat is *required*: whatever it costs, the worker neither gives a block away nor lets the job complete
-before it is judged. All other repeats are *optional*, and are taken as far as the budgets allow. They find hidden state
-that shows only now and then.
+once the residue could matter. Some blocks then *owe* a repeat:
+
+- When blocks move, and after a restore, every block with residue does, once. No block stands for another.
+- If blocks share the residue, or if a crash could destroy the only trace of it, a sample of the blocks does.
+
+Such a repeat is *required*: whatever it costs, the worker neither gives a block away nor lets the job complete before
+it is judged. All other repeats are *optional*, and are taken as far as the budgets allow. They find hidden state that
+shows only now and then.
 
 A job is *cheap* if repeating all of its blocks costs next to nothing. Its debts fall due at once, for every block.
 """
@@ -24,7 +28,7 @@ CHEAP_STEP_S, CHEAP_START_S = 0.03, 1.5  # processor time, for a worker's iterat
 ALL_BLOCKS_S = 0.25  # if an iteration takes longer, only a sample of the blocks owe a repeat
 FIRST_GAP_S = 2.0  # between batches of optional repeats; it doubles
 MOST_FRUITLESS = 2  # once this many optional batches have ended in doubt, nothing waits for another
-MOST_COSTLY_DEBTS = 3  # residue that keeps appearing in new places makes no more debts than this, unless cheap
+MOST_COSTLY_DEBTS = 3  # residue that keeps appearing in new places has no more debts paid than this, unless cheap
 
 
 @dataclass
@@ -56,10 +60,13 @@ class Schedule:
         self.repeating = Budget(0.0, 0.003)  # processor time at the lowest priority, for optional repeats
         self.residue = Residue()
         self.owing: set[int] = set()
+        self.at_stake: set[int] = set()  # the blocks that have owed a repeat of their own, for a move or a restore
         self.steps = 0  # iterations that this worker has finished
         self.large = False  # an iteration does not fit in SMALL_BYTES
         self.wide = False  # the job has so many workers that a few of them stand for the rest
         self.joined = False  # its blocks came from running workers, which had already judged them
+        self.restored = False  # its blocks came from a checkpoint
+        self.fleeting = False  # some residue would not appear again after a restore, so no checkpoint may outrun it
         self.exposed = False  # a block has left its residue behind, or is about to, or the residue is a likely fault
         self.block_recording_s = 0.0  # what recording one block's iteration last cost
         self.fruitless = 0  # how many optional batches have ended in doubt
@@ -68,7 +75,9 @@ class Schedule:
         self._step_s = 0.0  # processor time of an iteration; before the first, of the setup
         self._blocks: Sequence[int] = ()
         self._unsampled: set[int] = set()
-        self._in_debt = self._repeated_unseen = False
+        self._unchecked: set[int] = set()  # the blocks with residue that no repeat of their own has covered
+        self._arrived_at: dict[int, int] = {}  # the value of `steps` when a block came from another running worker
+        self._in_debt = self._moving = self._repeated_unseen = False
         self._debts = self._turn = 0
         self._at_once = 0  # how many owing blocks fit in one recording; 0 while all do
         self._batch_at_s = self._gap_s = FIRST_GAP_S
@@ -77,6 +86,11 @@ class Schedule:
     def start_s(self) -> float:
         """What a fresh process costs before it repeats anything."""
         return PROCESS_S + self._load_s + self._first_calls_s
+
+    @property
+    def checking_s(self) -> float:
+        """What it costs to repeat an iteration of all the blocks."""
+        return self.start_s + self._step_s
 
     @property
     def cheap(self) -> bool:
@@ -93,19 +107,35 @@ class Schedule:
 
     @property
     def owes(self) -> bool:
-        return bool(self.owing) or (self._in_debt and self.matters)
+        return bool(self.owing) or (self._in_debt and self.matters) or (self._moving and bool(self._unchecked))
 
     def take_blocks(self, blocks: Sequence[int]) -> None:
-        was_alone, self._blocks = len(self._blocks) == 1, blocks
-        self._in_debt |= was_alone and self.shares_residue
+        before, self._blocks = self._blocks, blocks
+        arrivals = set(blocks).difference(before) if before or self.joined else set()
+        self._arrived_at |= dict.fromkeys(arrivals, self.steps)
+        self._in_debt |= len(before) == 1 and self.shares_residue
+        self._moving |= bool(arrivals) and self.shares_residue  # the blocks that were here have new company
         self.owing.intersection_update(blocks)
+        self._unchecked.intersection_update(blocks)
 
-    def found(self, residue: Residue) -> None:
-        """Residue has appeared in a new place."""
-        self.residue = residue
-        self._debts += 1
-        judged_elsewhere = self.joined and self.steps < 2
-        self._in_debt |= self.cheap or (not judged_elsewhere and self._debts <= MOST_COSTLY_DEBTS)
+    def expect_move(self) -> None:
+        """Blocks are about to leave. Those that stay are repeated with them, to spare later moves a process."""
+        self.exposed = self._moving = True
+
+    def found(self, residue: Residue, settled_float: bool = False) -> None:
+        """The survey has learnt something new. A float that has just settled is worth a probe, and so a new debt."""
+        before, self.residue = self.residue, residue
+        self.fleeting |= bool(residue.settled)
+        self.exposed |= self.fleeting
+        # What a block leaves in its first iteration here, it has also left on the worker that judged it and sent it.
+        settled_in = [block for block in self._blocks if self.steps - self._arrived_at.get(block, -2) >= 2]
+        self._unchecked.update(
+            block
+            for block in settled_in
+            if residue.shared != before.shared or residue.by_block.get(block) != before.by_block.get(block)
+        )
+        if residue.places != before.places or (settled_float and not self.joined):
+            self._in_debt |= self.cheap or (bool(settled_in) and self._debts < MOST_COSTLY_DEBTS)
 
     def repeated(self, changed: Collection[Place]) -> None:
         """The sampled blocks' repeats have changed these places. Any other shared place is some other block's doing."""
@@ -119,10 +149,7 @@ class Schedule:
             return Order(self._blocks, SETUP_BYTES if stage is Stage.SETUP else MOST_BYTES)
         if not self.steps:  # in its first iteration a worker is much like a fresh process, so it owes nothing yet
             return Order(self._blocks)
-        if self._in_debt and self.matters:
-            self._in_debt = False
-            self.owing.update(sample := self.sample())
-            self._unsampled = set(self._blocks).difference(sample)
+        self._call_in_debts()
         if self.owing:
             return Order(sorted(self.owing)[: self._at_once or None], MOST_BYTES)
         if self.steps > 1 and self.recording.left_s(elapsed_s) <= self.block_recording_s:
@@ -134,6 +161,21 @@ class Schedule:
             self._turn += 1
             return Order([self._blocks[self._turn % len(self._blocks)]], MOST_BYTES)
         return Order()
+
+    def _call_in_debts(self) -> None:
+        due = self._in_debt and self.matters
+        if self._unchecked and (self._moving or (due and self.restored)):
+            self.at_stake |= self._unchecked
+            self.owing |= self._unchecked
+            self._unchecked, self._unsampled = set(), set()
+        elif due:
+            self.owing.update(sample := self.sample())
+            self._unsampled = set(self._blocks).difference(sample)
+            if not self.wide:  # in a wide job the sample may be left to other workers
+                self._unchecked.difference_update(sample)
+        self._debts += due
+        self._in_debt &= not due
+        self._moving = False
 
     def sample(self) -> Sequence[int]:
         """The blocks whose repeats can stand for all: one for each way in which caches have changed."""

@@ -28,8 +28,8 @@ import xxhash
 
 from ebbtide.job import numerics
 from ebbtide.job.api import Job
+from ebbtide.job.callers import is_users_file
 from ebbtide.job.engine import Held
-from ebbtide.runtime.repeats.callers import is_users_file
 
 Place = tuple[str, ...]  # such as ("self", "stats", "calls") or ("cache", "work")
 
@@ -38,6 +38,8 @@ NAMED_DEPTH = 3  # anything deeper shares the checksum of the place that holds i
 MOST_KEYS = 64  # so does every item of a larger dict
 MOST_OBJECTS = 20_000  # in one place. A larger place, like an object that Python cannot see into, counts as opaque
 MOST_ARRAY_BYTES = 1 << 20  # so does a larger array that can be written, since reading it would cost too much
+SPOT_CHECKS = 256  # the elements that are read of such an array, and of one that is known to change
+SETTLING_LOOKS = 3  # a place has settled once it has stayed the same for this many looks, each after a round
 _DEEPEST = 40
 
 _ATOMS = frozenset({type(None), type(...), bool, int, float, complex, str, bytes, range, slice})
@@ -56,6 +58,10 @@ def _is_users_module(members: Mapping[str, Any]) -> bool:
     return isinstance(file, str) and is_users_file(file)
 
 
+def _module_name(file: PurePath) -> str:
+    return file.parent.name if file.stem == "__init__" else file.stem
+
+
 def _has_compiled_parts(kind: type) -> bool:
     plain = (object, dict, SimpleNamespace, *_CONTAINERS)
     return any(base not in plain and base.__flags__ & _PYTHON_CLASS != _PYTHON_CLASS for base in kind.__mro__)
@@ -64,14 +70,15 @@ def _has_compiled_parts(kind: type) -> bool:
 class _Walk:
     """One pass over the job's objects. It reads attributes directly, so that it runs none of the job's code."""
 
-    def __init__(self, job: Job, skipped: set[Place]) -> None:
+    def __init__(self, job: Job, skipped: Collection[Place] = (), changing: Collection[Place] = ()) -> None:
         self.sums: dict[Place, xxhash.xxh3_64] = {}
         self.opaque: set[Place] = set()
         self.arrays: set[Place] = set()
+        self.large: set[Place] = set()  # those with an array that is only spot-checked
         self.generators: dict[Place, int] = {}
         self.code: dict[str, set[CodeType]] = {}  # the user's functions, by each name that leads to them
         self._own_modules = {kind.__module__ for kind in type(job).__mro__ if kind not in Job.__mro__}
-        self._skipped = skipped
+        self._skipped, self._changing = skipped, changing
         self._seen: dict[int, object] = {}  # holds the objects, so that their ids are not reused
         self._namespaces: set[int] = set()  # the ids of the modules and classes that have been met
         self._pending: deque[tuple[Place, Mapping[str, Any]]] = deque()  # those of them that are still to be walked
@@ -136,20 +143,24 @@ class _Walk:
         elif kind is _MEMOISED:
             self._items(place, (value.cache_info().misses, value.__wrapped__), depth)
         elif (state := _generator_state(value)) is not None:
-            self.generators[place] = xxhash.xxh3_64_intdigest(state)
-            self._add(place, state)
+            self._generator(place, state)
         elif not self._is_library_fixture(value, kind):
             self._instance(place, value, kind, depth)
+
+    def _generator(self, place: Place, state: bytes) -> None:
+        self.generators[place] = xxhash.xxh3_64_intdigest(state)
+        self._add(place, state)
 
     def _array(self, place: Place, array: Any, depth: int) -> None:
         array = np.asarray(array)
         self.arrays.add(place)
         if array.dtype.hasobject:
             self._items(place, array.flat, depth)
-        elif array.nbytes <= MOST_ARRAY_BYTES:
+        elif array.nbytes <= MOST_ARRAY_BYTES and place not in self._changing:
             self._add(place, numerics.array_bytes(array, array.flags.fnc))
         elif array.flags.writeable:
-            self.opaque.add(place)
+            self.large.update([place] * (array.nbytes > MOST_ARRAY_BYTES))
+            self._add(place, array.flat[:: array.size // SPOT_CHECKS | 1].tobytes())
 
     def _is_new(self, namespace: object) -> bool:
         new = id(namespace) not in self._namespaces
@@ -164,7 +175,7 @@ class _Walk:
     def _module(self, members: dict[str, Any]) -> None:
         if self._is_new(members) and self._is_users(members):
             file = PurePath(members.get("__file__") or members["__name__"])
-            place = (file.parent.name if file.stem == "__init__" else file.stem,)
+            place = (_module_name(file),)
             if file.suffix == ".so":
                 self.opaque.add((*place, str(members["__name__"]).rpartition(".")[2]))
             self._pending.append((place, members))
@@ -219,6 +230,8 @@ class _Walk:
             self._members(*self._pending.popleft(), depth=0)
         for name, draw in (("random", random.random), ("np.random", np.random.rand)):
             self.visit((GENERATORS, name), getattr(draw, "__self__", None))
+        for name, state in _numba_generator_states():
+            self._generator((GENERATORS, name), state)
         self.visit(("os.environ",), ascii(getattr(os.environ, "_data", None)))
 
 
@@ -241,14 +254,28 @@ def _generator_state(value: Any) -> bytes | None:
     return b"".join(part.tobytes() if isinstance(part, np.ndarray) else str(part).encode() for part in parts)
 
 
+def _numba_generator_states() -> Iterator[tuple[str, bytes]]:
+    """Kernels that Numba has compiled draw from two generators of its own."""
+    if helpers := sys.modules.get("numba._helperlib"):
+        for name, address in (("random", helpers.rnd_get_py_state_ptr), ("np.random", helpers.rnd_get_np_state_ptr)):
+            position, words = helpers.rnd_get_state(address())
+            yield f"Numba's {name}", str(hash((position, *words))).encode()
+
+
 def _users_modules() -> list[ModuleType]:
     modules = (module for module in sys.modules.copy().values() if type(module) is ModuleType)
     return [module for module in modules if _is_users_module(vars(module))]
 
 
+def namespace_of(job: Job, name: str) -> object:
+    """The user's module, or the class of the job, with whose name a place begins; or None."""
+    modules = {_module_name(PurePath(str(module.__file__))): module for module in _users_modules()}
+    return modules.get(name) or next((kind for kind in type(job).__mro__ if kind.__name__ == name), None)
+
+
 def generator_states(job: Job, cache: Any) -> dict[Place, int]:
     """A checksum of each random generator that lies outside the state."""
-    walk = _Walk(job, set())
+    walk = _Walk(job)
     walk.visit_job(job, _users_modules())
     walk.visit(("cache",), cache)
     return walk.generators
@@ -262,69 +289,86 @@ class Residue:
     opaque: frozenset[Place] = frozenset()  # those that cannot be read, or are too large to
     plain: frozenset[Place] = frozenset()  # those that hold no array, such as counters, timers and generators
     shared: frozenset[Place] = frozenset()  # those outside the caches
-    by_block: Mapping[int, frozenset[Place]] = field(default_factory=dict)  # those first seen to change in its cache
+    by_block: Mapping[int, frozenset[Place]] = field(default_factory=dict)  # those in each block's cache
+    settled: frozenset[Place] = frozenset()  # those that have stopped changing: no restored job would show them
 
 
 class Survey:
     """Remembers how the job and each cache began, and reports the places that have changed since."""
 
     def __init__(self, job: Job) -> None:
-        self.places: set[Place] = set()  # that have changed, or are opaque. They are not read again
+        self.places: set[Place] = set()  # that have changed, or are opaque
         self._job = job
         self._opaque: set[Place] = set()
+        self._unreadable: dict[int | None, set[Place]] = {}  # by block, or None for the job. They are not tried again
+        self._looks = 0  # that have followed a round
+        self._changed_at: dict[Place, int] = {}  # the number of the look that last saw a change
+        self._settled: set[Place] = set()
         self._arrays: set[Place] = set()
         self._by_block: dict[int, frozenset[Place]] = {}
         self._code: dict[str, set[CodeType]] = {}
         self._modules, self._module_count = _users_modules(), len(sys.modules)
-        self._first: dict[int | None, dict[Place, int]] = {None: self._checksums(None, job)}
+        self._sums: dict[int | None, dict[Place, int]] = {None: self._checksums(None, job)}
 
     def residue(self) -> Residue:
         places = frozenset(self.places)
-        holding_arrays = {place[:end] for place in self._arrays for end in range(1, NAMED_DEPTH + 1)}
+        holding_arrays = {outer for place in self._arrays for outer in _enclosing(place)}
         shared = frozenset(place for place in places if place[0] != "cache")
         plain = places - self._opaque - holding_arrays
-        return Residue(places, frozenset(self._opaque), plain, shared, dict(self._by_block))
+        return Residue(places, frozenset(self._opaque), plain, shared, dict(self._by_block), frozenset(self._settled))
 
     def add_cache(self, block: int, cache: Any) -> None:
         """Called before the block first runs on this worker."""
-        self._first[block] = self._checksums(block, cache)
+        self._sums[block] = self._checksums(block, cache)
 
     def drop_cache(self, block: int) -> None:
-        self._first.pop(block, None)
+        for by_block in (self._sums, self._unreadable, self._by_block):
+            by_block.pop(block, None)
 
-    def look(self, held: Mapping[int, Held]) -> None:
-        """Adds to `places`."""
+    def look(self, held: Mapping[int, Held], after_round: bool = False) -> None:
+        """Adds to `places`. `after_round` says that every block has run since the last such look."""
         if len(sys.modules) != self._module_count:
             self._modules, self._module_count = _users_modules(), len(sys.modules)
-        roots: dict[int | None, Any] = {block: one.cache for block, one in held.items() if block in self._first}
+        roots: dict[int | None, Any] = {block: one.cache for block, one in held.items() if block in self._sums}
         roots[None] = self._job
-        unequal: set[Place] = set()
+        unequal: dict[int | None, set[Place]] = {}
         for block, root in roots.items():
-            if (now := self._checksums(block, root)) != (first := self._first[block]):
-                found = {place for place in now.keys() | first.keys() if now.get(place) != first.get(place)}
-                unequal |= found
-                if block is not None:
-                    self._by_block[block] = self._by_block.get(block, frozenset()) | found
-        if unequal:
-            known = self.places | unequal
-            self.places |= {place for place in unequal if known.isdisjoint(place[:end] for end in range(len(place)))}
-            # An object that two places share counts in the first, so leaving places out can change the others' sums.
-            self._first |= {block: self._checksums(block, root) for block, root in roots.items()}
+            before, now = self._sums[block], self._checksums(block, root)
+            self._sums[block] = now
+            unequal[block] = {place for place, _ in now.items() ^ before.items()}
+        known, by_block, count = self.places.union(*unequal.values()), dict(self._by_block), len(self._changed_at)
+        for block, places in unequal.items():
+            # A place stands for all that lies within it.
+            outermost = {next(filter(known.__contains__, _enclosing(place))) for place in places}
+            self._note(block, outermost)
+            self._changed_at |= dict.fromkeys(outermost, self._looks)
+        if len(self._changed_at) > count or self._by_block != by_block:
+            # The arrays that have just begun to change are only spot-checked from now on, which gives other sums.
+            self._sums |= {block: self._checksums(block, root) for block, root in roots.items()}
+        self._looks += after_round
+        self._settled.update(place for place, at in self._changed_at.items() if self._looks - at > SETTLING_LOOKS)
+
+    def _note(self, block: int | None, places: set[Place]) -> None:
+        self.places |= places
+        if block is not None and places:
+            self._by_block[block] = self._by_block.get(block, frozenset()) | places
 
     def _checksums(self, block: int | None, root: Any) -> dict[Place, int]:
         if root is None:
             return {}
-        walk = _Walk(self._job, self.places)
+        unreadable = self._unreadable.setdefault(block, set())
+        walk = _Walk(self._job, unreadable, self._changed_at if block is None else self._by_block.get(block, ()))
         try:
             walk.visit_job(root, self._modules) if block is None else walk.visit(("cache",), root)
         except Exception:  # a thread of the job changed a container, or an object is not what its class claims
             walk.opaque.add(("self" if block is None else "cache",))
-        self._opaque |= walk.opaque
-        self.places |= walk.opaque
+        unreadable |= walk.opaque
+        self._opaque |= walk.opaque | walk.large
+        self._note(block, walk.opaque | walk.large)
         self._arrays |= walk.arrays
         for name, code in walk.code.items():
             self._code.setdefault(name, set()).update(code)
-        return {place: hasher.intdigest() for place, hasher in walk.sums.items()}
+        return {place: hasher.intdigest() for place, hasher in walk.sums.items() if place not in unreadable}
 
     def result_may_read(self, places: Collection[Place], closely: bool) -> bool:
         """Whether the `result` hook, or any of the user's functions that it names, names a part of these places.
@@ -350,6 +394,11 @@ class Survey:
                 place[1 if place in plain else -1 :] if place[0] == "cache" and place[1:] else place for place in places
             ]
         return any(anything or not names.isdisjoint(place) for place in places)
+
+
+def _enclosing(place: Place) -> Iterator[Place]:
+    """The places that hold this one, from the outermost to itself."""
+    return (place[:end] for end in range(1, len(place) + 1))
 
 
 def describe(places: Iterable[Place]) -> str:
