@@ -9,7 +9,7 @@ from ebbtide.protocol import control, peer
 from ebbtide.runtime import relay
 from tests.net.ends import End, controller, on_uvloop, until
 
-SHAPES = {2: "b7c064bc21536bff", 3: "d9ed21f4df25af0e"}
+SHAPES = {2: "b7c064bc21536bff", 3: "e791c98ba179e357"}
 
 
 def shape(kind):

@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 
 from ebbtide.net import remote_memory, ring
-from ebbtide.runtime.worker import neighbours
+from ebbtide.runtime.worker import neighbours, table_reductions
 from tests.job.calls import EveryCall
 from tests.runtime import stage as staging
 from tests.runtime.test_relays import LateStray, Stuck
@@ -21,6 +21,7 @@ def used(monkeypatch):
     monkeypatch.setattr(staging, "WorkerShell", type("Worker", (WithRings, staging.WorkerShell), {}))
     monkeypatch.setattr(agents, "Worker", type("Worker", (WithRings, agents.Worker), {}))
     monkeypatch.setattr(neighbours, "WORTH_A_RING_BYTES", 1)
+    monkeypatch.setattr(table_reductions, "WORTH_A_TABLE", 1)
     counts = Counter()
 
     def count(kind, name):

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec import Struct
 
 from ebbtide.job.api import JobError
-from ebbtide.job.reductions import REDUCTIONS, first_leaf, reduce
+from ebbtide.job.reductions import REDUCTIONS, reduce
 from ebbtide.job.values import dumps, loads
 from ebbtide.protocol.jobs import MAX_BLOCKS
 
@@ -120,11 +120,6 @@ def _reduced(call: Call, iteration: int, size: int, nodes: tuple[int, ...], valu
         if type(value) is not float:
             values[at] = _wire(value)
     return nodes, values
-
-
-def leaves(ranks: Sequence[int], size: int) -> tuple[int, ...]:
-    """The tree nodes of these blocks of a group."""
-    return tuple(first_leaf(size) + rank for rank in ranks)
 
 
 def pack(

@@ -6,7 +6,7 @@ that merges the results of others. Nodes are numbered as in a heap: the root is 
 """
 
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import lru_cache, partial
 from itertools import chain
 from typing import Any
@@ -76,6 +76,11 @@ def first_leaf(blocks: int) -> int:
     return 1 << (blocks - 1).bit_length()
 
 
+def leaves(ranks: Sequence[int], size: int) -> tuple[int, ...]:
+    """The tree nodes of these blocks of a group."""
+    return tuple(first_leaf(size) + rank for rank in ranks)
+
+
 @lru_cache(maxsize=256)
 def _schedule(blocks: int, nodes: tuple[int, ...]) -> tuple[list[tuple[int, int]], tuple[int, ...], list[int]]:
     """How to combine these nodes as far as possible, in terms of their positions in `nodes`.
@@ -99,6 +104,11 @@ def _schedule(blocks: int, nodes: tuple[int, ...]) -> tuple[list[tuple[int, int]
             node >>= 1
         known[node] = position
     return steps, tuple(known), list(known.values())
+
+
+def subtrees(blocks: int, held: Sequence[int]) -> tuple[int, ...]:
+    """The nodes whose values `reduce` returns to the worker that holds these blocks, in that order."""
+    return _schedule(blocks, leaves(held, blocks))[1]
 
 
 def reduce(op: str, blocks: int, nodes: tuple[int, ...], values: list[Any]) -> tuple[tuple[int, ...], list[Any]]:

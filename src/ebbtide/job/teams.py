@@ -3,7 +3,7 @@
 from collections.abc import Collection, Sequence
 from typing import Any
 
-from ebbtide.job import collectives
+from ebbtide.job import collectives, reductions
 from ebbtide.job.collectives import WORLD, Call, Contribution, Verdict
 
 _BLOCKS_NAMED = 6
@@ -27,7 +27,7 @@ class Team:
         self.verdict = Verdict(number, [])
         self.shared: Any = None  # what the first block to read the verdict has worked out for the others
         self.buffers: dict[int, Any] = {}  # by block, what it passed to the `Alltoall` under way
-        self._nodes = collectives.leaves(self.ranks, len(members))
+        self._nodes = reductions.leaves(self.ranks, len(members))
         self._offers: list[Any] = [None] * len(self.ranks)
         self._offered = 0
 

@@ -1,20 +1,16 @@
 """A queue of messages in shared memory, from one process to another on the same machine.
 
-The memory is a file with no name, which the reader opens through `/proc`. The kernel frees it when both processes have
-closed it or died, so it cannot leak. There is no lock for a killed or stopped process to hold: each word of the header
-has one writer, and a message is published only after all its bytes are in place.
+There is no lock for a killed or stopped process to hold: each word of the header has one writer, and a message is
+published only after all its bytes are in place.
 
 The writer appends, and starts again from the front whenever the reader has caught up. So a queue touches only as much
 memory as its longest backlog.
 """
 
-import mmap
-import os
 import platform
 import threading
-import weakref
 
-from ebbtide import linux
+from ebbtide.net.shared_memory import SharedMemory, open_shared
 
 CAPACITY = 4 << 20
 # Python has no memory fence. Releasing a lock and taking it again is one on these processors: x86 uses a locked
@@ -40,15 +36,11 @@ def fence() -> None:
     _lock.acquire()
 
 
-class RingWriter:
+class RingWriter(SharedMemory):
     """The sending end. `name` and `descriptor` let the reader find it."""
 
     def __init__(self) -> None:
-        self.name = f"ebbtide-ring-{os.urandom(16).hex()}"
-        self.descriptor = linux.memfd_create(self.name)
-        weakref.finalize(self, os.close, self.descriptor)
-        os.ftruncate(self.descriptor, _HEADER_BYTES + CAPACITY)
-        self.memory = mmap.mmap(self.descriptor, 0)
+        super().__init__("ring", _HEADER_BYTES + CAPACITY)
         self._words = memoryview(self.memory)[:_HEADER_BYTES].cast("Q")
         self._written, self._end, self._woken = 0, _HEADER_BYTES, 0
 
@@ -82,15 +74,7 @@ class RingReader:
     """The receiving end. Raises OSError unless process `pid` has that queue open as `descriptor`."""
 
     def __init__(self, pid: int, descriptor: int, name: str) -> None:
-        # Find out what the file is before opening it for use, since the number may be another process's by now.
-        handle = os.open(f"/proc/{pid}/fd/{descriptor}", os.O_PATH)
-        try:
-            if os.readlink(f"/proc/self/fd/{handle}") != f"/memfd:{name} (deleted)":
-                raise FileNotFoundError(f"process {pid} does not hold {name}")
-            with open(f"/proc/self/fd/{handle}", "r+b", buffering=0) as file:
-                self._memory = mmap.mmap(file.fileno(), 0)
-        finally:
-            os.close(handle)
+        self._memory = open_shared(pid, descriptor, name)
         self.words = memoryview(self._memory)[:_HEADER_BYTES].cast("Q")
         self.seen = 0  # there is news whenever `words[0]` differs from this
 

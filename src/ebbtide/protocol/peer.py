@@ -225,11 +225,21 @@ class Contribute(_Message, frozen=True):
     contribution: Contribution
 
 
+class TableOffer(Struct, array_like=True, frozen=True):
+    """Where to find a table for reductions. `worker.table_reductions` explains the steps."""
+
+    pid: int
+    descriptor: int
+    name: str
+    in_use: bool  # from the next collective on
+
+
 class Resolve(_Message, frozen=True):
     """A collective's result, on its way back."""
 
     iteration: int
     verdict: Verdict
+    table: TableOffer | None = None
 
 
 class OfferRing(_Message, frozen=True):

@@ -20,6 +20,7 @@ import msgspec
 
 from ebbtide.job import values
 from ebbtide.job.api import Job, JobError
+from ebbtide.job.collectives import Contribution, Verdict
 from ebbtide.job.engine import SLICE_S, Engine, Stage
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Fetch, Note, Send, Store, WorkerAction
@@ -129,6 +130,14 @@ class Worker:
                 self._early[message.iteration].append((sender, message))
             elif self.state is not State.ENDED or (self._final and self.engine.finished):
                 raise self.traffic.too_late(message)
+        except JobError as error:
+            self.fail(str(error))
+
+    def on_table(self, outcome: Verdict | Contribution | None) -> None:
+        """The table for reductions has become full."""
+        try:
+            if outcome is not None and self.state is State.COMPUTING:
+                self.traffic.on_table(outcome)
         except JobError as error:
             self.fail(str(error))
 
@@ -333,7 +342,7 @@ class Worker:
 
     def _on_probe(self, sender: int, probe: peer.Probe) -> None:
         here = self.state is State.COMPUTING and self.iteration == probe.iteration
-        if here and not self.runnable and not self.engine.expecting:
+        if here and not self.runnable and not self.traffic.table_is_full and not self.engine.expecting:
             blocked = peer.Blocked(probe.wave, self.traffic.sent, self.traffic.received, self.engine.waiting()[:4])
             self._out.append(Send([sender], blocked))
 

@@ -116,6 +116,8 @@ class Driver:
             self._polled_s += now - before
             if now - before > CORE_TAKEN_S:
                 self._polling.core_taken(now, now - before)
+            if neighbours.table.is_full():
+                return True
             for reader in readers:
                 if reader.words[0] != reader.seen:
                     return True

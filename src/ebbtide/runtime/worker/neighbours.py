@@ -28,6 +28,7 @@ from ebbtide.protocol import peer
 from ebbtide.runtime.mesh import Mesh
 from ebbtide.runtime.slices import Joiner, sliced
 from ebbtide.runtime.worker.core import Worker
+from ebbtide.runtime.worker.table_reductions import TableReductions
 from ebbtide.runtime.worker.traffic import TrafficMessage
 
 # A ring costs about as much to set up as 20 messages on a link, or this many bytes.
@@ -45,6 +46,7 @@ class Neighbours:
     def __init__(self, mesh: Mesh, machine: str) -> None:
         self._mesh, self._machine = mesh, machine
         self._deliver: Callable[[int, Any], None] = lambda seat, message: None
+        self._on_table: Callable[[Any], None] = lambda outcome: None
         self._weights: Counter[int] = Counter()  # of what was sent on the link to each seat of this machine
         self._offered: dict[int, RingWriter] = {}
         self.writers: dict[int, RingWriter] = {}
@@ -56,11 +58,15 @@ class Neighbours:
         self.used_link = False  # set whenever a message takes a link; the caller may clear it
         self._joiner = Joiner()
         self._sleeps, self._asleep = 0, False
+        self.table = TableReductions(self._has_rings, self._wake)
 
     def attach(self, core: Worker) -> None:
         """Takes over the carrying of the worker's traffic."""
-        self._deliver = core.on_traffic
-        core.traffic.use(self)
+        self._deliver, self._on_table = core.on_traffic, core.on_table
+        core.traffic.use(self, self.table)
+
+    def _has_rings(self, seat: int) -> bool:
+        return seat in self.writers and seat in self.readers.values()
 
     def send(self, seats: Sequence[int], message: peer.PeerMessage) -> None:
         """Afterwards the caller must see to `needs_loop`."""
@@ -83,8 +89,9 @@ class Neighbours:
         return seat not in self.backlogs if seat in self.writers else self._mesh.has_room(seat)
 
     def poll(self) -> bool:
-        """Delivers what the rings hold, and writes what waits for room. Returns whether anything moved."""
-        moved = False
+        """Delivers what the table and the rings hold, and writes what waits for room. Returns whether any moved."""
+        if moved := self.table.is_full():
+            self._on_table(self.table.conclude())
         for reader in self.readers:
             if reader.words[0] != reader.seen:
                 moved, seat = True, self.readers[reader]
@@ -129,6 +136,8 @@ class Neighbours:
         for reader in self.readers:
             reader.set_asleep(self._sleeps)
         fence()
+        if self.table.is_full():
+            return False
         return all(reader.words[0] == reader.seen for reader in self.readers)
 
     def awake(self) -> None:

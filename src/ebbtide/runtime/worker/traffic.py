@@ -20,6 +20,7 @@ from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Send, Stream, WorkerAction
 from ebbtide.runtime.relay import Route, route_of
 from ebbtide.runtime.worker import lending
+from ebbtide.runtime.worker.table_reductions import TableReductions
 
 TrafficMessage = peer.Letters | peer.Fragment | peer.Returned | peer.Contribute | peer.Resolve
 
@@ -84,6 +85,7 @@ class Traffic:
         self.due_reads = self._reads.due
         self._board, self._ideal = engine.board, engine.ideal
         self._carrier: Carrier = _ByActions(out)
+        self._table: TableReductions | None = None
         engine.board.send_now = self._send_now
         self._epoch = self._iteration = self._loans = 0
         self._owners: list[int] = []
@@ -98,14 +100,16 @@ class Traffic:
         # Blocks that send large letters to another machine. They go first, so that those travel while the rest compute.
         self.outposts: set[int] = set()
 
-    def use(self, carrier: Carrier) -> None:
-        self._carrier = carrier
+    def use(self, carrier: Carrier, table: TableReductions) -> None:
+        self._carrier, self._table = carrier, table
 
     def take_up(self, epoch: peer.Epoch, places: Mapping[int, peer.Place]) -> None:
         self._epoch, self._owners, self._routes = epoch.number, epoch.owners, {}
         self._machines = {seat: places[seat].machine for seat in set(epoch.owners)}
         self._neighbours = countOf(self._machines.values(), places[self._seat].machine)
         self._ideal.restart()
+        if self._table:
+            self._table.take_up(self._seat, epoch.owners if 1 < self._neighbours == len(self._machines) else [])
 
     def begin(self, iteration: int) -> None:
         self._iteration, self.outposts = iteration, set()
@@ -148,6 +152,8 @@ class Traffic:
         elif type(message) is peer.Contribute:
             self._hear(sender, message.contribution, None)
         elif type(message) is peer.Resolve:
+            if message.table and self._table:
+                self._table.accept(sender, message.table)
             self._resolve(*self._awaited.pop(message.verdict.group), message.verdict)
         elif type(message) is peer.Fragment:
             streamed = self._streamed[sender, message.number]
@@ -230,7 +236,28 @@ class Traffic:
             route = self._routes[name] = route_of(self._seat, machines, team.bulky)
         return route
 
+    @property
+    def table_is_full(self) -> bool:
+        return self._table is not None and self._table.is_full()
+
+    def on_table(self, outcome: Verdict | Contribution) -> None:
+        """Takes what `TableReductions.conclude` has returned."""
+        if isinstance(outcome, Verdict):
+            self._end_collective(self._route(WORLD), outcome)
+        else:
+            self._send_part(outcome)
+
     def _contribute(self, own: Contribution) -> None:
+        table = self._table
+        if table is not None and table.in_use and own.group == WORLD:
+            # The coordinator must see that this worker has moved. A row is never in flight, so both counts go up.
+            self.sent += 1
+            self.received += 1
+            if table.enter(own):
+                return
+        self._send_part(own)
+
+    def _send_part(self, own: Contribution) -> None:
         route = self._route(own.group)
         if route.below or route.above is None:
             self._hear(self._seat, own, route)
@@ -277,6 +304,10 @@ class Traffic:
                     self._post([needy], peer.Resolve(self._iteration, verdict))
                 below = [seat for seat in below if seat != needy]
                 passed_on = Verdict(verdict.group, [], 0, verdict.latest_s)
-            self._post(below, peer.Resolve(self._iteration, passed_on))
+            offer = self._table.offer(branch) if self._table and verdict.group == WORLD else None
+            self._post(below, peer.Resolve(self._iteration, passed_on, offer))
+        self._end_collective(route, verdict)
+
+    def _end_collective(self, route: Route, verdict: Verdict) -> None:
         self._ideal.collective(verdict.latest_s + route.ideal_s)
         self._engine.resolve(verdict)
