@@ -1,23 +1,24 @@
 """`Alltoall`, with one message for each pair of workers however many blocks they hold.
 
-In the collective's round each worker says which blocks of the group it holds. Then the first of those blocks moves the
-tiles of them all, while the others wait for it.
+The last of a worker's blocks to make the call starts to move the tiles of them all. It does not wait to hear that the
+other workers have made the call too, since the links would then stand idle until the slowest had. A small collective
+runs beside the tiles, and finds blocks whose calls do not match.
 """
 
-from array import array
-from typing import TYPE_CHECKING, cast
+from collections import defaultdict
+from typing import TYPE_CHECKING
 
 import numpy as np
 
 from ebbtide.job import arrays
 from ebbtide.job.api import Array, JobError
-from ebbtide.job.collectives import call_on
+from ebbtide.job.collectives import Call, call_on, mismatch
 from ebbtide.job.loans import Tiled, Tiles
-from ebbtide.job.mailbox import TILES, Pending
+from ebbtide.job.mailbox import SOURCE_MASK, TILES, Pending, Receive
 from ebbtide.job.teams import Team
 
 if TYPE_CHECKING:
-    from ebbtide.job.fiber import Fiber
+    from ebbtide.job.fiber import Board, Fiber
 
 
 def transpose(fiber: "Fiber", team: Team, channel: int, sendbuf: Array, recvbuf: Array) -> None:
@@ -30,38 +31,69 @@ def transpose(fiber: "Fiber", team: Team, channel: int, sendbuf: Array, recvbuf:
         )
     if np.may_share_memory(sendbuf, recvbuf):
         outgoing = np.array(outgoing).data
-    first, moved = fiber.index == team.blocks[0], Pending(fiber)
+    moved, call = Pending(fiber), call_on("Alltoall", 0, sendbuf.dtype, sendbuf.size)
     team.buffers[fiber.index] = outgoing, incoming, moved
     fiber.sent.update(team.members)
-    call = call_on("Alltoall", 0, sendbuf.dtype, sendbuf.size)
-    verdict = fiber.collect(team, call, array("H", team.ranks).tobytes() if first else None)
-    if first:
+    if len(team.buffers) < len(team.blocks):
+        fiber.collect(team, call)
+        fiber.wait((moved,))
+    else:
         sources, targets, waiting = zip(*[team.buffers.pop(block) for block in team.blocks], strict=True)
-        if tile_bytes := len(outgoing) // count:
-            shares = [array("H", ranks).tolist() for ranks in cast(list[bytes], verdict.values)]
-            _move(fiber, team, channel | TILES, shares, Tiled(sources, tile_bytes), Tiled(targets, tile_bytes))
+        loans: list[Pending] = []
+        receives: list[Receive] = []
+        # A worker may be let go as soon as its result hooks return, and could not report tiles that came after that.
+        if agree_first := fiber.board.in_result:
+            fiber.collect(team, call)
+        if (tile_bytes := len(outgoing) // count) and team.call in (None, call):  # or else the collective fails
+            tiled = Tiled(sources, tile_bytes), Tiled(targets, tile_bytes)
+            loans, receives = _start(fiber, team, channel | TILES, *tiled)
+        if not agree_first:
+            fiber.collect(team, call)
+        fiber.wait([*loans, *receives])
+        for receive in sorted(receives, key=lambda receive: receive.arrival_s):  # a copy overlaps with later arrivals
+            receive.take()
         for request in waiting:
             request.finish()
-    fiber.wait((moved,))
     if strided:
         strided[0][...] = strided[1]
 
 
-def _move(fiber: "Fiber", team: Team, channel: int, shares: list[list[int]], sources: Tiled, targets: Tiled) -> None:
-    """`shares` lists each worker's blocks, by their numbers in the group."""
+def unjoined(iteration: int, key: int, destination: int) -> JobError:
+    """The error for tiles that were sent to a block which has returned without making the call."""
+    return mismatch(iteration, key & SOURCE_MASK, Call("Alltoall"), destination, None)
+
+
+def _other_shares(board: "Board", team: Team) -> list[list[int]]:
+    """Each other worker's blocks, by their numbers in the group. Every worker's list starts with the next worker."""
+    if len(team.blocks) == len(team.members):
+        return []
+    by_owner: defaultdict[int, list[int]] = defaultdict(list)
+    for rank, block in enumerate(team.members):
+        by_owner[board.owners[block]].append(rank)
+    shares = list(by_owner.values())
     here = shares.index(team.ranks)
-    others = [(team.members[ranks[0]], ranks) for ranks in shares[here + 1 :] + shares[:here]]
-    requests: list[Pending] = [
-        fiber.lend(block, channel | fiber.index, Tiles(sources, ranks, by_array=True)) for block, ranks in others
+    return shares[here + 1 :] + shares[:here]
+
+
+def _start(
+    fiber: "Fiber", team: Team, channel: int, sources: Tiled, targets: Tiled
+) -> tuple[list[Pending], list[Receive]]:
+    """Starts the messages to and from other workers, and copies the tiles that stay here.
+
+    The messages go between the first blocks of the two workers, since neither knows which of the other's came last.
+    """
+    board, first, size = fiber.board, team.blocks[0], sources.tile_bytes
+    others = [(team.members[ranks[0]], ranks) for ranks in _other_shares(board, team)]
+    loans = [fiber.lend(block, channel | first, Tiles(sources, ranks, by_array=True)) for block, ranks in others]
+    fiber.wait(())  # so that the tiles travel while this worker copies
+    receives = [
+        Receive(fiber, False, False, channel | block, Tiles(targets, ranks, by_array=False)) for block, ranks in others
     ]
-    fiber.wait(())  # so that the other workers can read while this one copies
-    receives = [fiber.receive(channel | block, Tiles(targets, ranks, by_array=False)) for block, ranks in others]
-    board, size = fiber.board, sources.tile_bytes
+    for receive in receives:
+        board.fibers[first].mailbox.start(receive)
     began = board.clock()
     for source, row in zip(sources.arrays, team.ranks, strict=True):
         for target, column in zip(targets.arrays, team.ranks, strict=True):
             target[row * size : (row + 1) * size] = source[column * size : (column + 1) * size]
     board.ideal.lag_s += board.clock() - began  # MPI copies a rank's own part too
-    fiber.wait([*requests, *receives])
-    for receive in receives:
-        receive.take()
+    return loans, receives

@@ -17,13 +17,13 @@ import numpy as np
 from greenlet import GreenletExit, getcurrent
 from numpy.typing import NDArray
 
-from ebbtide.job import collectives
+from ebbtide.job import alltoall, collectives
 from ebbtide.job.api import Block, Job, JobError, count_blocks
 from ebbtide.job.collectives import WORLD, Contribution, Verdict
 from ebbtide.job.fiber import Alone, Board, Fiber, Letter
 from ebbtide.job.frozen import freeze
 from ebbtide.job.loans import Loan
-from ebbtide.job.mailbox import SOURCE_MASK
+from ebbtide.job.mailbox import KIND_MASK, SOURCE_MASK, TILES
 from ebbtide.job.output import ArrayPart, Emitted
 from ebbtide.job.position import BLOCK, tracker
 from ebbtide.job.teams import Team
@@ -101,7 +101,7 @@ class Engine:
             self._own([int(index) for index in owned])
         self.stage, self.iteration = stage, -1 if stage is Stage.SETUP else iteration
         self.finished, self.all_stop, self.collectives, self.result = not self._slots, True, 0, None
-        self._done, self.board.urgent = [], False
+        self._done, self.board.urgent, self.board.in_result = [], False, stage is Stage.RESULT
         self._seconds = [[0.0] * len(self._slots)]
         self.board.seconds = self._seconds[0]
         self._world.turn, self.board.teams = 0, {WORLD: self._world}
@@ -315,6 +315,8 @@ class Engine:
         self.board.borrowing.clear()
 
     def _unreceived(self, key: int, destination: int) -> JobError:
+        if key & KIND_MASK == TILES:
+            return alltoall.unjoined(self.iteration, key, destination)
         return JobError(
             f"in {collectives.when(self.iteration)}, block {key & SOURCE_MASK} sent a message "
             f"that block {destination} never received"

@@ -35,6 +35,8 @@ class Board:
     clock: Callable[[], float]
     hub: greenlet = field(default_factory=getcurrent)  # where the engine runs
     fibers: dict[int, "Fiber"] = field(default_factory=dict)  # by block
+    owners: Sequence[int] = ()  # for each block of the job, a number that stands for its worker
+    in_result: bool = False  # the blocks are in the `result` hook
     ready: list[tuple[int, int]] = field(default_factory=list)  # a heap of (calls made, slot)
     letters: list[Letter] = field(default_factory=list)  # for blocks on other workers
     urgent: bool = False  # a letter of this iteration is slow to travel, or goes one way and so may feed a pipeline

@@ -41,7 +41,9 @@ def perform(stage: Stage, iteration: int, crew: Mapping[Engine, Sequence[int]]) 
     """Take engines, each with the blocks that it owns, through one stage. Return whether every block would stop."""
     owner = {index: engine for engine, owned in crew.items() for index in owned}
     collector = collectives.Collector(len(owner))
+    owners = [id(owner[index]) for index in sorted(owner)]
     for engine, owned in crew.items():
+        engine.board.owners = owners
         engine.begin(stage, iteration, owned)
     while busy := [engine for engine in crew if engine.runnable]:
         for engine in busy:

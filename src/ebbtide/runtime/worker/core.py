@@ -265,6 +265,7 @@ class Worker:
             self._describe_at = 0
         self.epoch, self._owners, self._coordinator = epoch, epoch.owners, epoch.coordinator
         self._mine = [block for block, seat in enumerate(epoch.owners) if seat == self.seat]
+        self.engine.board.owners = epoch.owners
         self.traffic.take_up(epoch, self._places)
         view = values.checksum([msgspec.msgpack.encode(epoch.owners)])
         self._out.append(

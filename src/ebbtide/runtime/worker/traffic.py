@@ -9,7 +9,7 @@ from typing import Any, Protocol
 
 from msgspec import Struct
 
-from ebbtide.job import collectives
+from ebbtide.job import alltoall, collectives
 from ebbtide.job.api import JobError
 from ebbtide.job.collectives import GATHER, WORLD, Contribution, Verdict
 from ebbtide.job.engine import Engine
@@ -126,6 +126,8 @@ class Traffic:
             return self._unjoined(message.contribution)
         assert isinstance(message, peer.Letters), "no block returns while a loan or a collective of its own is open"
         key, destination, *_ = message.letters[0]
+        if key & KIND_MASK == TILES:
+            return alltoall.unjoined(message.iteration, key, destination)
         return JobError(
             f"block {key & SOURCE_MASK} sent block {destination} a message in {collectives.when(message.iteration)}, "
             "which it never received: the blocks' exchanges do not match"

@@ -1,0 +1,58 @@
+"""`Alltoall` sends its tiles before it knows that every block has made the same call."""
+
+import re
+import time
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from ebbtide.job.api import JobError
+from ebbtide.job.engine import Engine
+from ebbtide.job.engine import Stage as Hook
+from ebbtide.job.local import perform
+from ebbtide.job.mailbox import KIND_MASK, TILES
+from tests.job.rig import job_of
+from tests.runtime.stage import Stage
+
+LARGE = 1 << 16  # numbers in a tile that is lent or streamed
+
+
+def test_tiles_leave_before_any_other_worker_has_made_the_call():
+    job = job_of(4, None, lambda block: block.Alltoall(*np.zeros((2, 4))))
+    with closing(Engine(job, time.perf_counter)) as engine:
+        engine.board.owners = [0, 1, 0, 2]
+        engine.begin(Hook.SETUP, -1, [0, 2])
+        while engine.board.ready:
+            engine.run()
+        letters = [(key & KIND_MASK, block, tiles.nbytes) for key, block, tiles in engine.take_letters()]
+        assert letters == [(TILES, 1, 16), (TILES, 3, 16)] and engine.take_contribution()
+
+
+def _call(block, tile):
+    block.Alltoall(*np.zeros((2, block.count * tile)))
+
+
+@pytest.mark.parametrize("tile", [1, LARGE])
+@pytest.mark.parametrize(("hook", "odd"), [("step", 0), ("step", 3), ("result", 3)])
+@pytest.mark.parametrize(
+    "instead",
+    [lambda b, tile: None, lambda b, tile: b.allreduce(1.0), lambda b, tile: _call(b, 2 * tile)],
+    ids=["returns", "reduces", "has larger arrays"],
+)
+def test_a_block_that_does_something_else_is_named_as_a_mismatch(instead, odd, tile, hook):
+    def mistake(block, state):
+        (instead if block.index == odd else _call)(block, tile)
+        return True
+
+    job = job_of(4, **{"step": lambda block, state: True, hook: mistake})
+    cause = "(?s)mismatched collectives" + ("|deadlock.*waits in Alltoall" if hook == "result" else "")
+    for shares in ([[0, 1], [2, 3]], [[0], [1, 2], [3]]):
+        crew = {Engine(job, time.perf_counter): share for share in shares}
+        perform(Hook.SETUP, -1, crew)
+        with pytest.raises(JobError, match=cause):
+            perform(Hook(hook), 0, crew)
+        for engine in crew:
+            engine.close()
+    stage = Stage(job, 4)
+    assert stage.run(30) and re.search(cause, stage.report.failed)
