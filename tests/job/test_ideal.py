@@ -72,3 +72,20 @@ def test_a_message_between_machines_takes_the_links_time():
 
     assert play(hook, "ab")[0][1] == pytest.approx(8e6 / ideal.LINK_BYTES_PER_S, rel=0.01)
     assert play(hook, "aa")[0][1] < 1e-4
+
+
+@pytest.mark.parametrize(("late_s", "bursts"), [(0, 4), (1, 1)])
+def test_workers_share_a_link_in_an_all_to_all_only_while_they_send_together(late_s, bursts):
+    def hook(block, compute):
+        compute(late_s if block.rank == 0 else 0)
+        block.Alltoall(*np.zeros((2, 8 * 250_000)))
+
+    burst_s = 4 * 2e6 / ideal.LINK_BYTES_PER_S
+    assert max(play(hook, "aaaabbbb")[0]) - late_s == pytest.approx(bursts * burst_s, rel=0.02)
+
+
+def test_groups_that_each_have_one_worker_of_a_machine_share_its_link():
+    def hook(block, compute):
+        block.Split(block.rank % 2).Alltoall(*np.zeros((2, 2 * 10**6)))
+
+    assert max(play(hook, "aabb")[0]) == pytest.approx(2 * 8e6 / ideal.LINK_BYTES_PER_S, rel=0.02)

@@ -6,13 +6,14 @@ runs beside the tiles, and finds blocks whose calls do not match.
 """
 
 from collections import defaultdict
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, cast
 
 import numpy as np
 
 from ebbtide.job import arrays
 from ebbtide.job.api import Array, JobError
 from ebbtide.job.collectives import Call, call_on, mismatch
+from ebbtide.job.ideal import Burst
 from ebbtide.job.loans import Tiled, Tiles
 from ebbtide.job.mailbox import SOURCE_MASK, TILES, Pending, Receive
 from ebbtide.job.teams import Team
@@ -38,22 +39,7 @@ def transpose(fiber: "Fiber", team: Team, channel: int, sendbuf: Array, recvbuf:
         fiber.collect(team, call)
         fiber.wait((moved,))
     else:
-        sources, targets, waiting = zip(*[team.buffers.pop(block) for block in team.blocks], strict=True)
-        loans: list[Pending] = []
-        receives: list[Receive] = []
-        # A worker may be let go as soon as its result hooks return, and could not report tiles that came after that.
-        if agree_first := fiber.board.in_result:
-            fiber.collect(team, call)
-        if (tile_bytes := len(outgoing) // count) and team.call in (None, call):  # or else the collective fails
-            tiled = Tiled(sources, tile_bytes), Tiled(targets, tile_bytes)
-            loans, receives = _start(fiber, team, channel | TILES, *tiled)
-        if not agree_first:
-            fiber.collect(team, call)
-        fiber.wait([*loans, *receives])
-        for receive in sorted(receives, key=lambda receive: receive.arrival_s):  # a copy overlaps with later arrivals
-            receive.take()
-        for request in waiting:
-            request.finish()
+        _move(fiber, team, channel | TILES, call, len(outgoing) // count)
     if strided:
         strided[0][...] = strided[1]
 
@@ -61,6 +47,36 @@ def transpose(fiber: "Fiber", team: Team, channel: int, sendbuf: Array, recvbuf:
 def unjoined(iteration: int, key: int, destination: int) -> JobError:
     """The error for tiles that were sent to a block which has returned without making the call."""
     return mismatch(iteration, key & SOURCE_MASK, Call("Alltoall"), destination, None)
+
+
+def _move(fiber: "Fiber", team: Team, channel: int, call: Call, tile_bytes: int) -> None:
+    """Moves the tiles of all this worker's blocks, and takes the last block's part in the collective."""
+    sources, targets, waiting = zip(*[team.buffers.pop(block) for block in team.blocks], strict=True)
+    board = fiber.board
+    loans: list[Pending] = []
+    receives: list[Receive] = []
+    burst = _burst(board, team, tile_bytes)
+    # A worker may be let go as soon as its result hooks return, and could not report tiles that came after that.
+    if board.in_result:
+        fiber.collect(team, call, burst)
+    if tile_bytes and team.call in (None, call):  # or else the collective fails
+        loans, receives = _start(fiber, team, channel, Tiled(sources, tile_bytes), Tiled(targets, tile_bytes))
+    if not board.in_result:
+        fiber.collect(team, call, burst)
+    fiber.wait([*loans, *receives])
+    for receive in sorted(receives, key=lambda receive: receive.arrival_s):  # a copy overlaps with later arrivals
+        receive.take()
+    board.ideal.share_link(cast(list[Burst], team.verdict.values))
+    for request in waiting:
+        request.finish()
+
+
+def _burst(board: "Board", team: Team, tile_bytes: int) -> Burst | None:
+    """What this worker is about to send to other machines, for the ideal clocks of those that share its link."""
+    if not (sharers := board.ideal.link_sharers):
+        return None
+    far_blocks = sum(board.owners[block] not in sharers for block in team.members)
+    return float(board.owners[team.blocks[0]]), board.ideal.now_s, float(len(team.blocks) * far_blocks * tile_bytes)
 
 
 def _other_shares(board: "Board", team: Team) -> list[list[int]]:

@@ -7,23 +7,28 @@ Ebbtide's overhead. The baseline estimate is built on it. No result depends on i
 """
 
 import math
+from collections.abc import Collection, Iterable
 
 CALL_S = 1e-6  # one message through mpi4py and shared memory, for the sender and again for the receiver
 NETWORK_S = 15e-6  # the latency of TCP between two machines
 LINK_BYTES_PER_S = 10e9 / 8
 
+# What one worker sends to other machines in an all-to-all: the worker's number, when it starts, and how many bytes.
+Burst = tuple[float, float, float]
+
 
 class IdealClock:
     """Its reading is the sum of two parts, so that each call of a block has to update only the first."""
 
-    __slots__ = ("_link_free_s", "lag_s", "own_s")
+    __slots__ = ("_link_free_s", "lag_s", "link_sharers", "own_s")
 
     def __init__(self) -> None:
         self.own_s = 0.0  # spent in the job's own code
         self.restart()
 
-    def restart(self) -> None:
-        """Sets the reading to 0, at the start of an epoch."""
+    def restart(self, link_sharers: Collection[float] = ()) -> None:
+        """Sets the reading to 0, at the start of an epoch. Takes this machine's workers, if the job has others too."""
+        self.link_sharers = link_sharers
         self.lag_s = -self.own_s  # spent on messages and on waiting for them
         self._link_free_s = 0.0
 
@@ -37,13 +42,20 @@ class IdealClock:
         return self.own_s + self.lag_s
 
     def cross(self, sent_s: float, network_bytes: int) -> float:
-        """Returns the time at which a message that left at `sent_s` would arrive on another machine.
-
-        `network_bytes` is the message's size, times the number of workers that share the link if they all send at
-        once, as in an all-to-all.
-        """
+        """Returns when a message that left at `sent_s` would arrive on another machine, if no other worker sends."""
         self._link_free_s = max(self._link_free_s, sent_s) + network_bytes / LINK_BYTES_PER_S
         return self._link_free_s + NETWORK_S
+
+    def share_link(self, bursts: Iterable[Burst]) -> None:
+        """An all-to-all cannot end until this machine's link has carried the bursts of all its workers.
+
+        Workers here that have no block in the group are taken to do the same in groups of their own.
+        """
+        here = sorted((start_s, size) for worker, start_s, size in bursts if worker in self.link_sharers)
+        free_s = 0.0
+        for start_s, size in here:
+            free_s = max(free_s, start_s) + size * len(self.link_sharers) / len(here) / LINK_BYTES_PER_S
+        self.collective(free_s)
 
     def receive(self, arrival_s: float, copy_s: float) -> None:
         """A block takes a message. `copy_s` is the measured time of the one copy that MPI would have made as well."""

@@ -4,7 +4,6 @@ Every message between workers is counted at both ends, so that the coordinator c
 """
 
 from collections.abc import Callable, Container, Mapping, Sequence
-from operator import countOf
 from typing import Any, Protocol
 
 from msgspec import Struct
@@ -90,7 +89,6 @@ class Traffic:
         self._epoch = self._iteration = self._loans = 0
         self._owners: list[int] = []
         self._machines: dict[int, str] = {}  # of the members
-        self._neighbours = 0  # how many members share this machine's link
         self._routes: dict[tuple[Sequence[int], bool], Route] = {}  # by the group's blocks, and whether bulky
         self._lent: dict[int, Lent] = {}
         self._streamed: dict[tuple[int, int], lending.Streamed] = {}  # by sender and number
@@ -106,10 +104,10 @@ class Traffic:
     def take_up(self, epoch: peer.Epoch, places: Mapping[int, peer.Place]) -> None:
         self._epoch, self._owners, self._routes = epoch.number, epoch.owners, {}
         self._machines = {seat: places[seat].machine for seat in set(epoch.owners)}
-        self._neighbours = countOf(self._machines.values(), places[self._seat].machine)
-        self._ideal.restart()
+        here = {seat for seat, machine in self._machines.items() if machine == places[self._seat].machine}
+        self._ideal.restart(here if len(here) < len(self._machines) else ())
         if self._table:
-            self._table.take_up(self._seat, epoch.owners if 1 < self._neighbours == len(self._machines) else [])
+            self._table.take_up(self._seat, epoch.owners if 1 < len(here) == len(self._machines) else [])
 
     def begin(self, iteration: int) -> None:
         self._iteration, self.outposts = iteration, set()
@@ -196,8 +194,7 @@ class Traffic:
             size = len(payload) if isinstance(payload, bytes) else payload.nbytes
             self.posted_bytes += size
             if machines[seat] != here:
-                senders = self._neighbours if key & KIND_MASK == TILES else 1
-                arrival_s = self._ideal.cross(arrival_s, size * senders)
+                arrival_s = self._ideal.cross(arrival_s, size)
                 if size > LARGE_BYTES:
                     self.outposts.add(key & SOURCE_MASK)
             wire = payload if isinstance(payload, bytes) else self._lend(seat, payload, streams)
