@@ -109,3 +109,9 @@ not work under `ebbtide.run`, which comes after the import. So the source is rea
 **Not done.** MPI calls from a shipped library would need its import table patched; refusing every library that links to MPI
 would break those that merely hold an unused driver. A halo that lags in a zeroed send buffer still completes with a wrong answer
 and a line in the log.
+
+**Costs after these changes,** with 4 workers on 4 cores that other work shared (load average 50-60), one run each. The seven
+benchmark solvers as they stand, one block a worker and no move, made no repeat and spent 0.03-0.05 s on surveys. With a counter
+and a timer, 8 blocks a worker and a move, the worker that paid most spent 2.10, 0.51, 3.86 and 0.68 s of wall time recording, and
+1.33, 1.33, 4.05 and 1.95 s of processor time in repeats (all-to-all, spectral, Krylov, stencil). That is over 1% of a short job. A
+job of 120 workers was not run again.
