@@ -115,3 +115,6 @@ benchmark solvers as they stand, one block a worker and no move, made no repeat 
 and a timer, 8 blocks a worker and a move, the worker that paid most spent 2.10, 0.51, 3.86 and 0.68 s of wall time recording, and
 1.33, 1.33, 4.05 and 1.95 s of processor time in repeats (all-to-all, spectral, Krylov, stencil). That is over 1% of a short job. A
 job of 120 workers was not run again.
+
+Recording all 32 blocks of a worker (128 MiB) at once stalled one iteration of `benchmarks.resize large` by 1.4-3.0 s on quiet
+machines, against 47 ms before. The recordings for a move are now spread over eight iterations. That has not been timed again.

@@ -36,9 +36,9 @@ class PausedInItsSurveys(ebbtide.Job):
     def __init__(self):
         look, pauses_s = Survey.look, iter([0.2, 0.2])
 
-        def paused_look(survey, held):
+        def paused_look(survey, *arguments):
             time.sleep(next(pauses_s, 0.0))
-            look(survey, held)
+            look(survey, *arguments)
 
         Survey.look = paused_look
 

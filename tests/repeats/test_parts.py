@@ -162,6 +162,17 @@ def test_a_move_has_every_block_repeated_once_and_again_only_if_its_residue_grow
         schedule.owing.clear()
 
 
+@pytest.mark.parametrize(("restored", "counts"), [(False, [4] * 8), (True, [32])])
+def test_a_large_job_records_for_a_move_over_several_iterations(restored, counts):
+    schedule, recorded = costly(range(32), ON_SELF), []
+    schedule.large, schedule.restored = True, restored
+    schedule.expect_move()
+    while blocks := ordered(schedule):
+        recorded.append(len(blocks))
+        schedule.owing.difference_update(blocks)
+    assert recorded == counts and not schedule.owes
+
+
 @pytest.mark.parametrize(("installer", "own"), [("pip", True), ("conda", False)])
 def test_a_package_installed_from_a_folder_is_the_users_own(tmp_path, installer, own):
     site = tmp_path / "site-packages"

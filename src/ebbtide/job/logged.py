@@ -60,13 +60,19 @@ class _Source:
         named = (node for node in self.nodes if isinstance(node, ast.Attribute) and node.attr == name)
         return [node for node in named if isinstance(node.ctx, ast.Load) and _dotted(node.value) != ["block"]]
 
-    def imported_reads(self, module: str, name: str) -> Iterator[ast.AST]:
-        """Where this file reads a global of another module, or of a package that passes it on."""
+    def has_its_own(self, name: str) -> bool:
+        """Whether the module defines a global of this name, and imports none."""
+        imports = any(isinstance(node, ast.alias) and node.name in (name, "*") for node in self.nodes)
+        return not imports and any(_binds(node, name) and self.scope(node) is self.tree for node in self.nodes)
+
+    def imported_reads(self, module: str, name: str, unrelated: set[str]) -> Iterator[ast.AST]:
+        """Where this file reads a global of `module`, which any module but the `unrelated` ones may have passed on."""
         aliases = [node for node in self.nodes if isinstance(node, ast.alias)]
-        modules = {module, *((alias.asname or alias.name).rpartition(".")[2] for alias in aliases)}
+        modules = {module, *((alias.asname or alias.name).rpartition(".")[2] for alias in aliases)} - unrelated
         yield from (node for node in self.attribute_reads(name) if _dotted(node.value)[-1] in modules)
         for alias in aliases:
-            if alias.name in (name, "*"):
+            origin = (getattr(self.parents[alias], "module", None) or "").rpartition(".")[2]
+            if alias.name in (name, "*") and origin not in unrelated:
                 yield from self.reads(alias.asname or name, self.tree)
 
 
@@ -178,8 +184,9 @@ class _Trace:
         return name != "blocks" and all(self.is_logged(*read) for read in reads)  # Ebbtide itself reads `blocks`
 
     def _global_is_logged(self, name: str, source: _Source) -> bool:
-        others = (other for other in self._mentioning(name) if other is not source)
-        reads = [(read, other) for other in others for read in other.imported_reads(source.module, name)]
+        others = [other for other in self._mentioning(name) if other is not source]
+        unrelated = {other.module for other in others if other.has_its_own(name)} - {source.module}
+        reads = [(read, other) for other in others for read in other.imported_reads(source.module, name, unrelated)]
         reads += ((read, source) for read in source.reads(name, source.tree))
         return all(self.is_logged(*read) for read in reads)
 

@@ -79,7 +79,7 @@ class Gate:
             self._offer(samples)
         if self._ready or self._parts:
             self._release()
-        if self._ready and self._examiner.judging and time.perf_counter() - self._asked_at > ASK_AGAIN_S:
+        if self._ready and self._examiner.owes and time.perf_counter() - self._asked_at > ASK_AGAIN_S:
             self._ask_for_time(ASK_AGAIN_S)  # a difference takes several processes, each with a time limit of its own
 
     def on_message(self, sender: int, message: peer.PeerMessage) -> bool:

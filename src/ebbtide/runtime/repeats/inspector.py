@@ -145,8 +145,7 @@ class Inspector:
             self._required_s += recording_s
         else:
             schedule.recording.spent_s += recording_s
-        # A cheap job's samples wait for those of its next iteration, to share a process with them.
-        if self._examiner.required and (stage is not Stage.STEP or not schedule.cheap or not schedule.owes):
+        if self._examiner.required and (stage is not Stage.STEP or not schedule.gathers):
             self._examiner.start_required()
         self._examiner.start_optional(self._elapsed_s)
         return samples

@@ -26,6 +26,7 @@ BACKLOG_BYTES = 32 << 20  # of optional recordings that wait
 PROCESS_S = 0.3  # the processor time in which Python starts and imports NumPy
 CHEAP_STEP_S, CHEAP_START_S = 0.03, 1.5  # processor time, for a worker's iteration and for a fresh process
 ALL_BLOCKS_S = 0.25  # if an iteration takes longer, only a sample of the blocks owe a repeat
+SPREAD_ITERATIONS = 8  # before a move, a large job records its blocks over this many, so that none of them stalls
 FIRST_GAP_S = 2.0  # between batches of optional repeats; it doubles
 MOST_FRUITLESS = 2  # once this many optional batches have ended in doubt, nothing waits for another
 MOST_COSTLY_DEBTS = 3  # residue that keeps appearing in new places has no more debts paid than this, unless cheap
@@ -79,6 +80,7 @@ class Schedule:
         self._arrived_at: dict[int, int] = {}  # the value of `steps` when a block came from another running worker
         self._in_debt = self._moving = self._repeated_unseen = False
         self._debts = self._turn = 0
+        self._spread = 0  # how many owing blocks to record in one iteration, while a move waits for them; or 0
         self._at_once = 0  # how many owing blocks fit in one recording; 0 while all do
         self._batch_at_s = self._gap_s = FIRST_GAP_S
 
@@ -108,6 +110,11 @@ class Schedule:
     @property
     def owes(self) -> bool:
         return bool(self.owing) or (self._in_debt and self.matters) or (self._moving and bool(self._unchecked))
+
+    @property
+    def gathers(self) -> bool:
+        """Whether the required samples should wait for those of the next iteration, to share a process with them."""
+        return self.owes and (self.cheap or bool(self._spread))
 
     def take_blocks(self, blocks: Sequence[int]) -> None:
         before, self._blocks = self._blocks, blocks
@@ -151,7 +158,8 @@ class Schedule:
             return Order(self._blocks)
         self._call_in_debts()
         if self.owing:
-            return Order(sorted(self.owing)[: self._at_once or None], MOST_BYTES)
+            return Order(sorted(self.owing)[: self._at_once or None][: self._spread or None], MOST_BYTES)
+        self._spread = 0
         if self.steps > 1 and self.recording.left_s(elapsed_s) <= self.block_recording_s:
             return Order()
         affordable = self.repeating.left_s(elapsed_s) > self.start_s + backlog_s + self._step_s / len(self._blocks)
@@ -165,6 +173,8 @@ class Schedule:
     def _call_in_debts(self) -> None:
         due = self._in_debt and self.matters
         if self._unchecked and (self._moving or (due and self.restored)):
+            if self.large and not self.restored:  # a restored job might end before its last block was recorded
+                self._spread = -(-len(self._unchecked) // SPREAD_ITERATIONS)
             self.at_stake |= self._unchecked
             self.owing |= self._unchecked
             self._unchecked, self._unsampled = set(), set()
