@@ -211,11 +211,11 @@ def main() -> None:
             f"{sum(check.facts for check in verdict.checks):,} facts; the longest leak was {verdict.longest_leak_s} s"
         )
         troubles += verdict.complaints + crashes(cluster) + shortfalls(verdict)
-        for story in STORIES:
-            print(f"{tried[story]:5} times a client {story}")
-            troubles += [f"no client {story}"] * (not tried[story])
-        print(f"{tried['adopted']:5} checkpoints were adopted")
-        troubles += ["no checkpoint was adopted"] * (bool(given.outages) and not tried["adopted"])
+        print(f"{(adopted := tried.pop('adopted', 0)):5} checkpoints were adopted")
+        for story, times in tried.most_common():
+            print(f"{times:5} times a client {story}")
+        troubles += [f"no client {story}" for story in STORIES if not tried[story]]
+        troubles += ["no checkpoint was adopted"] * (bool(given.outages) and not adopted)
         for moment, struck in moments_struck(cluster.history).items() if given.large else ():
             print(f"{struck:5} struck while {moment}")
             troubles += [f"no fault struck while {moment}"] * (not struck)

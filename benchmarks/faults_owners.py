@@ -16,7 +16,7 @@ from ebbtide.client import RefusedError
 from ebbtide.protocol.api import JobStatus
 from ebbtide.protocol.jobs import HIDDEN_STATE
 
-HABITS = {"tidy": 3, "scratch": 5, "daemon": 2, "typo": 2, "hidden": 1}
+HABITS = {"tidy": 3, "scratch": 5, "daemon": 2, "typo": 2, "hidden": 2}
 ARCHIVED_S = 10.0  # twice the time after which an ended job leaves for the archive
 STORIES = (  # a campaign in which one of these never happened has not tried it
     "read a running job",
