@@ -117,17 +117,18 @@ class Injector:
         for member in members:
             member.resume()
 
-    def leaderless(self, for_s: float, victims: Sequence[tuple[str, SeatView]]) -> None:
-        """Kills every controller for `for_s`, and near the end the coordinators in `victims`, each of a job.
+    def leaderless(self, for_s: float, coordinators: Sequence[tuple[str, SeatView]]) -> None:
+        """Kills every controller for `for_s`, and near the end half of the `coordinators` that have saved meanwhile.
 
-        What those jobs saved meanwhile is known only to the store, so the next leader has to adopt it.
+        What their jobs saved is then known only to the store, so the next leader has to adopt it.
         """
         at, controllers = time.time(), self.cluster.services("controller")
         groups = {controller.pid for controller in controllers}
         self._kill([process for process in marked(self.cluster.name) if process.group in groups])
         self.record("kill_controllers", at, None, for_s=for_s)
         time.sleep(for_s - 2.0)
-        for job, seat in victims:
+        savers = {(offer["job"], offer["seat"]) for offer in self.recorded("coordinator", "offer", at)}
+        for job, seat in [(job, seat) for job, seat in coordinators if (job, seat.seat) in savers][::2]:
             self.seat("kill_coordinator", job, seat)
         time.sleep(2.0)
         for controller in controllers:
@@ -298,10 +299,10 @@ class Storm:
         if self._over.wait(0.5) or done == planned or dealt.total() < (done + 0.7) * self._enough / (planned + 0.5):
             return
         with self._controllers, self._aiming():
-            seats = [(job.id, seat) for job in self._client.jobs(["running"]) for seat in self._client.seats(job.id)]
-            leading = [(job, seat) for job, seat in seats if (seat.role, seat.state) == ("coordinator", "member")]
-            if leading:
-                self._injector.leaderless(self._outages_s[done], draw.sample(leading, (len(leading) + 1) // 2))
+            jobs = [job.id for job in self._client.jobs(["starting", "running", "recovering"])]
+            seats = [(job, seat) for job in jobs for seat in self._client.seats(job)]
+            if coordinators := [(job, seat) for job, seat in seats if seat.role == "coordinator" and seat.pid]:
+                self._injector.leaderless(self._outages_s[done], coordinators)
 
     def _on_stores(self, draw: random.Random) -> None:
         """One disk at a time, since the stores promise no more."""
