@@ -89,3 +89,11 @@ def test_groups_that_each_have_one_worker_of_a_machine_share_its_link():
         block.Split(block.rank % 2).Alltoall(*np.zeros((2, 2 * 10**6)))
 
     assert max(play(hook, "aabb")[0]) == pytest.approx(2 * 8e6 / ideal.LINK_BYTES_PER_S, rel=0.02)
+
+
+def test_every_worker_waits_for_the_busiest_link_in_an_all_to_all():
+    def hook(block, compute):
+        compute(1 if block.rank < 2 else 0)
+        block.Alltoall(*np.zeros((2, 4 * 500_000)))
+
+    assert np.subtract(play(hook, "aabb")[0], 1) == pytest.approx([4 * 4e6 / ideal.LINK_BYTES_PER_S] * 4, rel=0.02)

@@ -7,7 +7,8 @@ Ebbtide's overhead. The baseline estimate is built on it. No result depends on i
 """
 
 import math
-from collections.abc import Collection, Iterable
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping
 
 CALL_S = 1e-6  # one message through mpi4py and shared memory, for the sender and again for the receiver
 NETWORK_S = 15e-6  # the latency of TCP between two machines
@@ -20,15 +21,17 @@ Burst = tuple[float, float, float]
 class IdealClock:
     """Its reading is the sum of two parts, so that each call of a block has to update only the first."""
 
-    __slots__ = ("_link_free_s", "lag_s", "link_sharers", "own_s")
+    __slots__ = ("_crowds", "_link_free_s", "_machines", "lag_s", "link_sharers", "own_s")
 
     def __init__(self) -> None:
         self.own_s = 0.0  # spent in the job's own code
-        self.restart()
+        self.restart({}, "")
 
-    def restart(self, link_sharers: Collection[float] = ()) -> None:
-        """Sets the reading to 0, at the start of an epoch. Takes this machine's workers, if the job has others too."""
-        self.link_sharers = link_sharers
+    def restart(self, machines: Mapping[int, str], here: str) -> None:
+        """Sets the reading to 0, at the start of an epoch. Takes each worker's machine, and this worker's."""
+        self._machines, self._crowds = machines, Counter(machines.values())
+        # The workers of this machine, if the job has other machines too.
+        self.link_sharers = {worker for worker in machines if machines[worker] == here and len(self._crowds) > 1}
         self.lag_s = -self.own_s  # spent on messages and on waiting for them
         self._link_free_s = 0.0
 
@@ -47,15 +50,18 @@ class IdealClock:
         return self._link_free_s + NETWORK_S
 
     def share_link(self, bursts: Iterable[Burst]) -> None:
-        """An all-to-all cannot end until this machine's link has carried the bursts of all its workers.
+        """An all-to-all cannot end until each machine's link has carried the bursts of that machine's workers.
 
-        Workers here that have no block in the group are taken to do the same in groups of their own.
+        Workers that have no block in the group are taken to do the same in groups of their own.
         """
-        here = sorted((start_s, size) for worker, start_s, size in bursts if worker in self.link_sharers)
-        free_s = 0.0
-        for start_s, size in here:
-            free_s = max(free_s, start_s) + size * len(self.link_sharers) / len(here) / LINK_BYTES_PER_S
-        self.collective(free_s)
+        by_machine = defaultdict(list)
+        for worker, start_s, size in bursts:
+            by_machine[self._machines[int(worker)]].append((start_s, size))
+        for machine, sent in by_machine.items():
+            free_s, bytes_per_s = 0.0, LINK_BYTES_PER_S * len(sent) / self._crowds[machine]
+            for start_s, size in sorted(sent):
+                free_s = max(free_s, start_s) + size / bytes_per_s
+            self.collective(free_s)
 
     def receive(self, arrival_s: float, copy_s: float) -> None:
         """A block takes a message. `copy_s` is the measured time of the one copy that MPI would have made as well."""

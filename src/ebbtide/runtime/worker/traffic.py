@@ -104,10 +104,10 @@ class Traffic:
     def take_up(self, epoch: peer.Epoch, places: Mapping[int, peer.Place]) -> None:
         self._epoch, self._owners, self._routes = epoch.number, epoch.owners, {}
         self._machines = {seat: places[seat].machine for seat in set(epoch.owners)}
-        here = {seat for seat, machine in self._machines.items() if machine == places[self._seat].machine}
-        self._ideal.restart(here if len(here) < len(self._machines) else ())
+        self._ideal.restart(self._machines, places[self._seat].machine)
         if self._table:
-            self._table.take_up(self._seat, epoch.owners if 1 < len(here) == len(self._machines) else [])
+            together = len(self._machines) > 1 and set(self._machines.values()) == {places[self._seat].machine}
+            self._table.take_up(self._seat, epoch.owners if together else [])
 
     def begin(self, iteration: int) -> None:
         self._iteration, self.outposts = iteration, set()
