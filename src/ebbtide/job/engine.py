@@ -87,6 +87,8 @@ class Engine:
         self.ideal = self.board.ideal
         self._outer_hook = sys.unraisablehook
         self._failure: JobError | None = None
+        self._borrows = False  # a large message has come from another worker in this iteration
+        self._was_in_demand = False
 
     def begin(
         self, stage: Stage, iteration: int, owned: Sequence[int], first: Container[int] = (), withhold: bool = False
@@ -97,6 +99,7 @@ class Engine:
         """
         if not self.finished:
             raise RuntimeError(f"{collectives.when(self.iteration)} has not finished")
+        self._was_in_demand, self._borrows = self._borrows or len(self.board.teams) > 1, False
         if list(owned) != self.owned:
             self._own([int(index) for index in owned])
         self.stage, self.iteration = stage, -1 if stage is Stage.SETUP else iteration
@@ -267,6 +270,14 @@ class Engine:
         return self._slots[0].calls if self._slots else 0
 
     @property
+    def in_demand(self) -> bool:
+        """Whether other workers may wait for this one to take their messages, judging by this iteration and the last.
+
+        They do so if they have lent it their memory, or in a collective of a group that leaves other blocks running.
+        """
+        return self._was_in_demand or self._borrows or len(self.board.teams) > 1
+
+    @property
     def expecting(self) -> bool:
         """Some owned block has not arrived, or is withheld."""
         return bool(self._absent or self._withheld)
@@ -337,6 +348,8 @@ class Engine:
         """Take in a letter of the current iteration."""
         if self.finished:
             raise self._unreceived(key, destination)
+        if type(payload) is not bytes:
+            self._borrows = True
         self.board.fibers[destination].mailbox.put_encoded(key, payload, arrival_s)
 
     def take_contribution(self) -> Contribution | None:

@@ -17,7 +17,8 @@ from ebbtide.runtime.worker.polling import Polling
 # How long blocks that can run keep the worker from its sockets. User code leaves the processor's caches cold, so a look
 # costs about 0.2 ms, and nothing that it could find is needed while there is work in hand.
 UNATTENDED_S = 0.1
-POLLED_EVERY_S = 0.0005  # a look at the rings is cheap, and may release a worker that has lent its memory
+# A look at the rings is cheaper. It is made most often if it may release another worker, such as one that lends memory.
+POLLED_EVERY_S, POLLED_IN_DEMAND_S = 0.005, 0.0005
 ON_LINKS_S = 1.0  # for this long after a message has taken a link, more are expected there
 
 CORE_TAKEN_S = 0.0005  # a polling worker offers its core to others, and one has taken it if this much time has passed
@@ -53,7 +54,6 @@ class Driver:
         if neighbours.used_link:
             neighbours.used_link, self._on_links_until = False, now + ON_LINKS_S
         self._on_links, self._turn_until = now < self._on_links_until, now + UNATTENDED_S
-        for_s = POLLED_EVERY_S if neighbours.readers else UNATTENDED_S
         while True:
             moved = self._look()
             while self.streams and self._stream():
@@ -62,7 +62,8 @@ class Driver:
             if moved:
                 act()
             if core.runnable:
-                core.compute(for_s)
+                for_s = POLLED_IN_DEMAND_S if core.engine.in_demand else POLLED_EVERY_S
+                core.compute(for_s if neighbours.readers else UNATTENDED_S)
                 moved = True
                 act()
             if moved:
