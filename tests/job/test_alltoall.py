@@ -12,20 +12,26 @@ from ebbtide.job.engine import Engine
 from ebbtide.job.engine import Stage as Hook
 from ebbtide.job.local import perform
 from ebbtide.job.mailbox import KIND_MASK, TILES
+from tests.job.calls import EveryCall
 from tests.job.rig import job_of
 from tests.runtime.stage import Stage
 
 LARGE = 1 << 16  # numbers in a tile that is lent or streamed
 
 
-def test_tiles_leave_before_any_other_worker_has_made_the_call():
+@pytest.mark.parametrize("packed", [False, True])
+def test_tiles_leave_before_any_other_worker_has_made_the_call(packed, monkeypatch):
+    monkeypatch.setattr("ebbtide.job.alltoall.SMALL_TILE_BYTES", 8 * packed)
     job = job_of(4, None, lambda block: block.Alltoall(*np.zeros((2, 4))))
     with closing(Engine(job, time.perf_counter)) as engine:
         engine.board.owners = [0, 1, 0, 2]
         engine.begin(Hook.SETUP, -1, [0, 2])
         while engine.board.ready:
             engine.run()
-        letters = [(key & KIND_MASK, block, tiles.nbytes) for key, block, tiles in engine.take_letters()]
+        letters = [
+            (key & KIND_MASK, block, len(tiles) if packed else tiles.nbytes)
+            for key, block, tiles in engine.take_letters()
+        ]
         assert letters == [(TILES, 1, 16), (TILES, 3, 16)] and engine.take_contribution()
 
 
@@ -56,3 +62,9 @@ def test_a_block_that_does_something_else_is_named_as_a_mismatch(instead, odd, t
             engine.close()
     stage = Stage(job, 4)
     assert stage.run(30) and re.search(cause, stage.report.failed)
+
+
+@pytest.mark.parametrize("most_packed", [0, 2 * 7 * 24, 1 << 20])  # so no worker packs, those with two blocks, and all
+def test_workers_that_pack_the_tiles_of_an_alltoall_agree_with_those_that_do_not(most_packed, monkeypatch):
+    monkeypatch.setattr("ebbtide.job.alltoall.MOST_PACKED_BYTES", most_packed)
+    Stage(EveryCall(7, 2, sizes=(3,)), 3).finish_right()

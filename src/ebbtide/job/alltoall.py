@@ -6,6 +6,7 @@ runs beside the tiles, and finds blocks whose calls do not match.
 """
 
 from collections import defaultdict
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, cast
 
 import numpy as np
@@ -20,6 +21,9 @@ from ebbtide.job.teams import Team
 
 if TYPE_CHECKING:
     from ebbtide.job.fiber import Board, Fiber
+
+# Copying a small tile a few more times costs less than handling it by itself, while all the copies stay in the cache.
+SMALL_TILE_BYTES, MOST_PACKED_BYTES = 2 << 10, 512 << 10
 
 
 def transpose(fiber: "Fiber", team: Team, channel: int, sendbuf: Array, recvbuf: Array) -> None:
@@ -55,18 +59,25 @@ def _move(fiber: "Fiber", team: Team, channel: int, call: Call, tile_bytes: int)
     board = fiber.board
     loans: list[Pending] = []
     receives: list[Receive] = []
+    packed = None
     burst = _burst(board, team, tile_bytes)
     # A worker may be let go as soon as its result hooks return, and could not report tiles that came after that.
     if board.in_result:
         fiber.collect(team, call, burst)
     if tile_bytes and team.call in (None, call):  # or else the collective fails
-        loans, receives = _start(fiber, team, channel, Tiled(sources, tile_bytes), Tiled(targets, tile_bytes))
+        if tile_bytes <= SMALL_TILE_BYTES and len(sources) * len(sources[0]) <= MOST_PACKED_BYTES:
+            packed = _Packed(team, sources)
+            loans, receives = packed.start(fiber, channel)
+        else:
+            loans, receives = _start(fiber, team, channel, Tiled(sources, tile_bytes), Tiled(targets, tile_bytes))
     if not board.in_result:
         fiber.collect(team, call, burst)
     fiber.wait([*loans, *receives])
     for receive in sorted(receives, key=lambda receive: receive.arrival_s):  # a copy overlaps with later arrivals
         receive.take()
     board.ideal.share_link(cast(list[Burst], team.verdict.values))
+    if packed:
+        packed.unpack(targets)
     for request in waiting:
         request.finish()
 
@@ -113,3 +124,31 @@ def _start(
             target[row * size : (row + 1) * size] = source[column * size : (column + 1) * size]
     board.ideal.lag_s += board.clock() - began  # MPI copies a rank's own part too
     return loans, receives
+
+
+class _Packed:
+    """Moves small tiles through two arrays, so that no step is taken for each tile. The messages are `_start`'s."""
+
+    def __init__(self, team: Team, sources: Sequence[memoryview]) -> None:
+        self._team, count = team, len(team.members)
+        # Both arrays are indexed by source, then by destination. The sources of `_incoming` are those in `_order`.
+        self._outgoing = np.frombuffer(b"".join(sources), np.uint8).reshape(len(sources), count, -1)
+        self._incoming = np.empty((count, len(sources), self._outgoing.shape[2]), np.uint8)
+        self._incoming[: len(sources)], self._order = self._outgoing.take(team.ranks, 1), list(team.ranks)
+
+    def start(self, fiber: "Fiber", channel: int) -> tuple[list[Pending], list[Receive]]:
+        team, flat, row_bytes = self._team, self._incoming.data.cast("B"), self._incoming[0].nbytes
+        first, loans, receives = fiber.board.fibers[team.blocks[0]], [], []
+        for ranks in _other_shares(fiber.board, team):
+            block, start = team.members[ranks[0]], len(self._order) * row_bytes
+            if loan := fiber.send_bytes(block, channel | first.index, self._outgoing.take(ranks, 1).data.cast("B")):
+                loans.append(loan)
+            receives.append(Receive(fiber, False, False, channel | block, flat[start : start + len(ranks) * row_bytes]))
+            first.mailbox.start(receives[-1])
+            self._order += ranks
+        return loans, receives
+
+    def unpack(self, targets: Sequence[memoryview]) -> None:
+        rows = np.array(self._order)
+        for column, target in enumerate(targets):
+            np.frombuffer(target, np.uint8).reshape(len(rows), -1)[rows] = self._incoming[:, column]
