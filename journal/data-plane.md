@@ -86,8 +86,41 @@ A solver leaves the caches cold. With 8 MB written between calls, the time from 
 every millisecond, and little to any slower one. `make demo` may not need a compiler, so the matching would exist twice. Compiling these
 same modules with mypyc would avoid that, and has not been tried.
 
-**Not built: a table for reductions,** which every worker would read. By the costs above it would take about 15 us on 8 workers. It needs
-a second way to find mismatches and deadlocks, and to wake sleepers. It is the next step if 30 workers miss their target.
+### A table for reductions
+
+With messages, the leader decodes a contribution from each of the other W - 1 workers and writes a result to each, while they all wait.
+So a job on one machine now reduces a single float through a table in shared memory (`worker/table_reductions.py`). Each worker writes
+one row, polls one cache line, and adds up the rows itself. What grows with W is one addition for each subtree: 29 at 30 workers,
+with 30 blocks or with 240 in aligned runs of eight. That is counted, and 30 workers were not timed.
+
+Ten workers, in microseconds, on a busy host. The rows for `krylov` are medians of 40 iterations each way, alternating within one job,
+because whole runs of the same code took from 1.3 to 2.5 times MPI's time within three minutes.
+
+| | by messages | by the table |
+| --- | --- | --- |
+| `allreduce` back to back, 1 and 8 blocks a worker | 59, 92 | 23, 69 |
+| a substep of `krylov`, 1 and 8 blocks a worker | 1,560, 2,959 | 1,530, 2,911 |
+| the same with 1 block, on cores shared with tests | 10,682 | 8,957 |
+
+So the solver gains only 2% at this size: most of a reduction's cost there is the wait for the slowest worker.
+
+The table seemed to need its own ways to find mistakes and to wake sleepers, and needs neither. If the rows' labels differ, all
+workers fall back on messages. A label includes the iteration, or a block that skipped a call would add in a value from its next
+iteration. Wake-ups go through the leader, by the flags of the rings. Tuples, arrays, groups from `Split` and jobs on several machines
+still use messages.
+
+### What else was tried
+
+A profile of `krylov` is flat. With one block a worker, 67% is the solver, 22% is polling, and no other function of ours has 1%.
+
+| change, with 8 blocks a worker | before, us | after, us | |
+| --- | --- | --- | --- |
+| look at the rings every 5 ms, not 0.5, unless there are loans or groups: a substep | 2,922 and 2,910 | 2,772 (at 10 ms) and 2,745 | kept; `sweep` did not change |
+| pack tiles of up to 2 KiB into one array (timed with the row above in place): an `Alltoall` of 128-byte tiles, 10 workers | 983, 1,005 | 428, 440 | kept; with 1 block, from 312 and 275 to 229 and 213 |
+| the same at 30 workers and 240 blocks: one worker's CPU time, with no transport | 1,764 | 871 | it takes 29 + 8 steps, not 1,920 |
+| the same with 2 KiB tiles, which make 4 MB a worker | 2,211 | 9,371 | so only up to 512 KiB are packed |
+| after a reduction, first resume the block whose data is in the cache: a substep | 2,922 | 2,966 | dropped |
+| a shorter `Irecv`, and an untimed `Wait` for a local message: a halo within one worker | 132, 135 | 121, 119 | dropped: it is 0.5% of a substep, for a second copy of the checks |
 
 ## Between machines
 
@@ -99,7 +132,7 @@ Both ends of one 256 KiB message, in microseconds:
 
 At that rate TLS takes 90 ms of each 700 ms iteration of `spectral` on two hosts, which was its whole gap to MPI. Python 3.11 has no kernel TLS. So links
 between workers keep TLS for the handshake, and go on with records of their own (`net/records.py`). [An earlier entry](links.md) counted a
-home-made protocol as too high a price; this one is only TLS's record layer with a larger limit, and has no negotiation. The controller's links keep TLS throughout.
+home-made protocol as too high a price; this one is only TLS's record layer with a larger limit, and has no negotiation. Unlike TLS it does not authenticate the end of a link, which a job never takes for the end of its data. The controller's links keep TLS throughout.
 
 On two hosts of four workers, at 10 Gbit/s, one run each:
 
