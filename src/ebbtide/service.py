@@ -7,7 +7,7 @@ import signal
 import sys
 from collections.abc import Callable, Coroutine
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 import uvloop
@@ -19,6 +19,15 @@ S = TypeVar("S")
 
 class ServiceError(Exception):
     """The service cannot go on, for a reason that its operator can mend. Shown without a traceback."""
+
+
+def log_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """uvloop reports a TLS connection that was closed under it, as after a pause, as if it were a bug of ours."""
+    transport = context.get("transport")
+    if transport is not None and transport.is_closing() and "the handler is closed" in str(context.get("exception")):
+        logging.info("a connection was closed while it still had data to send")
+    else:
+        loop.default_exception_handler(context)
 
 
 def run_service(kind: type[S], serve: Callable[[S], Coroutine[None, None, None]]) -> None:
@@ -33,6 +42,7 @@ def run_service(kind: type[S], serve: Callable[[S], Coroutine[None, None, None]]
     raise_file_limit()
 
     async def until_signalled() -> None:
+        asyncio.get_running_loop().set_exception_handler(log_loop_error)
         task = asyncio.create_task(serve(settings))
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, lambda: task.cancelling() or task.cancel())
