@@ -1,6 +1,7 @@
 import pytest
 
 import ebbtide
+from tests.job.rig import job_of
 from tests.runtime.stage import Stage
 
 
@@ -56,6 +57,16 @@ def test_a_faulty_job_fails_promptly_with_the_cause(misdeed, cause):
     stage = Stage(Scripted(misdeed), 3)
     assert stage.run(12)
     assert cause in stage.report.failed
+
+
+@pytest.mark.parametrize("absent", range(4))
+def test_a_block_that_skips_a_collective_of_the_result_fails_the_job_promptly(absent):
+    job = job_of(
+        4, lambda block, state: True, result=lambda block, state: block.index == absent or block.allreduce(1.0)
+    )
+    stage = Stage(job, 4)
+    assert stage.run(12)
+    assert f"block {absent} returned without calling it" in stage.report.failed or "deadlock" in stage.report.failed
 
 
 def test_a_slow_worker_is_no_deadlock():

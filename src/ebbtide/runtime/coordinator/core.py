@@ -120,7 +120,7 @@ class Coordinator(Standing):
                 self._lose(message.seat, f"seat {sender} lost its link to seat {message.seat}: {message.cause}", sender)
             case peer.Damaged():
                 self.broken = Broken(message.cause, damaged=True)
-            case peer.Failed() if sender not in self._needed():
+            case peer.Failed() if sender not in self._needed() and not self._is_finishing_member(sender):
                 # A newcomer's trouble may be its machine's, and the job can do without it.
                 self.steering.gone.setdefault(sender, f"failed while joining: {message.cause}")
             case peer.Failed():
@@ -378,6 +378,10 @@ class Coordinator(Standing):
             self._out.append(
                 Send(current.layout.members, peer.Probe(self._watchdog.wave, self.iteration, self.serving))
             )
+
+    def _is_finishing_member(self, seat: int) -> bool:
+        """Such a worker is not needed once its result is in, but it may yet find that others wait for it in a call."""
+        return self.phase == "finishing" and seat in self.steering.layout.members
 
     def _needed(self) -> set[int]:
         """The seats whose loss ends the term."""
