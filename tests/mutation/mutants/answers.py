@@ -50,6 +50,24 @@ MUTANTS = [
         (SCHEDULE, " or self.shares_residue", ""),
     ),
     mutant(
+        "moved-by-proxy",
+        "No block of a wide job stands for another that moves or is restored",
+        ON_CLUSTER + "no_block_of_a_wide_job_stands_for_another_that_moves",
+        (SCHEDULE, "self.at_stake |= self._unchecked", "pass"),
+    ),
+    mutant(
+        "settled-unrepeated",
+        "Residue that a restore would not show is repeated beforehand",
+        ON_CLUSTER + "a_suspension_waits_for_residue_that_a_restore_would_not_show",
+        (SCHEDULE, "self.fleeting |= bool(residue.settled)", "pass"),
+    ),
+    mutant(
+        "unprobed",
+        "A counter that matters only in another iteration is found",
+        ON_CLUSTER + "hidden_state_fails_the_job_and_is_named[EveryMillionthCall-named27]",
+        ("runtime/repeats/examination.py", "self._probe_numbers(repeats, run, may_try)", "pass"),
+    ),
+    mutant(
         "varying-blamed",
         "A value on which the repeats disagree is not taken for hidden state",
         ON_CLUSTER + "a_job_that_merely_varies_is_told_so_and_goes_on",

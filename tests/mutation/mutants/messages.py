@@ -4,6 +4,7 @@ from tests.mutation.mutant import CHATTY_SEEDS, SEEDS, mutant
 
 TRAFFIC, NEIGHBOURS = "runtime/worker/traffic.py", "runtime/worker/neighbours.py"
 SHARING = "tests/runtime/test_sharing.py::test_"
+TABLE, TABLE_TESTS = "runtime/worker/table_reductions.py", "tests/runtime/test_table_reductions.py::test_"
 
 MUTANTS = [
     mutant(
@@ -50,5 +51,23 @@ MUTANTS = [
         "Workers share memory only within a machine",
         SHARING + "workers_share_memory_only_with_those_of_their_own_machine",
         (NEIGHBOURS, " and self._mesh.places[seat].machine == self._machine", ""),
+    ),
+    mutant(
+        "table-mixes-iterations",
+        "Rows of two iterations are never combined in the reduction table",
+        TABLE_TESTS + "mismatches_and_deadlocks_fail_the_job",
+        (TABLE, "(own.iteration - peer.SETUP) << 8 | code", "code"),
+    ),
+    mutant(
+        "table-wakes-nobody",
+        "A full reduction table wakes the workers that sleep",
+        TABLE_TESTS + "every_sleeper_is_woken_when_the_table_is_full",
+        (TABLE, "self._wake(self._to_wake)", "pass"),
+    ),
+    mutant(
+        "table-unseen",
+        "A worker looks at the reduction table once more before it sleeps",
+        TABLE_TESTS + "a_table_that_fills_after_the_last_look_keeps_a_worker_awake",
+        (NEIGHBOURS, "        if self.table.is_full():", "        if False:"),
     ),
 ]
