@@ -5,7 +5,9 @@ import os
 import socket
 import subprocess
 import sys
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from multiprocessing import get_context
 from types import SimpleNamespace
 
 import numpy as np
@@ -69,12 +71,18 @@ def test_a_recording_gives_way_when_the_disk_fails(tmp_path):
 
 
 def test_a_survey_names_only_what_has_changed(tmp_path):
+    """In a fresh process, since a survey reads every loaded module, and other tests' jobs have `result` hooks too."""
+    with ProcessPoolExecutor(1, get_context("spawn")) as fresh:
+        fresh.submit(survey_names_only_what_has_changed, tmp_path).result()
+
+
+def survey_names_only_what_has_changed(tmp_path):
     job, cache = jobs.Timings(tmp_path), SimpleNamespace(table=np.ones(9), work=np.zeros(9), loop=[])
     cache.loop.append(cache)
     survey, held = Survey(job), {0: Held(None, None, cache, [])}
     survey.add_cache(0, cache)
     survey.look(held)
-    before = set(survey.places)  # this process holds the other tests' modules too
+    before = set(survey.places)
     job.timers.total_s, cache.work[3] = 1.0, 1.0
     survey.look(held)
     assert describe(survey.places - before) == "cache.work, self.timers.total_s"
