@@ -41,6 +41,12 @@ def test_lost_indexes_cost_only_their_own_output(shelf, first):
     assert len(published.losses) == SPARE_LINKS
 
 
+def test_tiny_values_are_fetched_once_in_whatever_order_they_are_then_read(shelf, monkeypatch):
+    groups = list(Published(shelf, chain(shelf, 10)[-1][1]).emitted_in_groups(range(10)))
+    monkeypatch.setattr(shelf.blobs, "get", lambda *_: pytest.fail("a batch was fetched again"))
+    assert [record.value.load() for group in groups for record in group] == list(range(10))
+
+
 def test_every_object_but_the_states_can_be_lost(shelf):
     ref, manifest = chain(shelf, 3)[-1]
     spared = manifest.find("state").key, ".copy"

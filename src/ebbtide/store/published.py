@@ -4,7 +4,7 @@ import threading
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache, partial
 from itertools import groupby
 from typing import Any
@@ -21,6 +21,7 @@ from ebbtide.store.redundancy import DamagedError
 
 ALL_ITERATIONS = range(-1, 1 << 62)
 SMALL_BYTES = 1024  # an outline holds arrays up to this size themselves
+TINY_BYTES = 2 << 10  # a value under this size always lies within its batch of output
 LOST_BYTE = 0xFF  # fills what cannot be read: NaN in a float, and -1 in a signed integer
 
 
@@ -33,6 +34,11 @@ class StoredValue:
 
     def load(self) -> Any:
         return values.loads(self.read(0, self.size))
+
+    def held(self) -> "StoredValue":
+        """The same value, read into memory now."""
+        data = bytes(self.read(0, self.size))
+        return StoredValue(self.size, lambda offset, length: data[offset : offset + length])
 
     def outline(self, read_arrays: ReadBytes | None = None) -> Any:
         """The value, with a `TiledArray` in place of each large array, which is left where it is."""
@@ -88,10 +94,13 @@ class Published:
         return (record for record in self._records(iterations) if record.part is None)
 
     def emitted_in_groups(self, iterations: range) -> Iterator[list[Record]]:
-        """As `emitted`, with small values grouped so that each group is worth a task in a thread."""
+        """As `emitted`, with small values grouped so that each group is worth a task in a thread.
+
+        A group holds its tiny values. They lie in many batches, which threads would keep evicting from the cache.
+        """
         group, size = [], 0
         for record in self.emitted(iterations):
-            group.append(record)
+            group.append(replace(record, value=record.value.held()) if record.value.size < TINY_BYTES else record)
             size += record.value.size
             if size >= PAGE_BYTES:
                 yield group
