@@ -28,8 +28,8 @@ job's traceback, which a controller logs quoted on one line, for the controller'
 ## What is left
 
 - Once, a controller that was waking from a pause logged "Fatal error on SSL protocol", with a traceback wholly inside uvloop
-  (`SSLProtocol._do_read` wrote to a transport that was closed). The controller went on, and nothing else was wrong. It is not
-  fixed, and the campaign still fails on it.
+  (`SSLProtocol._do_read` wrote to a transport that was closed). The controller went on, and nothing else was wrong. Since
+  185138e, `log_loop_error` logs it in one line, which does not fail a campaign.
 - Recovery of 120 workers on 12 cores takes 1.08 s. Release 0.2.0 took 0.59 s on the same cores, a few minutes later. The
   likely cause is that each worker now builds the job itself; I did not profile it.
 - The third kill of a job's workers on one machine within five minutes bars that machine. With no spare, the job waits for a boot.
@@ -58,9 +58,48 @@ runs with the new clients, those clients cancel more often; from seed 5216 on, m
 The simulation failed on none of its seeds: 1,500 from 153331 at 8b7e494; 3,000 from 292085 and 500 chatty ones from 813276
 at 15d08bc; and 1,000 from 607358 at fa95618.
 
+## An independent check at 2f488b9
+
+These ran side by side on one host of 32 cores, with default settings. Each seed was drawn at random and run once.
+
+| run | cores | faults | in mid-handoff | jobs checked | outcome |
+| --- | --- | --- | --- | --- | --- |
+| `--seed 12076 --faults 300` | 14 | 301 | 145 | 33 | **Failed**: fewer than half of the faults fell in mid-handoff. Every answer was right, and no check was broken. |
+| `--seed 31337 --large --faults 250 --jobs 4 --gap 1.5` | 12 | 251 | 139 | 17 | **Failed**: `keeps-running` was not tried, since no launch fell in any of the six droughts of 8 s. Every answer was right, and no check was broken. |
+| `tests.sim 101799321 --count 5000` | 6 | 21,671 | | | Passed, with all 224 aims hit. |
+| `tests.sim 101804321 --count 1000 --chatty` | 6 | 4,808 | | | Passed, with 219 of 224 aims hit. |
+
+The first run found a fault that no check judges. On an idle cluster, reading one completed job took 200 s, and stack samples
+showed it in `Client.outputs`. Three threads read small values from three batches through a cache that held two, so they
+fetched the same batches again and again. fcf48d3 is the fix; these runs did not include it. A client that is reading resizes no
+job, which may be why so few faults met a handoff. That was not tested.
+
+The changes to the checks since 0.2.0 were also read. None was found to hide a fault, but they leave these gaps:
+
+- `crashes()` ignores every quoted traceback, and not only those of the job with a typo. In these runs all three were the typo's.
+- The last look for leaked processes excuses any that works in a service's folder, so it would miss a service's own leaked helper.
+  Agents and jobs work elsewhere.
+- An outage kills only coordinators that saved during it, and demands only one adoption in a run. A job that stops saving
+  while no controller runs goes unnoticed if another goes on.
+- The simulation's judge watches the first chunk of a copied state, which is all of it at those sizes, but not its parity.
+- `log_loop_error` in effect matches only the error's text, since uvloop closes the transport before it reports. It would
+  also quieten a write of ours to a closed transport from a protocol's callback. Our only such write, in `Link._transmit`, checks
+  first. The line was never logged in these runs, so only its unit test has tried it.
+
 ## Earlier figures
 
-These were in docs/promises.md. The campaigns had the old clients, and ran at load averages from 15 to 400.
+This table of the last six runs under "Every run" was in docs/promises.md.
+
+| campaign | faults | in mid-handoff | jobs completed | replies judged | checkpoints adopted | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--faults 400 --outages 20 110` | 403 | 232 | 39 | 494 | 4 | passed |
+| `--faults 300` | 300 | 172 | 34 | 395 | 5 | passed |
+| `--faults 300` | 301 | 159 | 31 | 352 | 4 | failed: a controller logged an error of uvloop's on a closed link, and went on |
+| `--faults 100 --outages 20` | 100 | 52 | 13 | 149 | 5 | failed: `keeps-running` was not tried |
+| `--large --faults 250` | 250 | 132 | 14 | 239 | 2 | passed |
+| `--large --faults 250` | 253 | 156 | 13 | 210 | 0 | failed: adoption was not tried |
+
+The next figures were in docs/promises.md too. The campaigns had the old clients, and ran at load averages from 15 to 400.
 
 | campaign | faults | in mid-handoff | of those, after the new epoch was named | jobs checked | wrong answers, stuck jobs or broken checks |
 | --- | --- | --- | --- | --- | --- |
