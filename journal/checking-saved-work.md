@@ -135,3 +135,15 @@ The running job had no rollback in those 20 takeovers, and its longest iteration
 
 The audit read 15.7 million lines in 44,220 files in 63 s, on one core and in 295 MiB
 (`python -m benchmarks.faults_audit HISTORY 30`, on a replay of `desk-faults`).
+
+## The check after the last fix
+
+The two campaigns at 2f488b9 were not run again. Once the slow reading of output that they showed was fixed (fcf48d3), four
+fresh seeds ran once each on that code, on separate 8-core machines. The simulation passed 5,000 seeds from 1888518885.
+
+| campaign | faults | in mid-handoff | jobs checked | verdict |
+| --- | --- | --- | --- | --- |
+| `--seed 26326 --faults 300` | 302 | 170 | 46 | clean |
+| `--seed 10571 --faults 300` | 301 | 180 | 30 | clean |
+| `--seed 10013 --large --faults 250 --jobs 4 --gap 1.5` | 250 | 157 | 11 | clean |
+| `--seed 2387 --large --faults 250 --jobs 4 --gap 1.5` | 253 | 140 | 16 | clean |
