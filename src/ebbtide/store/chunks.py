@@ -34,6 +34,7 @@ PAGE_BYTES = 256 << 10
 CHUNK_BYTES = 8 << 20
 STRIPE_CHUNKS = 8
 TRANSFERS_AT_ONCE = 6
+INLINE_VALUE_BYTES = 2 << 10  # a smaller value stays in its checkpoint, since a reference to a chunk would save little
 _SUM_BYTES = 8
 _CACHED_PAGES = 256
 _REFERENCE = b"\0"  # an encoded value begins with its version, which is never 0

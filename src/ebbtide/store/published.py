@@ -16,12 +16,11 @@ from ebbtide.job.output import Emitted, Placement
 from ebbtide.job.tiles import ReadBytes, TiledArray, whole
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import READ_BYTES, CheckpointReader, Extent, Manifest, OutputBatch
-from ebbtide.store.chunks import PAGE_BYTES, in_background, referenced
+from ebbtide.store.chunks import INLINE_VALUE_BYTES, PAGE_BYTES, in_background, referenced
 from ebbtide.store.redundancy import DamagedError
 
 ALL_ITERATIONS = range(-1, 1 << 62)
 SMALL_BYTES = 1024  # an outline holds arrays up to this size themselves
-TINY_BYTES = 2 << 10  # a value under this size always lies within its batch of output
 LOST_BYTE = 0xFF  # fills what cannot be read: NaN in a float, and -1 in a signed integer
 
 
@@ -100,7 +99,9 @@ class Published:
         """
         group, size = [], 0
         for record in self.emitted(iterations):
-            group.append(replace(record, value=record.value.held()) if record.value.size < TINY_BYTES else record)
+            group.append(
+                replace(record, value=record.value.held()) if record.value.size < INLINE_VALUE_BYTES else record
+            )
             size += record.value.size
             if size >= PAGE_BYTES:
                 yield group

@@ -19,9 +19,8 @@ from ebbtide.runtime.patience import PatientStore
 from ebbtide.runtime.seat import Seat
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import output_key
-from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, Span, as_reference, referenced
+from ebbtide.store.chunks import CHUNK_BYTES, INLINE_VALUE_BYTES, ChunkWriter, Span, as_reference, referenced
 
-SMALL_BYTES = 2 << 10  # a smaller value stays in the checkpoint, since its reference would save little
 DIRECT_BYTES = 32 << 20  # a value this large is not copied: its block waits while it is stored
 # A block waits before it emits more, while more than this is being stored. What a block holds must fit in the header
 # of a move, together with up to a chunk that is not being stored yet and one new value.
@@ -55,7 +54,7 @@ class OutputSpool:
         size = sum(map(len, parts))
         if size >= DIRECT_BYTES:
             return as_reference(self._wait(block, self._start([], parts)))
-        if size >= SMALL_BYTES:
+        if size >= INLINE_VALUE_BYTES:
             self._make_room(block)
             self._waiting_bytes += size
         return b"".join(parts)
@@ -64,7 +63,9 @@ class OutputSpool:
         if self._waiting_bytes >= CHUNK_BYTES:
             taken = {id(record) for write in self._writes for record in write.records}
             held = (record for one in self._engine.held.values() for record in one.outputs if id(record) not in taken)
-            records = [record for record in held if len(record.value) >= SMALL_BYTES and not referenced(record.value)]
+            records = [
+                record for record in held if len(record.value) >= INLINE_VALUE_BYTES and not referenced(record.value)
+            ]
             self._waiting_bytes = _size(records)
             if self._waiting_bytes >= CHUNK_BYTES:
                 self._start(records, [record.value for record in records])
