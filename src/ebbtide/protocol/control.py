@@ -125,6 +125,8 @@ class Directive(Struct, frozen=True, tag=True):
     save_every_s: float = SAVE_EVERY_S
     save_now: bool = False  # save at the next boundary, as before a suspension
     beats: int = 1  # with no news, report once in this many
+    claim: float | None = None  # the cores that the job is guaranteed; None if each worker keeps a whole core
+    lag_s: float = 0.0  # policy seconds of the job's time that lie outside the iterations that its gauge has counted
 
 
 class Change(Struct, frozen=True):

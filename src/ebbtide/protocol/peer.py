@@ -13,6 +13,7 @@ from msgspec import Struct
 from ebbtide.job.collectives import Contribution, Verdict
 from ebbtide.job.engine import Emitted
 from ebbtide.net.pace import Urgency
+from ebbtide.policy.priority import Priority
 from ebbtide.protocol.control import Change
 from ebbtide.store.checkpoint import Extent, Manifest, Piece
 
@@ -68,6 +69,7 @@ class Go(_Message, frozen=True):
     save_soon: bool = False  # have memory ready for a copy
     stopped: bool = False  # with `restore`: the iterations are over, so wait for `Finish`
     new_constants: bool = False  # with `restore`: the states come from another job, so call this job's `constant`
+    priority: Priority | None = None  # for shared cores; None if each worker keeps a whole core
 
 
 class Proceed(_Message, frozen=True):
@@ -142,6 +144,11 @@ class Done(_Message, frozen=True):
     queued_s: float = 0.0  # spent waiting for a core, since the last iteration
     ideal_s: float = 0.0  # the worker's ideal clock, which restarts with each epoch
     cpu_s: float = 0.0  # used by the worker's main thread, since the last iteration
+    used_s: float = 0.0  # core-seconds that other jobs could not have had, since the last iteration
+    core_wait_s: float = 0.0  # spent waiting for the core scheduler, with a block ready to run
+    turns: int = 0  # stretches of computing, each ended by a wait for other workers
+    sent_bytes: int = 0  # to other workers
+    memory_bytes: int = 0  # the worker's own memory; now and then
 
 
 class Blocked(_Message, frozen=True):
