@@ -8,6 +8,7 @@ from typing import Any
 
 import click
 
+from ebbtide import userfiles
 from ebbtide.cli import output
 from ebbtide.cli.options import OutFile, job_argument, json_option, with_client
 from ebbtide.client import Client
@@ -84,7 +85,7 @@ def _as_rows(outputs: Any) -> list[dict[str, Any]]:
 
 def _show(value: Any, save: Path | None, as_json: bool) -> None:
     if save:
-        save.write_text(json.dumps(jsonable(value)) + "\n")
+        userfiles.write_bytes(save, f"{json.dumps(jsonable(value))}\n".encode())
     else:
         click.echo(json.dumps(jsonable(value)) if as_json else format_value(value))
 

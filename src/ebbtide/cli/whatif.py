@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any, get_args
 import click
 import msgspec
 
+from ebbtide import userfiles
 from ebbtide.cli import output
 from ebbtide.cli.cluster import replicated_option
 from ebbtide.cli.options import IN_FILE, Command, Number, OutFile, cluster_option, json_option, policy_options_option
@@ -94,7 +95,7 @@ def _show(workload: workloads.Workload, found: Sequence[Report], page: Path | No
     with _bad_input():
         comparison = comparing.compare(workload, found)
     if page:
-        page.write_text(comparing.page(comparison), "utf-8")
+        userfiles.write_bytes(page, comparing.page(comparison).encode())
         output.remark(f"Wrote {page}")
     if not table:
         return

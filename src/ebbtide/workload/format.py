@@ -9,6 +9,7 @@ from typing import Annotated, Any, Literal, get_args
 import msgspec
 from msgspec import Meta, Struct
 
+from ebbtide import userfiles
 from ebbtide.protocol.jobs import Limits
 from ebbtide.syntax import explain_syntax_error
 
@@ -182,4 +183,4 @@ def load(path: str | Path) -> Workload:
 
 
 def save(workload: Workload, path: str | Path) -> None:
-    Path(path).write_bytes(msgspec.json.encode(workload) + b"\n")
+    userfiles.write_bytes(path, msgspec.json.encode(workload) + b"\n")

@@ -6,6 +6,8 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct, field
 
+from ebbtide import userfiles
+
 
 class Resize(Struct):
     """One decision that changed the members or the partition map; the sizes are equal for a mere move."""
@@ -44,4 +46,4 @@ class Report(Struct):
 
 
 def write(report: Report, path: str | Path) -> None:
-    Path(path).write_bytes(msgspec.json.encode(report) + b"\n")
+    userfiles.write_bytes(path, msgspec.json.encode(report) + b"\n")

@@ -1,0 +1,102 @@
+"""Replaces a user's file, so that it is always the old one or the whole new one, and keeps its links and its mode."""
+
+import errno
+import fcntl
+import os
+import shutil
+import signal
+import sys
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+_TERMINATIONS = (signal.SIGTERM, signal.SIGHUP)
+
+
+@contextmanager
+def replacing(path: Path | str) -> Iterator[Path]:
+    """Yields an empty draft to write in place. It becomes the file at `path` if the block ends without an exception.
+
+    Writers of one path take turns, so the block may read the old file and build on it. A draft outlives its writer
+    only after SIGKILL or a power cut, and the next writer of that path removes it.
+    """
+    if os.path.exists(path) and not os.path.isfile(path):  # a pipe or a device, which has no contents to keep
+        yield Path(path)
+        return
+    target = Path(os.path.realpath(path))
+    draft = target.with_name(f".{target.name[:60]}.partial")
+    if target.exists() and not os.access(target, os.W_OK):
+        raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), str(path))
+    fatal = [number for number in _TERMINATIONS if signal.getsignal(number) == signal.SIG_DFL]
+    with _handling(fatal, lambda number, _: sys.exit(128 + number)), _locked_draft(draft, target) as descriptor:
+        if target.exists():
+            with suppress(PermissionError):  # any member can keep the group, but only root another user's ownership
+                os.fchown(descriptor, -1, target.stat().st_gid)
+                os.fchown(descriptor, target.stat().st_uid, -1)
+            shutil.copystat(target, draft)
+            os.utime(descriptor)
+        yield draft
+        os.fsync(descriptor)
+        if target.exists() and target.stat().st_nlink > 1:
+            _copy_into(target, draft)
+        else:
+            draft.rename(target)
+
+
+def write_bytes(path: Path | str, content: bytes) -> None:
+    with replacing(path) as draft:
+        draft.write_bytes(content)
+
+
+@contextmanager
+def _locked_draft(draft: Path, target: Path) -> Iterator[int]:
+    """Creates the draft once no other writer has one, and removes it at the end unless it has been renamed."""
+    while True:
+        try:
+            mode = 0o600 if target.exists() else 0o666
+            descriptor, created = os.open(draft, os.O_RDWR | os.O_CREAT | os.O_EXCL, mode), True
+        except FileExistsError:
+            descriptor, created = os.open(draft, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), False
+        with open(descriptor, "rb"):
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            try:
+                if created and _is_named(descriptor, draft):
+                    yield descriptor
+                    return
+            finally:
+                if _is_named(descriptor, draft):
+                    draft.unlink()
+
+
+def _is_named(descriptor: int, path: Path) -> bool:
+    with suppress(FileNotFoundError):
+        return os.path.samestat(os.fstat(descriptor), path.stat())
+    return False
+
+
+def _copy_into(target: Path, draft: Path) -> None:
+    """A rename would part the file from its other hard links. So this reserves room, and puts off signals, to copy."""
+    deferred: list[int] = []
+    deferring = _handling([signal.SIGINT, *_TERMINATIONS], lambda number, _: deferred.append(number))
+    with deferring, open(draft, "rb") as source, open(target, "r+b") as file:
+        old_size = target.stat().st_size
+        try:
+            os.posix_fallocate(file.fileno(), 0, draft.stat().st_size or 1)
+        except OSError:
+            file.truncate(old_size)
+            raise
+        shutil.copyfileobj(source, file)
+        file.truncate()
+        os.fsync(file.fileno())
+    for number in deferred:
+        signal.raise_signal(number)
+
+
+@contextmanager
+def _handling(signals: Iterable[int], handler: Callable[[int, Any], None]) -> Iterator[None]:
+    with ExitStack() as restore:
+        for number in signals if threading.current_thread() is threading.main_thread() else ():
+            restore.callback(signal.signal, number, signal.signal(number, handler))
+        yield
