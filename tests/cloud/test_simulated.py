@@ -17,10 +17,12 @@ import pytest
 from ebbtide.cloud.provider import CloudError, Enlistment, NoCapacityError, ThrottledError
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.client import SimulatedProvider
+from ebbtide.cloud.simulated.cpus import divide_cpus
 from ebbtide.cloud.simulated.settings import HostSettings, Settings, host_token
 from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.net.authority import Authority
 from ebbtide.replay.collect import collect_history
+from ebbtide.service import ServiceError
 
 TOKEN = "a-token-for-the-tests"
 AUTHORITY = Authority.create()
@@ -123,6 +125,37 @@ class Bench:
 async def bench(tmp_path):
     async with contextlib.AsyncExitStack() as stack:
         yield Bench(tmp_path, stack)
+
+
+@pytest.mark.parametrize(
+    ("machines", "slots", "own_cores", "expected"),
+    [
+        (2, 2, False, [[1, 3, 4], [6, 7, 8]]),
+        (4, 2, False, []),
+        (4, 2, True, [[1, 3], [4, 6], [7, 8]]),
+        (1, 2, True, [[1, 3]]),
+        (0, 16, True, []),
+    ],
+)
+def test_a_hosts_cpus_are_divided_among_its_machines(monkeypatch, machines, slots, own_cores, expected):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda pid: {1, 3, 4, 6, 7, 8, 9})
+    assert divide_cpus(machines, slots, own_cores) == expected
+    with pytest.raises(ServiceError, match="needs 8 CPUs for each machine, and this host has 7"):
+        divide_cpus(1, 8, own_cores=True)
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="it needs two CPUs")
+async def test_own_cores_caps_the_machines_and_confines_each_to_its_cpus(bench):
+    slots = len(os.sched_getaffinity(0)) // 2
+    fitting = len(os.sched_getaffinity(0)) // slots
+    cloud = await bench.start(slots_per_machine=slots, own_cores=True)
+    ids = await bench.boot("t", 5)
+    masks = [os.sched_getaffinity(bench.agent(id)) for id in ids]
+    assert [len(mask) for mask in masks] == [slots] * fitting
+    assert len(set().union(*masks)) == slots * fitting
+    await cloud.terminate(ids[:1])
+    (successor,) = await bench.boot("u", 5)
+    assert os.sched_getaffinity(bench.agent(successor)) == masks[0]
 
 
 async def test_a_machine_boots_enlists_and_goes_with_its_disk(bench):

@@ -37,7 +37,13 @@ def main() -> None:
 
     raise_file_limit()
     first_base = found_family()
-    run_service(Settings, lambda settings: serve(settings, first_base))
+
+    async def serve_on_own_cpus(settings: Settings) -> None:
+        if settings.cpus:
+            os.sched_setaffinity(0, settings.cpus)  # threads and processes that start later inherit it
+        await serve(settings, first_base)
+
+    run_service(Settings, serve_on_own_cpus)
 
 
 if __name__ == "__main__":

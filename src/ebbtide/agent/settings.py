@@ -31,6 +31,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     directory: str  # the machine's own scratch space
     enlistment: Enlistment
     memory_bytes: int | None = None  # for all slots together; by default, the host's
+    # The CPUs that are this machine's alone. The agent and all that it starts are confined to them. None: shared CPUs.
+    cpus: Annotated[list[int], Meta(min_length=1)] | None = None
     launched_at: float | None = None  # Unix time; by default, when the agent starts
     history: str | None = None  # by default, the folder that EBBTIDE_HISTORY names
     timeouts: Timeouts = Timeouts()

@@ -40,6 +40,7 @@ class CloudConfig(Struct, frozen=True):
     seed: int = 0
     local_machines: bool = True  # whether simulated machines run beside the cloud too, or only on hosts that sign up
     machines_per_host: Annotated[int, Meta(ge=1)] = 1  # on each host that signs up
+    own_cores: bool = False  # a host runs only as many simulated machines as can have a CPU of their own for each slot
     ec2: Ec2Spec | None = None
 
 

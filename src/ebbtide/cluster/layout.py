@@ -110,6 +110,7 @@ class Layout:
             speed=config.speed,
             seed=cloud.seed,
             local=cloud.local_machines,
+            own_cores=cloud.own_cores,
             machine_host=cloud.host,
             history=config.history,
         )
@@ -119,6 +120,8 @@ class Layout:
                 cloud=SimulatedSpec(spec.url, simulated.host_token(token), spec.ca_pem),
                 directory=str(self._folder("cloud-host") / "data"),
                 machines=cloud.machines_per_host,
+                slots_per_machine=cloud.slots_per_machine,
+                own_cores=cloud.own_cores,
             )
             self._service("cloud-host", "cloud-host", None, "ebbtide.cloud.simulated.host", host)
             if config.spread and config.history:

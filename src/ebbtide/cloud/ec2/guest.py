@@ -6,6 +6,7 @@ has never been given work, however long the tagging call is throttled.
 
 import asyncio
 import logging
+import os
 import random
 import sys
 from collections.abc import Awaitable, Callable
@@ -54,6 +55,7 @@ async def serve(guest: GuestSettings) -> None:
             slots=guest.slots,
             directory=guest.directory,
             enlistment=guest.enlistment,
+            cpus=sorted(os.sched_getaffinity(0)),
             launched_at=document.pending_time.timestamp(),
         )
         path = folder / "agent.json"

@@ -16,6 +16,7 @@ import msgspec
 
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.client import open_session, server_name
+from ebbtide.cloud.simulated.cpus import divide_cpus
 from ebbtide.cloud.simulated.rack import Rack
 from ebbtide.cloud.simulated.settings import HostSettings
 from ebbtide.cloud.simulated.wire import Outbox
@@ -31,9 +32,11 @@ LONGEST_RETRY_S = 5.0
 class Host:
     def __init__(self, settings: HostSettings) -> None:
         self._settings = settings
+        self._cpu_sets = divide_cpus(settings.machines, settings.slots_per_machine, settings.own_cores)
+        room = len(self._cpu_sets) or settings.machines
         sign_up = {"name": settings.name or socket.gethostname(), "incarnation": secrets.token_hex(8)}
         try:
-            self._sign_up = msgspec.convert({**sign_up, "room": settings.machines}, m.SignUp)
+            self._sign_up = msgspec.convert({**sign_up, "room": room}, m.SignUp)
         except msgspec.ValidationError as error:
             raise ServiceError(f"this host cannot sign up as {sign_up['name']!r}: {error}") from None
         self._rack: Rack | None = None  # made on the first connection, which tells the host its own address
@@ -70,7 +73,7 @@ class Host:
         if self._rack is None:
             directory = Path(self._settings.directory)
             history = Path(self._settings.history or directory / "history")
-            self._rack = Rack(directory, self._settings.address or own[0], history)
+            self._rack = Rack(directory, self._settings.address or own[0], history, self._cpu_sets)
         async with Outbox(link) as outbox:
             outbox.put(self._sign_up)
             self._rack.send = outbox.put

@@ -35,7 +35,8 @@ class Site:
 
 
 class SimulatedMachine:
-    def __init__(self, boot: m.Boot, site: Site) -> None:
+    def __init__(self, boot: m.Boot, site: Site, cpus: list[int] | None) -> None:
+        self.cpus = cpus
         self.enlisted = self.frozen = False
         self._boot, self._site = boot, site
         self._home = site.directory / "machines" / boot.id
@@ -89,6 +90,7 @@ class SimulatedMachine:
             slots=boot.slots,
             directory=str(self._disk),
             enlistment=boot.enlistment,
+            cpus=self.cpus,
             launched_at=boot.launched_at,
         )
         (home / "agent.json").write_bytes(msgspec.json.encode(settings))

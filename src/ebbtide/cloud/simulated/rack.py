@@ -17,7 +17,8 @@ log = logging.getLogger(__name__)
 
 
 class Rack:
-    def __init__(self, directory: Path, address: str, history: Path | None) -> None:
+    def __init__(self, directory: Path, address: str, history: Path | None, cpu_sets: list[list[int]]) -> None:
+        self._cpu_sets = cpu_sets
         self.send: Callable[[m.FromHost], None] = lambda message: None
         directory = directory.resolve()
         # Whatever an earlier run left are the disks of machines that died with it. They hold credentials.
@@ -61,7 +62,9 @@ class Rack:
             self._machines[id].cut_power("terminated")
         for boot in boots:
             if boot.id not in self._machines and boot.id not in self._ended:
-                self._machines[boot.id] = SimulatedMachine(boot, self._site)
+                taken = [machine.cpus for machine in self._machines.values()]
+                cpus = next((cpus for cpus in self._cpu_sets if cpus not in taken), None)
+                self._machines[boot.id] = SimulatedMachine(boot, self._site, cpus)
                 self._spawn(self._run(boot.id))
         asyncio.get_running_loop().call_soon(self.report)
 

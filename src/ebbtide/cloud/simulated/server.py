@@ -27,6 +27,7 @@ from aiohttp.typedefs import Handler
 from ebbtide.cloud.provider import NoCapacityError, ThrottledError
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.cloud import LOCAL, Cloud
+from ebbtide.cloud.simulated.cpus import divide_cpus
 from ebbtide.cloud.simulated.rack import Rack
 from ebbtide.cloud.simulated.settings import Settings, host_token
 from ebbtide.cloud.simulated.wire import Outbox
@@ -50,11 +51,12 @@ async def serve(settings: Settings) -> None:
         await web.TCPSite(runner, settings.host, settings.port, ssl_context=tls, backlog=2048).start()
         if settings.local:
             # Only now that the port is ours: a second cloud started by mistake must not wipe the first one's disks.
-            rack = Rack(
-                Path(settings.directory), settings.machine_host, Path(settings.history) if settings.history else None
-            )
+            most = max((machines for _, machines in settings.capacity), default=LOCAL_ROOM)
+            cpu_sets = divide_cpus(most, settings.slots_per_machine, settings.own_cores)
+            history = Path(settings.history) if settings.history else None
+            rack = Rack(Path(settings.directory), settings.machine_host, history, cpu_sets)
             rack.send = functools.partial(cloud.hear, LOCAL)
-            cloud.sign_up(LOCAL, "", LOCAL_ROOM, rack.handle)
+            cloud.sign_up(LOCAL, "", len(cpu_sets) if settings.own_cores else LOCAL_ROOM, rack.handle)
         await asyncio.Future()
     finally:
         await cloud.stop()

@@ -31,6 +31,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     speed: Annotated[float, Meta(gt=0)] = 1.0
     seed: int = 0
     local: bool = True  # whether machines run on this host too, besides hosts that sign up
+    own_cores: bool = False  # run only as many machines here as can have a CPU of their own for each slot
     machine_host: str = LOOPBACK  # the address on which this host's machines listen
     history: str | None = None  # the directory for its own history and that of this host's machines
 
@@ -47,6 +48,8 @@ class HostSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     cloud: SimulatedSpec  # with `host_token(...)` for its token
     directory: str
     machines: Annotated[int, Meta(ge=0)] = 1  # the most that it runs at once; with 0, it only hands over history
+    slots_per_machine: Positive = 16
+    own_cores: bool = False  # run only as many machines as can have a CPU of their own for each slot
     history: str | None = None  # where its machines keep history; default: "history" in `directory`
     name: str | None = None  # default: the host's name
     address: str | None = None  # on which its machines listen; default: the one from which it reaches the cloud
