@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from ebbtide.policy.base import Situation, Wish
-from ebbtide.policy.gauge import Gauge
+from ebbtide.policy.gauge import Gauge, Usage
 from ebbtide.policy.registry import make_policy
 from ebbtide.protocol.jobs import Limits
 
@@ -34,6 +34,7 @@ class Solver:
     overhead_s: Callable[[int], float] = lambda size: 0.002
     messages_s: float = 0.0  # of the overhead, what an ideal MPI would spend too
     queued_s: float = 0.0  # of the overhead, as the kernel counts it
+    core_wait_s: Callable[[int], float] = lambda iteration: 0.0
     block_bytes: int = 4096
     per_machine: int = 8
     seed: int = 0
@@ -73,8 +74,10 @@ class Solver:
         if spoil:
             spoil(timings)
         self.last_s = np.bincount(self.owners, timings[0]).max() + timings[1, 0] + self.overhead_s(self.size) + extra_s
-        self.last_s = float(self.last_s)
-        self.gauge.observe(self.last_s, timings.astype(np.float32), disturbed, self.queued_s, self.messages_s, cold)
+        usage = Usage(timings.sum(), self.core_wait_s(self.iteration), 2 * self.size, 1000, 1 << 26)
+        self.last_s = float(self.last_s + usage.core_wait_s)
+        timings = timings.astype(np.float32)
+        self.gauge.observe(self.last_s, timings, disturbed, self.queued_s, self.messages_s, cold, usage)
         self.iteration += 1
         self.now += self.last_s
         self.worker_s += self.last_s * self.size

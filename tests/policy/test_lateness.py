@@ -28,6 +28,11 @@ def test_overhead_is_named():
     assert words.endswith("it has lost 30.0 s to Ebbtide's overhead and pauses")
 
 
+def test_waiting_for_shared_cores_is_named():
+    words = told(ran(100, core_wait_s=lambda _: 0.3), ended=True)
+    assert words.endswith("it has lost 30.0 s to waiting for shared cores")
+
+
 def test_an_outage_is_named():
     assert "40.0 s to rollbacks" in told(ran(100), outage_s=40.0, ended=True)
 

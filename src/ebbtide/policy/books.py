@@ -73,6 +73,8 @@ class Books:
     setup_s: float = 0.0  # the part of the baseline that lies outside the iterations
     last_compute_s: float = 0.0  # the newest iteration's computing, at fixed size
     busy_s: float = 0.0
+    used_s: float = 0.0
+    core_wait_s: float = 0.0
     samples: int = 0
     worked_s: float = 0.0
     longest_s: float = 0.0

@@ -7,6 +7,7 @@ The dearer work, such as learning the blocks' weights, is done once every few it
 import math
 import statistics
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 import numpy.ma  # NumPy would load these two on first use, for tens of milliseconds, with every worker waiting
@@ -33,7 +34,23 @@ STALL = 3.0  # times the usual share of the slowest fixed-size worker
 STEADY = 0.1  # serial time that varies less than this can vouch for a machine,
 SUBSTANTIAL = 0.01  # if it is this much of an iteration: a few microseconds after a reduction say nothing
 PATIENCE = 24  # samples for which a job that is behind and cannot grow still tries to make up for communication
+STREAMING_BYTES_PER_S = (
+    1e8  # of state for each second of computing: above this, a large state keeps the memory bus busy
+)
 TINY_S = 1e-9
+
+
+class Usage(NamedTuple):
+    """What one iteration took of the machines that it shares with other jobs."""
+
+    used_s: float = 0.0  # core-seconds that other jobs could not have had, over all workers
+    core_wait_s: float = 0.0  # the part of the iteration's wall time that was lost in waiting for the core scheduler
+    turns: int = 0  # stretches of computing, over all workers
+    sent_bytes: int = 0  # over all workers
+    memory_bytes: int = 0  # of the largest worker; 0 if it was not measured this time
+
+
+NO_USAGE = Usage()
 
 
 class Gauge:
@@ -59,6 +76,8 @@ class Gauge:
         self._part: Sample | None = None  # short iterations, until they make a sample
         self._alert = False  # something has surprised it, so the next lesson comes early
         self._look = False  # the map may be worth changing
+        self._usage, self._core_wait_s = NO_USAGE, Average(4)  # of the newest iteration; of the newest samples
+        self._worker_bytes = 0
         self._lopsided = False  # the last iteration looked like a stall
         self.limits = limits
 
@@ -143,6 +162,7 @@ class Gauge:
         queued_s: float = 0.0,
         messages_s: float = 0.0,
         cold: bool = False,
+        usage: Usage = NO_USAGE,
     ) -> float:
         """Takes one iteration: seconds in user code by [phase, block]. A handoff, copy or restore `disturbed` it.
 
@@ -152,16 +172,20 @@ class Gauge:
 
         Returns the seconds of the busiest workers' time that were put down to that, or to a stall, and not to work.
         """
-        books, layout, phases, wall_s = self._books, self._layout, self._phases, float(wall_s)
+        books, layout, phases = self._books, self._layout, self._phases
         if layout is None:
             raise RuntimeError("the gauge must be told the partition map before the first iteration")
+        books.wall_s += float(wall_s)
+        books.used_s += float(usage.used_s)
+        books.core_wait_s += float(usage.core_wait_s)
+        self._usage, self._worker_bytes = usage, usage.memory_bytes or self._worker_bytes
+        wall_s = float(wall_s - usage.core_wait_s)  # all below is about the job, and not about its neighbours
         self._disturbed = self._disturbed + min(wall_s / SAMPLE_S, 1.0) if disturbed else 0.0
         cold = cold and books.shadow.iterations > 0
         usable = not cold and (not disturbed or self._disturbed > MOST_DISTURBED)
         if len(timings) != phases.count or not (self._window or self._part):
             phases.sort_out(timings, self._fixed)
         seen = self._measure(layout, wall_s, timings)
-        books.wall_s += wall_s
         raw_work_s = seen.work_s if self._speeds is None else float((phases.parallel @ timings).sum())
         books.busy_s += (raw_work_s + seen.alone_s) / layout.size
 
@@ -193,6 +217,7 @@ class Gauge:
     def load(self) -> Load:
         books, layout = self._books, self._layout
         size = layout.size if layout else 0
+        usage, compute_s, serial_block = self._usage, self._work_s() + books.serial_s.mean, self._phases.serial_block
         return Load(
             iterations=books.shadow.iterations,
             size=size,
@@ -202,10 +227,12 @@ class Gauge:
             lost_s=books.lost_s,
             setup_s=books.setup_s,
             busy_s=books.busy_s,
+            used_s=books.used_s,
+            core_wait_s=books.core_wait_s,
             samples=books.samples,
             worked_s=books.worked_s,
             settled=self._settled,
-            iteration_s=books.iteration_s.mean,
+            iteration_s=books.iteration_s.mean + self._core_wait_s.mean,
             longest_s=books.longest_s,
             work_s=self._work_s(),
             serial_s=books.serial_s.mean,
@@ -221,6 +248,11 @@ class Gauge:
             miss=books.miss.mean or 1.0,
             pause_s=self._pause_s(self._blocks / 4, size or self._fixed),
             state_bytes=self._state_bytes,
+            serial_machine=layout.names[layout.hosts[serial_block]] if layout and serial_block is not None else "",
+            turn_s=compute_s / int(usage.turns) if usage.turns else 0.0,
+            sent_bytes=float(usage.sent_bytes),
+            worker_bytes=int(self._worker_bytes),
+            memory_bound=books.crowding.outgrows_cache and self._state_bytes > STREAMING_BYTES_PER_S * compute_s > 0,
             slow_machines=books.machines.worth_leaving(layout.names) if layout else [],
             lenient=books.allowance.given_up,
         )
@@ -331,6 +363,7 @@ class Gauge:
         if books.crowding.learn(layout.size, self._fixed, seen.work_s):
             self._recalibrate()
         books.iteration_s.add(seen.wall_s)
+        self._core_wait_s.add(float(self._usage.core_wait_s))
         books.serial_s.follow(seen.serial_s)
         books.longest_s = max(books.longest_s, seen.fixed_s + seen.serial_s)
         books.recent = [*books.recent[-4:], (seen.work_s / self._crowded, seen.serial_s)]

@@ -42,11 +42,13 @@ def lateness(load: Load, times: Times, stretch: float, ended: bool, can_speed_up
 def _causes(load: Load, times: Times) -> str:
     """The largest parts of the time that the job has taken beyond its baseline."""
     outside_s = times.starting_s + times.finishing_s if times.restarted else times.total_s - load.wall_s
+    computing_s = load.wall_s - load.lost_s - load.core_wait_s
     losses = {
         "starting and storing the result": outside_s - load.setup_s,
         "Ebbtide's overhead and pauses": load.lost_s,
         "rollbacks and restarts": times.total_s - outside_s - load.wall_s,
-        "fewer or slower workers than its fixed size": load.wall_s - load.lost_s - (load.shadow_s - load.setup_s),
+        "waiting for shared cores": load.core_wait_s,
+        "fewer or slower workers than its fixed size": computing_s - (load.shadow_s - load.setup_s),
     }
     worst = sorted(losses, key=losses.__getitem__, reverse=True)
     named = [cause for cause in worst if losses[cause] >= losses[worst[0]] / 4] or worst[:1]

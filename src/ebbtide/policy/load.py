@@ -31,7 +31,7 @@ class Load(Struct, frozen=True):
     samples: int = 0  # total
     worked_s: float = 0.0  # total: of the parallel work in one iteration of each, in worker-seconds
     settled: int = 0  # how many of them ran at this size, since it was taken
-    iteration_s: float = 0.0  # an iteration's wall time lately
+    iteration_s: float = 0.0  # an iteration's wall time lately, with its wait for cores
     longest_s: float = 0.0  # the longest that one would have taken at fixed size
     work_s: float = 0.0  # the parallel work of one, over the last few
     serial_s: float = 0.0  # phases that one block has to itself
@@ -52,5 +52,8 @@ class Load(Struct, frozen=True):
     sent_bytes: float = 0.0  # in an iteration, between workers
     worker_bytes: int = 0  # the memory that the largest worker takes; 0 if not known
     memory_bound: bool = False  # its blocks stream through memory, so jobs like it slow each other
+    # It needs its fixed size, with a whole core for each worker, so that the baseline can be measured without
+    # neighbours. True for a few samples at most.
+    calibrating: bool = False
     slow_machines: list[str] = []
     lenient: bool = False  # it no longer tries to make up for overhead with more workers

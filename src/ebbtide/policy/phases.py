@@ -14,6 +14,7 @@ class Phases:
 
     def __init__(self) -> None:
         self.count = 0
+        self.serial_block: int | None = None  # the block that spends longest in the serial phases
         self.split: NDArray[np.float32] = np.zeros((2, 0), dtype=np.float32)  # a row of ones for each kind
         self.parallel: NDArray[np.float32] = self.split[0]
 
@@ -27,6 +28,7 @@ class Phases:
         self.count = len(serial)
         self.split = np.array([[not alone for alone in serial], serial], dtype=np.float32)
         self.parallel = self.split[0]
+        self.serial_block = int(self.split[1].dot(timings).argmax()) if any(serial) else None
 
 
 class Sample(NamedTuple):

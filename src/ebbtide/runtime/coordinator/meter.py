@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from ebbtide.policy.gauge import TINY_S, Gauge
+from ebbtide.policy.gauge import TINY_S, Gauge, Usage
 from ebbtide.protocol.jobs import JobSpec
 from ebbtide.protocol.peer import Done, Place
 from ebbtide.runtime.coordinator.rounds import Layout, Round
@@ -23,6 +23,7 @@ class Meter:
         self._speed = speed
         self._timings = np.ones((1, spec.blocks), np.float32)
         self._overhead_s: float | None = None
+        self._unexplained_s = 0.0  # the usual wall time beyond the ideal clock's, without the wait for cores
         self._placed: Layout | None = None
         self._ideal_s: float | None = None  # the latest of the workers' ideal clocks, at the end of the last round
 
@@ -61,15 +62,31 @@ class Meter:
         messages_s = max(ideal_s - timed_wait_s, ideal_s / 2) - busiest_s
         queued_s = longest.queued_s - timed_wait_s
         scaled = timings * np.float32(speed)
+        dones = current.dones.values()
+        core_wait_s = self._core_wait_s(wall_s - ideal_s, sum(done.core_wait_s for done in dones), current.disturbed)
+        usage = Usage(
+            sum(done.used_s for done in dones) * speed,
+            core_wait_s * speed,
+            sum(done.turns for done in dones),
+            sum(done.sent_bytes for done in dones),
+            max(done.memory_bytes for done in dones),
+        )
         doubted_s = self.gauge.observe(
-            wall_s * speed, scaled, current.disturbed, queued_s * speed, messages_s * speed, cold
+            wall_s * speed, scaled, current.disturbed, queued_s * speed, messages_s * speed, cold, usage
         )
         self._timings, self.iteration_s = timings, wall_s
-        overhead_s = wall_s - busiest_s + doubted_s / speed
+        overhead_s = wall_s - core_wait_s - busiest_s + doubted_s / speed
         usual_s = overhead_s if self._overhead_s is None else self._overhead_s
         if not current.disturbed:
             self._overhead_s = usual_s + SMOOTHING * (overhead_s - usual_s)
         return overhead_s - usual_s
+
+    def _core_wait_s(self, beyond_ideal_s: float, all_waits_s: float, disturbed: bool) -> float:
+        """What waiting for the core scheduler added to an iteration: the unusual delay, up to the workers' waits."""
+        core_wait_s = min(max(beyond_ideal_s - self._unexplained_s, 0.0), all_waits_s)
+        if not disturbed:
+            self._unexplained_s += SMOOTHING * (max(beyond_ideal_s - core_wait_s, 0.0) - self._unexplained_s)
+        return core_wait_s
 
     def _read_ideal_clocks(self, current: Round) -> float:
         """What the round would have taken under an ideal MPI, on the same workers. 0 if that is not known."""
