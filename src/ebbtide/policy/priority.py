@@ -28,9 +28,11 @@ class ClaimClock:
     def charge(self, now: float, used_s: float, claim: float) -> None:
         """Takes the core-seconds of an iteration that has just ended.
 
-        Cores that nobody else wanted leave no debt, so a job is never ineligible for longer than one iteration's cost.
+        A job that runs only while eligible owes one more iteration at most, since priorities are sent one iteration
+        ahead. Any further debt is for cores that nobody else wanted, and is dropped.
         """
-        self._eligible_at = min(max(self._eligible_at, now - BURST_S - used_s / claim), now) + used_s / claim
+        cost_s = used_s / claim
+        self._eligible_at = min(max(self._eligible_at, now - BURST_S - cost_s), now + cost_s) + cost_s
 
     def priority(self, now: float, slack_s: float) -> Priority:
         """A job that is far behind cannot be saved by going first, so it makes way for those that still can."""
