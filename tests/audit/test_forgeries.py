@@ -322,7 +322,7 @@ def a_client_is_given_another_answer(h):
 
 
 @caught_by("reopened")
-def a_completed_job_is_reopened_with_no_damage(h):
+def a_completed_job_is_reopened(h):
     h.first("controller", "ended")["state"] = h.first("controller", "reopened")["was"] = "completed"
 
 

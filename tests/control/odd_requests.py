@@ -62,7 +62,7 @@ HEADERS = [
     "X-Long: " + "x" * 20_000,
 ]
 BODIES = {"jobs": api.Submission, "scale": api.Scale, "limits": api.LimitsChange, "pool": api.PoolChange}
-BODIES |= {"resume": api.Resume, "recompute": data.Damage, "uploads": data.UploadRequest}
+BODIES |= {"resume": api.Resume, "uploads": data.UploadRequest}
 ZIP_BOMB = gzip.compress(bytes(64 << 20), 1)
 
 

@@ -94,21 +94,12 @@ def test_a_job_that_keeps_hidden_state_is_not_resumed(world: World) -> None:
         world.commands.resume(world.now, world.key(), job)
 
 
-def test_a_completed_job_is_recomputed_once_and_cannot_be_resumed(world: World) -> None:
+def test_a_completed_job_cannot_be_resumed(world: World) -> None:
     job = world.start()
     world.coordinator(job).ends_at = 12
     reach(world, job, "completed")
     with pytest.raises(ConflictError, match="submit --from"):
         world.commands.resume(world.now, world.key(), job)
-    earlier, final = world.core.jobs[job].record.checkpoints
-    for _ in range(2):
-        world.commands.recompute(world.now, job, final, "a bit has flipped")
-    reach(world, job, "running")
-    assert (world.status(job).term, world.coordinator(job).directive.restore) == (2, earlier)
-    world.coordinator(job).ends_at = 12
-    reach(world, job, "completed")
-    world.commands.recompute(world.now, job, final, "a late reader has found the old damage")
-    assert world.status(job).state == "completed"
 
 
 def test_lost_machines_never_fail_a_job_and_it_waits_longer_each_time(world: World) -> None:

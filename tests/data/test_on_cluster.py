@@ -187,16 +187,14 @@ def test_output_is_published_once_through_moves_and_a_crash(site):
 def test_a_flipped_byte_in_any_object_of_a_completed_job_costs_nothing(site):
     params = {"path": site.field, "iterations": 12, "nap_s": 0.03}
     job, local = site.complete(jobs.Smooth, params), ebbtide.run(jobs.Smooth(**params | {"nap_s": 0}))
-    term = site.client.job(job).term
     for path in [*site.objects(job, "output/*"), *site.objects(job, "state/*")]:
         flip(path)
         assert_as_local(site.client, job, local)
         flip(path)
-    assert site.client.job(job).term == term, "nothing had to be recomputed"
 
 
 @pytest.mark.parametrize("victim", ["manifest", "result", "state", "array"])
-def test_what_is_damaged_in_every_copy_at_the_end_is_recomputed(site, victim):
+def test_what_is_damaged_in_every_copy_at_the_end_is_named_and_costs_nothing_else(site, victim):
     params = {"path": site.field, "iterations": 12, "nap_s": 0.03}
     job, local = site.complete(jobs.Smooth, params), ebbtide.run(jobs.Smooth(**params | {"nap_s": 0}))
     saved = json.loads(site.get(f"/v1/jobs/{job}/checkpoint"))
@@ -204,9 +202,22 @@ def test_what_is_damaged_in_every_copy_at_the_end_is_recomputed(site, victim):
     keys |= {"manifest": saved["ref"]["key"], "array": saved["manifest"]["output"][2]}
     for path in site.store.glob(f"{keys[victim]}*"):
         flip(path)
-    assert values.dumps([site.client.state(job, block) for block in range(6)]) == values.dumps(local.states)
-    assert_as_local(site.client, job, local)
-    assert any("recomputed" in line.text for line in site.client.logs(job))
+    client = site.client
+    reads = {
+        "result": (lambda: client.result(job), local.result),
+        "state": (lambda: [client.state(job, block) for block in range(6)], local.states),
+        "array": (lambda: client.outputs(job), list(map(tuple, local.outputs))),
+    }
+    for name in sorted(reads, key=lambda name: name != victim):
+        read, expected = reads[name]
+        if victim in (name, "manifest"):
+            with pytest.raises(DamagedDataError, match=keys[victim]):
+                read()
+        else:
+            assert values.dumps(read()) == values.dumps(expected)
+    assert (client.job(job).state, client.job(job).term) == ("completed", 1)
+    again = site.complete(jobs.Smooth, params, from_job=job)
+    assert client.digest(again) == local.digest
 
 
 def test_a_job_resumes_with_its_code_input_and_constants_damaged(site):

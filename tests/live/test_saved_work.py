@@ -3,13 +3,13 @@
 import os
 import shutil
 import signal
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from ebbtide.audit import audit
-from ebbtide.client import ClientError, RefusedError
+from ebbtide.client import RefusedError
+from ebbtide.client.errors import DamagedDataError
 from ebbtide.cluster import up
 from tests.conftest import eventually, run_command
 from tests.live.chain import answer
@@ -123,27 +123,14 @@ def test_the_state_that_a_job_starts_from_survives_a_lost_object(start_cluster):
         assert client.state(job, 3)["ballast"].tolist() == [3] * 1000
 
 
-def test_every_fetch_waits_while_a_completed_job_is_recomputed(start_cluster):
-    cluster = start_cluster(tuning={"save_every_s": 1000})
-    with cluster.client() as client, ThreadPoolExecutor() as threads:
-        job = finish_with_damaged_last_states(cluster, client)
-        first = threads.submit(client.state, job, 2)
-        eventually(lambda: client.job(job).term == 2)
-        outputs = threads.submit(client.outputs, job)
-        assert client.result(job) == answer(*[31] * 30)
-        assert first.result()["x"] == answer(*[31] * 30)[2]
-        assert [iteration for iteration, _, _ in outputs.result()] == list(range(30))
-
-
-def test_a_fetch_never_takes_an_older_state_for_one_that_could_not_be_recomputed(start_cluster, tmp_path):
+def test_reading_a_damaged_state_leaves_a_completed_job_as_it_was(start_cluster, tmp_path):
     cluster, trap = start_cluster(tuning={"save_every_s": 0.2}), tmp_path / "trap"
     with cluster.client() as client:
         job = finish_with_damaged_last_states(cluster, client, trap=str(trap))
-        trap.touch()
-        with pytest.raises(ClientError, match=r"stopped before recomputing it.*licence server"):
+        trap.touch()  # so that a second run would fail
+        with pytest.raises(DamagedDataError, match=f"block 0's newest state.*--from {job}.*is intact"):
             client.state(job, 0)
-        trap.unlink()
-        client.resume(job)
+        assert (client.job(job).state, client.job(job).term) == ("completed", 1)
         assert_right(client, job, 30)
 
 

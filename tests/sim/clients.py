@@ -23,8 +23,7 @@ class Request:
     then: Callable[[], object] | None = None
 
     def call(self, commands, now):
-        key = () if self.verb == "recompute" else (self.key,)  # which names its checkpoint instead
-        answer = getattr(commands, self.verb)(now, *key, *self.args)
+        answer = getattr(commands, self.verb)(now, self.key, *self.args)
         return structs.replace(answer) if isinstance(answer, ScaleStatus) else None
 
 

@@ -23,7 +23,6 @@ LEAK_S = 120.0
 ABANDONED_S = 60.0
 HARMLESS_S = 1.2  # a seat or machine that is out of action for no longer than this excuses nothing
 LINGERS_S = 10.0  # trouble this long before a seat was placed may still be what ends it
-_REOPENED_BY = {"cancelled": "resume", "failed": "resume", "completed": "recompute"}
 
 
 class Violation(AssertionError):
@@ -285,7 +284,7 @@ class Judge:
                 size, least = len(facts["workers"]), self.jobs[facts["job"]].record.limits.min_workers
                 kept = self._preempted or size >= min(facts["before"], facts["wanted"])
                 demand(size >= least and kept, "%s is made smaller than it wants to be", facts["job"])
-            case "asking" if facts["verb"] in ("cancel", "suspend", "resume", "change_limits", "recompute"):
+            case "asking" if facts["verb"] in ("cancel", "suspend", "resume", "change_limits"):
                 self.jobs[facts["args"][0]].asked.add(facts["verb"])
             case "asking" if facts["verb"] == "tear_down":
                 self._torn_down = True
@@ -298,7 +297,7 @@ class Judge:
                 self._answered(facts["key"], facts["verb"], facts["answer"])
 
     def _answered(self, key, verb, answer):
-        if isinstance(answer, Exception) or verb in ("drain", "recompute"):
+        if isinstance(answer, Exception) or verb == "drain":
             return
         data = self.world.records.data
         stored = f"keys/{key}" in data or (job_id(key) in self.jobs and self.jobs[job_id(key)].record)
@@ -317,7 +316,7 @@ class Judge:
             job.requests.append(new.request)
         if old is None:
             return
-        resumed = old.state in ENDED and new.term > old.term and _REOPENED_BY[old.state] in job.asked
+        resumed = old.state in ("cancelled", "failed") and new.term > old.term and "resume" in job.asked
         if resumed:
             self.world.marks[f"a {old.state} job goes on"] += 1
         demand(

@@ -65,21 +65,6 @@ def start_another_from_it(world, job, wait_s):
     _when(world, job, lambda record: record.checkpoints or record.state in ENDED, follow)
 
 
-@story
-def find_its_result_damaged(world, job, wait_s):
-    def lift_limit():
-        world.client.ask("resume", job, NO_LIMIT)
-
-    def damage():
-        judged = world.judge.jobs[job]
-        if judged.record.state == "completed":
-            final, judged.damaged = judged.record.checkpoints[-1], True
-            world.judge.blobs.delete([key for key in world.judge.blobs.objects if key.startswith(final.key)])
-            world.client.ask("recompute", job, final, "its manifest is missing", then=lift_limit)
-
-    _when(world, job, lambda record: record.state in ENDED, lambda: world.client.later(wait_s, damage))
-
-
 def _when(world, job, holds, then):
     record = world.judge.jobs[job].record
     if record and holds(record):

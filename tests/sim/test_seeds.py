@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 
-from ebbtide.protocol.api import ENDED
 from tests.sim.aims import AIMS, SETTLING, SETTLING_PARTIES, STEPS, mark
 from tests.sim.faults import KINDS
 from tests.sim.owners import STORIES
@@ -42,7 +41,7 @@ def test_every_party_crashes_at(step):
 def test_every_kind_of_fault_strikes():
     unseen = {*KINDS, "a partition is one-way", "the cloud's reply is lost", "an aimed pause, partition or reset"}
     unseen |= {f"a control message is {fate}" for fate in ("lost", "late", "repeated")}
-    unseen |= {*STORIES, "a checkpoint is adopted", *(f"a {state} job goes on" for state in ENDED)}
+    unseen |= {*STORIES, "a checkpoint is adopted", *(f"a {state} job goes on" for state in ("cancelled", "failed"))}
     for seed in range(10_000, 11_000):
         if not (unseen := unseen - marks_of(seed).keys()):
             break

@@ -43,14 +43,14 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, res
             case "ended":
                 ended = event["state"]
             case "reopened":
-                may = ended == event["was"] and (damaged if ended == "completed" else resumes > 0)
+                may = ended == event["was"] and ended != "completed" and resumes > 0
                 checks["reopened"].expect(may, "job %s was %s, and was reopened unasked", job, ended or "unfinished")
-                ended, resumes = None, resumes - (ended != "completed")
+                ended, resumes = None, resumes - 1
             case "inherited":
                 newest = event["checkpoints"][-1] if event["checkpoints"] else record.origin
-                if ended and event["term"] > term and (damaged if ended == "completed" else resumes > 0):
+                if ended not in (None, "completed") and event["term"] > term and resumes > 0:
                     # A leader has reopened the job, and died before it could say so.
-                    ended, resumes = None, resumes - (ended != "completed")
+                    ended, resumes = None, resumes - 1
                 whole = event["term"] >= term and (event["assignment"] or 0) >= assignment
                 checks["inherited"].expect(
                     whole and (_rank(newest) >= _rank(last) or damaged) and ended in (None, event["state"]),

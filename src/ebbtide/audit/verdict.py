@@ -19,7 +19,7 @@ CHECKS = {
     "rollback": (2, "A term begins from the last saved checkpoint, in every worker"),
     "kept": (2, "Nothing that a later term restores was deleted before"),
     "inherited": (2, "A new leader finds all that its predecessors recorded"),
-    "reopened": (2, "A job that has ended goes on only in a new term, and a completed one only after damage"),
+    "reopened": (2, "A job that has ended goes on only in a new term, and a completed one never"),
     "told": (2, "What a client is told is recorded, and never goes back"),
     "handed-over": (3, "A block that moves is given, taken and then acknowledged"),
     "released-after": (3, "A member is let go only after its blocks, its iteration and its checkpoint part"),

@@ -1,7 +1,6 @@
 """The client's calls that read what a job has saved: its result, its output, its arrays and its blocks' states."""
 
 import hashlib
-from abc import ABC, abstractmethod
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -26,18 +25,15 @@ class ArrayInfo(NamedTuple):
     iterations: list[int]
 
 
-class DataCalls(ABC):
+class DataCalls:
     """Part of `Client`. All but `result` work on any job that has a checkpoint, and read the newest.
 
     `iterations` is one iteration, a range or a slice. What is damaged in every copy raises `DamagedDataError`, which
-    holds all the rest. If that is the result or final state of a completed job, the call waits while it is recomputed.
+    holds all the rest.
     """
 
     _transport: Transport
     _history: History
-
-    @abstractmethod
-    def wait(self, job: str) -> api.JobStatus: ...
 
     def answer(self, job: str) -> api.Result:
         """The result still encoded, with the digest of the final state."""
@@ -101,4 +97,4 @@ class DataCalls(ABC):
     def _saved(self, job: str) -> "SavedData":
         from ebbtide.client.saved import SavedData  # brings in NumPy, which most commands do without
 
-        return SavedData(self._transport, job, self.wait)
+        return SavedData(self._transport, job)

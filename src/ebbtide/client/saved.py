@@ -1,7 +1,5 @@
 """Reads one job's newest checkpoint for the client, and deals with any damage that it meets."""
 
-import logging
-import secrets
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -17,37 +15,33 @@ from ebbtide.client.relay import STORE_S, objects_to_read
 from ebbtide.client.transport import Transport, job_path
 from ebbtide.job.api import JobError
 from ebbtide.job.tiles import TiledArray
-from ebbtide.protocol import api
-from ebbtide.protocol.data import Damage, SavedCheckpoint
+from ebbtide.protocol.data import SavedCheckpoint
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import CheckpointReader
 from ebbtide.store.chunks import in_background
 from ebbtide.store.published import ALL_ITERATIONS, Published, Record, StoredValue
 from ebbtide.store.redundancy import DamagedError
 
-ATTEMPTS = 4  # a running job may delete a checkpoint while it is being read, and a recomputed one may be damaged too
+ATTEMPTS = 4  # a running job may delete a checkpoint while it is being read
+_RECOMPUTE = "`ebbtide submit FILE.py:Class --from {}` computes it again as a new job, from the newest intact states"
 
 T = TypeVar("T")
-log = logging.getLogger(__name__)
 
 
 class SavedData:
-    """Serves one call of `DataCalls`. `wait` returns a job's status once it has stopped."""
+    """Serves one call of `DataCalls`. Reading never changes the job."""
 
-    def __init__(self, transport: Transport, job: str, wait: Callable[[str], api.JobStatus]) -> None:
-        self._transport, self._job, self._wait = transport, job, wait
+    def __init__(self, transport: Transport, job: str) -> None:
+        self._transport, self._job = transport, job
         self._newest = self._checkpoint()
         self._job = self._newest.job  # its name may pass to a newer job
-        if self._newest.recomputing:
-            self._await_recomputing("its stored result was damaged")
 
     def final(self, use: Callable[[Published], T]) -> T:
         """Reads from the checkpoint that holds the result."""
-
-        def use_final(published: Published) -> T:
-            return use(published) if self._newest.state == "completed" else self._refuse_result()
-
-        return self._recomputing(use_final) if self._newest.state == "completed" else self._refuse_result()
+        if self._newest.state != "completed":
+            hint = "; its saved states and output can be read" if self._newest.ref else ""
+            raise RefusedError(409, f"job {self._job} has no result: it is {self._newest.state}{hint}")
+        return self._read(use)
 
     def answer(self) -> tuple[Buffer, str, int]:
         def read(published: Published) -> tuple[Buffer, str, int]:
@@ -61,7 +55,7 @@ class SavedData:
 
     def state(self, block: int, use: Callable[[StoredValue], T]) -> T:
         try:
-            return self._recomputing(lambda published: use(published.state(block)))
+            return self._read(lambda published: use(published.state(block)))
         except DamagedDataError as error:
             earlier = self._checkpoint(back=1)
             try:
@@ -128,9 +122,9 @@ class SavedData:
         raise ClientError(f"job {self._job} has saved no array called {name}{where}. It has: {there}")
 
     def _output(self, use: Callable[[Published], T]) -> T:
-        """Reads output, which is never recomputed unless it belongs to the result."""
+        """Reads output. If the newest manifest is lost, the error holds what the one before it publishes."""
         try:
-            return self._recomputing(use)
+            return self._read(use)
         except DamagedDataError as error:
             if self._newest.manifest or not (earlier := self._checkpoint(back=1)).manifest:
                 raise
@@ -139,17 +133,17 @@ class SavedData:
             intact = use(published)
             raise DamagedDataError([loss, *published.losses], intact) from None
 
-    def _recomputing(self, use: Callable[[Published], T]) -> T:
+    def _read(self, use: Callable[[Published], T]) -> T:
         for attempts_left in reversed(range(ATTEMPTS)):
             try:
                 published = self._open(self._newest)
                 value = use(published)
-                if published.result_loss and self._newest.state == "completed":
-                    raise DamagedError(published.result_loss)
                 break
             except DamagedError as error:
-                if not attempts_left or not self._renew(str(error)):
-                    raise DamagedDataError([str(error)]) from None
+                damaged, self._newest = self._newest, self._checkpoint()
+                if not attempts_left or self._newest.ref == damaged.ref:
+                    advice = f". {_RECOMPUTE.format(self._job)}" if damaged.state == "completed" else ""
+                    raise DamagedDataError([f"{error}{advice}"]) from None
             except IndexError:  # in the caller's `region`
                 raise
             except (LookupError, JobError) as error:
@@ -157,22 +151,6 @@ class SavedData:
         if published.losses:
             raise DamagedDataError(list(published.losses), value)
         return value
-
-    def _renew(self, cause: str) -> bool:
-        """Turns to a checkpoint that replaces the damaged one, if there is one or can be. Returns whether it did."""
-        damaged, self._newest = self._newest, self._checkpoint()
-        assert damaged.ref
-        if damaged.state == "completed":
-            body = msgspec.json.encode(Damage(damaged.ref, cause[:1000]))
-            self._transport.request("POST", job_path(self._job, "recompute"), body, secrets.token_hex(12))
-            self._await_recomputing(cause)
-        return self._newest.ref != damaged.ref
-
-    def _await_recomputing(self, cause: str) -> None:
-        log.warning("Job %s is being recomputed from an earlier checkpoint, because %s", self._job, cause)
-        if (status := self._wait(self._job)).state != "completed":
-            raise ClientError(f"{cause}, and the job has stopped before recomputing it: {status.reason}")
-        self._newest = self._checkpoint()
 
     def _checkpoint(self, back: int = 0) -> SavedCheckpoint:
         reply = self._transport.request("GET", job_path(self._job, f"checkpoint?back={back}"), None, None, STORE_S)
@@ -184,10 +162,6 @@ class SavedData:
         if saved.manifest is None:
             raise RefusedError(409, f"job {saved.job} has saved nothing: it is {saved.state}")
         return Published(CheckpointReader(objects_to_read(self._transport, saved)), saved.manifest)
-
-    def _refuse_result(self) -> Any:
-        hint = "; its saved states and output can be read" if self._newest.ref else ""
-        raise RefusedError(409, f"job {self._job} has no result: it is {self._newest.state}{hint}")
 
 
 def _save_result(path: Path, published: Published) -> Path:
@@ -218,7 +192,7 @@ def _each(published: Published, iterations: Iterations, read: Callable[[Record],
             try:
                 found.append((record, read(record)))
             except DamagedError as error:
-                published.note_loss(f"{record}: {error}", record.iteration)
+                published.note_loss(f"{record}: {error}")
         return found
 
     groups = published.emitted_in_groups(_as_range(iterations))

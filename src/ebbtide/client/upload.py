@@ -21,7 +21,7 @@ from ebbtide.job.numerics import describe_dtype
 from ebbtide.job.project import Plan
 from ebbtide.job.tiles import as_slices, slabs, whole
 from ebbtide.protocol import api
-from ebbtide.protocol.data import Upload, UploadRequest
+from ebbtide.protocol.data import SKIPPED_UPLOAD, Upload, UploadRequest
 from ebbtide.store.blobs import Buffer, Objects
 from ebbtide.store.catalog import MEMBER, Catalog, StoredInput
 from ebbtide.store.chunks import CHUNK_BYTES, STRIPE_CHUNKS, ChunkWriter
@@ -77,7 +77,7 @@ def uploaded(transport: Transport, submission: api.Submission, key: str) -> Iter
         with zipfile.ZipFile(code, "a") as zipped:
             zipped.writestr(zipfile.ZipInfo(MEMBER), msgspec.msgpack.encode(catalog))
         fields = {field: getattr(submission, field) for field in api.Submission.__struct_fields__}
-        yield structs.replace(api.Submission(**fields), code=code.getvalue(), upload=begun.name)
+        yield structs.replace(api.Submission(**fields), code=code.getvalue(), upload=begun.name or SKIPPED_UPLOAD)
     except BaseException:
         # This does nothing if the job was made after all. The controller would otherwise wait for an hour.
         with suppress(ClientError):

@@ -2,7 +2,6 @@
 
     GET  /v1/jobs/{job}/checkpoint?back=0                       -> SavedCheckpoint   back=1 is the one before
     GET  /v1/objects/{key}?offset=N&length=N                    -> those bytes of an object that a checkpoint names
-    POST /v1/jobs/{job}/recompute               Damage          -> JobStatus
     POST /v1/uploads                            UploadRequest   -> Upload            with the submission's key
     PUT  /v1/uploads/{upload}/{object}          the bytes       -> null
     POST /v1/uploads/{upload}/abandon                           -> null
@@ -19,6 +18,9 @@ from ebbtide.protocol.jobs import CheckpointRef, JobSpec
 from ebbtide.store.checkpoint import Manifest
 
 MISSING_STATUS = 410  # the store has no such object, or a shorter one
+# What a submission names as its upload if it stored nothing because its job existed. No upload has this name, so the
+# submission is refused if that job has been deleted since.
+SKIPPED_UPLOAD = "skipped"
 
 
 class SavedCheckpoint(Struct, frozen=True):
@@ -30,14 +32,6 @@ class SavedCheckpoint(Struct, frozen=True):
     manifest: Manifest | None
     damage: str | None = None  # why the manifest cannot be read
     folder: str | None = None  # the checkpoint store, if it is a folder; a client that can reach it needs no relay
-    recomputing: bool = False  # the job had completed, and is on its way to completing again
-
-
-class Damage(Struct, frozen=True):
-    """A client could not read something that a completed job's last checkpoint names."""
-
-    ref: CheckpointRef
-    cause: str
 
 
 class UploadRequest(Struct, frozen=True):

@@ -77,7 +77,6 @@ class Published:
     def __init__(self, reader: CheckpointReader, manifest: Manifest) -> None:
         self._reader, self.manifest = reader, manifest
         self.losses: dict[str, None] = {}
-        self.result_loss: str | None = None  # a loss in the arrays that the job's `result` wrote
         self._lock = threading.Lock()
         # Values are read in order, so only threads at the seam of two batches need an older one.
         self._cached_batch = lru_cache(2)(self._load_batch)
@@ -134,15 +133,13 @@ class Published:
             try:
                 return record.value.read(offset, length)
             except DamagedError as error:
-                self.note_loss(f"{length} bytes of {record}, which read as NaN or -1: {error}", record.iteration)
+                self.note_loss(f"{length} bytes of {record}, which read as NaN or -1: {error}")
                 return bytes([LOST_BYTE]) * length
 
         return read
 
-    def note_loss(self, loss: str, last_iteration: int) -> None:
+    def note_loss(self, loss: str) -> None:
         self.losses[loss] = None
-        if last_iteration >= self.manifest.iteration:
-            self.result_loss = loss
 
     def _records(self, iterations: range) -> Iterator[Record]:
         for batch in reversed(list(self._reader.batches(self.manifest, iterations.start))):
@@ -154,13 +151,11 @@ class Published:
         """The records hold no values, so that a list of them takes little memory."""
         between = f"from the checkpoints between iterations {max(batch.first, 0)} and {batch.last}"
         if batch.lost:
-            self.note_loss(f"the output {between}: {batch.lost}", batch.last - 1)
+            self.note_loss(f"the output {between}: {batch.lost}")
         extents = tuple(batch.extents)
         for number, (extent, listed) in enumerate(zip(extents, self._batch(extents), strict=True)):
             if isinstance(listed, DamagedError):
-                self.note_loss(
-                    f"one worker's output, block {extent.block}'s included, {between}: {listed}", batch.last - 1
-                )
+                self.note_loss(f"one worker's output, block {extent.block}'s included, {between}: {listed}")
                 continue
             for place, one in enumerate(listed):
                 inline = StoredValue(len(one.value), partial(self._read_inline, extents, number, place))

@@ -108,7 +108,7 @@ class Commands:
         if job := self.vet(key, spec, code_checksum, from_job):
             return job
         if upload is not None and not core.uploads.claim(upload):
-            raise BusyError("storing the job's code took so long that it was given up")
+            raise BusyError("the upload of the job's code was given up")
         core.machines.reopen()
         job = core.add_job(job_id(key), SpecRecord(key, spec, code_checksum, now, upload, from_job, origin))
         if source:
@@ -199,17 +199,6 @@ class Commands:
             stopping.call_off(job, now, "resumed on request")
         self._core.machines.reopen()
         return self._done(now, key, action, job)
-
-    def recompute(self, now: float, name: str, damaged: CheckpointRef, cause: str) -> Job:
-        """Runs the end of a completed job again, if its final checkpoint is still the `damaged` one."""
-        job = self._writable(name)
-        record = job.record
-        if record.state == "completed" and record.checkpoints[-1] == damaged:
-            record.checkpoints, record.recomputing = record.checkpoints[:-1], True
-            job.reopen(now, f"its stored result is damaged, and is being recomputed: {cause}")
-            self._core.machines.reopen()
-            self._changed(now, job)
-        return job
 
     def cancel(self, now: float, key: str, name: str) -> Job:
         """A running job saves first, for `CANCEL_S` at most. A job that has ended stays as it ended."""

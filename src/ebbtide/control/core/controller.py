@@ -97,7 +97,7 @@ class Controller:
         self.archiver = Archiver(outbox, loaded, stem, self.jobs, self.storage, self._describe, self._load)
         self._remnants = Remnants(self.agents, ledger.by_state[State.RELEASING])
         erasing = loaded.folder("erasing", ErasingRecord)
-        self.retention = Retention(outbox, tuning, self.archiver, self.accounts, self._remnants, erasing)
+        self.retention = Retention(outbox, tuning, self.archiver, self.accounts, self._remnants, self.uploads, erasing)
         self._chore_ended = False
         self._tickets: dict[str, Ticket] = {}
         self._ticked_at = now

@@ -4,7 +4,8 @@
        ^                     |
        +---- suspended <- suspending
 
-A job that has ended keeps its checkpoints. It is queued again if its owner resumes it, or if its result is damaged.
+A job that has ended keeps its checkpoints. It is queued again if its owner resumes it. A completed job never
+runs again, since a second run could fail or differ.
 
 Whenever all of a job's seats are taken away, its term is raised or it ends, in the same atomic write. A term that has
 no seats yet is founded by the next grant.
@@ -323,7 +324,6 @@ class Job:
         if error and len(error) > _ERROR_CHARS:
             error = f"{error[: _ERROR_CHARS // 2]}\n...\n{error[-_ERROR_CHARS // 2 :]}"
         record.state, record.error, record.ended_at = state, error, now
-        record.recomputing = False
         record.finished_at = record.finished_at or now
         record.stop_cause = record.suspending_at = record.stop_by = None
         self.sample(now)

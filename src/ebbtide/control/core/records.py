@@ -50,6 +50,7 @@ class SpecRecord(Record):
 class UploadRecord(Record):
     job: str
     at: float
+    given_up: bool = False  # some of its objects may have been deleted, so no job may be made from it
 
 
 class JobRecord(Record):
@@ -87,7 +88,6 @@ class JobRecord(Record):
     late: str | None = None  # why it will end later than promised
     arithmetic: str = ""  # the fingerprint of the machines that computed its checkpoints; if empty, it adopts the next
     memory_floor: int = 0  # the fewest workers whose memory holds its state
-    recomputing: bool = False  # it had completed, and runs again because its last checkpoint was damaged
 
     @classmethod
     def new(cls, submitted: SpecRecord) -> Self:

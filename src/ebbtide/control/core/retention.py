@@ -16,6 +16,7 @@ from ebbtide.control.core.clearing import RETRY_S, Clearing
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.remnants import Remnants
+from ebbtide.control.core.uploads import Uploads
 from ebbtide.control.settings import Tuning
 
 _EXPIRED_AT_ONCE = 64
@@ -33,6 +34,7 @@ class Retention:
         archiver: Archiver,
         accounts: Accounts,
         remnants: Remnants,
+        uploads: Uploads,
         erasing: dict[str, ErasingRecord],
     ) -> None:
         self.erasing = erasing  # deleted jobs, whose ids cannot be used again yet
@@ -42,6 +44,7 @@ class Retention:
         self._archiver = archiver
         self._accounts = accounts
         self._remnants = remnants
+        self._uploads = uploads
         self._emptied: dict[str, None] = {}  # erased once, and to be erased again when nothing can write any more
         self._last_pass: set[str] = set()
         self._look_at = self._recheck_at = -math.inf
@@ -122,6 +125,7 @@ class Retention:
         self._outbox.changed[job] = self._emptied[job] = None
         if job in self._last_pass:
             self._last_pass.remove(job)
+            self._uploads.abandon_all(job)
             del self._emptied[job], self.erasing[job]
             self._outbox.write(job, f"erasing/{job}", None)
 

@@ -29,23 +29,30 @@ class Uploads:
     def renew(self, now: float, name: str) -> str | None:
         """Notes that the upload is still under way. Returns its job, or None if it has been given up."""
         record = self._open.get(name)
-        if record and now - record.at >= RENEW_S:
+        if record is None or record.given_up:
+            return None
+        if now - record.at >= RENEW_S:
             del self._open[name]  # so that the oldest stays first
             self._open[name] = UploadRecord(record.job, now)
             self._outbox.write_last(f"uploads/{name}", self._open[name])
-        return record.job if record else None
+        return record.job
 
     def abandon(self, name: str) -> None:
         """Its client has given up, so the upload can be deleted at once."""
         if name in self._open:
             self._discard(name)
 
+    def abandon_all(self, job: str) -> None:
+        """The objects of a deleted job have been erased, and with them those of any upload for the same id."""
+        for name in [name for name, record in self._open.items() if record.job == job]:
+            self._discard(name)
+
     def claim(self, name: str) -> bool:
-        """Call it together with adding the job. False if the upload took so long that it was given up."""
-        record = self._open.pop(name, None)
-        if record:
-            self._outbox.write(record.job, f"uploads/{name}", None)
-        return record is not None
+        """Call it together with adding the job. False if the upload has been given up."""
+        if name not in self._open or self._open[name].given_up:
+            return False
+        self._outbox.write(self._open.pop(name).job, f"uploads/{name}", None)
+        return True
 
     def tick(self, now: float) -> None:
         for name, record in list(islice(self._open.items(), max(0, _AT_ONCE - len(self._discarding)))):
@@ -54,6 +61,8 @@ class Uploads:
 
     def _discard(self, name: str) -> None:
         record = self._discarding[name] = self._open.pop(name)
+        record.given_up = True
+        self._outbox.write(record.job, f"uploads/{name}", record)
         self._outbox.batch.chores.append(Discard(record.job, name, code_key(record.job, name)))
 
     def done(self, now: float, chore: Discard, error: str | None) -> None:
@@ -61,4 +70,4 @@ class Uploads:
         if error is None:
             self._outbox.write_last(f"uploads/{chore.upload}", None)
         else:
-            self._open[chore.upload] = UploadRecord(chore.job, now)
+            self._open[chore.upload] = UploadRecord(chore.job, now, given_up=True)

@@ -11,8 +11,8 @@ from itertools import chain
 from aiohttp import web
 
 from ebbtide.control.core.commands import ConflictError, Refusal
-from ebbtide.control.shell.call import Call, LostError, TooLargeError
-from ebbtide.control.shell.relay import begin_recomputing, turn
+from ebbtide.control.shell.call import Call, TooLargeError
+from ebbtide.control.shell.relay import turn
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import CheckpointReader, Manifest
 from ebbtide.store.published import Published, StoredValue
@@ -33,7 +33,7 @@ async def result(call: Call) -> web.StreamResponse:
 
     if call.job.record.state != "completed":
         raise ConflictError(f"job {call.job.id} has no result: it is {call.job.record.state}")
-    return await _stream(call, "application/json", body, recomputable=True)
+    return await _stream(call, "application/json", body)
 
 
 async def outputs(call: Call) -> web.StreamResponse | list[None]:
@@ -50,7 +50,7 @@ async def outputs(call: Call) -> web.StreamResponse | list[None]:
             raise DamagedError(f"{next(iter(published.losses))}; `ebbtide result --outputs` gives the rest")
         yield b"]"
 
-    return await _stream(call, "application/json", body, recomputable=False) if call.job.resume_point else []
+    return await _stream(call, "application/json", body) if call.job.resume_point else []
 
 
 async def block(call: Call) -> web.StreamResponse:
@@ -59,36 +59,27 @@ async def block(call: Call) -> web.StreamResponse:
 
     if not call.job.resume_point:
         raise ConflictError(f"job {call.job.id} has saved nothing: it is {call.job.record.state}")
-    return await _stream(call, "application/octet-stream", body, recomputable=True)
+    return await _stream(call, "application/octet-stream", body)
 
 
 def _pieces(value: StoredValue) -> Iterator[Buffer]:
     return (value.read(start, min(PIECE_BYTES, value.size - start)) for start in range(0, value.size, PIECE_BYTES))
 
 
-async def _stream(call: Call, content_type: str, body: _Body, recomputable: bool) -> web.StreamResponse:
+async def _stream(call: Call, content_type: str, body: _Body) -> web.StreamResponse:
     ref, reader = call.job.resume_point, CheckpointReader(call.spell.outside.blobs)
-    recomputable &= call.job.record.state == "completed"
     assert ref is not None
     pieces = chain.from_iterable(body(reader, reader.manifest(one)) for one in [ref])  # begun in a thread, not here
     response = web.StreamResponse(headers={"Content-Type": content_type})
 
-    def take() -> bytearray | DamagedError:
+    def take() -> bytearray:
         taken = bytearray()
-        try:
-            while len(taken) < PIECE_BYTES and (piece := next(pieces, None)) is not None:
-                taken += piece
-        except DamagedError as error:
-            return error
+        while len(taken) < PIECE_BYTES and (piece := next(pieces, None)) is not None:
+            taken += piece
         return taken
 
     async def send_some() -> bool:
         taken = await call.stored(take)
-        if isinstance(taken, DamagedError):
-            if not recomputable:
-                raise LostError(f"the stored data is damaged: {taken}")
-            await begin_recomputing(call, ref, str(taken))
-            raise ConflictError(f"the job is being recomputed, because {taken}; ask again when it has completed")
         await response.prepare(call.request)
         await (response.write(taken) if taken else response.write_eof())
         return bool(taken)

@@ -16,13 +16,12 @@ import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
-from ebbtide.control.core import records, views
+from ebbtide.control.core import records
 from ebbtide.control.core.commands import BusyError, InvalidError, UnknownError, job_id
 from ebbtide.control.shell import room
 from ebbtide.control.shell.call import Call, TooLargeError
 from ebbtide.protocol import api
-from ebbtide.protocol.data import MISSING_STATUS, Damage, SavedCheckpoint, Upload, UploadRequest
-from ebbtide.protocol.jobs import CheckpointRef
+from ebbtide.protocol.data import MISSING_STATUS, SavedCheckpoint, Upload, UploadRequest
 from ebbtide.store.blobs import Buffer, DirectorySpec, MissingBlobError
 from ebbtide.store.checkpoint import CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES
@@ -53,14 +52,13 @@ async def checkpoint(call: Call) -> web.Response:
     job, back = call.job, int(call.number("back", 0))
     state, refs = job.record.state, job.restorable
     ref = refs[back] if back < len(refs) else None
-    recomputing = job.record.recomputing and state != "suspended"
 
     def describe() -> bytes:
         try:
             manifest, damage = CheckpointReader(call.spell.outside.blobs).manifest(ref) if ref else None, None
         except DamagedError as error:
             manifest, damage = None, str(error)
-        return msgspec.json.encode(SavedCheckpoint(job.id, state, ref, manifest, damage, _folder(call), recomputing))
+        return msgspec.json.encode(SavedCheckpoint(job.id, state, ref, manifest, damage, _folder(call)))
 
     return web.Response(body=await call.stored(describe), content_type="application/json")
 
@@ -90,20 +88,6 @@ async def read_object(call: Call) -> web.StreamResponse:
             await response.write(data)
             await response.write_eof()
         return response
-
-
-async def recompute(call: Call) -> api.JobStatus:
-    damage = await call.body(Damage, api.MAX_SPEC_BYTES)
-    return await begin_recomputing(call, damage.ref, damage.cause[:1000])
-
-
-async def begin_recomputing(call: Call, ref: CheckpointRef, cause: str) -> api.JobStatus:
-    """Does nothing unless `ref` is still the final checkpoint of the job in the request's path."""
-
-    def change(now: float) -> api.JobStatus:
-        return views.status(call.core, now, call.spell.commands.recompute(now, call.name, ref, cause))
-
-    return await call.apply([call.name], change)
 
 
 async def begin_upload(call: Call) -> Upload:
@@ -166,7 +150,10 @@ async def _keep_open(call: Call, upload: str) -> str:
     """Returns the id of the job that the upload is for."""
     job = await call.spell.apply(lambda now: call.core.uploads.renew(now, upload))
     if job is None:
-        raise UnknownError(f"there is no upload {upload!r:.100}; one that is idle for an hour is given up")
+        raise UnknownError(
+            f"there is no upload {upload!r:.100}: it was idle for an hour, or an earlier job with this submission id "
+            "was deleted meanwhile. Submit the job again"
+        )
     return job
 
 
@@ -185,7 +172,6 @@ def _checked(key: str) -> str:
 ROUTES: list[tuple[str, str, Callable[[Call], Awaitable[object]]]] = [
     ("GET", "/jobs/{job}/checkpoint", checkpoint),
     ("GET", "/objects/{key:.+}", read_object),
-    ("POST", "/jobs/{job}/recompute", recompute),
     ("POST", "/uploads", begin_upload),
     ("PUT", "/uploads/{upload}/{name}", write_object),
     ("POST", "/uploads/{upload}/abandon", abandon_upload),
