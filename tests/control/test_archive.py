@@ -10,12 +10,14 @@ from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.background import perform
 from ebbtide.control.core import chores, records
 from ebbtide.control.core.archiver import READERS_S
-from ebbtide.control.core.commands import BusyError, ConflictError, UnknownError
+from ebbtide.control.core.commands import BusyError, ConflictError, UnknownError, job_id
 from ebbtide.control.core.diary import Archive
+from ebbtide.control.core.outbox import Discard
 from ebbtide.control.core.storage import tightest
 from ebbtide.protocol.api import LogLine
 from ebbtide.store.blobs import Space
 from ebbtide.store.documents import Documents
+from ebbtide.store.redundancy import FILES_SUFFIX
 from tests.control.lending import archived_entry
 from tests.control.world import World
 
@@ -184,6 +186,24 @@ def test_what_a_dying_process_writes_after_the_deletion_goes_too(world):
     world.run(10)
     assert objects(world, job) == []
     assert world.submit(key="key-0") == job
+
+
+@pytest.mark.parametrize("failover", [False, True])
+def test_an_upload_that_a_deletion_has_erased_makes_no_job(world, failover):
+    """Two submissions share a key. The quicker one's job is made, cancelled and deleted while the other uploads."""
+    job = job_id("key-0")
+    upload = world.core.uploads.begin(world.now, job)
+    world.blobs.put(f"{records.code_key(job, upload)}{FILES_SUFFIX}input-0.0", [b"input"])
+    assert ended(world) == job
+    spec, world.hold = world.core.jobs[job].spec, Discard
+    delete(world, job)
+    world.until(lambda: not world.core.retention.erasing, 60)
+    world.run(1)
+    assert not objects(world, job)
+    if failover:
+        world.take_over()
+    with pytest.raises(BusyError, match="given up"):
+        world.commands.submit(world.now, "key-0", spec, "checksum", upload)
 
 
 def test_a_deleted_jobs_id_is_not_reused_while_a_machine_that_was_cut_off_may_run_it(world):

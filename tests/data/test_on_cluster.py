@@ -145,6 +145,21 @@ def test_shipped_files_pass_64_mib_and_a_repeated_submission_stores_nothing_more
         submit()
 
 
+def test_a_repeated_submission_whose_job_is_deleted_meanwhile_is_refused(site, monkeypatch):
+    client, params, store = site.client, {"path": site.field, "iterations": 2}, upload._store
+    job = site.complete(jobs.Smooth, params, submission_id="raced")
+
+    def delete_and_store(*arguments):
+        client.delete(job)
+        return store(*arguments)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(upload, "_store", delete_and_store)
+        with pytest.raises(RefusedError, match=r"deleted meanwhile.*again"):
+            client.with_patience(200).submit(jobs.Smooth, params, workers=2, submission_id="raced")
+    assert site.complete(jobs.Smooth, params, submission_id="raced") == job
+
+
 def test_an_upload_that_fails_leaves_nothing(site, monkeypatch):
     versions, before = iter(range(9)), set(site.store.glob("jobs/*/code*/*"))
     monkeypatch.setattr(upload, "_version", lambda path: next(versions))

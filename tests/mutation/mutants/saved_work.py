@@ -80,6 +80,18 @@ MUTANTS = [
         ("control/core/retention.py", "not self._remnants.remain(job)", "True"),
     ),
     mutant(
+        "erased-upload-claimed",
+        "No job is made from an upload that a deletion may have erased",
+        ARCHIVE + "an_upload_that_a_deletion_has_erased_makes_no_job",
+        ("control/core/retention.py", "self._uploads.abandon_all(job)", "pass"),
+    ),
+    mutant(
+        "skipped-upload-accepted",
+        "A submission that stored no inputs makes no new job",
+        "tests/data/test_on_cluster.py::test_a_repeated_submission_whose_job_is_deleted_meanwhile_is_refused",
+        ("client/upload.py", "begun.name or SKIPPED_UPLOAD", "begun.name"),
+    ),
+    mutant(
         "refusal-forgotten",
         "A request that the job's state forbade stays refused",
         ARCHIVE + "a_late_copy_of_a_refused_deletion_deletes_nothing",
