@@ -24,7 +24,7 @@ def test_every_call_on_simulated_workers_through_resizes():
     assert stage.term == 1
 
 
-def test_arrays_of_any_layout_and_type_are_sent_as_they_lie_in_memory():
+def test_an_array_of_any_layout_and_type_fills_one_like_it():
     arrays = [np.arange(6.0).reshape(2, 3).T, np.zeros((0, 3)), np.array(2j), np.array(["2020"], "M8[D]")]
 
     def copy(block):

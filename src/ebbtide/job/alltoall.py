@@ -27,16 +27,14 @@ SMALL_TILE_BYTES, MOST_PACKED_BYTES = 2 << 10, 512 << 10
 
 
 def transpose(fiber: "Fiber", team: Team, channel: int, sendbuf: Array, recvbuf: Array) -> None:
-    outgoing, (incoming, strided) = arrays.bytes_to_send(sendbuf), arrays.bytes_to_fill(recvbuf)
-    count = len(team.members)
-    if sendbuf.size != recvbuf.size or sendbuf.dtype != recvbuf.dtype or sendbuf.size % count:
-        raise JobError(
-            f"Alltoall takes two arrays of one size and type that can be cut into {count} equal parts, "
-            f"not {sendbuf.size} of {sendbuf.dtype} and {recvbuf.size} of {recvbuf.dtype}"
-        )
+    sendbuf, recvbuf, dtype = arrays.paired(sendbuf, recvbuf)
+    count, elements = len(team.members), arrays.to_fill(recvbuf)
+    if sendbuf.size % count:
+        raise JobError(f"Alltoall takes arrays that can be cut into {count} equal parts, not {sendbuf.size} of {dtype}")
+    outgoing, incoming = arrays.bytes_of(sendbuf), arrays.bytes_of(elements)
     if np.may_share_memory(sendbuf, recvbuf):
         outgoing = np.array(outgoing).data
-    moved, call = Pending(fiber), call_on("Alltoall", 0, sendbuf.dtype, sendbuf.size)
+    moved, call = Pending(fiber), call_on("Alltoall", 0, dtype, sendbuf.size)
     team.buffers[fiber.index] = outgoing, incoming, moved
     fiber.sent.update(team.members)
     if len(team.buffers) < len(team.blocks):
@@ -44,8 +42,8 @@ def transpose(fiber: "Fiber", team: Team, channel: int, sendbuf: Array, recvbuf:
         fiber.wait((moved,))
     else:
         _move(fiber, team, channel | TILES, call, len(outgoing) // count)
-    if strided:
-        strided[0][...] = strided[1]
+    if elements is not recvbuf:
+        recvbuf[...] = elements
 
 
 def unjoined(iteration: int, key: int, destination: int) -> JobError:

@@ -196,7 +196,7 @@ class Group(ABC):
     def Split(self, color: int | None = 0, key: int = 0) -> "Group | None":
         """Return the group of the blocks that pass the same `color`, in the order of their keys, then of their numbers.
 
-        A block that passes None joins no group. A group lasts until the hook that made it returns.
+        A block that passes None or `MPI.UNDEFINED` joins no group. A group lasts until its hook returns.
         """
 
 

@@ -22,6 +22,7 @@ from ebbtide.job.values import dumps, encoded_if_under, loads
 FOR_ONE_BYTES, FOR_ALL_BYTES = 64 << 10, 1 << 30
 BULKY_ITEMS = 4096  # a reduction of so many takes longer to merge than to pass on
 FEW_FLOATS = 16  # Python adds so few faster than NumPy does
+_UNDEFINED = -32766  # `MPI.UNDEFINED`, in MPICH and in Open MPI
 _AS_MESSAGE = b""  # stands in the round for a value that goes as a message; no encoded value is empty
 
 _REDUCTIONS = {op: Call(op) for op in reductions.REDUCTIONS}
@@ -63,20 +64,17 @@ class Calls(Messages):
         fiber.enter()
         if type(op) is not str or op not in _REDUCTIONS:
             raise self._unknown(op)
-        given, filled = arrays.checked(sendbuf).reshape(-1), arrays.writable(recvbuf)
-        dtype, size = given.dtype, given.size
-        if dtype != filled.dtype or size != filled.size or dtype.kind not in "biufc":
-            raise JobError(
-                f"Allreduce takes two numeric arrays of one size and type, not {size} of {dtype} "
-                f"and {filled.size} of {filled.dtype}"
-            )
+        given, filled, name = arrays.paired(sendbuf, recvbuf)
+        given, dtype, size = given.reshape(-1), given.dtype, given.size
+        if dtype.kind not in "biufc":
+            raise JobError(f"Allreduce takes numeric arrays, not arrays of {dtype}")
         operand: Any
         if dtype is _FLOAT64 and 0 < size <= FEW_FLOATS and op in ("sum", "min", "max"):
             operand = given.item() if size == 1 else tuple(given.tolist())
         else:
             operand = given if len(self._team.blocks) == 1 else given.copy()  # another block might reuse the array
             self._team.bulky = size >= BULKY_ITEMS
-        result = fiber.collect(self._team, call_on(op, 0, dtype, size), operand).reduced()
+        result = fiber.collect(self._team, call_on(op, 0, name, size), operand).reduced()
         filled[...] = result if type(result) is float else np.asarray(result).reshape(filled.shape)
         fiber.leave()
 
@@ -119,10 +117,15 @@ class Calls(Messages):
         root = self._rank(root)
         gives = root == self.index
         array = arrays.checked(buf) if gives else arrays.writable(buf)
-        call = call_on("Bcast", root, array.dtype, array.size)
-        (value,) = self._share(call, array.reshape(-1) if gives else None, gives, [root], range(self.count))
+        layout = arrays.layout_of(array)
+        value: Any = arrays.as_it_travels(array).reshape(-1) if gives else None
+        if layout.order != "C":  # a lone array is quicker to send
+            value = value, layout.order, layout.shape
+        call = call_on("Bcast", root, layout.dtype, array.size)
+        (value,) = self._share(call, value, gives, [root], range(self.count))
         if not gives:
-            array[...] = value.reshape(array.shape)
+            elements, *details = value if type(value) is tuple else (value,)
+            arrays.place(arrays.Layout(layout.dtype, *details), elements, array)
 
     def gather(self, value: Any, root: int = 0) -> list[Any] | None:
         root = self._rank(root)
@@ -167,7 +170,9 @@ class Calls(Messages):
         fiber.enter()
         if not isinstance(key, int | np.integer) or not isinstance(color, int | np.integer | None):
             raise JobError(f"Split takes an int or None as the color, and an int as the key, not {color!r} and {key!r}")
-        color = None if color is None else int(color)
+        color = None if color is None or color == _UNDEFINED else int(color)
+        if color is not None and color < 0:
+            raise JobError(f"the color of Split cannot be negative, as {color} is: pass None to join no group")
         verdict = fiber.collect(team, Call("Split"), dumps((color, int(key), fiber.contexts)))
         if team.shared is None:
             team.shared = _groups(verdict, self._members)

@@ -42,7 +42,7 @@ class Call(Struct, array_like=True, frozen=True, gc=False):
 
 
 @lru_cache(maxsize=1024)
-def call_on(name: str, root: int, dtype: np.dtype[Any], size: int) -> Call:
+def call_on(name: str, root: int, dtype: str, size: int) -> Call:
     """A call that fills an array of this type and size."""
     return Call(name, root, f"{size} of {dtype}")
 

@@ -2,14 +2,18 @@
 
 A message is matched by its key, which packs the source block, the kind of call, the type of its elements, the tag and
 the group into one integer. Messages with one key are matched in the order in which they were sent.
+
+The key says all about an array of plain numbers in C order. Any other array follows a message that holds its `Layout`.
 """
 
 from typing import TYPE_CHECKING, Any
 
+import msgspec
 import numpy as np
 from msgspec import Struct
 
-from ebbtide.job.api import Array, JobError, Request
+from ebbtide.job.api import JobError, Request
+from ebbtide.job.arrays import Layout, in_memory_order, place
 from ebbtide.job.loans import Filler, Loan, OnRead, Spans
 from ebbtide.job.values import loads
 
@@ -17,8 +21,8 @@ if TYPE_CHECKING:
     from ebbtide.job.fiber import Fiber
 
 SOURCE_MASK, KIND_MASK = 0xFFFF, 7 << 16
-# The kinds of message. The first three carry encoded values, and the last two the bare bytes of arrays.
-EXCHANGED, VALUE, COLLECTED, BYTES, TILES = (kind << 16 for kind in (0, 1, 2, 4, 5))
+# The kinds of message. The first three carry encoded values, the next two the bare bytes of arrays.
+EXCHANGED, VALUE, COLLECTED, BYTES, TILES, LAYOUT = (kind << 16 for kind in (0, 1, 2, 4, 5, 6))
 ELEMENT_SHIFT, TAG_SHIFT, CONTEXT_SHIFT = 19, 24, 50
 MAX_TAG, MAX_CONTEXT = (1 << 26) - 1, (1 << 14) - 1
 SPOT_CHECKS = 128  # the bytes of a lent array that are compared, to see whether the job has changed it
@@ -27,16 +31,24 @@ SPOT_CHECKS = 128  # the bytes of a lent array that are compared, to see whether
 _TYPE_NAMES = {np.dtype(code).num: np.dtype(code).name for code in np.typecodes["All"]}
 _ELEMENTS = ["", *sorted(set(_TYPE_NAMES.values()))]
 ELEMENT_KEYS = {number: _ELEMENTS.index(name) << ELEMENT_SHIFT for number, name in _TYPE_NAMES.items()}
+# The same, for the types that their number says all about. It says nothing of a byte order, unit, length or field.
+PLAIN_KEYS = {dtype: ELEMENT_KEYS[dtype.num] for dtype in map(np.dtype, "?bBhHiIlLqQefdgFDG")}
 
 _RECEIVED_BY = {EXCHANGED: "exchange", VALUE: "recv", COLLECTED: "a collective", BYTES: "Recv", TILES: "Alltoall"}
 
 
+def _element(key: int) -> str:
+    return _ELEMENTS[key % (1 << TAG_SHIFT) >> ELEMENT_SHIFT]
+
+
 def describe(key: int) -> tuple[str, str]:
     """The call that receives messages with this key; and their source, with their tag and type if they have one."""
-    tag, element = key >> TAG_SHIFT & MAX_TAG, _ELEMENTS[key % (1 << TAG_SHIFT) >> ELEMENT_SHIFT]
+    tag, element = key >> TAG_SHIFT & MAX_TAG, _element(key)
     source = f"block {key & SOURCE_MASK}" + f" with tag {tag}" * bool(tag) + f" ({element})" * bool(element)
     return _RECEIVED_BY[key & KIND_MASK], source
 
+
+_decode_layout = msgspec.msgpack.Decoder(Layout).decode
 
 SENT = Request()  # for a send that needs its buffer no longer, or a call that had no partner
 
@@ -83,8 +95,9 @@ class Receive(Pending):
 
     key: int = 0
     target: memoryview | Spans | None = None
-    strided: tuple[Array, Array] | None = None  # the caller's array, and the contiguous one that stands in for it
-    array: Any = None  # the caller's, if `Irecv` started the receive. Holding it keeps its id from being reused
+    array: Any = None  # the caller's. Holding it keeps its id from being reused
+    elements: Any = None  # the array that `target` is the bytes of, unless `array` holds plain numbers in C order
+    layout: Layout | None = None  # of the array that was sent, if the key does not say all about it
     value: Any = None  # of a receive of bytes: None, or the size of a message that did not fit
     open: bool = True  # `Wait` has not been called
     arrival_s: float = 0.0  # these two are for the ideal clock, if the message comes from another worker
@@ -109,8 +122,12 @@ class Receive(Pending):
                 payload.decode_into(self)
                 return
             self.value = payload
+        elif kind is Layout:
+            self.layout = payload
+            self.fiber.mailbox.start(self, first=True)
+            return
         elif (size := len(payload) if kind is bytes else payload.nbytes) != target.nbytes and (
-            size > target.nbytes or self.strided
+            size > target.nbytes or (self.elements is not None and not self.array.flags.forc)
         ):
             self.value = size
             if kind not in (bytes, memoryview, _Parked):
@@ -136,17 +153,22 @@ class Receive(Pending):
         self.open = False
         fiber.open_receives -= 1
         fiber.filling.discard(id(self.array))
-        if self.take() is not None or self.strided:
+        if self.take() is not None or self.layout or self.elements is not None:
             self._conclude()
         fiber.leave()
 
     def _conclude(self) -> None:
         assert self.target is not None
+        sent, elements = self.layout or Layout(_element(self.key)), self.elements
+        try:
+            filled_in_place = in_memory_order(sent, self.array) or self.array.flags.c_contiguous
+        except JobError as error:
+            raise JobError(f"in the message from {describe(self.key)[1]}, {error}") from None
         if self.value is not None:
             source = describe(self.key)[1]
             raise JobError(f"the message from {source} has {self.value} bytes, but the array has {self.target.nbytes}")
-        if self.strided:
-            self.strided[0][...] = self.strided[1]
+        if not filled_in_place:
+            place(sent, elements, self.array)
 
 
 class _Parked(Loan):
@@ -204,6 +226,8 @@ class Mailbox:
                 self.started[key] = receives
             receive.fill(payload, arrival_s)
             return
+        if key & KIND_MASK == LAYOUT:  # it joins the queue of the array's bytes, just ahead of them
+            return self.put(key - LAYOUT + BYTES, _decode_layout(payload))
         if type(payload) is memoryview:
             payload = payload.tobytes()
         elif type(payload) is not bytes and key & KIND_MASK == BYTES and self not in self.borrowing:
@@ -220,7 +244,7 @@ class Mailbox:
         else:  # the memory that a large value is read into becomes the value's own
             self.put(key, loads(payload) if isinstance(payload, bytes) else _Parked(payload), arrival_s)
 
-    def start(self, receive: Receive) -> None:
+    def start(self, receive: Receive, first: bool = False) -> None:
         key = receive.key
         messages = self.arrived.pop(key, None)
         if messages is not None:
@@ -229,7 +253,7 @@ class Mailbox:
                 self.arrived[key] = messages
             receive.fill(payload, arrival_s)
         elif key in self.started:
-            self.started[key].append(receive)
+            self.started[key].insert(0 if first else len(self.started[key]), receive)
         else:
             self.started[key] = [receive]
 
@@ -238,6 +262,6 @@ class Mailbox:
         for key, messages in self.arrived.items():
             if key & KIND_MASK == BYTES:
                 self.arrived[key] = [
-                    (payload if type(payload) in (bytes, _Parked) else _Parked(payload), arrival_s)
+                    (payload if type(payload) in (bytes, _Parked, Layout) else _Parked(payload), arrival_s)
                     for payload, arrival_s in messages
                 ]

@@ -4,15 +4,18 @@ from collections.abc import Iterable, Mapping, Sequence
 from heapq import heappush
 from typing import TYPE_CHECKING, Any
 
+import msgspec
 import numpy as np
 
 from ebbtide.job.api import ANY_SOURCE, PROC_NULL, Array, Group, JobError, Peer, Request
-from ebbtide.job.arrays import bytes_to_fill, bytes_to_send, checked
+from ebbtide.job.arrays import as_it_travels, bytes_of, checked, layout_of, to_fill, writable
 from ebbtide.job.mailbox import (
     BYTES,
     ELEMENT_KEYS,
     EXCHANGED,
+    LAYOUT,
     MAX_TAG,
+    PLAIN_KEYS,
     SENT,
     TAG_SHIFT,
     VALUE,
@@ -109,7 +112,7 @@ class Messages(Group):
         fiber.leave()
         return receives[0].take() if receives else None
 
-    def _start_send(self, buf: Array, dest: Peer, tag: int, returns_early: bool = False) -> Request:
+    def _start_send(self, buf: Array, dest: Peer, tag: int, returns_early: bool = False, copy: bool = False) -> Request:
         fiber = self._fiber
         if type(dest) is int and type(tag) is int and 0 <= dest < self.count and 0 <= tag <= MAX_TAG:
             destination, key = self._members[dest], self._channel | tag << TAG_SHIFT | BYTES
@@ -117,8 +120,14 @@ class Messages(Group):
             return SENT
         else:
             destination, key = block, self._key(BYTES, tag)
-        data = bytes_to_send(buf)
-        loan = fiber.send_bytes(destination, key | ELEMENT_KEYS.get(buf.dtype.num, 0) | fiber.index, data)
+        buf = checked(buf)
+        element = PLAIN_KEYS.get(buf.dtype)
+        key |= (element or ELEMENT_KEYS.get(buf.dtype.num, 0)) | fiber.index
+        if not element or (buf.ndim > 1 and not buf.flags.c_contiguous):
+            fiber.send_bytes(destination, key | LAYOUT, memoryview(msgspec.msgpack.encode(layout_of(buf))))
+            buf = as_it_travels(buf)
+        data = bytes_of(buf.copy() if copy else buf)
+        loan = fiber.send_bytes(destination, key, data)
         return SENT if loan is None else Lending(loan, data, dest) if returns_early else loan
 
     def _start_receive(self, buf: "Array | None", source: Peer, tag: int) -> Request:
@@ -129,9 +138,12 @@ class Messages(Group):
             return SENT
         else:
             key = self._key(BYTES, tag) | origin
-        target, strided = bytes_to_fill(buf)
-        assert buf is not None
-        receive = Receive(fiber, False, False, key | ELEMENT_KEYS.get(buf.dtype.num, 0), target, strided)
+        if type(buf) is np.ndarray and buf.flags.carray and (element := PLAIN_KEYS.get(buf.dtype)):
+            receive = Receive(fiber, False, False, key | element, bytes_of(buf), buf)
+        else:
+            buf = writable(buf)
+            key, elements = key | ELEMENT_KEYS.get(buf.dtype.num, 0), to_fill(as_it_travels(buf))
+            receive = Receive(fiber, False, False, key, bytes_of(elements), buf, elements)
         fiber.open_receives += 1
         fiber.mailbox.start(receive)
         return receive
@@ -178,8 +190,10 @@ class Messages(Group):
         fiber = self._fiber
         fiber.enter()
         if dest is not None and isinstance(recvbuf, np.ndarray) and np.may_share_memory(sendbuf, recvbuf):
-            sendbuf = checked(sendbuf).copy()
-        requests = self._start_receive(recvbuf, source, recvtag), self._start_send(sendbuf, dest, sendtag)
-        fiber.wait([request for request in requests if isinstance(request, Pending)])
+            send = self._start_send(sendbuf, dest, sendtag, copy=True)  # first, since a receive may fill it at once
+            receive = self._start_receive(recvbuf, source, recvtag)
+        else:
+            receive, send = self._start_receive(recvbuf, source, recvtag), self._start_send(sendbuf, dest, sendtag)
+        fiber.wait([request for request in (receive, send) if isinstance(request, Pending)])
         fiber.leave()
-        requests[0].Wait()
+        receive.Wait()

@@ -1,0 +1,104 @@
+"""A call with mpi4py's name gives what real mpi4py gives, or fails. Where mpi4py refuses, indices are kept."""
+
+import pickle
+import subprocess
+import sys
+import time
+from contextlib import ExitStack, closing
+from functools import partial
+from itertools import permutations
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from ebbtide import JobError
+from ebbtide.job.engine import Engine, Stage
+from ebbtide.job.local import perform
+from tests.job import meanings
+from tests.job.meanings import CALLS, DTYPES, LAYOUTS, MOVES, OPS, OTHERS, move, numbers
+from tests.job.rig import each_block, job_of
+
+
+@pytest.fixture(scope="module")
+def real(tmp_path_factory):
+    path = tmp_path_factory.mktemp("mpi") / "outcomes"
+    mpiexec = Path(sys.executable).with_name("mpiexec")
+    subprocess.run([mpiexec, "-n", "2", sys.executable, "-P", meanings.__file__, path], check=True, timeout=120)
+    return pickle.loads(path.read_bytes())
+
+
+@pytest.fixture(params=[[[0, 1]], [[0], [1]]], ids=["one worker", "two workers"])
+def in_block_1(request):
+    def run(case):
+        job = job_of(2, None, lambda block: got.update({block.index: case(block, {op: op for op in OPS})}))
+        with ExitStack() as stack:
+            engines = {stack.enter_context(closing(Engine(job, time.perf_counter))): own for own in request.param}
+            perform(Stage.SETUP, -1, engines)
+        return got[1]
+
+    got = {}
+    return run
+
+
+def must_work(call, layouts, dtypes, shape):
+    """Only an array in Fortran order, or a reduction of what is not a number, gives cause to refuse."""
+    if call == "Allreduce" and np.dtype(dtypes[0]).kind not in "biufc":
+        return False
+    if "F" not in layouts or set(layouts) == {"F"}:
+        return True
+    return not {"C", "flat"} & {*layouts} and (layouts[:2] == layouts[2:] or call not in ("Allreduce", "Alltoall"))
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_arrays_of_every_layout_and_type(call, real, in_block_1):
+    compared = 0
+    for case, theirs in zip(MOVES, real[0], strict=True):
+        if case[0] != call:
+            continue
+        _, layouts, (dtype, _), shape = case
+        try:
+            ours = in_block_1(partial(move, *case))
+        except JobError as error:
+            assert not must_work(*case) and ("Fortran order" in str(error) or "numeric" in str(error)), case
+            continue
+        if not isinstance(theirs, str):
+            assert np.array_equal(ours, theirs), case
+            compared += 1
+        # Fortran-ordered arrays are cut and flattened as they lie in memory. All others keep their indices.
+        if not ("F" in layouts and ("flat" in layouts or (call == "Alltoall" and set(layouts) == {"F"}))):
+            shown = CALLS[call][1](numbers(0, shape, dtype), numbers(1, shape, dtype))
+            assert np.array_equal(ours.reshape(shape), shown), case
+    assert compared > 40
+
+
+def test_reductions_groups_and_values(real, in_block_1):
+    accepted = [(case, theirs) for case, theirs in zip(OTHERS, real[1], strict=True) if not isinstance(theirs, str)]
+    assert len(accepted) > len(OTHERS) * 0.7
+    for case, theirs in accepted:
+        np.testing.assert_array_equal(in_block_1(case), theirs, str(case), strict=True)
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_unlike_types_are_refused(call, in_block_1):
+    for one, other in permutations(map(np.dtype, DTYPES), 2):
+        if one != other and one.itemsize == other.itemsize:
+            with pytest.raises(JobError, match=r"same dtype|one size and type|mismatched|but has a message"):
+                in_block_1(partial(move, call, ("C",) * 4, (one, other), (4, 6)))
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_an_array_may_be_its_own_target(layout):
+    def swap(block):
+        array = LAYOUTS[layout](numbers(block.rank))
+        block.Sendrecv(array, 1 - block.rank, recvbuf=array, source=1 - block.rank)
+        swapped = array.copy()
+        block.Allreduce(array, array)
+        return swapped.ravel().tolist(), array.ravel().tolist()
+
+    assert each_block(2, swap)[0] == (numbers(1).ravel().tolist(), (numbers(0) + numbers(1)).ravel().tolist())
+
+
+def test_a_negative_color_is_refused():
+    with pytest.raises(JobError, match="cannot be negative, as -1 is"):
+        each_block(2, lambda block: block.Split(-1))
