@@ -17,7 +17,7 @@ from ebbtide.client import Client
 from ebbtide.cluster import Cluster, ClusterConfig, up
 from ebbtide.cluster.tomlfile import from_table
 from ebbtide.control.core import records
-from ebbtide.control.core.commands import job_id
+from ebbtide.protocol.api import job_id
 from ebbtide.protocol.jobs import JobSpec, Limits
 from ebbtide.store.records import SqliteSpec, open_records
 

@@ -5,6 +5,7 @@ import fcntl
 import os
 import shutil
 import signal
+import struct
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
@@ -13,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 _TERMINATIONS = (signal.SIGTERM, signal.SIGHUP)
+_WHOLE_FILE = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)  # C's `struct flock`
 
 
 @contextmanager
@@ -60,7 +62,7 @@ def _locked_draft(draft: Path, target: Path) -> Iterator[int]:
         except FileExistsError:
             descriptor, created = os.open(draft, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), False
         with open(descriptor, "rb"):
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            fcntl.fcntl(descriptor, fcntl.F_OFD_SETLKW, _WHOLE_FILE)  # `flock` would shut out readers of HDF5
             try:
                 if created and _is_named(descriptor, draft):
                     yield descriptor

@@ -10,11 +10,11 @@ from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.background import perform
 from ebbtide.control.core import chores, records
 from ebbtide.control.core.archiver import READERS_S
-from ebbtide.control.core.commands import BusyError, ConflictError, UnknownError, job_id
+from ebbtide.control.core.commands import BusyError, ConflictError, UnknownError
 from ebbtide.control.core.diary import Archive
 from ebbtide.control.core.outbox import Discard
 from ebbtide.control.core.storage import tightest
-from ebbtide.protocol.api import LogLine
+from ebbtide.protocol.api import LogLine, job_id
 from ebbtide.store.blobs import Space
 from ebbtide.store.documents import Documents
 from ebbtide.store.redundancy import FILES_SUFFIX

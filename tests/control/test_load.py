@@ -13,11 +13,12 @@ import pytest
 from ebbtide.cluster import Cluster
 from ebbtide.control.core import planning, records, uploads
 from ebbtide.control.core.chores import Measure
-from ebbtide.control.core.commands import BusyError, job_id
+from ebbtide.control.core.commands import BusyError
 from ebbtide.control.core.outbox import Adopt, Discard
 from ebbtide.control.shell.switchboard import _Line
 from ebbtide.net.acceptor import Acceptor
 from ebbtide.net.sockets import listen
+from ebbtide.protocol.api import job_id
 from ebbtide.protocol.control import SeatOrder
 from ebbtide.protocol.jobs import JobSpec, Limits
 from tests.conftest import eventually

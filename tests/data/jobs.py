@@ -111,3 +111,20 @@ class Heavy(ebbtide.Job):
 
     def result(self, block, state):
         return int(state[0])
+
+
+class ReadsRegions(ebbtide.Job):
+    blocks = 1
+    INDICES = (..., 1, (-1, 2), (slice(1, None, 2), slice(1, 3)), (..., 0), slice(2, 2))
+
+    def __init__(self, path, datasets):
+        self.inputs = [ebbtide.Input(path, name) for name in datasets]
+
+    def setup(self, block):
+        return {}
+
+    def step(self, block, state):
+        return True
+
+    def result(self, block, state):
+        return [[one.shape, *(one[index] for index in self.INDICES)] for one in self.inputs]

@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import urllib.request
+from itertools import chain
 
 import h5py
 import numpy as np
@@ -103,6 +104,22 @@ def test_what_blocks_write_is_fetched_by_range_in_every_format(site):
     assert "It has: u in iterations 0 to 39" in site.command("result", job, "--array", "v", status=1).stderr
 
 
+def test_an_input_reads_what_h5py_reads_whatever_its_elements_are(site):
+    elements = [("f8", (5,)), (">i2", (3, 2)), (("f4", (2,)), (3,)), [("v", "f8", (3,)), ("n", "S3")], ">f4", "?"]
+    path, names = str(site.folder / "elements.h5"), [str(number) for number in range(len(elements))]
+    with h5py.File(path, "w") as file:
+        for name, dtype in zip(names, map(np.dtype, elements), strict=True):
+            data = np.empty((4, 3), dtype)
+            data[...] = np.arange(data.size).reshape(data.shape)
+            dataset = file.create_dataset(name, (4, 3), dtype)
+            dataset.id.write(h5py.h5s.ALL, h5py.h5s.ALL, data, dataset.id.get_type())
+        right = [[file[name].shape, *(file[name][index] for index in jobs.ReadsRegions.INDICES)] for name in names]
+    job = site.complete(jobs.ReadsRegions, {"path": path, "datasets": names})
+    for result in (site.client.result(job), ebbtide.run(jobs.ReadsRegions(path, names)).result):
+        for read, expected in zip(chain(*result), chain(*right), strict=True):
+            assert_array_equal(read, expected, strict=True)
+
+
 def test_inputs_in_fortran_order_and_hdf5_give_the_same_answer(site):
     field = np.load(site.field)
     np.save(site.folder / "fortran.npy", np.asfortranarray(field))
@@ -162,7 +179,7 @@ def test_a_repeated_submission_whose_job_is_deleted_meanwhile_is_refused(site, m
 
 def test_an_upload_that_fails_leaves_nothing(site, monkeypatch):
     versions, before = iter(range(9)), set(site.store.glob("jobs/*/code*/*"))
-    monkeypatch.setattr(upload, "_version", lambda path: next(versions))
+    monkeypatch.setattr(upload.loader, "version_of", lambda path: next(versions))
     with pytest.raises(ClientError, match="changed while it was being uploaded"):
         site.client.submit(jobs.Smooth, {"path": site.field})
     eventually(lambda: set(site.store.glob("jobs/*/code*/*")) == before)
@@ -268,9 +285,13 @@ def test_output_that_is_damaged_in_every_copy_is_named_and_the_rest_is_delivered
     kept = [tuple(one) for one in local.outputs if not int(names[0]) <= one.iteration < int(names[1])]
     assert len(caught.value.losses) == 1
     assert {values.dumps(one) for one in kept} <= {values.dumps(one) for one in caught.value.intact}
-    done = site.command("result", job, "--outputs", "--save", "rest.npz", status=1)
+    done = site.command("result", job, "--outputs", "--save", f"{victim}.npz", status=1)
     assert "Wrote all that is intact" in done.stderr and copy.stem in done.stderr
-    assert len(np.load(site.folder / "rest.npz")["iteration"]) == len(caught.value.intact)
+    assert len(np.load(site.folder / f"{victim}.npz")["iteration"]) == len(caught.value.intact)
+    for name in ("whole.npz", "whole.json"):
+        (site.folder / name).write_text("whole")
+        assert f"{name} is unchanged" in site.command("result", job, "--outputs", "--save", name, status=1).stderr
+        assert (site.folder / name).read_text() == "whole"
     assert len(site.client.outputs(job, range(int(names[1]) + 1, 30))) == 6 * (29 - int(names[1]))
 
 

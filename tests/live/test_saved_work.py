@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from ebbtide import JobError
 from ebbtide.audit import audit
 from ebbtide.client import RefusedError
 from ebbtide.client.errors import DamagedDataError
@@ -46,7 +47,7 @@ def test_a_failure_in_the_result_hook_costs_no_iteration(start_cluster, tmp_path
         status = client.wait(job, 100)
         assert (status.state, status.saved) == ("failed", 30)
         assert ("SIGSEGV" if crash else "licence server") in status.error
-        assert result(client, submit(client, job)) == answer(*[31] * 30)
+        assert result(client, submit(client, job, trap=None)) == answer(*[31] * 30)
         trap.unlink()
         client.resume(job)
         assert_right(client, job, 30)
@@ -82,6 +83,46 @@ def test_a_job_starts_from_another_and_outlives_its_files(start_cluster):
     assert_clean(cluster)
 
 
+DECAY = """
+import ebbtide
+
+class Decay(ebbtide.Job):
+    blocks = 2
+    def __init__(self, rate, iterations=10{more}):
+        self.rate, self.iterations = rate, iterations
+    def setup(self, block):
+        return [1]
+    def step(self, block, state):
+        state[0] *= self.rate
+        return block.iteration + 1 >= self.iterations
+    def result(self, block, state):
+        return state[0]
+"""
+
+
+def test_a_job_keeps_the_parameters_that_its_code_takes_and_says_which_changed(start_cluster, tmp_path, caplog):
+    cluster = start_cluster(speed=20)
+    for name, more in {"old": ", label=''", "new": "", "open": ", **others"}.items():
+        (tmp_path / f"{name}.py").write_text(DECAY.format(more=more))
+    with cluster.client() as client:
+        source = client.submit(f"{tmp_path}/old.py:Decay", {"rate": 3, "iterations": 4, "label": "a"}).id
+        assert result(client, source) == 3**4
+        words = "submit", f"{tmp_path}/new.py:Decay", "-p", "iterations=6", "--from", "decay", "--submission-id", "once"
+        done = run_command(*words, "--wait", "-C", cluster.directory, cwd=tmp_path)
+        assert done.stdout == f"{3**6}\n" and "kept: rate=3\n" in done.stderr
+        assert "changed: iterations=6 (was 4)" in done.stderr and "not take them: label='a'" in done.stderr
+
+        same = client.submit(f"{tmp_path}/open.py:Decay", from_job=source)
+        assert same.spec.params == client.job(source).spec.params and same.origin.result_only
+        assert "kept: rate=3, iterations=4, label='a'" in caplog.text
+        with pytest.raises(JobError, match="label"):
+            client.submit(f"{tmp_path}/new.py:Decay", {"label": "a"}, from_job=source)
+
+        client.wait(client.submit(f"{tmp_path}/old.py:Decay", {"rate": 5}).id)  # the name passes to this job
+        client.delete(source)
+        assert run_command(*words, "--wait", "-C", cluster.directory, cwd=tmp_path).stdout == done.stdout
+
+
 def objects(cluster, job, folder):
     """Largest first."""
     found = (path for path in cluster.directory.glob(f"**/jobs/{job}/{folder}/**/*") if path.is_file())
@@ -102,7 +143,7 @@ def test_a_job_starts_from_the_older_checkpoint_if_the_newest_is_damaged(start_c
         source = finish_with_damaged_last_states(cluster, client, trap=str(trap))
         with pytest.raises(RefusedError, match=r"damaged.*without --result-only"):
             submit(client, source, keep_iterating=False)
-        job = submit(client, source)
+        job = submit(client, source, trap=None)
         assert 0 < client.job(job).origin.iteration < 30
         assert result(client, job) == answer(*[31] * 30)
         assert any("is damaged" in line.text for line in client.logs(job))

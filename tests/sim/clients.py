@@ -6,8 +6,7 @@ from types import SimpleNamespace
 
 from msgspec import structs
 
-from ebbtide.control.core.commands import job_id
-from ebbtide.protocol.api import ScaleStatus
+from ebbtide.protocol.api import ScaleStatus, job_id
 from ebbtide.protocol.jobs import JobSpec, Limits
 from tests.sim.kernel import Process
 

@@ -2,10 +2,11 @@
 
 from ebbtide.control.background import perform
 from ebbtide.control.core.chores import Failed
-from ebbtide.control.core.commands import BusyError, Commands, Refusal, job_id
+from ebbtide.control.core.commands import BusyError, Commands, Refusal
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.outbox import Adopt
 from ebbtide.control.shell.switchboard import Switchboard
+from ebbtide.protocol.api import job_id
 from ebbtide.store.blobs import BlobsError
 from ebbtide.store.checkpoint import DamagedError
 from tests.control.lending import lending

@@ -10,10 +10,9 @@ import msgspec
 
 import ebbtide
 from ebbtide.control.core import records
-from ebbtide.control.core.commands import job_id
 from ebbtide.job import values
 from ebbtide.pool import machines as pool
-from ebbtide.protocol.api import ENDED, ScaleStatus
+from ebbtide.protocol.api import ENDED, ScaleStatus, job_id
 from ebbtide.protocol.jobs import CheckpointRef
 from ebbtide.store.checkpoint import Shelf
 from tests.sim.seats import MemoryBlobs, SeatShell

@@ -4,6 +4,7 @@ import json
 import math
 import pprint
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import click
@@ -13,29 +14,40 @@ from ebbtide.cli import output
 from ebbtide.cli.options import OutFile, job_argument, json_option, with_client
 from ebbtide.client import Client
 from ebbtide.client.data import ArrayInfo, Iterations
-from ebbtide.client.errors import DamagedDataError
+from ebbtide.client.errors import ClientError, DamagedDataError
 
 PRINTED_BYTES = 64 << 20  # a larger result is fetched only when it is asked for
 
 
 def jsonable(value: Any) -> Any:
     """JSON has no arrays, complex numbers, bytes, infinities or keys other than text."""
+    if value is None or isinstance(value, str | int) or (isinstance(value, float) and math.isfinite(value)):
+        return value
     import numpy as np
 
+    from ebbtide.job import numerics
+
     if isinstance(value, np.ndarray | np.generic):
-        plain = value.tolist()
-        return str(value) if isinstance(plain, np.generic) else jsonable(plain)
+        if value.dtype.names or (value.ndim and value.dtype.kind in "mM"):
+            return [*map(jsonable, np.asarray(value)[()])]
+        plain = value.tolist()  # which leaves a long double as it is, and gives some times without their unit
+        unitless = value.dtype.kind in "mM" and isinstance(plain, int)
+        return str(value) if unitless or isinstance(plain, np.generic) else jsonable(plain)
     if isinstance(value, dict):
-        return {key if isinstance(key, str) else str(key): jsonable(item) for key, item in value.items()}
-    if isinstance(value, list | tuple | set | frozenset):
+        if len(table := {str(key): jsonable(item) for key, item in value.items()}) < len(value):
+            raise ClientError(f"JSON cannot tell all these keys apart: {list(value)!r:.200}")
+        return table
+    if isinstance(value, list | tuple):
         return [jsonable(item) for item in value]
     if isinstance(value, complex):
         return {"real": jsonable(value.real), "imag": jsonable(value.imag)}
     if isinstance(value, bytes | bytearray):
         return value.hex()
-    if value is None or isinstance(value, str | int) or (isinstance(value, float) and math.isfinite(value)):
-        return value
-    return str(value)
+    if numerics.is_sparse(value):
+        return jsonable({"format": value.format, "shape": value.shape, **numerics.sparse_fields(value)})
+    if numerics.is_generator(value):
+        return jsonable(numerics.generator_fields(value))
+    return jsonable(vars(value)) if isinstance(value, SimpleNamespace) else str(value)
 
 
 def format_value(value: Any) -> str:
@@ -165,6 +177,8 @@ def result(
         if to_arrays and error.intact:
             output.remark(f"Wrote all that is intact to {save}")
         elif error.intact is not None:
+            if save:
+                error.spare(save)
             _show(_as_rows(error.intact) if outputs else error.intact, save, as_json)
         raise
     if save:

@@ -65,7 +65,7 @@ def _users_code() -> Iterator[None]:
 @click.option("--stall-s", type=POSITIVE, help="An iteration that takes longer counts as hung. [default: 600]")
 @max_time_option
 @max_cost_option
-@click.option("--from", "from_job", metavar="JOB", help="Start from this job's saved state, instead of from `setup`.")
+@click.option("--from", "from_job", metavar="JOB", help="Start from this job's saved state, and keep its parameters.")
 @click.option(
     "--keep-iterating/--result-only",
     default=None,
@@ -84,7 +84,7 @@ def submit(
 
     Options override the keys of a job file. The modules that FILE.py imports from its own folder go with it.
     """
-    from ebbtide.client.submission import load_job_config, prepare
+    from ebbtide.client.submission import load_job_config
 
     if parsable and as_json:
         raise click.UsageError("give --parsable or --json, not both")
@@ -94,8 +94,7 @@ def submit(
         given[table] = getattr(config, table) | given[table]
     config = structs.replace(config, **{key: value for key, value in given.items() if value is not None})
     with _users_code():
-        submission = prepare(config)
-    job = client.send(submission, submission_id)
+        job = client.submit_config(config, submission_id)
     if parsable:
         click.echo(job.id)
     elif not as_json:

@@ -1,6 +1,7 @@
 """One method for each thing that a user can ask of a cluster."""
 
 import copy
+import logging
 import math
 import re
 import secrets
@@ -11,6 +12,7 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
+from msgspec import structs
 
 from ebbtide.client.access import Access, find_cluster, read_access
 from ebbtide.client.data import DataCalls
@@ -20,9 +22,11 @@ from ebbtide.history import History
 from ebbtide.protocol import api
 
 if TYPE_CHECKING:
+    from ebbtide.client.submission import JobConfig
     from ebbtide.job.api import Job
 
 T = TypeVar("T")
+log = logging.getLogger(__name__)
 
 PATIENCE_S = 30.0  # three times what a standby may take to lead
 COPY_S = 1800.0  # for the controller to copy the state that a new job starts from
@@ -82,7 +86,7 @@ class Client(DataCalls):
         submission_id: str | None = None,
     ) -> api.JobStatus:
         """Ships `target`: a class, "FILE.py:Class" or "package.module:Class". One `submission_id` makes one job."""
-        from ebbtide.client.submission import JobConfig, as_target, prepare
+        from ebbtide.client.submission import JobConfig, as_target
 
         config = JobConfig(
             target=as_target(target),
@@ -101,7 +105,30 @@ class Client(DataCalls):
             keep_iterating=keep_iterating,
             include=list(include),
         )
-        return self.send(prepare(config), submission_id)
+        return self.submit_config(config, submission_id)
+
+    def submit_config(self, config: "JobConfig", submission_id: str | None = None) -> api.JobStatus:
+        """With `from_job`, the job keeps the parameters that `config` leaves out, and a warning lists any changes."""
+        from ebbtide.client.submission import compare_params, prepare
+
+        if config.from_job is None:
+            return self.send(prepare(config), submission_id)
+        # A repeat must make the same submission, even if the source has been deleted or its name has passed on.
+        if submission_id and (made := self._find(api.job_id(submission_id))):
+            return self.send(prepare(config, made.spec.params), submission_id)
+        source = self.job(config.from_job)
+        job = self.send(prepare(structs.replace(config, from_job=source.id), source.spec.params), submission_id)
+        if comparison := compare_params(source.spec.params, job.spec.params):
+            log.warning("%s", comparison)
+        return job
+
+    def _find(self, job: str) -> api.JobStatus | None:
+        try:
+            return self.job(job)
+        except RefusedError as error:
+            if error.status != 404:
+                raise
+        return None
 
     def send(self, submission: api.Submission, submission_id: str | None = None) -> api.JobStatus:
         """Submits code that is already bundled, after uploading any large files that go with it."""

@@ -1,5 +1,7 @@
 """What a call to a cluster can raise."""
 
+from pathlib import Path
+
 _LOSSES_SHOWN = 10
 
 
@@ -26,3 +28,8 @@ class DamagedDataError(ClientError):
         more = [f"and {len(losses) - _LOSSES_SHOWN} more"] if len(losses) > _LOSSES_SHOWN else []
         super().__init__("\n  ".join(["stored data is damaged beyond repair:", *losses[:_LOSSES_SHOWN], *more]))
         self.losses, self.intact = losses, intact
+
+    def spare(self, path: Path) -> None:
+        """Raises if there is a file at `path`. It may be the only whole copy, so `intact` must not replace it."""
+        if path.is_file():
+            raise DamagedDataError([f"{path} is unchanged: save the rest under a new name", *self.losses]) from None

@@ -3,13 +3,16 @@
 A value here may hold a `TiledArray` wherever it could hold a NumPy array.
 """
 
+import fcntl
 import os
+import shutil
 import threading
 import zipfile
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import partial
+from itertools import accumulate
 from pathlib import Path
 from types import SimpleNamespace
 from typing import IO, Any
@@ -22,9 +25,12 @@ from ebbtide.job import tiles
 from ebbtide.job.inputs import HDF5_SUFFIXES, import_h5py
 from ebbtide.job.tiles import Box, TiledArray, as_slices, shape_of, slabs, view, whole
 from ebbtide.store.chunks import in_background
+from ebbtide.userfiles import replacing
 
 SUFFIXES = (".npy", ".npz", *HDF5_SUFFIXES)
 DRAIN_S = 0.05
+_LIST_MARK = "ebbtide_list_length"  # the attribute of an HDF5 group that stands for a list
+_EXACT_INTS = 1 << 53  # a float64 holds every integer up to this
 
 _Slab = tuple[Box, NDArray[Any]]
 
@@ -43,20 +49,23 @@ class _Column:
 
 def save(value: Any, path: Path) -> Path:
     """The file appears whole or not at all. A dict gives an array for each key, and so does a list of like dicts."""
-    draft = path.with_name(f".{path.name}.partial")
+    with drafting(path) as write:
+        return write(value)
+
+
+@contextmanager
+def drafting(path: Path) -> Iterator[Callable[[Any], Path]]:
+    """Yields a function that writes a value. The last value is saved, if the block ends without an exception."""
+
+    def write(value: Any) -> Path:
+        (_write_hdf5 if path.suffix in HDF5_SUFFIXES else _write_numpy)(path, draft, value)
+        return path
+
     try:
-        with _draining(draft):
-            if path.suffix in HDF5_SUFFIXES:
-                with import_h5py().File(draft, "w") as file:
-                    _write_hdf5(file, (), value)
-            else:
-                _write_numpy(draft, path.suffix, value)
-        draft.rename(path)
+        with replacing(path) as draft, _draining(draft):
+            yield write
     except OSError as error:
         raise ClientError(f"cannot write {path}: {error}") from None
-    finally:
-        draft.unlink(missing_ok=True)
-    return path
 
 
 @contextmanager
@@ -68,7 +77,7 @@ def _draining(path: Path) -> Iterator[None]:
         while not done.wait(DRAIN_S):
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
-    with open(path, "wb") as file:
+    with open(path, "ab") as file:
         thread = threading.Thread(target=drain, daemon=True)
         thread.start()
         try:
@@ -80,27 +89,55 @@ def _draining(path: Path) -> Iterator[None]:
 
 def _leaves(names: tuple[str, ...], value: Any) -> Iterator[tuple[tuple[str, ...], Any]]:
     rows = value if isinstance(value, list) else []
-    if rows and all(isinstance(row, dict) and row.keys() == rows[0].keys() for row in rows):
+    if rows and all(isinstance(row, dict) and row and row.keys() == rows[0].keys() for row in rows):
         value = {key: [row[key] for row in rows] for key in rows[0]}
-    if isinstance(value, dict | SimpleNamespace):
-        for key, part in (value if isinstance(value, dict) else vars(value)).items():
+    value = vars(value) if isinstance(value, SimpleNamespace) else value
+    if isinstance(value, dict) and (value or not names):
+        for key, part in value.items():
             yield from _leaves((*names, str(key)), part)
     else:
         yield names or ("result",), value
 
 
+def _named_leaves(parents: tuple[str, ...], value: Any, separator: str) -> dict[str, Any]:
+    named: dict[str, Any] = {}
+    for names, leaf in _leaves(parents, value):
+        name = separator.join(names)
+        if name in named:
+            raise ClientError(f"two parts of this value would be saved as {name!r}; give them keys that differ as text")
+        if "\0" in name or (separator == "/" and {"", "."} & {*name.split("/")}):
+            raise ClientError(f"{name!r} cannot name an array in this file; save this value as .json")
+        named[name] = leaf
+    return named
+
+
 def _column(value: Any) -> _Column | None:
-    """None if the value is not one regular array."""
+    """None unless one regular array can hold the value exactly."""
     if isinstance(value, TiledArray):
         return _Column(value.shape, value.dtype, partial(_fetches, value.shape, value.dtype, value.read_slab))
-    if _holds_tiles(value):
-        return _stack([_column(item) for item in value])
     try:
-        array = np.asarray(value)
-    except ValueError:
+        if _holds_tiles(value):
+            column = _stack([_column(item) for item in value])
+        else:
+            array = np.asarray(value)
+            fetches = partial(_fetches, array.shape, array.dtype, lambda box: view(array, as_slices(box)))
+            column = _Column(array.shape, array.dtype, fetches)
+    except (TypeError, ValueError, OverflowError):  # its items have unlike shapes, or no common type
         return None
-    fetches = partial(_fetches, array.shape, array.dtype, lambda box: view(array, as_slices(box)))
-    return None if array.dtype.hasobject else _Column(array.shape, array.dtype, fetches)
+    return column if column and not column.dtype.hasobject and _is_exact(value, column.dtype) else None
+
+
+def _is_exact(value: Any, dtype: np.dtype[Any]) -> bool:
+    """Whether all that is in the value stays equal to itself in `dtype`, the type to which NumPy has promoted it."""
+    if isinstance(value, list | tuple):
+        return all(_is_exact(item, dtype) for item in value)
+    if isinstance(value, str | bytes) and value[-1:] in (b"\0" if isinstance(value, bytes) else "\0",):
+        return False  # NumPy takes zeros at the end for padding
+    array = value if isinstance(value, TiledArray) else np.asarray(value)
+    kinds = array.dtype.kind + dtype.kind
+    if kinds in ("if", "uf", "ic", "uc") and array.dtype.itemsize == 8:
+        return isinstance(array, np.ndarray) and bool(((array >= -_EXACT_INTS) & (array <= _EXACT_INTS)).all())
+    return set(kinds) <= set("biufc") or kinds in ("SS", "UU") or np.can_cast(array.dtype, dtype, "equiv")
 
 
 def _holds_tiles(value: Any) -> bool:
@@ -117,11 +154,7 @@ def _stack(items: list[_Column | None]) -> _Column | None:
     rows = [row for row in items if row]
     if len(rows) < len(items) or len({row.shape for row in rows}) > 1:
         return None
-    try:
-        dtype = np.result_type(*{row.dtype for row in rows})
-    except TypeError:
-        return None
-    shape = len(rows), *rows[0].shape
+    dtype, shape = np.result_type(*{row.dtype for row in rows}), (len(rows), *rows[0].shape)
 
     def fetch_row(number: int, fetch: Callable[[], _Slab]) -> _Slab:
         box, array = fetch()
@@ -140,46 +173,83 @@ def _stack(items: list[_Column | None]) -> _Column | None:
     )
 
 
-def _write_numpy(path: Path, suffix: str, value: Any) -> None:
-    leaves = list(_leaves((), value))
-    if suffix == ".npy" and [names for names, _ in leaves] != [("result",)]:
+def _write_numpy(path: Path, draft: Path, value: Any) -> None:
+    leaves = _named_leaves((), value, ".")
+    if path.suffix == ".npy" and list(leaves) != ["result"]:
         raise ClientError("this value has several parts; save it as .npz, .h5 or .json")
-    columns = {".".join(names): column for names, leaf in leaves if (column := _column(leaf))}
-    if len(columns) < len(leaves):
-        raise ClientError("this value is not made of plain arrays; save it as .h5 or .json")
-    with open(path, "wb") as file:
-        if suffix == ".npy":
-            _write_npy(file, columns["result"])
-            return
+    with open(draft, "wb") as file:
+        if path.suffix == ".npy":
+            return _write_npy(file, "result", leaves["result"])
         with zipfile.ZipFile(file, "w") as zipped:
-            for name, column in columns.items():
+            for name, leaf in leaves.items():
                 with zipped.open(f"{name}.npy", "w", force_zip64=True) as member:
-                    _write_npy(member, column)
+                    _write_npy(member, name, leaf)
 
 
-def _write_npy(file: IO[bytes], column: _Column) -> None:
-    header = {"descr": np.lib.format.dtype_to_descr(column.dtype), "fortran_order": False, "shape": column.shape}
-    np.lib.format.write_array_header_1_0(file, header)
+def _write_npy(file: IO[bytes], name: str, leaf: Any) -> None:
+    try:
+        if not (column := _column(leaf)):
+            raise ValueError("no one array holds it exactly")
+        header = {"descr": np.lib.format.dtype_to_descr(column.dtype), "fortran_order": False, "shape": column.shape}
+    except ValueError as error:
+        raise ClientError(f"{name} is not made of plain arrays ({error}); save this value as .h5 or .json") from None
+    try:
+        np.lib.format.write_array_header_1_0(file, header)
+    except ValueError:  # it is long or not Latin-1, so it needs version 3.0, for which NumPy has no public function
+        text = repr(header).encode()
+        text += b" " * (-(len(text) + 13) % 64) + b"\n"  # with the 12 bytes before it, this aligns the elements
+        file.write(np.lib.format.magic(3, 0) + len(text).to_bytes(4, "little") + text)
     for _, array in column.slabs():
         file.write(array.reshape(-1).view(np.uint8).data)
 
 
-def _write_hdf5(file: Any, parents: tuple[str, ...], value: Any) -> None:
+def _write_hdf5(path: Path, draft: Path, value: Any) -> None:
+    """Adds the value to a copy of the old file, if that is an HDF5 file."""
+    h5py = import_h5py()
+    with ExitStack() as files:
+        if merges := path.is_file() and h5py.is_hdf5(path):
+            try:  # the lock that HDF5 takes to read a file
+                fcntl.flock(files.enter_context(open(path, "rb")), fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise ClientError(f"cannot write {path}: a program has it open for writing") from None
+            shutil.copyfile(path, draft)
+        file = files.enter_context(h5py.File(draft, "r+" if merges else "w", locking=False))  # it is locked already
+        leaves = _named_leaves((), value, "/")
+        for name in leaves:
+            _make_room(file, name, path)
+        _add_to_hdf5(file, leaves)
+
+
+def _make_room(file: Any, name: str, path: Path) -> None:
+    """Removes what an earlier save would have put under this name, and refuses to remove anything else."""
+    h5py, parts = import_h5py(), name.split("/")
+    for parent in accumulate(parts[:-1], lambda *names: "/".join(names)):
+        if isinstance(file.get(parent, getlink=True), h5py.ExternalLink):
+            raise ClientError(f"{parent} in {path} is a link to another file; save this value elsewhere")
+    if isinstance(old := file.get(name), h5py.Group) and len(old) != old.attrs.get(_LIST_MARK, 0):
+        raise ClientError(f"{name} in {path} is a group, whose datasets would be lost; save this value elsewhere")
+    if name in file:
+        del file[name]
+
+
+def _add_to_hdf5(file: Any, leaves: dict[str, Any]) -> None:
     """A list whose items are not alike becomes a group, with a member for each item."""
     h5py = import_h5py()
-    for names, leaf in _leaves(parents, value):
-        name, column = "/".join(names), _column(leaf)
+    for name, leaf in leaves.items():
         try:
-            if leaf is None:
-                file[name] = h5py.Empty("f8")
-            elif column is None and isinstance(leaf, list | tuple):
-                _write_hdf5(file, names, dict(enumerate(leaf)))
-            elif column is None:
-                raise TypeError(f"it is a {type(leaf).__name__}")
-            else:
+            if column := _column(leaf):
                 text = column.dtype.kind == "U"
                 dataset = file.create_dataset(name, column.shape, h5py.string_dtype() if text else column.dtype)
                 for box, array in column.slabs():
                     dataset[as_slices(box)] = array.astype(object) if text else array
+            elif leaf is None:
+                file[name] = h5py.Empty("f8")
+            elif isinstance(leaf, dict):  # an empty one
+                file.create_group(name)
+            elif isinstance(leaf, list | tuple):
+                file.create_group(name).attrs[_LIST_MARK] = len(leaf)
+                _add_to_hdf5(file, _named_leaves((name,), dict(enumerate(leaf)), "/"))
+            else:
+                raise TypeError(f"no array holds this {type(leaf).__name__} exactly")
         except (TypeError, ValueError) as error:
-            raise ClientError(f"HDF5 cannot hold {name} ({error}); save this value as .json") from None
+            raise ClientError(f"{name} cannot go into this HDF5 file ({error}); save this value as .json") from None

@@ -90,21 +90,30 @@ class SavedData:
     def save(self, path: Path, array: str | None, outputs: bool, block: int | None, iterations: Iterations) -> None:
         if path.suffix not in files.SUFFIXES:
             raise ClientError(f"the name of the file must end in one of {', '.join(files.SUFFIXES)}")
-        if array is not None:
-            self._output(partial(self._save_array, path, array, iterations))
-        elif outputs:
-            self._output(partial(_save_outputs, path, iterations))
-        elif block is not None:
-            self.state(block, lambda value: files.save(value.outline(), path))
-        else:
-            self.final(partial(_save_result, path))
+        damage = None
+        with files.drafting(path) as write:
+            try:
+                if array is not None:
+                    self._output(lambda published: write(self._array_to_save(path, array, iterations, published)))
+                elif outputs:
+                    self._output(lambda published: write(_outputs_to_save(path, iterations, published)))
+                elif block is not None:
+                    self.state(block, lambda value: write(value.outline()))
+                else:
+                    self.final(lambda published: write(_result_to_save(path, published)))
+            except DamagedDataError as error:
+                if error.intact is None:
+                    raise
+                error.spare(path)
+                damage = error
+        if damage:
+            raise damage
 
-    def _save_array(self, path: Path, name: str, iterations: Iterations, published: Published) -> Path:
+    def _array_to_save(self, path: Path, name: str, iterations: Iterations, published: Published) -> Any:
         """A range of iterations adds a first axis. One iteration, or none, does not."""
         numbers, arrays = map(list, zip(*self._series(published, name, iterations), strict=True))
         pick = slice(None) if isinstance(iterations, range | slice) else 0
-        labelled = {name: arrays[pick], f"{name}.iteration": numbers[pick]}
-        return files.save(arrays[pick] if path.suffix == ".npy" else labelled, path)
+        return arrays[pick] if path.suffix == ".npy" else {name: arrays[pick], f"{name}.iteration": numbers[pick]}
 
     def _series(self, published: Published, name: str, iterations: Iterations) -> list[tuple[int, TiledArray]]:
         found = (
@@ -164,23 +173,23 @@ class SavedData:
         return Published(CheckpointReader(objects_to_read(self._transport, saved)), saved.manifest)
 
 
-def _save_result(path: Path, published: Published) -> Path:
+def _result_to_save(path: Path, published: Published) -> Any:
     """A job that returns nothing has as its result the arrays that its blocks wrote in their `result`."""
     value, end = published.result().outline(), published.manifest.iteration
     if value is None and (found := published.arrays(range(end, end + 1))):
         arrays = {name: series[end] for name, series in found.items()}
         value = arrays.popitem()[1] if path.suffix == ".npy" and len(arrays) == 1 else arrays
-    return files.save(value, path)
+    return value
 
 
-def _save_outputs(path: Path, iterations: Iterations, published: Published) -> Path:
+def _outputs_to_save(path: Path, iterations: Iterations, published: Published) -> Any:
     outlines = _each(published, iterations, lambda record: record.value.outline(published.forgiving(record)))
     columns = {
         "iteration": [record.iteration for record, _ in outlines],
         "block": [record.block for record, _ in outlines],
         "value": [value for _, value in outlines],
     }
-    return files.save(columns["value"] if path.suffix == ".npy" else columns, path)
+    return columns["value"] if path.suffix == ".npy" else columns
 
 
 def _each(published: Published, iterations: Iterations, read: Callable[[Record], T]) -> list[tuple[Record, T]]:

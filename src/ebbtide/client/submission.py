@@ -84,18 +84,21 @@ def as_sent(params: dict[str, Any]) -> dict[str, Any]:
         raise ConfigError(f"`params` may hold numbers, text, booleans, lists and tables: {error}") from None
 
 
-def prepare(config: JobConfig) -> api.Submission:
-    """Builds the job once, in a fresh process, which finds its mistakes before a machine is paid for."""
+def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> api.Submission:
+    """Builds the job once, in a fresh process, which finds its mistakes before a machine is paid for.
+
+    The job keeps those of `saved_params` that its class takes and that `config` does not set.
+    """
     config = from_table(structs.asdict(config), JobConfig)
     if config.keep_iterating is not None and config.from_job is None:
         raise ConfigError("--keep-iterating and --result-only (`keep_iterating`) need --from (`from_job`)")
-    params = as_sent(config.params)
-    chosen, built = trial.build(as_file(config.target), config.include, params)
+    params = (saved_params or {}) | as_sent(config.params)
+    chosen, built = trial.build(as_file(config.target), config.include, params, params.keys() - config.params.keys())
     entry, blocks = chosen.entry, built.blocks
     spec = JobSpec(
         name=entry.rpartition(":")[2].lower() if config.name is None else config.name,
         entry=entry,
-        params=params,
+        params={key: params[key] for key in built.params},
         blocks=blocks,
         limits=_limits(config, blocks),
         policy=config.policy or DEFAULT_POLICY,
@@ -103,6 +106,18 @@ def prepare(config: JobConfig) -> api.Submission:
     )
     spec = structs.replace(spec, stall_s=config.stall_s or spec.stall_s)
     return with_files(api.Submission(spec, b"", config.from_job, config.keep_iterating), chosen, built.inputs)
+
+
+def compare_params(old: dict[str, Any], new: dict[str, Any]) -> str:
+    """Says which parameters a job keeps from the job that it starts from, and which differ."""
+    same = [key for key in new if key in old and old[key] == new[key]]
+    before = {key: f"{old[key]!r:.60}" if key in old else "not set" for key in new if key not in same}
+    lists = {
+        "kept": [f"{key}={new[key]!r:.60}" for key in same],
+        "changed": [f"{key}={new[key]!r:.60} (was {text})" for key, text in before.items()],
+        "dropped, as the new code does not take them": [f"{key}={old[key]!r:.60}" for key in old if key not in new],
+    }
+    return "\n".join(f"Parameters {title}: {', '.join(items)}" for title, items in lists.items() if items)
 
 
 def as_file(target: str) -> str:

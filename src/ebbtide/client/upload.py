@@ -1,7 +1,6 @@
 """Uploads what is too large to go inside a submission: the job's inputs, and its files if they are many or large."""
 
 import io
-import os
 import zipfile
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -16,10 +15,10 @@ from ebbtide.client.errors import ClientError
 from ebbtide.client.relay import STORE_S, objects_to_write
 from ebbtide.client.transport import Transport
 from ebbtide.job import loader
-from ebbtide.job.inputs import InputFile, open_array
+from ebbtide.job.inputs import InputFile, open_array, read_box
 from ebbtide.job.numerics import describe_dtype
 from ebbtide.job.project import Plan
-from ebbtide.job.tiles import as_slices, slabs, whole
+from ebbtide.job.tiles import slabs, whole
 from ebbtide.protocol import api
 from ebbtide.protocol.data import SKIPPED_UPLOAD, Upload, UploadRequest
 from ebbtide.store.blobs import Buffer, Objects
@@ -100,7 +99,15 @@ def _store(objects: Objects, large: LargeFiles) -> Catalog:
 
 
 def _store_input(objects: Objects, key: str, source: InputFile) -> StoredInput:
-    before = _version(source.path)
+    """Reads the input twice, for the reason that `loader.write` gives."""
+    before = loader.version_of(source.path)
+    stored = _copy_input(objects, key, source)
+    if _copy_input(_Nowhere(), key, source) != stored or loader.version_of(source.path) != before:
+        raise ClientError(f"the input {source.path} changed while it was being uploaded; submit again once it is whole")
+    return stored
+
+
+def _copy_input(objects: Objects, key: str, source: InputFile) -> StoredInput:
     with open_array(Path(source.path), source.dataset) as array, ChunkWriter(objects, key) as writer:
         shape, dtype, transposed = tuple(array.shape), array.dtype, False
         if isinstance(array, np.memmap):  # read as a file, since mapped pages would count as this process's memory
@@ -110,12 +117,5 @@ def _store_input(objects: Objects, key: str, source: InputFile) -> StoredInput:
                 writer.write_from(file, array.nbytes)
         else:
             for slab in slabs(shape, dtype.itemsize, whole(shape)):
-                writer.write(np.ascontiguousarray(array[as_slices(slab)], dtype).reshape(-1).view(np.uint8).data)
-    if _version(source.path) != before:
-        raise ClientError(f"the input {source.path} changed while it was being uploaded")
+                writer.write(read_box(array, slab).reshape(-1).view(np.uint8).data)
     return StoredInput(source.names, source.dataset, shape, describe_dtype(dtype), transposed, writer.span)
-
-
-def _version(path: str) -> tuple[int, int]:
-    status = os.stat(path)
-    return status.st_size, status.st_mtime_ns

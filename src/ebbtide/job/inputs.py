@@ -16,7 +16,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from ebbtide.job.api import JobError
-from ebbtide.job.tiles import Box, as_slices, read_index
+from ebbtide.job.tiles import Box, as_slices, read_index, shape_of
 
 HDF5_SUFFIXES = (".h5", ".hdf5")
 _IN_JOB = "<job>/"  # stands for the top of the job's files, which is at another path on each machine
@@ -134,9 +134,15 @@ def import_h5py() -> Any:
 def _read_file(file: Path, dataset: str | None, box: Box) -> NDArray[Any]:
     # Opened for each read, so that no file stays open in the job, and no page of it stays in the process's memory.
     with open_array(file, dataset) as array:
-        if not all(box):
-            return np.empty(tuple(map(len, box)), array.dtype)
-        return np.array(array[as_slices(box)], array.dtype, order="C")
+        return read_box(array, box)
+
+
+def read_box(array: Any, box: Box) -> NDArray[Any]:
+    """A new array in C order. If each element is an array itself, as HDF5 allows, its axes come last."""
+    elements = np.empty(shape_of(box), array.dtype)
+    if elements.size:
+        elements[...] = array[as_slices(box)]
+    return elements
 
 
 _source: Source = LocalFiles()

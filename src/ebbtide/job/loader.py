@@ -6,6 +6,7 @@ import os
 import shutil
 import stat
 import zipfile
+import zlib
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import IO, Any
@@ -21,21 +22,41 @@ SMALL_FILE_BYTES = 1 << 20  # a larger file is neither compressed, nor copied fo
 
 
 def write(chosen: Plan, file: IO[bytes]) -> None:
-    """Streams the bundle into a file, which need not be seekable. The same files always give the same bytes."""
-    with zipfile.ZipFile(file, "w") as zipped:
-        for path in chosen.files:
-            member = zipfile.ZipInfo(str(path.relative_to(chosen.root)))
-            try:
+    """Streams the bundle into a file, which need not be seekable. The same files always give the same bytes.
+
+    Each file is read twice, and refused if it has changed. Its time stamp alone would miss a write that had begun
+    already, or one through a memory map.
+    """
+    try:
+        versions = list(map(version_of, chosen.files))
+        with zipfile.ZipFile(file, "w") as zipped:
+            for path in chosen.files:
+                member, status = zipfile.ZipInfo(str(path.relative_to(chosen.root))), path.stat()
                 member.filename.encode()
-                source = open(path, "rb")  # noqa: SIM115
-            except (OSError, UnicodeError) as error:
-                raise JobError(f"cannot ship {path}: {error}") from None
-            with source:
-                status = os.fstat(source.fileno())
                 member.external_attr = (stat.S_IFREG | (status.st_mode & 0o777)) << 16
                 member.compress_type = zipfile.ZIP_STORED if status.st_size > SMALL_FILE_BYTES else zipfile.ZIP_DEFLATED
-                with zipped.open(member, "w", force_zip64=True) as destination:
+                with open(path, "rb") as source, zipped.open(member, "w", force_zip64=True) as destination:
                     shutil.copyfileobj(source, destination, SMALL_FILE_BYTES)
+        for path, version, member in zip(chosen.files, versions, zipped.infolist(), strict=True):
+            if _crc_of(path) != member.CRC or version_of(path) != version:
+                raise JobError(f"{path} changed while it was being shipped; try again once it is whole")
+    except UnicodeError as error:
+        raise JobError(f"cannot ship {path}: {error}") from None
+    except (FileNotFoundError, PermissionError) as error:
+        raise JobError(f"cannot ship {error.filename}: {error}") from None
+
+
+def version_of(path: Path | str) -> tuple[int, int, int]:
+    status = os.stat(path)
+    return status.st_ino, status.st_size, status.st_mtime_ns
+
+
+def _crc_of(path: Path) -> int:
+    crc = 0
+    with open(path, "rb") as file:
+        while data := file.read(SMALL_FILE_BYTES):
+            crc = zlib.crc32(data, crc)
+    return crc
 
 
 def bundle(target: str, include: Iterable[str | os.PathLike[str]] = ()) -> tuple[bytes, str]:

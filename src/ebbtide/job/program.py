@@ -16,7 +16,7 @@ import os
 import pkgutil
 import signal
 import sys
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import ExitStack, chdir
 from importlib.machinery import BuiltinImporter, FrozenImporter, ModuleSpec, SourceFileLoader
 from pathlib import Path
@@ -140,12 +140,15 @@ class Program:
             del sys.modules[name]
         sys.modules.update(outer)
 
-    def build(self, params: Mapping[str, Any]) -> Job:
-        """Imports the job's file and calls its class. The context must be entered. Raises JobError."""
+    def build(self, params: Mapping[str, Any], optional: Collection[str] = ()) -> Job:
+        """Imports the job's file and calls its class. The context must be entered. Raises JobError.
+
+        A parameter that is named in `optional` is left out if the class does not take it. `self.params` holds the rest.
+        """
         outer_handlers = {number: signal.getsignal(number) for number in signal.Signals}
         tracker.enter("load")
         try:
-            return self._build(params)
+            return self._build(params, optional)
         finally:
             tracker.leave()
             for number, outer in outer_handlers.items():
@@ -153,7 +156,7 @@ class Program:
                     self._handlers[number] = handler
                     self._exits.callback(signal.signal, number, outer)
 
-    def _build(self, params: Mapping[str, Any]) -> Job:
+    def _build(self, params: Mapping[str, Any], optional: Collection[str]) -> Job:
         source, name = os.path.normpath(self._source), self._class_name
         try:
             module = self._import_module() if self._module_name else self._run_script()
@@ -163,7 +166,7 @@ class Program:
         if name not in jobs:
             others = ", ".join(key for key, item in jobs.items() if item is not Job) or "none"
             raise JobError(f"{source} has no subclass of ebbtide.Job called {name} (it has: {others})")
-        _check_params(jobs[name], params)
+        self.params = params = _taken_params(jobs[name], params, optional)
         try:
             job = jobs[name](**params)
         except BaseException as error:
@@ -218,9 +221,12 @@ def _is_empty(stream: Any) -> bool:
         return False
 
 
-def _check_params(kind: type[Job], params: Mapping[str, Any]) -> None:
+def _taken_params(kind: type[Job], params: Mapping[str, Any], optional: Collection[str]) -> dict[str, Any]:
     signature = inspect.signature(kind)
+    takes_any = any(one.kind is one.VAR_KEYWORD for one in signature.parameters.values())
+    taken = {key: params[key] for key in params if takes_any or key in signature.parameters or key not in optional}
     try:
-        signature.bind(**params)
+        signature.bind(**taken)
     except TypeError as error:
         raise JobError(f"{kind.__name__}: {error}; it takes {', '.join(signature.parameters) or 'none'}") from None
+    return taken

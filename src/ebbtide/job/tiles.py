@@ -38,7 +38,7 @@ def as_slices(box: Box) -> tuple[slice, ...]:
 
 def view(array: NDArray[Any], slices: Iterable[slice]) -> NDArray[Any]:
     """Unlike plain indexing, this gives a view of an array with no axes too."""
-    index: Any = (..., *slices)
+    index: Any = (*slices, ...)
     part: NDArray[Any] = array[index]
     return part
 

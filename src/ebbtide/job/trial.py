@@ -21,30 +21,36 @@ class Built(Struct, frozen=True):
     """What building the job has shown."""
 
     blocks: int
+    params: list[str]  # the names of those that the class was called with
     seen: SeenImports
     inputs: list[InputFile]
 
 
-def build(target: str, include: Iterable[str], params: Mapping[str, Any]) -> tuple[Plan, Built]:
-    """Returns the files to ship, those that only the build revealed included. Raises JobError."""
+def build(
+    target: str, include: Iterable[str], params: Mapping[str, Any], optional: Iterable[str] = ()
+) -> tuple[Plan, Built]:
+    """Returns the files to ship, those that only the build revealed included. See `Program.build` for the rest."""
     include = list(include)
     first = plan(target, include)
     shipped = set(first.files)
     unshipped = [file.stem for file in first.file.parent.glob("*.py") if file not in shipped]
     built = fresh.call(
-        partial(_build_here, first.root, first.entry, dict(params), unshipped), re.escape(str(first.root))
+        partial(_build_here, first.root, first.entry, dict(params), set(optional), unshipped),
+        re.escape(str(first.root)),
     )
     return plan(target, include, built.seen), built
 
 
-def _build_here(root: Path, entry: str, params: dict[str, Any], unshipped: list[str], _: fresh.Progress) -> Built:
+def _build_here(
+    root: Path, entry: str, params: dict[str, Any], optional: set[str], unshipped: list[str], _: fresh.Progress
+) -> Built:
     refuse_mpi()
     users_folder = Path.cwd()
     program = Program(root, entry, unshipped).__enter__()
     files = LocalFiles([Path.cwd(), users_folder], [root])
     use_source(files)
     path_before, modules_before = set(sys.path), set(sys.modules)
-    blocks = program.build(params).blocks
+    blocks = program.build(params, optional).blocks
     # A folder that the job puts on its path is part of its project if it lies nearby, as ../lib does.
     nearby = [folder for folder in (program.import_root.parent, users_folder) if folder.name]
     added = [Path(os.path.abspath(folder)) for folder in sys.path if folder not in path_before]
@@ -55,4 +61,5 @@ def _build_here(root: Path, entry: str, params: dict[str, Any], unshipped: list[
         for name, module in sys.modules.copy().items()
         if name not in modules_before and any(lies_in(module, home) for home in homes)
     }
-    return Built(blocks, SeenImports(sorted(modules), [str(folder) for folder in folders]), list(files.opened))
+    seen = SeenImports(sorted(modules), [str(folder) for folder in folders])
+    return Built(blocks, list(program.params), seen, list(files.opened))

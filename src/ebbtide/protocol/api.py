@@ -42,6 +42,7 @@ Fields that end in `_at` are Unix times. Loads, slack and machine-minutes are in
 the cluster's `speed`, which is 1 outside replays); other durations are real seconds.
 """
 
+import hashlib
 from typing import Literal
 
 from msgspec import Struct
@@ -108,6 +109,11 @@ class JobSummary(Struct, frozen=True, kw_only=True):
     def has_stopped(self) -> bool:
         """Whether to stop waiting: it has ended, or was suspended unasked, so that nobody may come to resume it."""
         return self.state in ENDED or (self.state == "suspended" and self.stop_cause not in (None, "request"))
+
+
+def job_id(key: str) -> str:
+    """Derived from the submission's key, so that a retry names the same job whichever controller hears it."""
+    return "j" + hashlib.sha256(key.encode()).hexdigest()[:10]
 
 
 def sortable(amount: float) -> str:

@@ -139,4 +139,28 @@ MUTANTS = [
         "tests/job/test_mpi_guard.py::test_a_leftover_call_is_named",
         ("job/local.py", "refuse_earlier_calls(job)", "pass"),
     ),
+    mutant(
+        "layout-unsent",
+        "An array that is not in C order travels with its layout",
+        "tests/job/test_like_mpi4py.py::test_arrays_of_every_layout_and_type",
+        ("job/messages.py", "if not element or (buf.ndim > 1 and not buf.flags.c_contiguous):", "if not element:"),
+    ),
+    mutant(
+        "unlike-dtypes",
+        "Both ends of a message have the same byte order, unit and fields",
+        "tests/job/test_like_mpi4py.py::test_unlike_types_are_refused",
+        ("job/arrays.py", "if sent.dtype != type_name(target.dtype):", "if False:"),
+    ),
+    mutant(
+        "shipped-mixed",
+        "A shipped file is read twice, since its time stamp misses some writes",
+        "tests/data/test_changing_files.py::test_a_shipped_file",
+        ("job/loader.py", "_crc_of(path) != member.CRC or ", ""),
+    ),
+    mutant(
+        "saved-promoted",
+        "Items share a saved array only if none of them changes",
+        "tests/data/test_saving.py::test_items_that_one_array_would_change_stay_apart_or_are_refused",
+        ("client/files.py", " and _is_exact(value, column.dtype)", ""),
+    ),
 ]

@@ -1,6 +1,5 @@
 """What an operator may ask. Each command checks everything before it changes anything, and takes effect once a key."""
 
-import hashlib
 import math
 import re
 from typing import NoReturn
@@ -15,7 +14,7 @@ from ebbtide.control.core.job import Job
 from ebbtide.control.core.keys import CLUSTER
 from ebbtide.control.core.records import KeyRecord, SpecRecord
 from ebbtide.policy.registry import make_policy
-from ebbtide.protocol.api import MAX_SPEC_BYTES, LimitsChange, PoolChange, Resume, ScaleStatus
+from ebbtide.protocol.api import MAX_SPEC_BYTES, LimitsChange, PoolChange, Resume, ScaleStatus, job_id
 from ebbtide.protocol.jobs import HIDDEN_STATE, MAX_BLOCKS, MAX_WORKERS, CheckpointRef, JobSpec, Limits
 
 MAX_MACHINES = 1_000_000
@@ -43,11 +42,6 @@ class ConflictError(Refusal):
 
 class BusyError(Refusal):
     """Trying again shortly may work."""
-
-
-def job_id(key: str) -> str:
-    """Derived from the submission's key, so that a retry names the same job whichever controller hears it."""
-    return "j" + hashlib.sha256(key.encode()).hexdigest()[:10]
 
 
 class Commands:

@@ -17,10 +17,11 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from ebbtide.control.core import records
-from ebbtide.control.core.commands import BusyError, InvalidError, UnknownError, job_id
+from ebbtide.control.core.commands import BusyError, InvalidError, UnknownError
 from ebbtide.control.shell import room
 from ebbtide.control.shell.call import Call, TooLargeError
 from ebbtide.protocol import api
+from ebbtide.protocol.api import job_id
 from ebbtide.protocol.data import MISSING_STATUS, SavedCheckpoint, Upload, UploadRequest
 from ebbtide.store.blobs import Buffer, DirectorySpec, MissingBlobError
 from ebbtide.store.checkpoint import CheckpointReader

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from ebbtide.control.core import records, views
-from ebbtide.control.core.commands import Commands, InvalidError, UnknownError, job_id
+from ebbtide.control.core.commands import Commands, InvalidError, UnknownError
 from ebbtide.control.core.diary import Archive, lines_after
 from ebbtide.control.core.job import Job
 from ebbtide.control.shell import answers, ended, relay, room
@@ -14,6 +14,7 @@ from ebbtide.control.shell.origin import copy_origin, origin_bytes
 from ebbtide.control.shell.turns import in_slices
 from ebbtide.job import values
 from ebbtide.protocol import api
+from ebbtide.protocol.api import job_id
 from ebbtide.store.redundancy import put_twice
 
 _SUBMISSION_BYTES = api.MAX_CODE_BYTES * 4 // 3 + 16 * api.MAX_SPEC_BYTES

@@ -1,0 +1,54 @@
+"""A file that changes while it is uploaded is refused."""
+
+import io
+import os
+
+import h5py
+import numpy as np
+import pytest
+
+from ebbtide import JobError
+from ebbtide.client import ClientError, upload
+from ebbtide.job import loader
+from ebbtide.job.inputs import InputFile
+
+
+def rewrite(path):
+    np.save(path, np.ones(1 << 20))
+
+
+def rewrite_under_the_old_time(path):
+    """As a writer does whose memory map is dirty already."""
+    old = path.stat()
+    np.load(path, "r+")[:] = 1
+    os.utime(path, ns=(old.st_atime_ns, old.st_mtime_ns))
+
+
+@pytest.mark.parametrize("change", [rewrite, rewrite_under_the_old_time, lambda path: os.truncate(path, 999)])
+def test_a_shipped_file(change, tmp_path):
+    class Changing(io.BytesIO):
+        def write(self, data):
+            if self.tell() > 2 << 20 and changes:
+                changes.pop()(table)
+            return super().write(data)
+
+    changes, table = [change], tmp_path / "table.npy"
+    np.save(table, np.zeros(1 << 20))
+    (tmp_path / "job.py").touch()
+    with pytest.raises(JobError, match=r"table\.npy changed"):
+        loader.write(loader.plan(f"{tmp_path}/job.py:Job", ["table.npy"]), Changing())
+
+
+@pytest.mark.parametrize("change", [rewrite, rewrite_under_the_old_time])
+@pytest.mark.parametrize("source", [("u.npy", None), ("u.h5", "u")])
+def test_an_input_even_if_its_elements_lie_in_another_file(change, source, tmp_path):
+    class Changing:
+        def put(self, key, parts):
+            if key.endswith(".0"):
+                change(tmp_path / "u.npy")
+
+    np.save(tmp_path / "u.npy", np.zeros(1 << 20))
+    with h5py.File(tmp_path / "u.h5", "w") as file:
+        file.create_dataset("u", 1 << 20, "f8", external=[(tmp_path / "u.npy", 128, 8 << 20)])
+    with pytest.raises(ClientError, match=f"{source[0]} changed"):
+        upload._store(Changing(), upload.LargeFiles(None, [InputFile(str(tmp_path / source[0]), source[1], ())]))
