@@ -179,7 +179,7 @@ def test_a_repeated_submission_whose_job_is_deleted_meanwhile_is_refused(site, m
 
 def test_an_upload_that_fails_leaves_nothing(site, monkeypatch):
     versions, before = iter(range(9)), set(site.store.glob("jobs/*/code*/*"))
-    monkeypatch.setattr(upload.loader, "version_of", lambda path: next(versions))
+    monkeypatch.setattr(upload.loader, "version_of", lambda path: path == site.field and next(versions))
     with pytest.raises(ClientError, match="changed while it was being uploaded"):
         site.client.submit(jobs.Smooth, {"path": site.field})
     eventually(lambda: set(site.store.glob("jobs/*/code*/*")) == before)
