@@ -184,7 +184,7 @@ def test_a_long_jobs_diary_stays_bounded_and_outlives_its_controller(world: Worl
     agent, diary = world.agents[world.seats(job)[0].machine], world.core.jobs[job].diary
     world.scale(job, 3)
     for second in range(700):
-        report = structs.replace(agent.report(), logs=[LogChunk(job, 1, f"{second:>999}\n")])
+        report = structs.replace(agent.report(), logs=[LogChunk(job, 1, f"{second:>999}\n", second)])
         world.core.machine_report(world.now, agent.name, report)
         world.run(1)
     before = diary.archive()

@@ -1,6 +1,8 @@
 """Holds what jobs print until it can be reported, within a fixed rate. Of too much, the newest is kept."""
 
 import codecs
+import itertools
+from collections import deque
 from dataclasses import dataclass, field
 
 from ebbtide.protocol.control import LogChunk
@@ -8,6 +10,8 @@ from ebbtide.protocol.control import LogChunk
 SEAT_BYTES = 16 << 10  # the most from one seat in a beat, and at its end
 MACHINE_BYTES = 64 << 10  # the most from all running seats in a beat
 MAX_SEATS = 256  # with output held; beyond that the oldest is dropped
+UNSENT_CHARS = 2 << 20  # wait for a controller; beyond that each seat keeps only its newest `SEAT_BYTES`
+RESENT_BEATS = 6  # a controller that stops may not have recorded what it was sent this recently
 
 
 @dataclass
@@ -33,6 +37,9 @@ class _Tail:
 class Logs:
     def __init__(self) -> None:
         self._tails: dict[tuple[str, int], _Tail] = {}
+        self._numbers = itertools.count(1)
+        self._unsent: list[LogChunk] = []
+        self._sent: deque[list[LogChunk]] = deque([[]], RESENT_BEATS)  # by beat
 
     def add(self, job: str, seat: int, data: bytes) -> None:
         tail = self._tails.get((job, seat))
@@ -47,11 +54,28 @@ class Logs:
         if tail := self._tails.get((job, seat)):
             tail.ended = True
 
-    def take(self, beat: bool) -> list[LogChunk]:
+    def resend(self) -> None:
+        """Call it for each new link to a controller."""
+        self._unsent[:0] = itertools.chain.from_iterable(self._sent)
+        self._sent = deque([[]], RESENT_BEATS)
+
+    def take(self, beat: bool, connected: bool = True) -> list[LogChunk]:
+        """The chunks for one report. While no controller is `connected`, they are kept for later."""
+        if connected or sum(len(chunk.text) for chunk in self._unsent) < UNSENT_CHARS:
+            self._unsent += self._cut_chunks(beat)
+        if not connected:
+            return []
+        if beat:
+            self._sent.append([])
+        chunks, self._unsent = self._unsent, []
+        self._sent[-1] += chunks
+        return chunks
+
+    def _cut_chunks(self, beat: bool) -> list[LogChunk]:
         """The last words of seats that have ended and, once a beat, what the others have printed."""
         running = [tail for tail in self._tails.values() if tail.data and not tail.ended] if beat else []
         for tail in running:
             tail.trim(MACHINE_BYTES // len(running))
         due = [(key, tail) for key, tail in self._tails.items() if tail.ended or beat]
         self._tails = {key: tail for key, tail in self._tails.items() if not tail.ended}
-        return [LogChunk(*key, text) for key, tail in due if (text := tail.take())]
+        return [LogChunk(*key, text, next(self._numbers)) for key, tail in due if (text := tail.take())]

@@ -111,6 +111,10 @@ class Agent:
             self._logs.end(*self._authors.pop(number))
         self._act(self._machine.gone(number, ending, time.monotonic()))
 
+    def _on_link(self) -> None:
+        self._logs.resend()
+        self._report()
+
     def _on_frame(self, frame: bytes) -> None:
         try:
             orders = _orders_decoder.decode(frame)
@@ -177,7 +181,7 @@ class Agent:
             case machine.Enlist():
                 (self._directory / ENLISTED_FILE).touch()
                 controllers, identity = settings.enlistment.controllers, settings.enlistment.identity
-                self._uplink = Uplink(controllers, identity, settings.machine, self._on_frame, self._report)
+                self._uplink = Uplink(controllers, identity, settings.machine, self._on_frame, self._on_link)
             case machine.Note(event, facts):
                 self._history.note(event, **facts)
             case machine.PowerOff():
@@ -204,7 +208,7 @@ class Agent:
             seats=self._machine.seats(),
             tickets=self._machine.tickets(),
             preempted=self._preempted,
-            logs=self._logs.take(beat) if self._uplink.heard else [],
+            logs=self._logs.take(beat, self._uplink.heard),
             arithmetic=self._arithmetic,
         )
         self._uplink.send(msgspec.msgpack.encode(report))

@@ -78,6 +78,7 @@ class LogChunk(Struct, frozen=True, array_like=True):
     job: str
     seat: int
     text: str
+    number: int  # rises with each chunk of the agent's incarnation, so that one which is sent again is taken once
 
 
 class MachineReport(Struct, frozen=True, tag=True):
@@ -92,7 +93,7 @@ class MachineReport(Struct, frozen=True, tag=True):
     seats: list[SeatStatus]
     tickets: list[str]  # the jobs whose tickets it has
     preempted: bool = False  # the cloud has given notice
-    logs: list[LogChunk] = []  # what jobs printed since the last report; best effort
+    logs: list[LogChunk] = []  # what jobs printed since the last report; a new link repeats the latest
     arithmetic: str = ""  # the machine's fingerprint; see `ebbtide.arithmetic`
 
 

@@ -49,7 +49,25 @@ MUTANTS = [
         "down-unsaved",
         "A teardown releases no machine before its jobs have saved",
         SAVED_WORK + "a_teardown_releases_no_machine_before_its_jobs_have_saved",
-        ("control/core/machines.py", "if self.cluster.torn_down and all_idle and", "if self.cluster.torn_down and"),
+        ("control/core/machines.py", "if not (self.cluster.torn_down and all_idle):", "if not self.cluster.torn_down:"),
+    ),
+    mutant(
+        "down-cuts-log",
+        "A teardown waits for the last lines of its jobs' logs",
+        "tests/control/test_logs.py::test_a_teardown_releases_a_machine_only_after_its_seats_last_lines",
+        ("control/core/machines.py", " and not awaits_lines:", ":"),
+    ),
+    mutant(
+        "stop-drops-log",
+        "A controller that is stopped records its jobs' whole logs",
+        "tests/live/test_logs.py::test_restart_and_down_lose_no_line_of_a_running_job",
+        ("control/shell/spell.py", "await self._save_logs()", "pass"),
+    ),
+    mutant(
+        "resent-lines-doubled",
+        "Lines that an agent sends again are logged once",
+        "tests/control/test_logs.py::test_the_next_leader_has_every_line_once_though_the_job_has_ended",
+        ("control/core/diary.py", "chunk.number > last[1]", "True"),
     ),
     mutant(
         "erase-unfenced",

@@ -48,6 +48,11 @@ class Agents:
     def is_busy(self, machine: str) -> bool:
         return machine in self._ordered
 
+    def runs_seats(self, machine: str) -> bool:
+        """Until its agent reports that it runs none. That report carries the last lines that its seats printed."""
+        agent = self.known.get(machine)
+        return agent is not None and (agent.tickets is None or bool(agent.seats))
+
     @property
     def all_idle(self) -> bool:
         return not self._ordered

@@ -72,7 +72,7 @@ class Controller:
         self.beats = Beats(tuning)
         self.hearing = Hearing(tuning, self.beats, now)
         self.agents = Agents(outbox, loaded.folder("agents", stored.AgentRecord), self.beats)
-        self.machines = Machines(now, setup.pool, speed, stem, records, cluster, outbox, self.hearing)
+        self.machines = Machines(now, setup.pool, speed, stem, records, cluster, outbox, self.hearing, self.agents)
         self.ledger = ledger = self.machines.ledger
         self.keys = Keys(outbox, tuning, loaded.folder("keys", stored.KeyRecord))
         self.uploads = Uploads(outbox, loaded.folder("uploads", stored.UploadRecord))
@@ -98,7 +98,7 @@ class Controller:
         self._remnants = Remnants(self.agents, ledger.by_state[State.RELEASING])
         erasing = loaded.folder("erasing", ErasingRecord)
         self.retention = Retention(outbox, tuning, self.archiver, self.accounts, self._remnants, self.uploads, erasing)
-        self._chore_ended = False
+        self._chore_ended = self._logs_saved = False
         self._tickets: dict[str, Ticket] = {}
         self._ticked_at = now
         self._ticked = True
@@ -157,6 +157,12 @@ class Controller:
                 self.archiver.done(now, chore, outcome)
             case chores.FindExpired():
                 self.retention.found(now, chore, outcome)
+
+    def save_logs(self) -> None:
+        """Call it before stopping. Later lines are left to the next leader, to which the agents send them again."""
+        self._logs_saved = True
+        for job in self.jobs.values():
+            job.diary.save_with_whole_log()
 
     def add_job(self, id: str, submitted: stored.SpecRecord) -> Job:
         record, diary = stored.JobRecord.new(submitted), Diary(id, self.outbox)
@@ -269,7 +275,7 @@ class Controller:
         for id, submitted in sorted(specs.items(), key=lambda item: item[1].submitted_at):
             self.jobs[id] = self._load(id, submitted, loaded)
         for job in sorted((job for job in self.jobs.values() if job.ended), key=lambda job: job.record.ended_at or 0):
-            self.archiver.keep(job, job.record.ended_at or now)
+            self.archiver.keep(job, now)  # its last lines may still be with its agents
         self.active.update((id, job) for id, job in self.jobs.items() if not job.ended)
 
         by_state = self.ledger.by_state
@@ -335,6 +341,7 @@ class Controller:
         self._calls.strike(machine)
         if self.agents.meet(report):
             self._lose_seats(now, machine, "its agent was restarted")
+        ran_seats = self.agents.runs_seats(machine)
         for status in self.agents.absorb(report):
             job = self.active.get(status.job)
             seat = job.seating.seats.get(status.seat) if job else None
@@ -345,9 +352,10 @@ class Controller:
                 if status.ended is not None:
                     job.lose_seat(status.seat, status.ended, status.blame)
                     self.review(now, job)
-        for chunk in report.logs:
+        self.planner.stirred |= ran_seats and not report.seats
+        for chunk in () if self._logs_saved else report.logs:
             if job := self.jobs.get(chunk.job):
-                job.printed(now, machine, chunk)
+                job.diary.printed(now, machine, report.incarnation, chunk)
         return True
 
     def _doubt(self, machine: str) -> None:

@@ -5,17 +5,27 @@ from collections import deque
 from collections.abc import Reversible
 from itertools import accumulate, islice, takewhile
 
-from msgspec import structs
+from msgspec import msgpack, structs
 
 from ebbtide.control.core.outbox import Outbox
-from ebbtide.control.core.records import Loaded, NotesRecord, NumberedLine, Record, ResizesRecord, SeriesRecord
+from ebbtide.control.core.records import (
+    Loaded,
+    LogRecord,
+    NotesRecord,
+    NumberedLine,
+    Record,
+    ResizesRecord,
+    SeriesRecord,
+)
 from ebbtide.protocol.api import Decision, LogLine, Resize, Sample
+from ebbtide.protocol.control import LogChunk
 
 LOG_CHARS = 256 << 10
-DURABLE_LOG_CHARS = 8 << 10  # the end of a running job's log that outlives its controller
+DURABLE_LOG_CHARS = 8 << 10  # the end of a running job's log that outlives a crash of its controller
 DECISIONS = 50
 RESIZES_A_PAGE = 64
 RESIZE_PAGES = 64
+_FORMER_MACHINES = 256  # whose lines are still taken
 _LINE_OVERHEAD = 64
 _MESSAGE_CHARS = 500
 _SAVE_EVERY_S = 60.0
@@ -45,9 +55,23 @@ class Diary:
         self._phase_s = zlib.crc32(job.encode()) / 2**32 * _SAVE_EVERY_S
         self._period: float | None = None
         self._work_s: list[float] = []
-        self.lines = deque(self._notes.tail)
+        packed = loaded.one(f"logs/{job}", LogRecord).lines
+        self.lines = deque(msgpack.decode(zlib.decompress(packed), type=list[NumberedLine]) if packed else ())
+        self.lines += lines_after(self._notes.tail, self.lines[-1][0] if self.lines else -1)
         self._chars = sum(_weight(line) for _, line in self.lines)
         self._last_line = outbox.leader << 32  # so that a follower's place under an earlier leader lies behind
+
+    def listen_to(self, machines: list[str]) -> None:
+        """A machine speaks only for jobs that it has run. Their last lines come after their seats are freed."""
+        sources = self._notes.sources
+        kept = islice(dict.fromkeys([*machines, *sources]), len(machines) + _FORMER_MACHINES)
+        self._notes.sources = {machine: sources.get(machine, ("", 0)) for machine in kept}
+
+    def printed(self, now: float, machine: str, incarnation: str, chunk: LogChunk) -> None:
+        last = self._notes.sources.get(machine)
+        if last and (incarnation != last[0] or chunk.number > last[1]):
+            self._notes.sources[machine] = incarnation, chunk.number
+            self.log(now, chunk.seat, chunk.text)
 
     def log(self, now: float, seat: int | None, text: str) -> None:
         line = LogLine(now, seat, text[-LOG_CHARS // 2 :])
@@ -105,6 +129,12 @@ class Diary:
         self._save_notes()
         self._outbox.write(self._job, f"series/{self._job}", self._series)
 
+    def save_with_whole_log(self) -> None:
+        """Too much to write for every job all the time, so only a controller that is stopping calls it."""
+        packed = zlib.compress(msgpack.encode(list(self.lines)), 1)
+        self._outbox.write(self._job, f"logs/{self._job}", LogRecord(packed))
+        self.save()
+
     def restore(self, archive: Archive, resizes: int) -> None:
         """Fills an empty diary from the archive. The job has had `resizes` resizes in all."""
         self.lines = deque(archive.lines)
@@ -120,7 +150,10 @@ class Diary:
             self._outbox.write(self._job, self._page_key(number), page)
 
     def erase(self) -> None:
-        for key in (f"notes/{self._job}", f"series/{self._job}", *map(self._page_key, self._pages)):
+        for key in (
+            *(f"{kind}/{self._job}" for kind in ("notes", "logs", "series")),
+            *map(self._page_key, self._pages),
+        ):
             self._outbox.write(self._job, key, None)
 
     def _save_now_and_then(self, now: float) -> None:
@@ -133,7 +166,9 @@ class Diary:
         sizes = accumulate(_weight(line) for _, line in reversed(self.lines))
         count = sum(1 for _ in takewhile(lambda size: size <= DURABLE_LOG_CHARS, sizes))
         self._notes.tail = list(islice(reversed(self.lines), count))[::-1]
-        self._outbox.write(self._job, f"notes/{self._job}", self._notes)
+        # A copy, so that the chunks which the record counts as taken are those that its tail has had.
+        notes = structs.replace(self._notes, sources=dict(self._notes.sources))
+        self._outbox.write(self._job, f"notes/{self._job}", notes)
 
     def _page_key(self, number: int) -> str:
         return f"resizes/{self._job}/{number}"

@@ -31,12 +31,11 @@ from ebbtide.control.settings import Tuning
 from ebbtide.pool.glue import demand_of
 from ebbtide.pool.plan import Demand, Grant, Stage
 from ebbtide.protocol.api import ENDED, JobState, Sample
-from ebbtide.protocol.control import Blame, Broken, Directive, LogChunk, Phase
+from ebbtide.protocol.control import Blame, Broken, Directive, Phase
 from ebbtide.protocol.jobs import CheckpointRef
 
 _ERROR_CHARS = 16_000
 _REF_CHARS = 1000
-_HOSTS = 256  # former machines whose log lines are still taken
 
 
 @dataclass(frozen=True)
@@ -81,7 +80,7 @@ class Job:
         self._crash: str | None = None  # the stack of this term's first crash, which is too long for the record
         self._run_s_before_term = seats.run_s
         self._suspects = Suspects()
-        self._hosts = self.seating.machines()
+        diary.listen_to(self.seating.machines())
 
     @property
     def ended(self) -> bool:
@@ -168,7 +167,7 @@ class Job:
     def grant(self, now: float, grant: Grant) -> None:
         founding, before = not self.seating.seats, self.size
         assignment = self.seating.assign(now, self.record.term, grant)
-        self._hosts = list(dict.fromkeys([*self.seating.machines(), *self._hosts]))[: len(self.seating.seats) + _HOSTS]
+        self.diary.listen_to(self.seating.machines())
         self._outbox.note(
             "assignment",
             job=self.id,
@@ -235,11 +234,6 @@ class Job:
         """A coordinator judges every loss but its own. A successor is not waited for: it needs its predecessor."""
         if self.seating.seats[self.seating.record.in_charge].lost is not None:
             self.break_term(Broken("the coordinator was lost"))
-
-    def printed(self, now: float, machine: str, chunk: LogChunk) -> None:
-        """A machine speaks only for jobs that it has run. Their last lines come after their seats are freed."""
-        if machine in self._hosts:
-            self.diary.log(now, chunk.seat, chunk.text)
 
     def break_term(self, broken: Broken) -> None:
         if self.broken is None or broken.damaged:

@@ -5,17 +5,20 @@ from collections.abc import Mapping, Sequence
 
 from ebbtide.cloud.provider import CloudError, Instance
 from ebbtide.control import settings
+from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.hearing import Hearing
 from ebbtide.control.core.keys import CLUSTER
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import ClusterRecord
 from ebbtide.pool.ledger import PREFIX, SERVING, Ledger
 from ebbtide.pool.machines import Sighting, State
+from ebbtide.pool.plan import Plan
 from ebbtide.pool.settings import PoolSettings
 from ebbtide.protocol.api import PoolLimits
 
 _TEARDOWN = "the cluster is being torn down"
 _CLOUD_SILENT_S = 15.0  # with the 90 s that a machine outlives its last renewal, this keeps a leak under 2 minutes
+_LAST_LINES_S = 3.0  # the longest that a teardown waits for dismissed seats to end
 _STAYS_SHUT_S = 60.0  # a successor that lives this long is not being stopped with the rest: the cluster was restarted
 
 
@@ -30,16 +33,19 @@ class Machines:
         cluster: ClusterRecord,
         outbox: Outbox,
         hearing: Hearing,
+        agents: Agents,
     ) -> None:
         self.given = given
         self.cluster = cluster
         self._speed = speed
         self._outbox = outbox
         self._hearing = hearing
+        self._agents = agents
         own = {key: value for key, value in records.items() if key.startswith(PREFIX)}
         self.ledger = Ledger(self._settings(), now * speed, stem, own)
         self.stirred = True  # the ledger may have something to write or to call
         self._listed_at = -math.inf
+        self._busy_at = now
         self._stranded_since = math.inf
         self._reopen_at = now + _STAYS_SHUT_S if cluster.torn_down else math.inf
 
@@ -66,9 +72,24 @@ class Machines:
         self.cluster.torn_down, self._reopen_at = True, math.inf
         self._save()
 
+    def carry_out(self, now: float, plan: Plan) -> None:
+        """A release waits for the last lines of the machine's seats, unless it is about to be billed for more."""
+        ledger, at = self.ledger, now * self._speed
+        for machine in list(filter(self._agents.runs_seats, plan.release)):
+            if (
+                self.cluster.torn_down
+                or ledger.paid_s(at, ledger.machines[machine]) > ledger.settings.release_margin_s / 2
+            ):
+                del plan.release[machine]
+        ledger.carry_out(at, plan)
+
     def close_if_idle(self, now: float, all_idle: bool) -> None:
-        """Completes a teardown, once its jobs have saved and given up their seats."""
-        if self.cluster.torn_down and all_idle and self.ledger.closed is None:
+        """Completes a teardown, once its jobs have saved, and their agents have sent their last lines."""
+        if not (self.cluster.torn_down and all_idle):
+            self._busy_at = now
+            return
+        awaits_lines = now - self._busy_at < _LAST_LINES_S and any(map(self._agents.runs_seats, self._agents.known))
+        if self.ledger.closed is None and not awaits_lines:
             self.ledger.close(now * self._speed, _TEARDOWN)
             self.stirred = True
 

@@ -57,7 +57,7 @@ class Planner:
             if wait is not None:
                 job.diary.decide(now, f"wait: {wait.cause.value}", wait.reason)
                 yield
-        ledger.carry_out(at, plan)
+        self._machines.carry_out(now, plan)
         self._machines.stirred = True
 
     def _grant(self, now: float, grants: list[Grant]) -> Work[None]:

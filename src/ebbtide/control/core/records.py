@@ -4,6 +4,7 @@ specs/<job>           what was submitted; written once
 jobs/<job>            its state, term and checkpoints: one record, so that they advance together
 seats/<job>           its seats and assignment, and the slot time that they have used
 notes/<job>           its recent decisions and the end of its log, until it is archived
+logs/<job>            its whole log as it was when a controller last stopped in good order, until it is archived
 series/<job>          its thinned time series, until it is archived
 resizes/<job>/<page>  its resizes, until it is archived
 uploads/<name>        a code bundle that is being stored, until its job is recorded
@@ -127,6 +128,12 @@ class SeriesRecord(Record):
 class NotesRecord(Record):
     decisions: list[Decision] = []
     tail: list[NumberedLine] = []
+    # The machines that may add to the log, each with the agent's incarnation and the number of its last chunk.
+    sources: dict[str, tuple[str, int]] = {}
+
+
+class LogRecord(Record):
+    lines: bytes = b""  # a list of `NumberedLine`, as compressed MessagePack
 
 
 class ResizesRecord(Record):

@@ -30,6 +30,7 @@ from ebbtide.store.records import Leadership
 from ebbtide.work import Work
 
 _COMMIT_PATIENCE_S = 10.0  # of a caller of the API, who then tries another controller
+_SAVE_LOGS_S = 5.0  # as the controller stops. Agents resend what they have sent in this time
 _PLANNING_SHARE = 0.1  # of one core, for passes that no recovery waits for
 _STRAINED_SHARE = 0.25  # if passes would otherwise come less often than once a second
 _GATHER_S_A_LINK = 5e-6  # between batches: a large fleet, or a queue of events, makes them larger and fewer
@@ -83,6 +84,9 @@ class Spell:
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             for task in done:
                 task.result()
+        except asyncio.CancelledError:
+            await self._save_logs()
+            raise
         finally:
             self._over = True
             for task in tasks:
@@ -159,6 +163,14 @@ class Spell:
             return None
         finally:
             del self._handoff_watchers[future]
+
+    async def _save_logs(self) -> None:
+        try:
+            async with asyncio.timeout(_SAVE_LOGS_S):
+                await self.apply(lambda _: self.core.save_logs())
+                await self.committed()
+        except TimeoutError:
+            log.warning("the jobs' logs could not be recorded within %g s; only their ends are kept", _SAVE_LOGS_S)
 
     def _check(self) -> None:
         if self._over:

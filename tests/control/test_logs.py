@@ -1,0 +1,71 @@
+"""A controller that stops in good order, and a teardown, lose no line of a job's log."""
+
+from msgspec import structs
+
+from ebbtide.agent.logs import RESENT_BEATS, SEAT_BYTES, UNSENT_CHARS, Logs
+from ebbtide.control.core.diary import DURABLE_LOG_CHARS
+from ebbtide.protocol.control import LogChunk
+from tests.control.world import World
+
+LINES = [f"{number:>999}\n" for number in range(1, 101)]
+
+
+def send(world: World, agent, job: str, numbers: range) -> None:
+    chunks = [LogChunk(job, 1, LINES[number], number + 1) for number in numbers]
+    world.core.machine_report(world.now, agent.name, structs.replace(agent.report(), logs=chunks))
+
+
+def printed(world: World, job: str) -> list[str]:
+    return [line.text for _, line in world.core.jobs[job].diary.lines if line.seat is not None]
+
+
+def test_the_next_leader_has_every_line_once_though_the_job_has_ended(world: World) -> None:
+    job = world.start()
+    agent = world.agents[world.seats(job)[0].machine]
+    send(world, agent, job, range(80))
+    assert sum(map(len, printed(world, job))) > DURABLE_LOG_CHARS
+    world.coordinator(job).ends_at = 3
+    world.until(lambda: world.status(job).state == "completed")
+    world.core.save_logs()
+    send(world, agent, job, range(80, 90))
+    world.flush()
+    world.running = False
+    world.run(10)
+    world.take_over()
+    world.run(1)
+    send(world, agent, job, range(70, 100))
+    assert printed(world, job) == LINES
+    world.until(lambda: job not in world.core.jobs, 60)
+    world.run(1)
+    assert f"logs/{job}" not in world.store
+
+
+def test_a_teardown_releases_a_machine_only_after_its_seats_last_lines(world: World) -> None:
+    job = world.start()
+    machine = world.seats(job)[0].machine
+    agent = world.agents[machine]
+    world.commands.tear_down(world.now, world.key(), save=False)
+    world.silent.add(machine)
+    world.run(1)
+    assert world.status(job).state == "suspended" and machine in world.cloud.live
+    send(world, agent, job, range(3))
+    world.silent.clear()
+    world.until(lambda: machine not in world.cloud.live, 1.5)
+    assert printed(world, job) == LINES[:3]
+
+
+def test_an_agent_keeps_lines_for_the_next_controller_and_repeats_the_latest() -> None:
+    logs, line = Logs(), b"x" * SEAT_BYTES
+    for beat in range(25):
+        logs.add("j", 1, line)
+        assert len(logs.take(beat=True, connected=beat < 20)) == (beat < 20)
+    logs.resend()
+    chunks = logs.take(beat=False)
+    assert [chunk.number for chunk in chunks] == list(range(21 - RESENT_BEATS, 26))
+    assert {chunk.text for chunk in chunks} == {line.decode()}
+
+    for _ in range(1000):
+        logs.add("j", 1, line)
+        logs.take(beat=True, connected=False)
+    text = "".join(chunk.text for chunk in logs.take(beat=True))
+    assert len(text) < UNSENT_CHARS + 2 * SEAT_BYTES and "bytes of output dropped" in text

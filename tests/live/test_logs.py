@@ -1,0 +1,38 @@
+"""A job's log across `restart`, `down` and `up`, on a real cluster."""
+
+import re
+import time
+
+import ebbtide
+from ebbtide.cluster import up
+from tests.conftest import eventually
+
+
+class Talker(ebbtide.Job):
+    """Prints about 10 KiB a second: under the limit on the rate, but more than one report holds after a restart."""
+
+    blocks = 2
+
+    def setup(self, block):
+        return {}
+
+    def step(self, block, state):
+        time.sleep(0.02)
+        if block.index == 0:
+            print(f"line {block.iteration} " + "." * 200)
+        return block.allreduce(0) > 0
+
+
+def test_restart_and_down_lose_no_line_of_a_running_job(start_cluster):
+    cluster = start_cluster()
+    with cluster.client() as client:
+        job = client.submit(Talker, workers=2, policy="fixed").id
+        eventually(lambda: client.job(job).iteration > 100)
+        cluster.restart(cluster.services("controller"))
+        reached = eventually(lambda: client.job(job).iteration)
+        eventually(lambda: client.job(job).iteration > reached + 100)
+    cluster.down()
+    with up(cluster.config) as again, again.client() as client:
+        numbers = list(map(int, re.findall(r"line (\d+) ", "".join(line.text for line in client.logs(job)))))
+        assert numbers == list(range(len(numbers)))
+        assert len(numbers) >= client.job(job).saved
