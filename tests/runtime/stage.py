@@ -22,7 +22,7 @@ class Stage:
         self.saves = []
         self.report = None
         self.term = 0
-        self.recording = True
+        self.recording, self.save_now = True, False
         self._numbers, self._serials = itertools.count(1), itertools.count(1)
         self._first_named = {}
         self.begin_term(workers)
@@ -104,6 +104,7 @@ class Stage:
             keep_from=self.saves[-2].iteration if len(self.saves) > 1 else 0,
             limits=self.spec.limits,
             rebalance=self._rebalance,
+            save_now=self.save_now,
         )
         for seat in seats.values():
             if seat.order.role == "coordinator":

@@ -29,6 +29,8 @@ class Worker(WorkerShell):
         job = Mistyped(lambda: order.job in agent.world.typos, **ticket.spec.params)
         super().__init__(agent.world.ground, agent.host, order, job)
         self.agent, self.speed = agent, agent.speed
+        if order.seat % 5 == 2:
+            self.write_files(upload_s=0.2)
         self._vouching = Vouching(lambda: agent.core.serving(self.kernel.now), self.kernel.now)
         self._deliver, self.on_message = self.on_message, self._on_message
 

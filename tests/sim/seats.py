@@ -176,6 +176,7 @@ class WorkerShell(SeatShell):
     def __init__(self, ground, host, order, job):
         super().__init__(ground, host, order)
         self.speed, self.store_cpu_s = 1.0, 0.0
+        self.files_s, self.files_stored = 0.0, []  # how long storing its files takes, and in which iterations it did
         self._spent_s = 0.0
         self._busy = False
         self.core = Worker(job, order.seat, self._clock)
@@ -216,10 +217,19 @@ class WorkerShell(SeatShell):
                 self.errand(
                     lambda: self.core.on_stored(at, self.shelf.store(at, term, action.pieces), self.store_cpu_s)
                 )
+            case actions.StoreFiles():
+                self.after(self.files_s, self._files_stored, action)
             case actions.Fetch():
                 self.errand(lambda: self._fetch(action.extents))
             case _:
                 super().carry_out(action)
+
+    def write_files(self, upload_s):
+        self.files_s, self.core.has_files = upload_s, lambda: True
+
+    def _files_stored(self, action):
+        self.files_stored.append(self.core.iteration)
+        self.core.on_files_stored(action.then)
 
     def stream_later(self, stream):
         """Each fragment is read as late as it may be, so a buffer that is handed back too soon shows."""

@@ -42,6 +42,7 @@ from ebbtide.net import identity, sockets
 from ebbtide.protocol.control import BEAT_S
 from ebbtide.runtime import loading
 from ebbtide.runtime.seat import Seat
+from ebbtide.runtime.worker.workdir import WorkingDirectory
 from ebbtide.store.blobs import DirectorySpec
 
 OOM_SCORE = 500  # when memory runs out, the kernel should take a job's process before the agent
@@ -101,6 +102,7 @@ def _run_seat(
     builds_job = order.role == "worker" and not failure
     if builds_job:  # before the announcement, so that a full disk counts against the machine and not the job
         loader.copy_for_one_process(shipped, scratch / loading.CODE_FOLDER)
+    workdir = WorkingDirectory(scratch / loading.CODE_FOLDER, brief.ticket.spec.entry)
     tell(channel, Announce(os.getpid(), keeper_pid, [request.folder, environment["TMPDIR"]]))
     began = time.monotonic()
     job: Job | str | None = failure or None
@@ -116,7 +118,7 @@ def _run_seat(
     listener = sockets.listen(brief.host)
     tell(channel, Listening(listener.getsockname()[1]))
     known = (order, brief.ticket, brief.machine, listener, brief.controllers)
-    entry(Seat(*known, job, serving, shipped, scratch, environment, load_s))
+    entry(Seat(*known, job, serving, shipped, scratch, environment, load_s, workdir))
     _exit(0)
 
 

@@ -3,6 +3,7 @@
 import json
 import math
 import pprint
+from collections.abc import Sequence
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -17,6 +18,7 @@ from ebbtide.client.data import ArrayInfo, Iterations
 from ebbtide.client.errors import ClientError, DamagedDataError
 
 PRINTED_BYTES = 64 << 20  # a larger result is fetched only when it is asked for
+NAMED_FILES = 20
 
 
 def jsonable(value: Any) -> Any:
@@ -67,6 +69,19 @@ def show_short_result(client: Client, job: str, most_lines: int) -> None:
         click.echo(text)
     else:
         output.remark(f"Its result is long. Print it with `ebbtide result {job}`, or keep it with --save FILE.")
+
+
+def remark_on_files(client: Client, job: str) -> None:
+    try:
+        if names := list(client.with_patience(0).files(job)):
+            output.remark(f"It wrote {_some(names)}. Fetch that with `ebbtide result {job} --files FOLDER`.")
+    except ClientError as error:  # which must not change the command's exit status
+        output.remark(f"Any files that it wrote cannot be listed: {error}")
+
+
+def _some(names: Sequence[object]) -> str:
+    more = f" and {len(names) - NAMED_FILES} more" if len(names) > NAMED_FILES else ""
+    return output.one_line(", ".join(map(str, names[:NAMED_FILES]))) + more
 
 
 def _remark_on_arrays(client: Client, job: str) -> None:
@@ -128,6 +143,13 @@ def _list_arrays(arrays: dict[str, ArrayInfo]) -> None:
     help="Only these iterations' outputs or arrays, as in a Python slice; or one iteration.",
 )
 @click.option("--save", type=OutFile(), help="Write it to a .npy, .npz, .h5 or .json file.")
+@click.option(
+    "--files",
+    "folder",
+    type=click.Path(file_okay=False, writable=True, path_type=Path),
+    metavar="FOLDER",
+    help="Fetch the files that the job wrote in its working directory into this folder, instead.",
+)
 @json_option
 @with_client
 def result(
@@ -140,17 +162,26 @@ def result(
     digest: bool,
     iterations: Iterations,
     save: Path | None,
+    folder: Path | None,
     as_json: bool,
 ) -> None:
     """Print or save a completed job's result, or what any job has saved so far."""
     from ebbtide.client import files
 
-    if (block is not None) + outputs + (array is not None) + arrays + digest > 1:
-        raise click.UsageError("give only one of --block, --outputs, --array, --arrays and --digest")
+    if (block is not None) + outputs + (array is not None) + arrays + digest + (folder is not None) > 1:
+        raise click.UsageError("give only one of --block, --outputs, --array, --arrays, --digest and --files")
+    if folder and save:
+        raise click.UsageError("give --files or --save, not both")
     if iterations is not None and not (outputs or arrays or array is not None):
         raise click.UsageError("--iterations goes with --outputs, --array or --arrays")
     if save and save.suffix not in (*files.SUFFIXES, ".json"):
         raise click.UsageError("--save takes a name that ends in .npy, .npz, .h5, .hdf5 or .json")
+    if folder:
+        paths = client.save_files(job, folder)
+        output.remark(f"Wrote {_some(paths)}" if paths else f"Job {job} has stored no files.")
+        if as_json:
+            output.print_json(list(map(str, paths)))
+        return
     to_arrays = save is not None and save.suffix != ".json"
     try:
         if save and to_arrays and (digest or arrays):
@@ -173,6 +204,7 @@ def result(
             _show(value := client.result(job), save, as_json)
             if value is None:
                 _remark_on_arrays(client, job)
+            remark_on_files(client, job)
     except DamagedDataError as error:
         if to_arrays and error.intact:
             output.remark(f"Wrote all that is intact to {save}")

@@ -21,7 +21,7 @@ from ebbtide.cli.options import (
     policy_options_option,
     with_client,
 )
-from ebbtide.cli.results import show_short_result
+from ebbtide.cli.results import remark_on_files, show_short_result
 from ebbtide.cli.steer import max_cost_option, max_time_option
 from ebbtide.client import Client, ClientError
 from ebbtide.protocol import api
@@ -170,6 +170,7 @@ def _finish(client: Client, job: api.JobStatus, *, as_json: bool, show_result: b
         sys.exit(INTERRUPTED)
     if as_json:
         output.print_json(job)
+    remark_on_files(client, job.id)
     if job.state != "completed":
         output.remark(f"{job.id} {job.state}: {output.plain((job.error or job.reason).rstrip())}")
         if job.saved is not None and not (job.error or "").startswith(HIDDEN_STATE):

@@ -87,6 +87,14 @@ class DataCalls:
             raise ClientError("`iterations` goes with `array` or `outputs`")
         self._saved(job).save(Path(path), array, outputs, block, iterations)
 
+    def files(self, job: str) -> dict[str, int]:
+        """The name and size of each file that the job wrote in its working directory, and that has been stored."""
+        return self._saved(job).files()
+
+    def save_files(self, job: str, folder: Path | str) -> list[Path]:
+        """Streams those files into a folder, where each replaces any file of its name. Returns their paths."""
+        return self._saved(job).save_files(Path(folder))
+
     def _answer(self, job: str) -> tuple[bytes | bytearray | memoryview, str, int]:
         value, digest, iterations = self._saved(job).answer()
         self._history.note(

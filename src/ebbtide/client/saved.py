@@ -1,5 +1,6 @@
 """Reads one job's newest checkpoint for the client, and deals with any damage that it meets."""
 
+import os
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -8,6 +9,7 @@ from typing import Any, TypeVar
 import msgspec
 from numpy.typing import NDArray
 
+from ebbtide import userfiles
 from ebbtide.client import files
 from ebbtide.client.data import ArrayInfo, Iterations
 from ebbtide.client.errors import ClientError, DamagedDataError, RefusedError
@@ -18,12 +20,13 @@ from ebbtide.job.tiles import TiledArray
 from ebbtide.protocol.data import SavedCheckpoint
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import CheckpointReader
-from ebbtide.store.chunks import in_background
+from ebbtide.store.chunks import ChunkReader, in_background
+from ebbtide.store.files import StoredFiles
 from ebbtide.store.published import ALL_ITERATIONS, Published, Record, StoredValue
 from ebbtide.store.redundancy import DamagedError
 
 ATTEMPTS = 4  # a running job may delete a checkpoint while it is being read
-_RECOMPUTE = "`ebbtide submit FILE.py:Class --from {}` computes it again as a new job, from the newest intact states"
+_RECOMPUTE = "`ebbtide submit FILE.py:Class --from {}` computes it again as a new job, if any checkpoint is intact"
 
 T = TypeVar("T")
 
@@ -108,6 +111,34 @@ class SavedData:
                 damage = error
         if damage:
             raise damage
+
+    def files(self) -> dict[str, int]:
+        stored = self._stored_files()
+        sizes = {file.name: file.span.length for file in stored.files}
+        if stored.losses:
+            raise DamagedDataError(stored.losses, sizes)
+        return sizes
+
+    def save_files(self, folder: Path) -> list[Path]:
+        stored, reader = self._stored_files(), ChunkReader(objects_to_read(self._transport, self._newest))
+        saved, losses = [], list(stored.losses)
+        for file in stored.files:
+            if os.path.isabs(file.name) or ".." in Path(file.name).parts:  # the job's own code could have listed it
+                raise ClientError(f"job {self._job} lists a file that would lie outside {folder}: {file.name!r}")
+            (path := folder / file.name).parent.mkdir(parents=True, exist_ok=True)
+            try:
+                with userfiles.replacing(path) as draft, open(draft, "wb") as destination:
+                    destination.writelines(reader.stream(file.span))
+                saved.append(path)
+            except DamagedError as error:
+                losses.append(f"the file {file.name}: {error}")
+        if losses:
+            raise DamagedDataError(losses, saved)
+        return saved
+
+    def _stored_files(self) -> StoredFiles:
+        reply = self._transport.request("GET", job_path(self._job, "files"), None, None, STORE_S)
+        return msgspec.json.decode(reply, type=StoredFiles)
 
     def _array_to_save(self, path: Path, name: str, iterations: Iterations, published: Published) -> Any:
         """A range of iterations adds a first axis. One iteration, or none, does not."""

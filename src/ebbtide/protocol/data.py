@@ -1,7 +1,8 @@
 """The part of the HTTP API through which a client reads a job's saved data and uploads its large files.
 
     GET  /v1/jobs/{job}/checkpoint?back=0                       -> SavedCheckpoint   back=1 is the one before
-    GET  /v1/objects/{key}?offset=N&length=N                    -> those bytes of an object that a checkpoint names
+    GET  /v1/jobs/{job}/files                                   -> StoredFiles       see `ebbtide.store.files`
+    GET  /v1/objects/{key}?offset=N&length=N                    -> those bytes of an object that either of them names
     POST /v1/uploads                            UploadRequest   -> Upload            with the submission's key
     PUT  /v1/uploads/{upload}/{object}          the bytes       -> null
     POST /v1/uploads/{upload}/abandon                           -> null

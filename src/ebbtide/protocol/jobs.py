@@ -41,6 +41,7 @@ class CheckpointRef(Struct, frozen=True):
     checksum: str
     final: bool = False  # the job has ended, and the manifest holds its result
     stopped: bool = False  # every block has voted to stop, so only the result is left to compute
+    unsaved_files: bool = False  # its workers had files that were not stored, so it cannot complete a suspension
 
     @property
     def is_origin(self) -> bool:

@@ -41,6 +41,7 @@ class Epoch(Struct, frozen=True, array_like=True):
 class SaveOrder(Struct, frozen=True, array_like=True):
     constants: bool  # they are not stored yet
     inline_bytes: int  # a part this small goes to the coordinator, which stores many as one object
+    files: bool = False  # the term may end with this checkpoint, so store the job's files first
 
 
 # Coordinator to worker.
@@ -161,7 +162,7 @@ class Blocked(_Message, frozen=True):
 
 
 class Cleared(_Message, frozen=True):
-    """Every block given away at this boundary has been acknowledged."""
+    """Every block given away at this boundary has been acknowledged. A leaver has stored its files too."""
 
     iteration: int
     seconds: float
@@ -174,6 +175,7 @@ class Part(_Message, frozen=True):
     extents: list[Extent]
     pieces: list[Piece]
     cpu_s: float  # to copy and store it
+    has_files: bool = False  # the job has written files in this worker's working directory
 
 
 class SaveDelayed(_Message, frozen=True):

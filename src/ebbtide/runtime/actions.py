@@ -82,6 +82,14 @@ class Store:
 
 
 @dataclass(slots=True)
+class StoreFiles:
+    """Store the files that the job has written in the working directory. Then pass `then` to `on_files_stored`."""
+
+    then: Send | Copy | Store
+    close: bool  # the job's code will not run again, so files that it has left open may be closed
+
+
+@dataclass(slots=True)
 class Fetch:
     """Answered by `on_fetched` for each piece, constants first, or by `on_damaged`."""
 
@@ -128,6 +136,6 @@ class Sweep:
     keep_from: int
 
 
-WorkerAction = Send | Stream | Connect | Note | Ship | Reserve | Copy | Store | Fetch
+WorkerAction = Send | Stream | Connect | Note | Ship | Reserve | Copy | Store | StoreFiles | Fetch
 CoordinatorAction = Send | Connect | Note | Report | FetchManifest | Commit | Announce | DiscardRolledBack | Sweep
 Action = WorkerAction | CoordinatorAction

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from ebbtide.job.api import Job
 from ebbtide.protocol.control import SeatOrder, Ticket
+from ebbtide.runtime.worker.workdir import WorkingDirectory
 
 
 @dataclass(frozen=True)
@@ -24,3 +25,4 @@ class Seat:
     scratch: Path = Path()  # a worker's own folder, which is removed when it ends
     environment: dict[str, str] = field(default_factory=dict)  # as it was before the job's code ran
     load_s: float = 0.0  # how long the job's import and constructor took in this process
+    workdir: WorkingDirectory | None = None  # a worker's

@@ -110,6 +110,7 @@ class Draft(Struct, frozen=True):
     gauge: bytes
     final: bool
     stopped: bool = False  # every block has voted to stop, and only the result is still to be computed
+    unsaved_files: bool = False  # as in `CheckpointRef`
 
 
 class OutputBatch(Struct, frozen=True):
@@ -258,8 +259,8 @@ class Shelf(CheckpointReader):
                 output = attempt.store_index("output", index, draft.iteration + draft.final)
             manifest = Manifest(FORMAT, draft.iteration, draft.term, extents, output, draft.gauge, spares)
             where = attempt.store_index("state", manifest, draft.iteration)
-        ref = CheckpointRef(draft.iteration, draft.term, where.key, where.checksum, draft.final, stopped=draft.stopped)
-        return ref, manifest
+        flags = draft.final, draft.stopped, draft.unsaved_files
+        return CheckpointRef(draft.iteration, draft.term, where.key, where.checksum, *flags), manifest
 
     def obsolete(self, keep_from: int) -> list[str]:
         """The objects of checkpoints of strictly earlier iterations, finished or not, but for constants and output."""

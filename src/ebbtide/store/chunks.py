@@ -109,7 +109,7 @@ class ChunkWriter:
         self._checksums = bytearray()
         self._chunk, self._filled = self._free_buffer(), 0
         self._parity, self._parity_bytes = self._free_buffer(), 0
-        self._chunks = self._written = 0
+        self._chunks = self.written = 0
 
     def write(self, data: Buffer, /) -> int:
         rest = np.frombuffer(data, np.uint8)
@@ -119,17 +119,17 @@ class ChunkWriter:
             count = min(len(rest), len(room))
             room[:count] = rest[:count]
             self._filled, rest = self._filled + count, rest[count:]
-        self._written += size
+        self.written += size
         return size
 
     def write_from(self, file: io.RawIOBase, size: int) -> None:
         """Copies `size` bytes from the file, or as many as it has."""
-        end = self._written + size
-        while self._written < end:
-            count = file.readinto(self._room().data[: end - self._written])
+        end = self.written + size
+        while self.written < end:
+            count = file.readinto(self._room().data[: end - self.written])
             if not count:
                 return
-            self._filled, self._written = self._filled + count, self._written + count
+            self._filled, self.written = self._filled + count, self.written + count
 
     def flush(self) -> None:
         """Does nothing, since only whole chunks can be stored. `zipfile` calls it."""
@@ -144,7 +144,7 @@ class ChunkWriter:
                     self._end_chunk(last=True)
                 while self._storing:
                     self._await_oldest()
-                self.span = Span(self._key, self._written, 0, self._written, bytes(self._checksums))
+                self.span = Span(self._key, self.written, 0, self.written, bytes(self._checksums))
 
     def _room(self) -> NDArray[np.uint8]:
         if self._filled == CHUNK_BYTES:

@@ -11,7 +11,7 @@ from typing import TypeVar
 import msgspec
 
 from ebbtide.job import values
-from ebbtide.store.blobs import Blobs, BlobsError, MissingBlobError
+from ebbtide.store.blobs import Blobs, BlobsError, MissingBlobError, Objects
 from ebbtide.store.redundancy import COPY_SUFFIX, DamagedError, put_twice
 
 FORMAT = 1
@@ -25,6 +25,13 @@ def original(key: str) -> str:
     return key.removesuffix(COPY_SUFFIX)
 
 
+def write_document(objects: Objects, key: str, value: object) -> int:
+    """Returns the bytes that both copies take."""
+    body = zlib.compress(msgspec.msgpack.encode((FORMAT, value)), 1)
+    put_twice(objects, key, [values.checksum([body]).encode(), body])
+    return 2 * (_CHECKSUM_CHARS + len(body))
+
+
 class Documents:
     """Reads and writes such values. Calls block, and may come from any thread."""
 
@@ -33,11 +40,8 @@ class Documents:
         self.written: list[str] = []
 
     def write(self, key: str, value: object) -> int:
-        """Returns the bytes that both copies take."""
-        body = zlib.compress(msgspec.msgpack.encode((FORMAT, value)), 1)
         self.written += [key, key + COPY_SUFFIX]
-        put_twice(self.blobs, key, [values.checksum([body]).encode(), body])
-        return 2 * (_CHECKSUM_CHARS + len(body))
+        return write_document(self.blobs, key, value)
 
     def read(self, key: str, kind: type[T]) -> T:
         """Raises `DamagedError` only if neither copy is whole."""

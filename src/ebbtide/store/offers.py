@@ -59,7 +59,7 @@ def adopt(blobs: Blobs, job: str, term: int, after: CheckpointRef | None) -> Che
         if key := newest():
             ref = msgspec.msgpack.decode(blobs.get(key), type=_Announcement).ref
             manifest = Shelf(blobs, job).manifest(ref)
-            if key.startswith(folder + _name(ref)) and manifest.term == ref.term == term:
+            if key.startswith(f"{folder}{_name(ref)}-") and manifest.term == ref.term == term:
                 return ref
     return None
 
@@ -69,5 +69,5 @@ def _folder(job: str, term: int) -> str:
 
 
 def _name(ref: CheckpointRef) -> str:
-    """Names sort in the order in which one term makes its checkpoints."""
-    return f"{ref.iteration:012d}-{ref.stopped:d}{ref.final:d}"
+    """Names sort in the order in which one term makes its checkpoints. They repeat the flags, as a check on them."""
+    return f"{ref.iteration:012d}-{ref.stopped:d}{ref.final:d}" + "u" * ref.unsaved_files

@@ -1,8 +1,9 @@
 """Rules that keep a job's saved work until its owner deletes it, in the records and then in the archive."""
 
-from tests.mutation.mutant import COMMANDS, JOB, SEEDS, mutant
+from tests.mutation.mutant import COMMANDS, COORDINATOR, JOB, SEEDS, WORKER, mutant
 
 ARCHIVE, SAVED_WORK = "tests/control/test_archive.py::test_", "tests/control/test_saved_work.py::test_"
+FILES = "tests/runtime/test_files.py::test_"
 
 MUTANTS = [
     mutant(
@@ -68,6 +69,30 @@ MUTANTS = [
         "Lines that an agent sends again are logged once",
         "tests/control/test_logs.py::test_the_next_leader_has_every_line_once_though_the_job_has_ended",
         ("control/core/diary.py", "chunk.number > last[1]", "True"),
+    ),
+    mutant(
+        "leaver-loses-files",
+        "A leaver is released only after it has stored the job's files",
+        FILES + "the_job_ends_only_after_leavers_and_members_have_stored_their_files",
+        (WORKER, "after_files=not self._mine", "after_files=False"),
+    ),
+    mutant(
+        "ends-before-leaver",
+        "A job does not end while a leaver stores its files",
+        FILES + "the_job_ends_only_after_leavers_and_members_have_stored_their_files",
+        (COORDINATOR, "if self.steering.unacknowledged:", "if False:"),
+    ),
+    mutant(
+        "suspends-before-leaver",
+        "A checkpoint counts the files of leavers as unsaved",
+        FILES + "a_checkpoint_says_whether_files_are_unsaved",
+        (COORDINATOR, "leavers=leavers", "leavers=False"),
+    ),
+    mutant(
+        "suspension-loses-files",
+        "Only a checkpoint that leaves no files unsaved completes a suspension",
+        SAVED_WORK + "a_stop_waits_for_a_checkpoint_that_leaves_no_files_unsaved",
+        (JOB, "if ref.unsaved_files:", "if False:"),
     ),
     mutant(
         "erase-unfenced",

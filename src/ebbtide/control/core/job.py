@@ -119,6 +119,11 @@ class Job:
     def saved_iteration(self) -> int:
         return self.resume_point.iteration if self.resume_point else 0
 
+    @property
+    def has_unsaved_files(self) -> bool:
+        """As of this term's last checkpoint."""
+        return any(ref.unsaved_files and ref.term == self.record.term for ref in self.record.checkpoints[-1:])
+
     def time_s(self, now: float) -> float:
         """Real seconds from when it was first given workers until it ended, less any time suspended or ended."""
         record = self.record
@@ -289,6 +294,8 @@ class Job:
         record.iteration = max(record.iteration, ref.iteration)
         self._outbox.note("resaved" if again else "saved", job=self.id, **structs.asdict(ref))
         self.save()
+        if ref.unsaved_files:
+            return
         if ref.final:
             record.finished_at = finished_at
             self.end(now, "completed")
@@ -364,6 +371,8 @@ class Job:
             self._suspects.blame(assignment.number, machines)
 
     def _vacate(self, now: float) -> None:
+        if self.seating.seats and self.has_unsaved_files:
+            self.diary.remark(now, "files", "its workers ended abruptly, so any files that they wrote are lost")
         self.former = dict(self.seating.member_slots or self.seating.held)
         self.seating.vacate(now)
         self.phase = self.broken = self.save_trouble = self.sizing.wait = self._crash = self.trouble_since = None

@@ -106,7 +106,8 @@ def _advance(job: Job, now: float) -> None:
     """Ends the wait for a checkpoint, if there is nothing to save or the time is up."""
     record, patience_s = job.record, job.around.tuning.suspend_s
     on_request = record.stop_cause in (None, "request")
-    is_saved = record.term_began_at is None or (not on_request and record.iteration <= job.saved_iteration)
+    has_unsaved = record.iteration > job.saved_iteration or job.has_unsaved_files
+    is_saved = record.term_began_at is None or not (on_request or has_unsaved)
     is_overdue = now - (record.suspending_at or now) > patience_s
     if not job.seating.seats or (is_saved and job.adoption.is_current(now)):
         job.stop(now, "suspended")

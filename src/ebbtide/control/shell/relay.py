@@ -26,13 +26,14 @@ from ebbtide.protocol.data import MISSING_STATUS, SavedCheckpoint, Upload, Uploa
 from ebbtide.store.blobs import Buffer, DirectorySpec, MissingBlobError
 from ebbtide.store.checkpoint import CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES
+from ebbtide.store.files import list_files
 from ebbtide.store.keys import check_key
 from ebbtide.store.redundancy import FILES_SUFFIX, DamagedError
 
 CHUNKS_AT_ONCE = 8  # for all clients together
 CHUNK_S = 120.0  # a client that takes longer over one chunk is dropped, so that it holds up no other
 _MOST_OFFSET = 1 << 50
-_READABLE = re.compile(r"jobs/[^/]+/(state|constant|output|origin)/.+")
+_READABLE = re.compile(r"jobs/[^/]+/(state|constant|output|origin|files)/.+")
 
 _turns: WeakKeyDictionary[asyncio.AbstractEventLoop, asyncio.Semaphore] = WeakKeyDictionary()
 _spare_buffers: list[mmap.mmap] = []  # reused, since fresh pages cost more than filling them
@@ -62,6 +63,12 @@ async def checkpoint(call: Call) -> web.Response:
         return msgspec.json.encode(SavedCheckpoint(job.id, state, ref, manifest, damage, _folder(call)))
 
     return web.Response(body=await call.stored(describe), content_type="application/json")
+
+
+async def files(call: Call) -> web.Response:
+    job, blobs = call.job.id, call.spell.outside.blobs
+    body = await call.stored(lambda: msgspec.json.encode(list_files(blobs, job)))
+    return web.Response(body=body, content_type="application/json")
 
 
 async def read_object(call: Call) -> web.StreamResponse:
@@ -172,6 +179,7 @@ def _checked(key: str) -> str:
 
 ROUTES: list[tuple[str, str, Callable[[Call], Awaitable[object]]]] = [
     ("GET", "/jobs/{job}/checkpoint", checkpoint),
+    ("GET", "/jobs/{job}/files", files),
     ("GET", "/objects/{key:.+}", read_object),
     ("POST", "/uploads", begin_upload),
     ("PUT", "/uploads/{upload}/{name}", write_object),

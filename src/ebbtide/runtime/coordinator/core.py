@@ -282,7 +282,8 @@ class Coordinator(Standing):
             )
             asked = directive is not None and directive.save_now and self.saving.all_recorded
             if directive and iteration > 0 and self.saving.idle and self.saving.unrecorded.has_room and (due or asked):
-                save = self.saving.order(iteration, old.members)
+                leavers = any(seats.difference(old.members) for seats in self.steering.unacknowledged.values())
+                save = self.saving.order(iteration, old.members, files=asked, leavers=leavers)
             self._rounds[iteration] = Round(layout, disturbed=bool(epoch or save))
         if epoch:
             self._note_epoch(layout)
@@ -345,11 +346,13 @@ class Coordinator(Standing):
 
     def _finish(self, now: float) -> None:
         """Orders the final states to be saved; or, once they are, the result to be worked out."""
+        if self.steering.unacknowledged:
+            return  # or the job could end while a leaver stores its files
         layout = self.steering.layout
         self._result_ordered = self.saving.has_final_states
         if self._result_ordered:
             self._rounds[self.iteration] = Round(layout, final=True)
-        save = self.saving.order(self.iteration, layout.members, stopped=True)
+        save = self.saving.order(self.iteration, layout.members, stopped=True, files=True)
         self.saving.reach(now, self._meter.gauge.snapshot())
         order = peer.Finish if self._result_ordered else peer.SaveFinalStates
         self._out.append(Send(layout.members, order(self.iteration, save)))

@@ -29,6 +29,8 @@ class _Save:
     final: bool
     stopped: bool
     owing: set[int]
+    stores_files: bool
+    unsaved_files: bool
     gauge: bytes = b""
     began: float = 0.0
     cpu_s: float = 0.0
@@ -112,12 +114,17 @@ class Saving:
         for_move_s = min(self._move_over_at - self.due_at, LONGEST_WAIT_S)
         return min(wanted_at, self.due_at + max(self.interval_s, self._gap_s, for_move_s))
 
-    def order(self, iteration: int, members: list[int], stopped: bool = False) -> SaveOrder:
-        """After the last iteration come two checkpoints: one of the states, and a final one that adds the result."""
+    def order(
+        self, iteration: int, members: list[int], stopped: bool = False, files: bool = False, leavers: bool = False
+    ) -> SaveOrder:
+        """After the last iteration come two checkpoints: one of the states, and a final one that adds the result.
+
+        With `files`, the members store their files too. `leavers` says that former members may still be storing theirs.
+        """
         final = self.has_final_states
-        self._save = _Save(iteration, final, stopped, set(members))
+        self._save = _Save(iteration, final, stopped, set(members), files, leavers)
         constants = not final and (self.base is None or self.base.term == ORIGIN_TERM)
-        return SaveOrder(constants, INLINE_BYTES // len(members))
+        return SaveOrder(constants, INLINE_BYTES // len(members), files)
 
     def urge(self, now: float, awaited: bool, moving: bool, leaving: bool, job_bytes: float) -> list[Send]:
         """A large upload yields to the job's messages, and all but stops for its moves, unless the job waits for it."""
@@ -151,13 +158,15 @@ class Saving:
         save.pieces += part.pieces
         save.extents += part.extents
         save.cpu_s = max(save.cpu_s, part.cpu_s)
+        save.unsaved_files |= part.has_files and not save.stores_files
         if save.owing:
             return None
         pieces, save.pieces = save.pieces, []
         if save.final:
             assert self.base
             save.extents += self.base.states
-        return Draft(save.iteration, self._term, pieces, save.extents, self.base, save.gauge, save.final, save.stopped)
+        flags = save.final, save.stopped, save.unsaved_files
+        return Draft(save.iteration, self._term, pieces, save.extents, self.base, save.gauge, *flags)
 
     def announced(self, closed: bool) -> None:
         self.unrecorded.announced(closed)

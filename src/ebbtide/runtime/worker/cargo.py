@@ -83,14 +83,15 @@ class Cargo:
             parts = dump_block(block, held.state)
             self._out.append(Ship(seat, Move(iteration, block, held.outputs), parts, size_of(parts) > BULK_BYTES))
 
-    def acknowledged(self, sender: int, ack: Acknowledge, coordinator: int) -> None:
+    def acknowledged(self, sender: int, ack: Acknowledge) -> Cleared | None:
+        """Returns the news for the coordinator, if this was the last block of its boundary."""
         self._out.append(Note("acknowledged", {"iteration": ack.iteration, "block": ack.block, "by": sender}))
         kept = self._unacknowledged[ack.iteration]
         del kept[ack.block]
-        if not kept:
-            del self._unacknowledged[ack.iteration]
-            seconds = self._clock() - self._given_at.pop(ack.iteration)
-            self._out.append(Send([coordinator], Cleared(ack.iteration, seconds)))
+        if kept:
+            return None
+        del self._unacknowledged[ack.iteration]
+        return Cleared(ack.iteration, self._clock() - self._given_at.pop(ack.iteration))
 
     def receive(self, sender: int, head: Move, body: memoryview) -> None:
         self._arrived[head.iteration].append((head, body))

@@ -23,7 +23,7 @@ from ebbtide.job.api import Job, JobError
 from ebbtide.job.collectives import Contribution, Verdict
 from ebbtide.job.engine import SLICE_S, Engine, Stage
 from ebbtide.protocol import peer
-from ebbtide.runtime.actions import Fetch, Note, Send, Store, WorkerAction
+from ebbtide.runtime.actions import Copy, Fetch, Note, Send, Store, StoreFiles, WorkerAction
 from ebbtide.runtime.worker import copies
 from ebbtide.runtime.worker.cargo import Cargo
 from ebbtide.runtime.worker.traffic import Traffic, TrafficMessage
@@ -55,6 +55,7 @@ class Worker:
         self.iteration = peer.SETUP  # under way, or the last one finished
         self.epoch: peer.Epoch | None = None
         self.watcher: Callable[[str], None] = lambda moment: None  # is told when a round begins, and when it ends
+        self.has_files: Callable[[], bool] = lambda: False  # whether the job has written in the working directory
         self._load_s = load_s  # how long the job took to import and construct, as it would have under MPI
         self._queued, self._cpu, self._cpu_s = queued, cpu, cpu()
         self._out: list[WorkerAction] = []
@@ -162,7 +163,8 @@ class Worker:
                 case peer.Parcel(head=peer.Stock() as head):
                     self._cargo.stock(head, message.body)
                 case peer.Acknowledge():
-                    self._cargo.acknowledged(sender, message, self._coordinator)
+                    if cleared := self._cargo.acknowledged(sender, message):
+                        self._do(Send([self._coordinator], cleared), after_files=not self._mine)
                 case peer.Prepare():
                     if self.epoch is None:
                         self._coordinator = sender
@@ -202,7 +204,10 @@ class Worker:
         self._collect([piece])
 
     def on_stored(self, iteration: int, extents: list[Extent], cpu_s: float) -> None:
-        self._tell(peer.Part(iteration, extents, [], self._copy_s + cpu_s))
+        self._tell(peer.Part(iteration, extents, [], self._copy_s + cpu_s, self.has_files()))
+
+    def on_files_stored(self, then: WorkerAction) -> None:
+        self._out.append(then)
 
     def on_store_delayed(self, cause: str) -> None:
         self._tell(peer.SaveDelayed(cause))
@@ -326,7 +331,8 @@ class Worker:
         copy = copies.order_copy(held, blocks, order.constants, sum(self.state_sizes()))
         self._snapshot = copies.Snapshot(iteration, order, copies.take_outputs(held), len(copy.originals))
         self._copy_s = 0.0
-        self._out += Note("copied", {"iteration": iteration, "blocks": self._mine}), copy
+        self._out.append(Note("copied", {"iteration": iteration, "blocks": self._mine}))
+        self._do(copy, after_files=order.files)  # the blocks wait for their copies, so no file changes meanwhile
 
     def _collect(self, pieces: list[Piece]) -> None:
         snapshot = self._snapshot
@@ -337,9 +343,14 @@ class Worker:
             return
         self._snapshot = None
         if sum(piece.data.nbytes for piece in snapshot.pieces) <= snapshot.order.inline_bytes:
-            self._tell(peer.Part(snapshot.iteration, [], snapshot.pieces, self._copy_s))
+            part = peer.Part(snapshot.iteration, [], snapshot.pieces, self._copy_s, self.has_files())
+            self._do(Send([self._coordinator], part), after_files=self._final)
         else:
-            self._out.append(Store(snapshot.iteration, snapshot.pieces))
+            self._do(Store(snapshot.iteration, snapshot.pieces), after_files=self._final)
+
+    def _do(self, action: Send | Copy | Store, after_files: bool) -> None:
+        """Whatever lets the coordinator end this worker in good order must come after its files are stored."""
+        self._out.append(StoreFiles(action, close=self._final) if after_files and self.has_files() else action)
 
     def _on_probe(self, sender: int, probe: peer.Probe) -> None:
         here = self.state is State.COMPUTING and self.iteration == probe.iteration

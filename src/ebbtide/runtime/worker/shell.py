@@ -7,8 +7,9 @@ from functools import partial
 from ebbtide.history import History
 from ebbtide.job.api import Job, JobError
 from ebbtide.protocol import peer
-from ebbtide.runtime.actions import Action, Copy, Fetch, Note, Reserve, Send, Ship, Store, Stream
+from ebbtide.runtime.actions import Action, Copy, Fetch, Note, Reserve, Send, Ship, Store, StoreFiles, Stream
 from ebbtide.runtime.errands import Errands
+from ebbtide.runtime.patience import PatientStore
 from ebbtide.runtime.repeats.gate import Gate
 from ebbtide.runtime.seat import Seat
 from ebbtide.runtime.shell import Shell
@@ -42,6 +43,8 @@ class WorkerShell(Shell):
         self._freight = Freight(seat, self.mesh, self._for_arrivals.take, self._on_messages, self._on_lost)
         self._errands = Errands(seat, self._on_store_delayed, self._on_damaged)
         self._vouching = Vouching(seat.serving, time.perf_counter())
+        if seat.workdir:
+            self._core.has_files = seat.workdir.has_files
         self._neighbours.attach(self._core)
         self._driver = Driver(self._core, self._neighbours, super()._act, self._vouching.computed)
         self.mesh.on_room = self._driver.schedule
@@ -137,6 +140,8 @@ class WorkerShell(Shell):
                     self._core.fail(str(error))
             case Store():
                 self._store(action)
+            case StoreFiles():
+                self._store_files(action)
             case Fetch():
                 self._fetch(action.extents)
 
@@ -158,6 +163,19 @@ class WorkerShell(Shell):
             self._errands.answer(self._on_stored, action.iteration, extents, time.thread_time() - began)
 
         self._errands.upload(store, sum(piece.data.nbytes for piece in action.pieces))
+
+    def _store_files(self, action: StoreFiles) -> None:
+        seat, workdir = self._seat, self._seat.workdir
+        assert workdir
+
+        def store(_: Shelf) -> None:
+            objects = PatientStore(seat.ticket.blobs, lambda cause: self._errands.answer(self._on_store_delayed, cause))
+            workdir.store(objects, seat.order)
+            self._errands.answer(self._core.on_files_stored, action.then)
+            self._errands.answer(self._act)
+
+        workdir.flush(action.close)
+        self._errands.start(store)
 
     def _fetch(self, extents: list[Extent]) -> None:
         unread = {(extent.kind, extent.block): extent for extent in extents}

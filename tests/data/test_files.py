@@ -1,0 +1,98 @@
+"""The files that a job writes in its working directory are stored with it."""
+
+import gzip
+import shutil
+
+import h5py
+import pytest
+
+from ebbtide.client import ClientError, relay
+from ebbtide.client.errors import DamagedDataError
+from ebbtide.cluster import up
+from ebbtide.store.chunks import Span
+from ebbtide.store.directory import DirectoryBlobs, DirectorySpec
+from ebbtide.store.documents import write_document
+from ebbtide.store.files import INDEX_SUFFIX, StoredFile, files_key, with_distinct_names
+from tests.conftest import eventually, run_command
+from tests.data import writers
+
+
+def stored(name, seat, term=1, modified_ns=0, size=1):
+    return StoredFile(name, seat, term, modified_ns, f"{seat}-{size}", Span("key", size, 0, size, b""))
+
+
+def test_the_last_written_keeps_a_name_and_no_other_is_overwritten():
+    files = [stored("a.txt", 1, 1, 9), stored("a.txt", 2, 2, 5), stored("a.txt", 3, 2, 6), stored("a.seat-1.txt", 4)]
+    named = {file.name: file.seat for file in with_distinct_names([*files, stored("a.txt", 5, 3, size=0)])}
+    assert named == {"a.txt": 3, "a.seat-2.txt": 2, "a.seat-1.seat-1.txt": 1, "a.seat-1.txt": 4}
+
+
+def test_files_are_named_fetched_counted_and_deleted(cluster, client, tmp_path, monkeypatch):
+    def command(*words):
+        return run_command(*words, "-C", cluster.directory, cwd=tmp_path)
+
+    shutil.copy(writers.__file__, tmp_path)
+    for name in ("changed.txt", "untouched.txt"):
+        (tmp_path / name).write_text("shipped")
+    done = command("submit", "writers.py:AtTheEnd", "-n", 2, "--include", "*.txt", "--wait", "--parsable")
+    job, got = done.stdout.strip(), tmp_path / "got"
+    assert "same.txt" in done.stderr and f"result {job} --files" in done.stderr
+    assert "same.txt" in command("result", job).stderr
+    command("result", job, "--files", got)
+
+    assert {path.read_text() for path in got.glob("each*.txt")} == {"from block 0", "from block 1"}
+    assert {path.name: path.read_text() for path in got.glob("[!e]*.txt")} == {
+        "same.txt": "from every block",
+        "first.txt": "only block 0 has something to say",
+        "changed.txt": "shipped and changed",
+        "open.txt": "never closed",
+        "open.c.txt": "never closed",
+    }
+    assert gzip.decompress((got / "open.gz").read_bytes()) == b"never closed"
+    with h5py.File(got / "open.h5") as table:
+        assert list(table["x"]) == [0, 1, 2, 3, 4]
+    assert len(client.files(job)) == 10
+    eventually(lambda: (client.job(job).stored_bytes or 0) > writers.LARGE_BYTES)
+
+    monkeypatch.setattr(relay, "own_folder", lambda path, key: None)
+    store = cluster.directory / "checkpoints"
+    (second_chunk,) = store.glob(f"jobs/{job}/files/*/*.1")
+    second_chunk.unlink()
+    (large,) = (path for path in client.save_files(job, tmp_path / "again") if path.suffix == ".bin")
+    assert large.read_bytes() == writers.noise()
+    second_chunk.with_suffix(".p0").unlink()
+    large.write_text("older")
+    with pytest.raises(DamagedDataError, match=r"large\.bin") as caught:
+        client.save_files(job, tmp_path / "again")
+    assert (len(caught.value.intact), large.read_text()) == (9, "older")
+
+    write_document(DirectoryBlobs(DirectorySpec(str(store))), files_key(job, 9, 0) + INDEX_SUFFIX, [stored("../x", 9)])
+    with pytest.raises(ClientError, match="outside"):
+        client.save_files(job, got)
+    client.delete(job)
+    eventually(lambda: not any(path.is_file() for path in store.glob(f"jobs/{job}/**/*")))
+
+
+def test_no_line_is_lost_to_a_shrink_a_suspension_down_a_cancellation_or_a_typo(start_cluster, tmp_path):
+    def run_on(client):
+        reached = eventually(lambda: (status := client.job(job)).state == "running" and status).iteration
+        eventually(lambda: client.job(job).iteration > reached + 5)
+
+    cluster, until = start_cluster(tuning={"save_every_s": 0.05}), tmp_path / "until"
+    with cluster.client() as client:
+        job = client.submit(writers.EachStep, {"until": str(until)}, workers=4, policy="fixed").id
+        run_on(client)
+        client.wait_scaled(job, client.scale(job, 2).key, 60)
+        for stop, state in ((client.suspend, "suspended"), (client.cancel, "cancelled")):
+            stop(job)
+            eventually(lambda state=state: client.job(job).state == state)
+            client.resume(job)
+            run_on(client)
+    cluster.down()
+    with up(cluster.config) as again, again.client() as client:
+        until.write_text("a typo")
+        client.resume(job)
+        status = client.wait(job, 100)
+        assert (status.state, status.rollbacks) == ("failed", 0)
+        lines = {line for path in client.save_files(job, tmp_path) for line in path.read_text().splitlines()}
+        assert lines == {f"{iteration} {block}" for iteration in range(status.iteration) for block in range(4)}
