@@ -1,0 +1,1 @@
+"""A fleet of real solvers on real machines, held against `mpiexec`. See `python -m benchmarks.fleet -h`."""

@@ -1,0 +1,25 @@
+"""A job of the fleet, for Ebbtide. Each block is one tile."""
+
+from jobs import JOBS
+from solvers import Messages
+
+import ebbtide
+
+
+class Solve(ebbtide.Job):
+    def __init__(self, name, iterations):
+        self.name, self.iterations, self.blocks = name, iterations, JOBS[name].tiles
+
+    def cache(self, block):
+        job = JOBS[self.name]
+        return job.solver(job, block.index, self.blocks)
+
+    def setup(self, block):
+        return block.cache.setup()
+
+    def step(self, block, state):
+        block.cache.iterate(Messages(block), state, block.iteration)
+        return block.iteration + 1 == self.iterations
+
+    def result(self, block, state):
+        return state["answer"]

@@ -1,0 +1,38 @@
+"""A job of the fleet, for MPI: `mpiexec -n 8 python on_mpi.py JOB MINUTES`.
+
+After each minute's worth of iterations it prints a line of JSON: the Unix time, the core-seconds that all ranks have
+spent outside calls of MPI, and the answer so far.
+"""
+
+import json
+import sys
+import time
+
+from jobs import JOBS
+from mpi4py import MPI
+from solvers import Messages
+
+
+class TimedMessages:
+    def __init__(self, comm):
+        self._messages, self.waited_s = Messages(comm), 0.0
+
+    def __getattr__(self, name):
+        def timed(argument):
+            began = time.perf_counter()
+            answer = getattr(self._messages, name)(argument)
+            self.waited_s += time.perf_counter() - began
+            return answer
+
+        return timed
+
+
+comm, job = MPI.COMM_WORLD, JOBS[sys.argv[1]]
+solver, messages = job.solver(job, comm.rank, comm.size), TimedMessages(comm)
+state, began = solver.setup(), time.perf_counter()
+for iteration in range(int(sys.argv[2]) * job.iterations_a_minute):
+    solver.iterate(messages, state, iteration)
+    if (iteration + 1) % job.iterations_a_minute == 0:
+        computing_s = comm.reduce(time.perf_counter() - began - messages.waited_s)
+        if comm.rank == 0:
+            print(json.dumps([time.time(), computing_s, state["answer"]]), flush=True)
