@@ -9,7 +9,7 @@ import struct
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -31,8 +31,7 @@ def replacing(path: Path | str) -> Iterator[Path]:
     draft = target.with_name(f".{target.name[:60]}.partial")
     if target.exists() and not os.access(target, os.W_OK):
         raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), str(path))
-    fatal = [number for number in _TERMINATIONS if signal.getsignal(number) == signal.SIG_DFL]
-    with _handling(fatal, lambda number, _: sys.exit(128 + number)), _locked_draft(draft, target) as descriptor:
+    with exiting_on_termination(), _locked_draft(draft, target) as descriptor:
         if target.exists():
             with suppress(PermissionError):  # any member can keep the group, but only root another user's ownership
                 os.fchown(descriptor, -1, target.stat().st_gid)
@@ -50,6 +49,12 @@ def replacing(path: Path | str) -> Iterator[Path]:
 def write_bytes(path: Path | str, content: bytes) -> None:
     with replacing(path) as draft:
         draft.write_bytes(content)
+
+
+def exiting_on_termination() -> AbstractContextManager[None]:
+    """Makes a signal that would kill the process raise `SystemExit` instead, so that clean-up code runs."""
+    fatal = [number for number in _TERMINATIONS if signal.getsignal(number) == signal.SIG_DFL]
+    return _handling(fatal, lambda number, _: sys.exit(128 + number))
 
 
 @contextmanager

@@ -7,6 +7,7 @@ import re
 import secrets
 import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 from urllib.parse import quote, urlencode
@@ -20,6 +21,7 @@ from ebbtide.client.errors import ClientError, RefusedError
 from ebbtide.client.transport import Transport, job_path
 from ebbtide.history import History
 from ebbtide.protocol import api
+from ebbtide.userfiles import exiting_on_termination
 
 if TYPE_CHECKING:
     from ebbtide.client.submission import JobConfig
@@ -114,28 +116,22 @@ class Client(DataCalls):
         if config.from_job is None:
             return self.send(prepare(config), submission_id)
         # A repeat must make the same submission, even if the source has been deleted or its name has passed on.
-        if submission_id and (made := self._find(api.job_id(submission_id))):
-            return self.send(prepare(config, made.spec.params), submission_id)
-        source = self.job(config.from_job)
-        job = self.send(prepare(structs.replace(config, from_job=source.id), source.spec.params), submission_id)
-        if comparison := compare_params(source.spec.params, job.spec.params):
+        repeated = None
+        with suppress(RefusedError):
+            repeated = self.job(api.job_id(submission_id)) if submission_id else None
+        source = repeated or self.job(config.from_job)
+        config = structs.replace(config, from_job=source.id)
+        job = self.send(prepare(config, source.spec.params), submission_id)
+        if not repeated and (comparison := compare_params(source.spec.params, job.spec.params)):
             log.warning("%s", comparison)
         return job
-
-    def _find(self, job: str) -> api.JobStatus | None:
-        try:
-            return self.job(job)
-        except RefusedError as error:
-            if error.status != 404:
-                raise
-        return None
 
     def send(self, submission: api.Submission, submission_id: str | None = None) -> api.JobStatus:
         """Submits code that is already bundled, after uploading any large files that go with it."""
         from ebbtide.client.upload import uploaded
 
         key, wait_s = _checked_key(submission_id), 0.0 if submission.from_job is None else COPY_S
-        with uploaded(self._transport, submission, key) as rest:
+        with exiting_on_termination(), uploaded(self._transport, submission, key) as rest:
             return self._post("/v1/jobs", api.JobStatus, rest, key, noted=rest.spec, wait_s=wait_s)
 
     def jobs(

@@ -9,21 +9,19 @@ import shutil
 import threading
 import zipfile
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from itertools import accumulate
 from pathlib import Path
 from types import SimpleNamespace
-from typing import IO, Any
+from typing import IO, Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.client.errors import ClientError
-from ebbtide.job import tiles
 from ebbtide.job.inputs import HDF5_SUFFIXES, import_h5py
-from ebbtide.job.tiles import Box, TiledArray, as_slices, shape_of, slabs, view, whole
+from ebbtide.job.tiles import Box, TiledArray, as_slices, slabs, view, whole
 from ebbtide.store.chunks import in_background
 from ebbtide.userfiles import replacing
 
@@ -32,19 +30,18 @@ DRAIN_S = 0.05
 _LIST_MARK = "ebbtide_list_length"  # the attribute of an HDF5 group that stands for a list
 _EXACT_INTS = 1 << 53  # a float64 holds every integer up to this
 
-_Slab = tuple[Box, NDArray[Any]]
 
-
-@dataclass(frozen=True)
-class _Column:
-    """One array of a file. `fetches` yields a call for each of its slabs, in C order."""
+class _Column(NamedTuple):
+    """One array of a file. `read` takes a box that is one run of its elements in C order."""
 
     shape: tuple[int, ...]
     dtype: np.dtype[Any]
-    fetches: Callable[[], Iterator[Callable[[], _Slab]]]
+    read: Callable[[Box], NDArray[Any]]
 
-    def slabs(self) -> Iterator[_Slab]:
-        return ((box, np.asarray(array, self.dtype, order="C")) for box, array in in_background(self.fetches()))
+    def slabs(self) -> Iterator[tuple[Box, NDArray[Any]]]:
+        boxes = list(slabs(self.shape, self.dtype.itemsize, whole(self.shape)))
+        for box, array in zip(boxes, in_background(partial(self.read, box) for box in boxes), strict=True):
+            yield box, np.asarray(array, self.dtype, order="C")
 
 
 def save(value: Any, path: Path) -> Path:
@@ -113,25 +110,34 @@ def _named_leaves(parents: tuple[str, ...], value: Any, separator: str) -> dict[
 
 def _column(value: Any) -> _Column | None:
     """None unless one regular array can hold the value exactly."""
+    with suppress(TypeError, ValueError, OverflowError):  # its items have unlike shapes, or no common type
+        if not (column := _promoted(value)).dtype.hasobject and _is_exact(value, column.dtype):
+            return column
+    return None
+
+
+def _promoted(value: Any) -> _Column:
+    """What `np.asarray` would give, but with each `TiledArray` left unread."""
     if isinstance(value, TiledArray):
-        return _Column(value.shape, value.dtype, partial(_fetches, value.shape, value.dtype, value.read_slab))
-    try:
-        if _holds_tiles(value):
-            column = _stack([_column(item) for item in value])
-        else:
-            array = np.asarray(value)
-            fetches = partial(_fetches, array.shape, array.dtype, lambda box: view(array, as_slices(box)))
-            column = _Column(array.shape, array.dtype, fetches)
-    except (TypeError, ValueError, OverflowError):  # its items have unlike shapes, or no common type
-        return None
-    return column if column and not column.dtype.hasobject and _is_exact(value, column.dtype) else None
+        return _Column(value.shape, value.dtype, value.read_slab)
+    if not _holds_tiles(value):
+        array = np.asarray(value)
+        return _Column(array.shape, array.dtype, lambda box: view(array, as_slices(box)))
+    rows = list(map(_promoted, value))
+    (shape,), dtype = {row.shape for row in rows}, np.result_type(*{row.dtype for row in rows})
+
+    def read(box: Box) -> NDArray[Any]:
+        parts = [rows[number].read(box[1:]) for number in box[0]]
+        return np.stack(parts, dtype=dtype) if parts[1:] else parts[0][np.newaxis]
+
+    return _Column((len(rows), *shape), dtype, read)
 
 
 def _is_exact(value: Any, dtype: np.dtype[Any]) -> bool:
     """Whether all that is in the value stays equal to itself in `dtype`, the type to which NumPy has promoted it."""
     if isinstance(value, list | tuple):
         return all(_is_exact(item, dtype) for item in value)
-    if isinstance(value, str | bytes) and value[-1:] in (b"\0" if isinstance(value, bytes) else "\0",):
+    if isinstance(value, str | bytes) and value and not ord(value[-1:]):
         return False  # NumPy takes zeros at the end for padding
     array = value if isinstance(value, TiledArray) else np.asarray(value)
     kinds = array.dtype.kind + dtype.kind
@@ -142,35 +148,6 @@ def _is_exact(value: Any, dtype: np.dtype[Any]) -> bool:
 
 def _holds_tiles(value: Any) -> bool:
     return isinstance(value, TiledArray) or (isinstance(value, list | tuple) and any(map(_holds_tiles, value)))
-
-
-def _fetches(
-    shape: tuple[int, ...], dtype: np.dtype[Any], read: Callable[[Box], NDArray[Any]]
-) -> Iterator[Callable[[], _Slab]]:
-    return (partial(lambda box: (box, read(box)), box) for box in slabs(shape, dtype.itemsize, whole(shape)))
-
-
-def _stack(items: list[_Column | None]) -> _Column | None:
-    rows = [row for row in items if row]
-    if len(rows) < len(items) or len({row.shape for row in rows}) > 1:
-        return None
-    dtype, shape = np.result_type(*{row.dtype for row in rows}), (len(rows), *rows[0].shape)
-
-    def fetch_row(number: int, fetch: Callable[[], _Slab]) -> _Slab:
-        box, array = fetch()
-        return (range(number, number + 1), *box), array[np.newaxis]
-
-    def fetch_rows(box: Box) -> NDArray[Any]:
-        arrays = [fetch()[1] for number in box[0] for fetch in rows[number].fetches()]
-        return np.stack(arrays, dtype=dtype).reshape(shape_of(box))
-
-    if (
-        np.prod(shape[1:]) * dtype.itemsize <= tiles.SLAB_BYTES // 64
-    ):  # a thread and a write for each row would cost more
-        return _Column(shape, dtype, partial(_fetches, shape, dtype, fetch_rows))
-    return _Column(
-        shape, dtype, lambda: (partial(fetch_row, at, fetch) for at, row in enumerate(rows) for fetch in row.fetches())
-    )
 
 
 def _write_numpy(path: Path, draft: Path, value: Any) -> None:

@@ -148,17 +148,7 @@ def read_box(array: Any, box: Box) -> NDArray[Any]:
 _source: Source = LocalFiles()
 
 
-def use_source(source: Source) -> Source:
-    """Makes this process open its inputs from `source`. Returns the source that it had."""
+def use_source(source: Source) -> None:
+    """Makes this process open its inputs from `source`."""
     global _source
-    former, _source = _source, source
-    return former
-
-
-@contextmanager
-def using_source(source: Source) -> Iterator[None]:
-    former = use_source(source)
-    try:
-        yield
-    finally:
-        use_source(former)
+    _source = source

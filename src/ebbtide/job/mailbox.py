@@ -159,16 +159,16 @@ class Receive(Pending):
 
     def _conclude(self) -> None:
         assert self.target is not None
-        sent, elements = self.layout or Layout(_element(self.key)), self.elements
+        sent = self.layout or Layout(_element(self.key))
         try:
             filled_in_place = in_memory_order(sent, self.array) or self.array.flags.c_contiguous
         except JobError as error:
-            raise JobError(f"in the message from {describe(self.key)[1]}, {error}") from None
+            raise JobError(f"in the message from block {self.key & SOURCE_MASK}, {error}") from None
         if self.value is not None:
             source = describe(self.key)[1]
             raise JobError(f"the message from {source} has {self.value} bytes, but the array has {self.target.nbytes}")
         if not filled_in_place:
-            place(sent, elements, self.array)
+            place(sent, self.elements, self.array)
 
 
 class _Parked(Loan):
