@@ -1,6 +1,8 @@
 """A saved value is exact or is refused by name, and the other datasets of an HDF5 file stay."""
 
 import json
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
@@ -143,6 +145,20 @@ def test_an_hdf5_file_that_is_being_written_or_is_damaged_is_left_alone(study):
     with pytest.raises(ClientError, match="cannot write"):
         save({"u": 1}, study)
     assert study.read_bytes() == cut
+
+
+@pytest.mark.parametrize(("count", "size"), [(1, 1 << 18), (3000, 100)])
+def test_a_save_that_finds_no_room_says_so_and_changes_nothing(study, count, size):
+    before = {file: file.read_bytes() for file in study.parent.iterdir()}
+    script = f"""
+import pathlib, resource, numpy
+from ebbtide.client import files
+resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
+files.save(dict.fromkeys(range({count}), numpy.ones({size})), pathlib.Path({str(study)!r}))
+"""
+    done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert done.returncode == 1 and f"cannot write {study}" in done.stderr and "ignored" not in done.stderr
+    assert {file: file.read_bytes() for file in study.parent.iterdir()} == before
 
 
 def test_saves_to_one_hdf5_file_at_once_all_arrive(tmp_path):

@@ -61,7 +61,7 @@ def drafting(path: Path) -> Iterator[Callable[[Any], Path]]:
     try:
         with replacing(path) as draft, _draining(draft):
             yield write
-    except OSError as error:
+    except (OSError, RuntimeError) as error:  # h5py raises either
         raise ClientError(f"cannot write {path}: {error}") from None
 
 
@@ -190,7 +190,12 @@ def _write_hdf5(path: Path, draft: Path, value: Any) -> None:
             except BlockingIOError:
                 raise ClientError(f"cannot write {path}: a program has it open for writing") from None
             shutil.copyfile(path, draft)
-        file = files.enter_context(h5py.File(draft, "r+" if merges else "w", locking=False))  # it is locked already
+        access = h5py.h5p.create(h5py.h5p.FILE_ACCESS)
+        access.set_libver_bounds(h5py.h5f.LIBVER_EARLIEST, h5py.h5f.LIBVER_LATEST)  # as `h5py.File` does
+        access.set_file_locking(False, True)  # the draft is locked already
+        access.set_sieve_buf_size(0)  # or small writes wait for a destructor, which ignores a full disk or crashes
+        start, flags = (h5py.h5f.open, h5py.h5f.ACC_RDWR) if merges else (h5py.h5f.create, h5py.h5f.ACC_TRUNC)
+        file = files.enter_context(h5py.File(start(bytes(draft), flags, fapl=access)))
         leaves = _named_leaves((), value, "/")
         for name in leaves:
             _make_room(file, name, path)
