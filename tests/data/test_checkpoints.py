@@ -41,6 +41,19 @@ def test_lost_indexes_cost_only_their_own_output(shelf, first):
     assert len(published.losses) == SPARE_LINKS
 
 
+@pytest.mark.parametrize(("recomputed", "ends"), [(0, False), (2, False), (5, False), (9, False), (5, True)])
+def test_output_that_a_damaged_checkpoint_published_stands_whatever_is_recomputed(shelf, recomputed, ends):
+    """The job gave up iteration 7 and went back to its setup. It then saved once, with other output."""
+    kept, manifest = {7: chain(shelf, 7)[-1][1].output_links}, None
+    if recomputed:
+        emitted = [Emitted(at, 0, values.dumps("again")) for at in range(recomputed + ends)]
+        pieces = [Piece("output", 0, memoryview(msgspec.msgpack.encode(emitted)))]
+        pieces += [Piece("result", 0, memoryview(b"result"))] if ends else []
+        manifest = shelf.commit(Draft(recomputed, 2, pieces, [], None, b"", ends))[1]
+    expected = [*range(5), "again"] if ends else [*range(7), *["again"] * (recomputed - 7)]
+    assert [record.value.load() for record in Published(shelf, manifest, kept).emitted()] == expected
+
+
 def test_tiny_values_are_fetched_once_in_whatever_order_they_are_then_read(shelf, monkeypatch):
     groups = list(Published(shelf, chain(shelf, 10)[-1][1]).emitted_in_groups(range(10)))
     monkeypatch.setattr(shelf.blobs, "get", lambda *_: pytest.fail("a batch was fetched again"))
@@ -51,7 +64,7 @@ def test_every_object_but_the_states_can_be_lost(shelf):
     ref, manifest = chain(shelf, 3)[-1]
     spared = manifest.find("state").key, ".copy"
     shelf.blobs.delete([key for key in shelf.blobs.keys("jobs/j/") if not key.endswith(spared)])
-    assert shelf.manifest(ref) == manifest and len(shelf.outputs(ref)) == 3
+    assert shelf.manifest(ref) == manifest and len(list(Published(shelf, manifest).emitted())) == 3
     assert {bytes(piece.data) for piece in shelf.read(manifest.extents)} == {b"state", b"constant"}
 
 

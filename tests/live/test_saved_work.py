@@ -3,10 +3,12 @@
 import os
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import pytest
 
+import ebbtide
 from ebbtide import JobError
 from ebbtide.audit import audit
 from ebbtide.client import RefusedError
@@ -173,6 +175,40 @@ def test_reading_a_damaged_state_leaves_a_completed_job_as_it_was(start_cluster,
             client.state(job, 0)
         assert (client.job(job).state, client.job(job).term) == ("completed", 1)
         assert_right(client, job, 30)
+
+
+class Unrepeatable(ebbtide.Job):
+    blocks = 2
+
+    def __init__(self, orders):
+        self.orders = orders
+
+    def setup(self, block):
+        return {"ballast": bytes(10_000)}
+
+    def step(self, block, state):
+        time.sleep(0.02)
+        order, _, iteration = Path(self.orders).read_text().partition(" ")
+        if order == "fail":
+            raise OSError("the input is gone")
+        block.emit(order)
+        return block.iteration == int(iteration)
+
+
+def test_output_outlives_the_damaged_checkpoint_that_published_it(start_cluster, tmp_path):
+    cluster, orders = start_cluster(tuning={"save_every_s": 1000}), tmp_path / "orders"
+    orders.write_text("first -1")
+    with cluster.client() as client:
+        job = client.submit(Unrepeatable, {"orders": str(orders)}, workers=2, policy="fixed").id
+        eventually(lambda: client.job(job).iteration > 3)
+        saved, first = client.cancel(job).saved, client.outputs(job)
+        assert len(first) == 2 * saved > 0
+        objects(cluster, job, "state")[0].unlink()
+        for order, state, more in (("fail", "failed", []), (f"second {saved}", "completed", [0, 1])):
+            orders.write_text(order)
+            client.resume(job)
+            assert client.wait(job, 100).state == state
+            assert client.outputs(job) == first + [(saved, block, "second") for block in more]
 
 
 def test_cancel_and_down_save_a_running_job(cluster, client, tmp_path):

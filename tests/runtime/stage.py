@@ -3,12 +3,11 @@
 import itertools
 
 import ebbtide
-from ebbtide.job import values
 from ebbtide.protocol.control import Assignment, Directive, SeatOrder
 from ebbtide.protocol.jobs import JobSpec, Limits
 from ebbtide.store.checkpoint import Shelf
 from tests.sim.kernel import Kernel
-from tests.sim.seats import CoordinatorShell, Ground, WorkerShell
+from tests.sim.seats import CoordinatorShell, Ground, WorkerShell, published
 
 
 class Stage:
@@ -61,9 +60,9 @@ class Stage:
         expected = ebbtide.run(self.job)
         assert self.saved.iteration == expected.iterations
         assert self.shelf.manifest(self.saved).digest == expected.digest
-        assert values.loads(self.shelf.result(self.saved)) == expected.result
-        published = [(one.iteration, one.block, values.loads(one.value)) for one in self.shelf.outputs(self.saved)]
-        assert published == [(one.iteration, one.block, one.value) for one in expected.outputs]
+        result, outputs = published(self.shelf, self.saved)
+        assert result == expected.result
+        assert outputs == [(one.iteration, one.block, one.value) for one in expected.outputs]
 
     def begin_term(self, workers):
         for seat in self.seats.values():

@@ -68,7 +68,7 @@ class Copier:
 def assert_saved_right(stage, iteration):
     assert stage.run(until=lambda: stage.saved and stage.saved.iteration == iteration)
     for block in range(Counting.blocks):
-        state = values.loads(stage.shelf.state(stage.saved, block))
+        state = values.loads(stage.shelf.piece(stage.shelf.manifest(stage.saved).find("state", block)))
         assert {*state["array"], len(state["list"]), state["number"]} == {iteration}
 
 

@@ -10,12 +10,11 @@ import msgspec
 
 import ebbtide
 from ebbtide.control.core import records
-from ebbtide.job import values
 from ebbtide.pool import machines as pool
 from ebbtide.protocol.api import ENDED, ScaleStatus, job_id
 from ebbtide.protocol.jobs import CheckpointRef
 from ebbtide.store.checkpoint import Shelf
-from tests.sim.seats import MemoryBlobs, SeatShell
+from tests.sim.seats import MemoryBlobs, SeatShell, published
 from tests.sim.tangle import Tangle
 
 LEAK_S = 120.0
@@ -183,11 +182,11 @@ class Judge:
                 continue
             shelf, final, right = Shelf(self.blobs, name), job.record.checkpoints[-1], reference(**spec.params)
             demand(final.final and final.iteration == right.iterations, "%s ended at %s", name, final)
-            demand(values.loads(shelf.result(final)) == right.result, "%s has the wrong result", name)
-            published = [(one.iteration, one.block, values.loads(one.value)) for one in shelf.outputs(final)]
+            result, outputs = published(shelf, final, job.record.kept_output)
+            demand(result == right.result, "%s has the wrong result", name)
             since = job.origin.iteration if job.origin else -1
             emitted = [(one.iteration, one.block, one.value) for one in right.outputs if one.iteration >= since]
-            demand(published == emitted, "%s published the wrong output", name)
+            demand(outputs == emitted, "%s published the wrong output", name)
         demand(self.jobs.keys() == self.world.client.jobs.keys(), "the jobs are not those submitted")
 
     def _serves(self, agent):

@@ -15,6 +15,7 @@ from ebbtide.runtime.worker.core import Worker
 from ebbtide.store import offers
 from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError
 from ebbtide.store.checkpoint import DamagedError, Shelf
+from ebbtide.store.published import Published
 from tests.sim.kernel import Process
 
 _decode = msgspec.msgpack.Decoder(peer.PeerMessage).decode
@@ -309,3 +310,11 @@ class CoordinatorShell(SeatShell):
                 self.errand(lambda: self.shelf.sweep(action.keep_from))
             case _:
                 super().carry_out(action)
+
+
+def published(shelf, ref, kept={}):  # noqa: B006
+    """The result and the emitted values, as a client would read them."""
+    found = Published(shelf, shelf.manifest(ref), kept)
+    outputs = [(one.iteration, one.block, one.value.load()) for one in found.emitted()]
+    assert not found.losses
+    return found.result().load(), outputs

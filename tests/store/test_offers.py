@@ -57,7 +57,8 @@ def adopt_in_a_race(interrupted, call):
     first()
     if blobs.calls_left >= 0:
         return False
-    assert Shelf(blobs, "j").state(adopted[0], 0) == b"state %d" % adopted[0].iteration
+    shelf = Shelf(blobs, "j")
+    assert shelf.piece(shelf.manifest(adopted[0]).find("state")) == b"state %d" % adopted[0].iteration
     return True
 
 

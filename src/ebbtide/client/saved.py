@@ -76,7 +76,7 @@ class SavedData:
             loaded = _each(published, iterations, lambda record: record.value.load())
             return [(record.iteration, record.block, value) for record, value in loaded]
 
-        return self._output(read) if self._newest.ref else []
+        return self._output(read) if self._newest.ref or self._newest.kept_output else []
 
     def describe_arrays(self, iterations: Iterations) -> dict[str, ArrayInfo]:
         def read(published: Published) -> dict[str, ArrayInfo]:
@@ -84,7 +84,7 @@ class SavedData:
             last = {name: series[max(series)] for name, series in found.items()}
             return {name: ArrayInfo(one.shape, str(one.dtype), list(found[name])) for name, one in last.items()}
 
-        return self._output(read) if self._newest.ref else {}
+        return self._output(read) if self._newest.ref or self._newest.kept_output else {}
 
     def array(self, name: str, iteration: int | None, region: Any) -> NDArray[Any]:
         array: NDArray[Any] = self._output(lambda published: self._series(published, name, iteration)[0][1][region])
@@ -199,9 +199,9 @@ class SavedData:
     def _open(self, saved: SavedCheckpoint) -> Published:
         if saved.damage:
             raise DamagedError(saved.damage)
-        if saved.manifest is None:
+        if saved.manifest is None and not saved.kept_output:
             raise RefusedError(409, f"job {saved.job} has saved nothing: it is {saved.state}")
-        return Published(CheckpointReader(objects_to_read(self._transport, saved)), saved.manifest)
+        return Published(CheckpointReader(objects_to_read(self._transport, saved)), saved.manifest, saved.kept_output)
 
 
 def _result_to_save(path: Path, published: Published) -> Any:
@@ -232,7 +232,7 @@ def _each(published: Published, iterations: Iterations, read: Callable[[Record],
             try:
                 found.append((record, read(record)))
             except DamagedError as error:
-                published.note_loss(f"{record}: {error}")
+                published.losses[f"{record}: {error}"] = None
         return found
 
     groups = published.emitted_in_groups(_as_range(iterations))

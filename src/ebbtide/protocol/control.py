@@ -125,6 +125,7 @@ class Directive(Struct, frozen=True, tag=True):
     rebalance: bool  # whether the coordinator may move blocks among its members unasked
     save_every_s: float = SAVE_EVERY_S
     save_now: bool = False  # save at the next boundary, as before a suspension
+    keeps_output: bool = False  # some output that is later than `restore` is published, and must not be deleted
     beats: int = 1  # with no news, report once in this many
     claim: float | None = None  # the cores that the job is guaranteed; None if each worker keeps a whole core
     lag_s: float = 0.0  # policy seconds of the job's time that lie outside the iterations that its gauge has counted
@@ -148,6 +149,7 @@ class Broken(Struct, frozen=True):
     cause: str
     damaged: bool = False  # `Directive.restore` failed its checksum or is missing: begin from an earlier one
     blame: Blame = "machine"
+    output: bytes = b""  # with `damaged`: the `Manifest.output_links` of that checkpoint, if its manifest is intact
 
 
 Phase = Literal["waiting", "starting", "running", "preparing", "switching", "finishing", "succeeded"]

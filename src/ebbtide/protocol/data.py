@@ -33,6 +33,7 @@ class SavedCheckpoint(Struct, frozen=True):
     manifest: Manifest | None
     damage: str | None = None  # why the manifest cannot be read
     folder: str | None = None  # the checkpoint store, if it is a folder; a client that can reach it needs no relay
+    kept_output: dict[int, bytes] = {}  # see `Published`
 
 
 class UploadRequest(Struct, frozen=True):

@@ -4,7 +4,6 @@ from pathlib import Path
 
 import numpy as np
 
-from ebbtide.job import loader
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.inputs import use_source
 from ebbtide.job.mpi_guard import refuse_mpi
@@ -13,12 +12,6 @@ from ebbtide.protocol.control import Ticket
 from ebbtide.runtime.inputs import StoredInputs
 
 CODE_FOLDER = "code"  # within a process's own folder: its copy of the shipped files
-
-
-def load_job(ticket: Ticket, shipped: Path, scratch: Path) -> Job:
-    """Copies the shipped files into `scratch`, which no other process may use, and builds the job from that copy."""
-    loader.copy_for_one_process(shipped, scratch / CODE_FOLDER)
-    return build_job(ticket, scratch / CODE_FOLDER)
 
 
 def build_job(ticket: Ticket, folder: Path) -> Job:

@@ -28,7 +28,7 @@ from ebbtide.job.output import Emitted
 from ebbtide.job.tiles import ReadBytes, bytes_reader
 from ebbtide.protocol.jobs import CheckpointRef
 from ebbtide.store.blobs import Blobs, BlobsError, Buffer, MissingBlobError, Objects, StoreFullError
-from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, Span, in_background, referenced
+from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, Span, in_background
 from ebbtide.store.redundancy import COPY_SUFFIX, get_checked, put_twice
 from ebbtide.store.redundancy import DamagedError as DamagedError
 
@@ -92,6 +92,11 @@ class Manifest(Struct, frozen=True):
     def digest(self) -> str:
         return values.digest([extent.checksum for extent in self.states])
 
+    @property
+    def output_links(self) -> bytes:
+        """All that is needed to read the checkpoint's output once the rest of it is gone."""
+        return msgspec.msgpack.encode([self.output, *self.spares]) if self.output else b""
+
     def find(self, kind: Kind, block: int = 0) -> Extent:
         for extent in self.extents:
             if (extent.kind, extent.block) == (kind, block):
@@ -137,10 +142,12 @@ class CheckpointReader:
         return msgspec.msgpack.decode(data, type=Manifest)
 
     def reopen(self, ref: CheckpointRef, most_bytes: int) -> tuple[Manifest, list[Piece]]:
-        """A manifest; and all its pieces as well, if they come to no more than this."""
+        """A manifest; and all its pieces as well, if they are intact and come to no more than this."""
         manifest = self.manifest(ref)
         small = sum(extent.length for extent in manifest.extents) <= most_bytes
-        return manifest, list(self.read(manifest.extents)) if small else []
+        with suppress(DamagedError):  # the workers will meet it too, and by then the caller has the manifest
+            return manifest, list(self.read(manifest.extents)) if small else []
+        return manifest, []
 
     def read(self, extents: Sequence[Extent]) -> Iterator[Piece]:
         for run in _runs(extents):
@@ -190,20 +197,9 @@ class CheckpointReader:
         except MissingBlobError:
             raise DamagedError(f"{key} is missing or cut short") from None
 
-    def resolve(self, value: Buffer) -> Buffer:
-        """The encoded value itself, given either that or a reference to it."""
-        span = referenced(value)
-        return value if span is None else self.chunks.read(span)
-
-    def result(self, ref: CheckpointRef) -> bytes:
-        return bytes(self.resolve(self.piece(self.manifest(ref).find("result"))))
-
-    def state(self, ref: CheckpointRef, block: int) -> Buffer:
-        return self.piece(self.manifest(ref).find("state", block))
-
-    def batches(self, manifest: Manifest, since: int = -1) -> Iterator[OutputBatch]:
-        """The batches of output that the checkpoint publishes, newest first, as far back as iteration `since`."""
-        links = [manifest.output, *manifest.spares] if manifest.output else []
+    def batches(self, output_links: bytes, since: int = -1) -> Iterator[OutputBatch]:
+        """The batches of output that a checkpoint publishes, newest first, as far back as iteration `since`."""
+        links = msgspec.msgpack.decode(output_links, type=list[Extent]) if output_links else []
         while links and (last := _name_of(links[0].key)[0]) >= since:
             try:
                 index = msgspec.msgpack.decode(zlib.decompress(self.piece(links[0])), type=OutputIndex)
@@ -215,17 +211,6 @@ class CheckpointReader:
     def records(self, extent: Extent) -> list[Emitted]:
         """What one worker added to a batch of output."""
         return msgspec.msgpack.decode(self.piece(extent), type=list[Emitted])
-
-    def outputs(self, ref: CheckpointRef) -> list[Emitted]:
-        """All that the checkpoint publishes, in memory: by iteration, then by block, then in the order emitted."""
-        emitted: list[Emitted] = []
-        for batch in self.batches(self.manifest(ref)):
-            if batch.lost:
-                raise DamagedError(batch.lost)
-            emitted += (record for extent in batch.extents for record in self.records(extent))
-        for record in emitted:
-            record.value = bytes(self.resolve(record.value))
-        return sorted(emitted, key=lambda record: (record.iteration, record.block))
 
 
 class Shelf(CheckpointReader):

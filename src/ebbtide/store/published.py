@@ -2,7 +2,7 @@
 
 import threading
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import lru_cache, partial
@@ -10,12 +10,13 @@ from itertools import groupby
 from typing import Any
 
 import numpy as np
+from msgspec import structs
 
 from ebbtide.job import values
 from ebbtide.job.output import Emitted, Placement
 from ebbtide.job.tiles import ReadBytes, TiledArray, whole
 from ebbtide.store.blobs import Buffer
-from ebbtide.store.checkpoint import READ_BYTES, CheckpointReader, Extent, Manifest, OutputBatch
+from ebbtide.store.checkpoint import FORMAT, READ_BYTES, CheckpointReader, Extent, Manifest, OutputBatch
 from ebbtide.store.chunks import INLINE_VALUE_BYTES, PAGE_BYTES, in_background, referenced
 from ebbtide.store.redundancy import DamagedError
 
@@ -72,10 +73,18 @@ class Record:
 
 
 class Published:
-    """What one checkpoint publishes. Output that is damaged beyond repair is left out, and described in `losses`."""
+    """What one checkpoint publishes. Output that is damaged beyond repair is left out, and described in `losses`.
 
-    def __init__(self, reader: CheckpointReader, manifest: Manifest) -> None:
-        self._reader, self.manifest = reader, manifest
+    `kept` is the job's `kept_output`. The job has recomputed those iterations, but what it first published stands.
+    """
+
+    def __init__(self, reader: CheckpointReader, manifest: Manifest | None, kept: Mapping[int, bytes] = {}) -> None:
+        self._reader, self.manifest = reader, manifest or Manifest(FORMAT, 0, 0, [], None, b"")
+        # A job that is not reproducible may end sooner the second time. What its `result` wrote must still be found.
+        has_result = any(extent.kind == "result" for extent in self.manifest.extents)
+        ends = [min(end, self.manifest.iteration) if has_result else end for end in kept]
+        links = [*kept.values(), self.manifest.output_links]
+        self._chains = list(zip([-1, *ends], [*ends, ALL_ITERATIONS.stop], links, strict=True))
         self.losses: dict[str, None] = {}
         self._lock = threading.Lock()
         # Values are read in order, so only threads at the seam of two batches need an older one.
@@ -121,7 +130,7 @@ class Published:
 
     def newest_array(self, name: str) -> dict[int, TiledArray]:
         """As `arrays`, for only the last iteration that wrote this one. It reads no further back than it must."""
-        for batch in self._reader.batches(self.manifest):
+        for batch in self.batches():
             if found := [one.iteration for one in self._listed(batch) if one.part and one.part.name == name]:
                 return self.arrays(range(max(found), max(found) + 1), name)[name]
         return {}
@@ -133,16 +142,20 @@ class Published:
             try:
                 return record.value.read(offset, length)
             except DamagedError as error:
-                self.note_loss(f"{length} bytes of {record}, which read as NaN or -1: {error}")
+                self.losses[f"{length} bytes of {record}, which read as NaN or -1: {error}"] = None
                 return bytes([LOST_BYTE]) * length
 
         return read
 
-    def note_loss(self, loss: str) -> None:
-        self.losses[loss] = None
+    def batches(self, since: int = -1) -> Iterator[OutputBatch]:
+        """Newest first, each narrowed to the iterations for which it counts."""
+        for start, stop, links in reversed(self._chains):
+            for batch in self._reader.batches(links, max(since, start)):
+                if (first := max(batch.first, start)) <= (last := min(batch.last, stop - 1)):
+                    yield structs.replace(batch, first=first, last=last)
 
     def _records(self, iterations: range) -> Iterator[Record]:
-        for batch in reversed(list(self._reader.batches(self.manifest, iterations.start))):
+        for batch in reversed(list(self.batches(iterations.start))):
             if batch.first < iterations.stop:
                 wanted = (record for record in self._listed(batch) if record.iteration in iterations)
                 yield from sorted(wanted, key=lambda record: (record.iteration, record.block))
@@ -151,15 +164,16 @@ class Published:
         """The records hold no values, so that a list of them takes little memory."""
         between = f"from the checkpoints between iterations {max(batch.first, 0)} and {batch.last}"
         if batch.lost:
-            self.note_loss(f"the output {between}: {batch.lost}")
+            self.losses[f"the output {between}: {batch.lost}"] = None
         extents = tuple(batch.extents)
         for number, (extent, listed) in enumerate(zip(extents, self._batch(extents), strict=True)):
             if isinstance(listed, DamagedError):
-                self.note_loss(f"one worker's output, block {extent.block}'s included, {between}: {listed}")
+                self.losses[f"one worker's output, block {extent.block}'s included, {between}: {listed}"] = None
                 continue
             for place, one in enumerate(listed):
-                inline = StoredValue(len(one.value), partial(self._read_inline, extents, number, place))
-                yield Record(one.iteration, one.block, one.part, self._value(one.value, inline))
+                if batch.first <= one.iteration <= batch.last:
+                    inline = StoredValue(len(one.value), partial(self._read_inline, extents, number, place))
+                    yield Record(one.iteration, one.block, one.part, self._value(one.value, inline))
 
     def _piece(self, extent: Extent) -> StoredValue:
         inline = StoredValue(extent.length, self._reader.ranges_of(extent))

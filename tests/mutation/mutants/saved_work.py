@@ -95,6 +95,12 @@ MUTANTS = [
         (JOB, "if ref.unsaved_files:", "if False:"),
     ),
     mutant(
+        "damage-drops-output",
+        "Output stays published when the checkpoint that published it is given up",
+        "tests/live/test_saved_work.py::test_output_outlives_the_damaged_checkpoint_that_published_it",
+        (JOB, "record.kept_output[record.restore.iteration] = broken.output", "pass"),
+    ),
+    mutant(
         "erase-unfenced",
         "Listed keys are deleted only after a write has shown that this controller still leads",
         ARCHIVE + "the_late_chores_of_a_deposed_leader_harm_nothing",

@@ -36,6 +36,7 @@ from ebbtide.protocol.jobs import CheckpointRef
 
 _ERROR_CHARS = 16_000
 _REF_CHARS = 1000
+_LINKS_BYTES = 2000
 
 
 @dataclass(frozen=True)
@@ -221,6 +222,7 @@ class Job:
             rebalance=self.sizing.policy.rebalances,
             save_every_s=setbacks.save_every_s(record, self.around.tuning.save_every_s),
             save_now=record.state == "suspending",
+            keeps_output=max(record.kept_output, default=0) > (record.restore.iteration if record.restore else 0),
             beats=self.around.beats.jobs,
         )
 
@@ -259,6 +261,8 @@ class Job:
         cause = "; ".join([broken.cause, *(f"seat {n} on {seat.machine}: {seat.lost}" for n, seat in lost[:3])])
         if broken.damaged and record.restore in record.checkpoints:
             record.checkpoints.remove(record.restore)
+            if 0 < len(broken.output) <= _LINKS_BYTES and record.restore.iteration > max(record.kept_output, default=0):
+                record.kept_output[record.restore.iteration] = broken.output
         elif broken.damaged and record.restore is not None and record.restore.is_origin:
             self.end(now, "failed", f"its copy of the state of job {self.submitted.from_job} is damaged: {cause}")
             return

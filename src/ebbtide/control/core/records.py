@@ -60,6 +60,7 @@ class JobRecord(Record):
     term: int = 1
     restore: CheckpointRef | None = None  # where this term begins
     checkpoints: list[CheckpointRef] = []  # the newest two that are not known to be damaged, oldest first
+    kept_output: dict[int, bytes] = {}  # by iteration: the `output_links` of checkpoints that were given up as damaged
     saved: int | None = None  # only advances
     iteration: int = 0
     furthest: int = 0  # the most iterations that any broken term had done

@@ -6,7 +6,6 @@ Each answer is streamed. One that meets damage after it has begun is cut off, so
 import base64
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import suppress
-from itertools import chain
 
 from aiohttp import web
 
@@ -14,19 +13,19 @@ from ebbtide.control.core.commands import ConflictError, Refusal
 from ebbtide.control.shell.call import Call, TooLargeError
 from ebbtide.control.shell.relay import turn
 from ebbtide.store.blobs import Buffer
-from ebbtide.store.checkpoint import CheckpointReader, Manifest
+from ebbtide.store.checkpoint import CheckpointReader
 from ebbtide.store.published import Published, StoredValue
 from ebbtide.store.redundancy import DamagedError
 
 PIECE_BYTES = 3 << 20  # a multiple of 3, so that pieces can be turned into base64 one by one
 BATCH_BYTES = 128 << 20  # the most that may be in memory of the output that one checkpoint holds itself
 
-_Body = Callable[[CheckpointReader, Manifest], Iterable[Buffer]]
+_Body = Callable[[Published], Iterable[Buffer]]
 
 
 async def result(call: Call) -> web.StreamResponse:
-    def body(reader: CheckpointReader, manifest: Manifest) -> Iterator[Buffer]:
-        value = Published(reader, manifest).result()
+    def body(published: Published) -> Iterator[Buffer]:
+        value, manifest = published.result(), published.manifest
         yield f'{{"digest":"{manifest.digest}","iterations":{manifest.iteration},"value":"'.encode()
         yield from map(base64.b64encode, _pieces(value))
         yield b'"}'
@@ -36,11 +35,10 @@ async def result(call: Call) -> web.StreamResponse:
     return await _stream(call, "application/json", body)
 
 
-async def outputs(call: Call) -> web.StreamResponse | list[None]:
-    def body(reader: CheckpointReader, manifest: Manifest) -> Iterator[Buffer]:
-        if any(sum(one.length for one in batch.extents) > BATCH_BYTES for batch in reader.batches(manifest)):
+async def outputs(call: Call) -> web.StreamResponse:
+    def body(published: Published) -> Iterator[Buffer]:
+        if any(sum(one.length for one in batch.extents) > BATCH_BYTES for batch in published.batches()):
             raise TooLargeError("this job's output is too large for this route; use `ebbtide result --outputs`")
-        published = Published(reader, manifest)
         yield b"["
         for number, record in enumerate(published.emitted()):
             yield f'{"," if number else ""}{{"iteration":{record.iteration},"block":{record.block},"value":"'.encode()
@@ -50,12 +48,12 @@ async def outputs(call: Call) -> web.StreamResponse | list[None]:
             raise DamagedError(f"{next(iter(published.losses))}; `ebbtide result --outputs` gives the rest")
         yield b"]"
 
-    return await _stream(call, "application/json", body) if call.job.resume_point else []
+    return await _stream(call, "application/json", body)
 
 
 async def block(call: Call) -> web.StreamResponse:
-    def body(reader: CheckpointReader, manifest: Manifest) -> Iterator[Buffer]:
-        return _pieces(Published(reader, manifest).state(int(call.request.match_info["block"])))
+    def body(published: Published) -> Iterator[Buffer]:
+        return _pieces(published.state(int(call.request.match_info["block"])))
 
     if not call.job.resume_point:
         raise ConflictError(f"job {call.job.id} has saved nothing: it is {call.job.record.state}")
@@ -68,8 +66,8 @@ def _pieces(value: StoredValue) -> Iterator[Buffer]:
 
 async def _stream(call: Call, content_type: str, body: _Body) -> web.StreamResponse:
     ref, reader = call.job.resume_point, CheckpointReader(call.spell.outside.blobs)
-    assert ref is not None
-    pieces = chain.from_iterable(body(reader, reader.manifest(one)) for one in [ref])  # begun in a thread, not here
+    kept = dict(call.job.record.kept_output)
+    pieces = iter(await call.stored(lambda: body(Published(reader, reader.manifest(ref) if ref else None, kept))))
     response = web.StreamResponse(headers={"Content-Type": content_type})
 
     def take() -> bytearray:

@@ -52,7 +52,7 @@ async def turn() -> AsyncIterator[None]:
 
 async def checkpoint(call: Call) -> web.Response:
     job, back = call.job, int(call.number("back", 0))
-    state, refs = job.record.state, job.restorable
+    state, refs, kept = job.record.state, job.restorable, dict(job.record.kept_output)
     ref = refs[back] if back < len(refs) else None
 
     def describe() -> bytes:
@@ -60,7 +60,7 @@ async def checkpoint(call: Call) -> web.Response:
             manifest, damage = CheckpointReader(call.spell.outside.blobs).manifest(ref) if ref else None, None
         except DamagedError as error:
             manifest, damage = None, str(error)
-        return msgspec.json.encode(SavedCheckpoint(job.id, state, ref, manifest, damage, _folder(call)))
+        return msgspec.json.encode(SavedCheckpoint(job.id, state, ref, manifest, damage, _folder(call), kept))
 
     return web.Response(body=await call.stored(describe), content_type="application/json")
 

@@ -119,7 +119,7 @@ class Coordinator(Standing):
             case peer.Lost():
                 self._lose(message.seat, f"seat {sender} lost its link to seat {message.seat}: {message.cause}", sender)
             case peer.Damaged():
-                self.broken = Broken(message.cause, damaged=True)
+                self.on_damaged(now, message.cause)
             case peer.Failed() if sender not in self._needed() and not self._is_finishing_member(sender):
                 # A newcomer's trouble may be its machine's, and the job can do without it.
                 self.steering.gone.setdefault(sender, f"failed while joining: {message.cause}")
@@ -144,7 +144,7 @@ class Coordinator(Standing):
         self._review(now)
 
     def on_damaged(self, now: float, cause: str) -> None:
-        self.broken = Broken(cause, damaged=True)
+        self.broken = Broken(cause, damaged=True, output=self.saving.base.output_links if self.saving.base else b"")
         self._review(now)
 
     def on_committed(self, now: float, ref: CheckpointRef, manifest: Manifest) -> None:
@@ -198,7 +198,8 @@ class Coordinator(Standing):
         directive = self._directive
         if directive is not None and directive.keep_from != self._room_made_at:
             self._room_made_at = directive.keep_from
-            self._out += DiscardRolledBack(directive.restore), Sweep(directive.keep_from)
+            self._out += [] if directive.keeps_output else [DiscardRolledBack(directive.restore)]
+            self._out.append(Sweep(directive.keep_from))
 
     def _start(self, now: float) -> None:
         steering, base = self.steering, self.saving.base
