@@ -145,6 +145,13 @@ def simulate(policy_options: dict[str, float], processes: int | None, trace: boo
 @click.command()
 @_run_options
 @click.option("--speed", type=Number(min=0.01, max=1000), help="Shorten all of the workload's times this many times.")
+@click.option(
+    "--compute",
+    type=click.Choice(["sleep", "real"]),
+    default="sleep",
+    show_default=True,
+    help="What jobs spend their costs on. Real computing needs a core for every slot of every machine.",
+)
 @replicated_option
 @click.option(
     "--directory",
@@ -161,6 +168,7 @@ def simulate(policy_options: dict[str, float], processes: int | None, trace: boo
 def replay(
     policy_options: dict[str, float],
     speed: float | None,
+    compute: str,
     replicated: bool,
     directory: Path | None,
     place: Path | None,
@@ -197,6 +205,7 @@ def replay(
                 policy,
                 options=policy_options,
                 speed=cluster.config.speed if cluster else speed or 1.0,
+                real=compute == "real",
                 directory=folder / policy if len(common["policies"]) > 1 else folder,
                 replicated=replicated,
                 cluster=cluster,

@@ -43,7 +43,8 @@ class Answers:
         async with asyncio.TaskGroup() as tasks:
             # The longest first, so that none of them is left to run alone at the end.
             for job in sorted(self._workload.jobs, key=lambda job: -job.blocks * job.iterations):
-                tasks.create_task(self._find(job))
+                if job.name not in self.found:
+                    tasks.create_task(self._find(job))
 
     async def _find(self, job: Job) -> None:
         question = msgspec.json.encode(parameters(job, self._workload.seed))

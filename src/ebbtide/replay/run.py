@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
+import os
 import signal
 import tempfile
 import threading
@@ -45,6 +46,7 @@ def replay(
     *,
     options: Mapping[str, float] | None = None,
     speed: float = 1.0,
+    real: bool = False,
     directory: Path | None = None,
     replicated: bool = False,
     cluster: Cluster | None = None,
@@ -54,7 +56,8 @@ def replay(
     """Runs on a cluster of its own, which it always takes down, or on `cluster`, which it leaves up and idle.
 
     A cluster of its own keeps history and logs in `directory`: by default, a new temporary one. One that is up has its
-    own speed, stores and history. `checkers` is the number of processes that work out the right answers.
+    own speed, stores and history. `checkers` is the number of processes that work out the right answers. With `real`,
+    jobs spend their costs on computing instead of sleep, and each machine must have cores of its own.
     """
     options = dict(options or {})
     try:
@@ -64,10 +67,11 @@ def replay(
     with contextlib.ExitStack() as stack:
         stack.enter_context(_interruptible())
         if cluster is None:
-            cluster = up(_config(workload, speed, directory, replicated))
+            cluster = up(_config(workload, speed, real, directory, replicated))
             stack.callback(_take_down, cluster)
         try:
-            return asyncio.run(_play(workload, cluster, policy, options, checkers, on_progress or (lambda _: None)))
+            show = on_progress or (lambda _: None)
+            return asyncio.run(_play(workload, cluster, policy, options, real, Answers(workload, checkers), show))
         except* (ReplayError, CloudError) as errors:
             cause: BaseException = errors
             while isinstance(cause, BaseExceptionGroup):
@@ -92,19 +96,26 @@ def _interruptible() -> Iterator[None]:
         yield
 
 
-def _config(workload: Workload, speed: float, directory: Path | None, replicated: bool) -> ClusterConfig:
+def _config(workload: Workload, speed: float, real: bool, directory: Path | None, replicated: bool) -> ClusterConfig:
     if not 0 < speed <= MOST_SPEED:
         raise ReplayError(f"the speed must be above 0 and at most {MOST_SPEED:g}, not {speed:g}")
     directory = (directory or Path(tempfile.mkdtemp(prefix="ebbtide-replay-"))).absolute()
     if any((directory / name).exists() for name in ("cluster", "history", "logs")):
         raise ReplayError(f"{directory} holds an earlier replay; name an empty directory")
     cloud = workload.cloud
+    if real and (needed := cloud.quota * cloud.slots_per_machine) > (cores := len(os.sched_getaffinity(0))):
+        raise ReplayError(
+            f"real compute needs {needed} cores, for {cloud.quota} machines of {cloud.slots_per_machine} slots, and "
+            f"this host has {cores}; lower the workload's `capacity`, or replay on a cluster of several hosts"
+        )
     return ClusterConfig(
         directory=str(directory / "cluster"),
         history=str(directory / "history"),
         replicated=replicated,
         speed=speed,
-        cloud=CloudConfig(slots_per_machine=cloud.slots_per_machine, quota=cloud.quota, boot_s=cloud.boot_s),
+        cloud=CloudConfig(
+            slots_per_machine=cloud.slots_per_machine, quota=cloud.quota, boot_s=cloud.boot_s, own_cores=real
+        ),
     )
 
 
@@ -126,7 +137,8 @@ async def _play(
     cluster: Cluster,
     policy: str,
     options: Mapping[str, float],
-    checkers: int | None,
+    real: bool,
+    answers: Answers,
     on_progress: Callable[[Progress], None],
 ) -> Report:
     spec, config, terms = cluster.provider, cluster.config, workload.cloud
@@ -140,17 +152,25 @@ async def _play(
     ):
         if has != wants:
             raise ReplayError(f"the cluster's `cloud.{key}` is {has}, but the workload's is {wants}")
+    if real and not config.cloud.own_cores:
+        raise ReplayError(
+            "real compute needs `cloud.own_cores = true` in the cluster's file; set it, and start it again"
+        )
 
     async with contextlib.AsyncExitStack() as stack:
         cloud = SimulatedProvider(spec, cluster.name)
         stack.push_async_callback(cloud.close)
+        if real:
+            if (room := (await cloud.status()).capacity) < terms.quota:
+                raise ReplayError(f"real compute needs cores for {terms.quota} machines, and the hosts have {room}")
+            await answers.find_all()  # now, or finding them would take cores and memory bandwidth from the jobs
         before = await cloud.statement()
         status = await cloud.set_terms(Terms(terms.boot_s, terms.capacity, workload.seed))
         clock = Clock(time.time(), status.speed)
         who = {"workload": workload.name, "policy": policy, "speed": clock.speed, "origin": clock.origin}
         with cluster.client(0.0) as client, contextlib.closing(History("injector", cluster.history, **who)) as history:
-            stage = Stage(workload, cluster, cloud, client, clock, history)
-            run = _Run(stage, Watch(stage, policy, options), Answers(workload, checkers), cluster.history)
+            stage = Stage(workload, cluster, cloud, client, clock, history, real)
+            run = _Run(stage, Watch(stage, policy, options), answers, cluster.history)
             await run.play(on_progress)
             return run.report(policy, before, status.now_s)
 
@@ -245,6 +265,7 @@ class _Run:
             ],
             details={
                 "speed": clock.speed,
+                "compute": "real" if stage.real else "sleep",
                 "history": str(self._history),
                 "hosts_without_history": self._unheard,
                 "faults": struck,

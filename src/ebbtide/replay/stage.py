@@ -44,6 +44,7 @@ class Stage:
     client: Client  # gives up after one round of the controllers, so that no thread outstays the replay
     clock: Clock
     history: History
+    real: bool = False  # whether jobs spend their costs on computing, instead of sleep
     names: dict[str, str] = field(default_factory=dict)  # of the jobs submitted so far, by id
 
     @property

@@ -61,7 +61,7 @@ class Watch:
         submit = functools.partial(
             stage.client.submit,
             TARGET,
-            parameters(job, stage.workload.seed, stage.clock.speed),
+            parameters(job, stage.workload.seed, stage.clock.speed) | {"real": stage.real},
             name=job.name,
             workers=limits.workers,
             min_workers=limits.min_workers,

@@ -16,6 +16,7 @@ import numpy as np
 from xxhash import xxh3_64_intdigest, xxh3_128_digest, xxh3_128_hexdigest
 
 import ebbtide
+from ebbtide.workload.computing import Computer
 from ebbtide.workload.costs import Costs
 from ebbtide.workload.format import Job, Kind
 from ebbtide.workload.pacer import Pacer
@@ -53,22 +54,25 @@ def partners_of(job: Job, seed: int) -> list[list[int]]:
     return neighbours(job.kind, job.blocks, _key(job, seed))
 
 
-class Synthetic(ebbtide.Job):
-    """`job` is one entry of a workload's `jobs`. With no `speed` it never sleeps, and gives the same answer."""
+def first_state(job: Job, seed: int, block: int) -> dict[str, Any]:
+    width = max(1, math.ceil(job.block_bytes / ROWS / 8))
+    return {"rows": np.random.PCG64([_key(job, seed), block]).random_raw((ROWS, width)), "turn": 0, "hash": block}
 
-    def __init__(self, job: dict[str, Any], seed: int, speed: float | None = None) -> None:
+
+class Synthetic(ebbtide.Job):
+    """`job` is one entry of a workload's `jobs`. With no `speed` it spends no costs, and gives the same answer."""
+
+    def __init__(self, job: dict[str, Any], seed: int, speed: float | None = None, real: bool = False) -> None:
         spec = msgspec.convert(job, Job)
         self.blocks = spec.blocks
         self._iterations, self._serial_s, self._exchanges = spec.iterations, spec.serial_s, EXCHANGES[spec.kind]
-        self._width = max(1, math.ceil(spec.block_bytes / ROWS / 8))
-        self._key = _key(spec, seed)
+        self._spec, self._seed = spec, seed
         self._partners = partners_of(spec, seed)
         self._costs = Costs(spec, seed)
-        self._pacer = Pacer(speed) if speed else None
+        self._pacer = (Computer(speed, spec.kind) if real else Pacer(speed)) if speed else None
 
     def setup(self, block: ebbtide.Block) -> dict[str, Any]:
-        rows = np.random.PCG64([self._key, block.index]).random_raw((ROWS, self._width))
-        return {"rows": rows, "turn": 0, "hash": block.index}
+        return first_state(self._spec, self._seed, block.index)
 
     def step(self, block: ebbtide.Block, state: dict[str, Any]) -> bool:
         pacer, clock = self._pacer, time.perf_counter
@@ -83,7 +87,7 @@ class Synthetic(ebbtide.Job):
             if partners:
                 arrived = block.exchange(dict.fromkeys(partners, state["rows"][state["turn"]].tobytes()))
             since = clock()
-            _mix(state, [arrived[partner] for partner in partners])
+            mix(state, [arrived[partner] for partner in partners])
             if pacer:
                 pacer.spend(0.0, since)
         # Floats, so that the answer also depends on the order in which a reduction combines them.
@@ -100,7 +104,7 @@ class Synthetic(ebbtide.Job):
         return None if digests is None else xxh3_128_hexdigest(b"".join(digests))
 
 
-def _mix(state: dict[str, Any], messages: list[bytes]) -> None:
+def mix(state: dict[str, Any], messages: list[bytes]) -> None:
     """Touches two rows of the 64, so that a few cores can carry gigabytes of state."""
     rows, running = state["rows"], state["hash"]
     sent = rows[state["turn"]]
