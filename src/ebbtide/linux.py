@@ -51,6 +51,30 @@ def children(parent: int | None = None) -> Iterator[tuple[int, str]]:
                 yield int(pid), head.partition("(")[2]
 
 
+def is_running(pid: int) -> bool:
+    """False if the process has ended or is stopped."""
+    with suppress(OSError):
+        return _status_fields(pid)[0] not in b"TtZX"
+    return False
+
+
+def descendants_cpu_s(pid: int) -> float:
+    """The processor time of all that the process has started, whether still running or ended and waited for."""
+    seconds = 0.0
+    with suppress(OSError):  # a process has just ended
+        seconds += sum(map(int, _status_fields(pid)[13:15])) / os.sysconf("SC_CLK_TCK")
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            for child in map(int, Path(f"/proc/{pid}/task/{thread}/children").read_bytes().split()):
+                seconds += sum(map(int, _status_fields(child)[11:13])) / os.sysconf("SC_CLK_TCK")
+                seconds += descendants_cpu_s(child)
+    return seconds
+
+
+def _status_fields(pid: int) -> list[bytes]:
+    """The fields of /proc/PID/stat that follow the name."""
+    return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].split()
+
+
 def out_of_memory_kills() -> int:
     """How many processes the kernel has killed for lack of memory since it started."""
     with suppress(OSError, IndexError):

@@ -64,7 +64,9 @@ class Rig:
         self.link: link.Link | None = None
         self._reported = asyncio.Event()
 
-    async def start(self, slots: int = 4, entry: str = "tests.agent.seats:run", **timeouts: float) -> None:
+    async def start(
+        self, slots: int = 4, entry: str = "tests.agent.seats:run", cpus: list[int] | None = None, **timeouts: float
+    ) -> None:
         listener = sockets.listen("127.0.0.1")
         enlistment = Enlistment([sockets.address_of(listener)], self.authority.issue("launch-1"))
         self.server = await link.serve(
@@ -78,6 +80,7 @@ class Rig:
             machine="m-1",
             host="127.0.0.1",
             slots=slots,
+            cpus=cpus,
             directory=str(self.folder / "machine"),
             enlistment=enlistment,
             history=str(self.folder / "history"),

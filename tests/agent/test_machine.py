@@ -200,11 +200,12 @@ def test_time_for_which_the_agent_was_frozen_does_not_count_against_a_stopped_wo
 
 @given(st.data())
 def test_whatever_happens_no_seat_runs_twice_and_workers_fit_the_slots(data):
-    driver, announced, runs = Driver(slots=2), set(), []
+    """A machine has room for as many workers as slots, or for as many as it is ordered to run."""
+    driver, announced, runs, ordered, running = Driver(slots=2), set(), [], set(), set()
     for _ in range(40):
         match data.draw(st.sampled_from(["order", "announce", "announce", "end", "wait"])):
             case "order":
-                driver.order(*data.draw(st.sets(st.integers(0, 5), max_size=4)))
+                driver.order(*(ordered := data.draw(st.sets(st.integers(0, 5), max_size=4))))
             case "announce" if waiting := sorted(set(driver.seats().values()) - announced):
                 process = data.draw(st.sampled_from(waiting))
                 announced.add(process)
@@ -216,7 +217,8 @@ def test_whatever_happens_no_seat_runs_twice_and_workers_fit_the_slots(data):
                 driver.wait(data.draw(st.integers(1, 12)))
         seats = [start.order.seat for start in driver.live.values() if isinstance(start, m.StartSeat)]
         assert len(runs) == len(set(runs))
-        assert sum(seat != COORDINATOR for seat in seats) <= 2
+        before, running = running, set(seats) - {COORDINATOR}
+        assert running <= before or len(running) <= max(2, len(ordered - {COORDINATOR}))
         assert set(seats) <= {status.seat for status in driver.machine.seats()}
 
 

@@ -39,9 +39,10 @@ class Oversleeper:
 
 @pytest.fixture
 def clock(monkeypatch):
-    monkeypatch.setattr(synthetic, "time", Oversleeper(0.002))
-    monkeypatch.setattr("ebbtide.workload.pacer.time", synthetic.time)
-    return synthetic.time
+    time = Oversleeper(0.002)
+    monkeypatch.setattr("ebbtide.workload.pacer.time", time)
+    monkeypatch.setattr(synthetic.tracker, "clock", time.perf_counter)
+    return time
 
 
 @pytest.mark.parametrize("kind", ["stencil", "relaxation"])

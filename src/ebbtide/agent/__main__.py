@@ -40,7 +40,8 @@ def main() -> None:
 
     async def serve_on_own_cpus(settings: Settings) -> None:
         if settings.cpus:
-            os.sched_setaffinity(0, settings.cpus)  # threads and processes that start later inherit it
+            for pid in (0, first_base[0]):  # threads and processes that start later inherit it
+                os.sched_setaffinity(pid, settings.cpus)
         await serve(settings, first_base)
 
     run_service(Settings, serve_on_own_cpus)

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from ebbtide.job.keeper import Ended, Stopped
 from ebbtide.protocol.control import SeatOrder, Ticket
+from ebbtide.runtime.core_table import Cores
 
 MAX_MESSAGE_BYTES = 8192
 
@@ -33,6 +34,7 @@ class Brief(Struct, frozen=True):
     host: str
     controllers: list[str]
     history: str | None
+    cores: Cores
 
 
 class Announce(Struct, frozen=True, tag=True):

@@ -11,7 +11,7 @@ job. One that is gone unannounced has therefore never run, and its seat may be t
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -19,6 +19,7 @@ from ebbtide.agent.lease import Lease
 from ebbtide.agent.settings import Timeouts
 from ebbtide.job.position import Position
 from ebbtide.protocol.control import BEAT_S, Blame, Orders, SeatOrder, SeatStatus, Ticket
+from ebbtide.runtime.core_table import WORKERS_PER_CORE
 
 MAX_TRIES = 3  # one death may be bad luck; three in a row are the code's or the machine's doing
 REMEMBERED_SEATS = 4096
@@ -153,6 +154,9 @@ class Machine:
     def tickets(self) -> list[str]:
         return list(self._jobs)
 
+    def pid(self, number: int) -> int:
+        return self._processes[number].pid
+
     def obey(self, orders: Orders, now: float) -> list[Action]:
         stamp = (orders.leader, orders.serial)
         if orders.released and stamp >= self._newest:
@@ -230,18 +234,24 @@ class Machine:
                 self._base_gone(ending.why)
         return self._advance(now)
 
-    def tick(self, now: float, positions: Mapping[int, Position] = {}) -> list[Action]:
-        """Call at the start, and then every `BEAT_S`, with the positions of the seats that are in the job's code."""
+    def tick(self, now: float, positions: Mapping[int, Position] = {}, suspended: Container[int] = ()) -> list[Action]:
+        """Call at the start, and then every `BEAT_S`, with the positions of the seats that are in the job's code.
+
+        `suspended` has the pids that the core scheduler has stopped. They wait for a core, which is no stall.
+        """
         if now - self._ticked_at > FROZEN_AFTER_S:
             self._thaw(now)
         else:
             for number, position in positions.items():
-                self._watch_for_stall(self._processes[number], position, now - self._ticked_at)
+                if (process := self._processes[number]).pid not in suspended:
+                    self._watch_for_stall(process, position, now - self._ticked_at)
         self._ticked_at = now
         if now >= self._lease.ends_at:
             return [PowerOff("no controller has been heard and no live job served")]
         for process in self._processes.values():
-            if process.stopped_since is not None and now - process.stopped_since >= self._timeouts.stopped_s:
+            if process.pid in suspended:
+                process.stopped_since = process.stopped_since and now
+            elif process.stopped_since is not None and now - process.stopped_since >= self._timeouts.stopped_s:
                 self._kill(process, f"it stayed stopped for {self._timeouts.stopped_s:g} s", "kill")
         in_use = {name for name, _ in self._seats}
         for name, job in list(self._jobs.items()):
@@ -272,8 +282,11 @@ class Machine:
         return actions
 
     def _start_seats(self) -> None:
-        # A killed worker holds its slot, and its memory, until it is gone.
-        free = self._slots - sum(s.process is not None and s.order.role == "worker" for s in self._seats.values())
+        # A killed worker holds its memory until it is gone, so on a full machine its replacement waits for that.
+        workers = [seat for seat in self._seats.values() if seat.order.role == "worker"]
+        wanted = sum(seat.ordered and seat.ended is None for seat in workers)
+        room = min(max(wanted, self._slots), self._slots * WORKERS_PER_CORE)
+        free = room - sum(seat.process is not None for seat in workers)
         waiting = [seat for seat in self._seats.values() if seat.process is None and seat.ended is None]
         for seat in sorted(waiting, key=lambda seat: seat.order.role == "worker"):  # a coordinator has most to do
             job = self._jobs.get(seat.order.job)

@@ -20,6 +20,7 @@ from ebbtide.job import crashes
 from ebbtide.net import sockets
 from ebbtide.net.uplink import Uplink
 from ebbtide.protocol.control import BEAT_S, MachineReport, Orders
+from ebbtide.runtime.core_table import Cores, CoreTable
 
 REPORT_GAP_S = 0.003  # a first change is reported at once, and the rest of its burst together
 
@@ -54,6 +55,8 @@ class Agent:
         age_s = time.time() - settings.launched_at if settings.launched_at else 0.0
         self._machine = machine.Machine(self._incarnation, settings.slots, settings.timeouts, time.monotonic(), age_s)
         self._history = History("agent", settings.history, machine=settings.machine, incarnation=self._incarnation)
+        self._cores = Cores.create(settings.slots, settings.cpus)
+        self._core_table = CoreTable(self._cores, self._history)
         self._children = Children(self, first_base)
         self._logs = Logs()
         self._authors: dict[int, tuple[str, int]] = {}  # whose output each process's is
@@ -109,6 +112,7 @@ class Agent:
             self.on_output(number, f"ebbtide: this worker ended, {ending.why}{ending.place}\n".encode())
         if number in self._authors:
             self._logs.end(*self._authors.pop(number))
+        self._core_table.remove(self._machine.pid(number))
         self._act(self._machine.gone(number, ending, time.monotonic()))
 
     def _on_link(self) -> None:
@@ -133,7 +137,8 @@ class Agent:
         )
 
     def _beat(self) -> None:
-        self._act(self._machine.tick(time.monotonic(), self._children.positions()))
+        self._act(self._machine.tick(time.monotonic(), self._children.positions(), self._core_table.suspended()))
+        self._core_table.review()
         self._children.beat()
         if not self._preempted and (self._directory / PREEMPTED_FILE).exists():
             self._preempted = True
@@ -166,6 +171,7 @@ class Agent:
                     host=settings.host,
                     controllers=settings.enlistment.controllers,
                     history=settings.history and os.path.abspath(settings.history),
+                    cores=self._cores,
                 )
                 self._children.start_template(process, base, brief)
             case machine.StartSeat(process, template, order):

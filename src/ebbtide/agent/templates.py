@@ -117,7 +117,7 @@ def _run_seat(
         signal.signal(number, signal.SIG_DFL)
     listener = sockets.listen(brief.host)
     tell(channel, Listening(listener.getsockname()[1]))
-    known = (order, brief.ticket, brief.machine, listener, brief.controllers)
+    known = (order, brief.ticket, brief.machine, listener, brief.controllers, brief.cores)
     entry(Seat(*known, job, serving, shipped, scratch, environment, load_s, workdir))
     _exit(0)
 

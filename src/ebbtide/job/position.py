@@ -4,6 +4,7 @@ A worker keeps the record in memory that it shares with its agent. The agent can
 died, or while native code holds the worker's interpreter.
 """
 
+import time
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -39,6 +40,7 @@ class Tracker:
     def __init__(self) -> None:
         self.on_enter: Callable[[], object] = lambda: None
         self.on_leave: Callable[[], object] = lambda: None
+        self.clock: Callable[[], float] = time.perf_counter  # a worker's stands still while it is suspended
         self._depth = 0  # over 1 while a step calls `ebbtide.run` on some other job
         self.record_in(memoryview(bytearray(RECORD_BYTES)))
 

@@ -71,6 +71,7 @@ class Go(_Message, frozen=True):
     stopped: bool = False  # with `restore`: the iterations are over, so wait for `Finish`
     new_constants: bool = False  # with `restore`: the states come from another job, so call this job's `constant`
     priority: Priority | None = None  # for shared cores; None if each worker keeps a whole core
+    share: float = 1.0  # with `priority`: the job's claim, divided among its workers
 
 
 class Proceed(_Message, frozen=True):
@@ -341,6 +342,7 @@ class Succeed(_Message, frozen=True):
     base: Manifest | None
     save_in_s: float
     roads: tuple[float, bool]  # how slow moves have been, and whether any was timed
+    eligible_s: float = 0.0  # until the job is within its claim again
 
 
 PeerMessage = (

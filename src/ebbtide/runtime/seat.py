@@ -7,6 +7,7 @@ from pathlib import Path
 
 from ebbtide.job.api import Job
 from ebbtide.protocol.control import SeatOrder, Ticket
+from ebbtide.runtime.core_table import Cores
 from ebbtide.runtime.worker.workdir import WorkingDirectory
 
 
@@ -19,6 +20,7 @@ class Seat:
     machine: str
     listener: socket.socket  # bound and listening
     controllers: list[str]
+    cores: Cores
     job: Job | str | None  # a worker's own job, or the reason why it would not load; a coordinator builds none
     serving: Callable[[], None]  # tells the agent, without blocking, that the seat serves a job with a live coordinator
     shipped: Path = Path()  # the job's files as they came, which nobody changes; the job's seats share its parent

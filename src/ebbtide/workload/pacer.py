@@ -7,6 +7,7 @@ on, and repeat every replayed job's steps to find out.
 import time
 
 from ebbtide.cloud.simulated import slowdown
+from ebbtide.job.position import tracker
 
 # A longer delay is a freeze, not an oversleep. Catching up on it would hide what a paused machine costs.
 MOST_CARRIED_S = 0.25
@@ -26,7 +27,7 @@ class Pacer:
     def spend(self, cost_s: float, since: float) -> None:
         """Counts the real time from `since`, and sleeps what is then left of `cost_s`."""
         self._owed_s = max(self._owed_s, -MOST_CARRIED_S) + cost_s * self._slowdown[0] / self._speed
-        left_s = self._owed_s - (time.perf_counter() - since)
-        if cost_s and left_s > 0:
+        # The worker's clock stands still while the core scheduler has it suspended, and a sleep does not.
+        while cost_s and (left_s := self._owed_s - (tracker.clock() - since)) > 0:
             time.sleep(left_s)
-        self._owed_s -= time.perf_counter() - since
+        self._owed_s -= tracker.clock() - since

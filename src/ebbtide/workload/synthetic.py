@@ -8,7 +8,6 @@ every block's whole state. So one wrong bit in any block, message or iteration c
 import math
 import random
 import struct
-import time
 from typing import Any
 
 import msgspec
@@ -16,6 +15,7 @@ import numpy as np
 from xxhash import xxh3_64_intdigest, xxh3_128_digest, xxh3_128_hexdigest
 
 import ebbtide
+from ebbtide.job.position import tracker
 from ebbtide.workload.computing import Computer
 from ebbtide.workload.costs import Costs
 from ebbtide.workload.format import Job, Kind
@@ -75,7 +75,7 @@ class Synthetic(ebbtide.Job):
         return first_state(self._spec, self._seed, block.index)
 
     def step(self, block: ebbtide.Block, state: dict[str, Any]) -> bool:
-        pacer, clock = self._pacer, time.perf_counter
+        pacer, clock = self._pacer, tracker.clock
         # The whole cost comes before the first exchange. Then no worker waits in mid-iteration for a sleeping
         # neighbour, and an iteration takes what the workload says: the busiest worker's costs, plus `serial_s`.
         if pacer:

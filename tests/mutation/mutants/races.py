@@ -157,7 +157,7 @@ MUTANTS = [
         "busy-is-dead",
         "A worker that does not answer while it computes is not taken for dead",
         "tests/runtime/test_bad_jobs.py::test_a_slow_worker_is_no_deadlock",
-        (WATCHDOG, "if self._round_s > self._stall_s + AGENTS_FIRST_S:", "if self._quiet_s > UNDELIVERED_S:"),
+        (WATCHDOG, "if self._stalled_s > self._stall_s + AGENTS_FIRST_S:", "if self._quiet_s > UNDELIVERED_S:"),
     ),
     mutant(
         "reset-ignored",

@@ -19,6 +19,7 @@ from ebbtide.protocol import peer
 from ebbtide.protocol.control import Broken, Directive, SeatOrder
 from ebbtide.protocol.jobs import CheckpointRef, JobSpec
 from ebbtide.runtime.actions import Commit, Connect, CoordinatorAction, DiscardRolledBack, Note, Send, Sweep
+from ebbtide.runtime.coordinator.claim import JobClaim
 from ebbtide.runtime.coordinator.meter import Meter
 from ebbtide.runtime.coordinator.reporting import Reporter, Standing
 from ebbtide.runtime.coordinator.rounds import Layout, Round
@@ -45,6 +46,7 @@ class Coordinator(Standing):
         self._claims = Claims()
         self._meter = Meter(spec, speed, None)
         self._watchdog = Watchdog(now, spec.stall_s)
+        self._claim = JobClaim(speed, now)
         self._directive: Directive | None = None
         self._directed_at = now
         self._rounds: dict[int, Round] = {}
@@ -184,6 +186,7 @@ class Coordinator(Standing):
         directive = self._directive
         if directive is None:
             return
+        self._claim.directive = directive
         self._meter.gauge.limits, self._meter.gauge.even = directive.limits, not directive.rebalance
         self.saving.interval_s = directive.save_every_s / self._speed
         for seat in directive.lost:
@@ -220,11 +223,12 @@ class Coordinator(Standing):
         places = {seat: steering.places[seat] for seat in layout.members}
         self._out.append(Connect(places, []))
         self._out.append(Send(layout.members, peer.Prepare(0, places, [], {}, [])))
+        go = self._claim.stamp(peer.Go(first, 0, epoch), now, self._meter.gauge, len(layout.members))
         if base:
             self._reporter.running_since = now
-            self._out += self.saving.restore(epoch)
+            self._out += self.saving.restore(go, epoch)
         else:
-            self._out.append(Send(layout.members, peer.Go(first, 0, epoch)))
+            self._out.append(Send(layout.members, go))
         self.saving.due_at = now + self.saving.interval_s
         if self.saving.has_final_states:
             self.phase, self._reporter.ended_at = "finishing", now
@@ -255,6 +259,8 @@ class Coordinator(Standing):
         early = self._succession.inherit(now, predecessor, word)
         self._predecessor, self._reporter.running_since = predecessor, now - word.running_s
         self._meter = Meter(self._spec, self._speed, word.gauge)
+        self._claim = JobClaim(self._speed, now + word.eligible_s)
+        self._claim.directive = self._directive
         self._take_charge(now, word.epoch)
         self._name(now, word.epoch.first + 1)
         self._obey(now)
@@ -265,7 +271,8 @@ class Coordinator(Standing):
     def _give_up_charge(self, now: float) -> None:
         assert self._reporter.running_since is not None
         self.phase = "succeeded"
-        self._succession.bequeath(now, self._reporter.running_since, self._meter.gauge.snapshot())
+        gauge = self._meter.gauge.snapshot()
+        self._succession.bequeath(now, self._reporter.running_since, gauge, self._claim.eligible_s(now))
 
     # The iterations.
 
@@ -291,7 +298,7 @@ class Coordinator(Standing):
         seats = sorted({*old.members, *layout.members}) if epoch else old.members
         moving, save_soon = self.steering.handoff is not None, self.saving.near(now)
         go = peer.Go(iteration, layout.epoch.number, epoch, save, moving=moving, save_soon=save_soon)
-        self._out.append(Send(seats, go))
+        self._out.append(Send(seats, self._claim.stamp(go, now, self._meter.gauge, len(layout.members))))
 
     def _on_done(self, now: float, sender: int, done: peer.Done) -> bool:
         """Returns whether that ended a round."""
@@ -305,6 +312,7 @@ class Coordinator(Standing):
 
     def _end_round(self, now: float, ended: Round) -> None:
         self._watchdog.next_round()
+        self._claim.charge(now, ended)
         if ended.final or self.iteration == peer.SETUP:
             self._meter.observe_setup(ended)
             self._reporter.read_load(now, self._meter.gauge)
@@ -371,7 +379,10 @@ class Coordinator(Standing):
         unled = now - self._directed_at > UNLED_S
         if current is None and (self.phase == "finishing" or self.saving.trouble or unled):
             self._watchdog.next_round()  # waiting for a store, or for a controller, is no reason to begin again
-        verdict = self._watchdog.tick(now, current, self._meter.iteration_s)
+        share = self._claim.share(len(current.layout.members)) if current else 1.0
+        verdict = self._watchdog.tick(
+            now, current, self._meter.iteration_s, 0.0 if self._claim.eligible_s(now) else share
+        )
         if isinstance(verdict, Deadlock):
             self.failed = f"deadlock in {when(self.iteration)}: the blocks' calls do not match\n  " + "\n  ".join(
                 verdict.waits

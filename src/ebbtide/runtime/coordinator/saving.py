@@ -74,7 +74,7 @@ class Saving:
         self.has_final_states = ref.stopped
         return FetchManifest(ref, INLINE_BYTES)
 
-    def restore(self, epoch: Epoch) -> list[Send]:
+    def restore(self, go: Go, epoch: Epoch) -> list[Send]:
         """Begins a term: tells each member where its blocks are, and hands them over if they have been read here."""
         assert self.base
         shares: dict[int, tuple[list[Extent], list[Piece]]] = {seat: ([], []) for seat in sorted(set(epoch.owners))}
@@ -83,9 +83,7 @@ class Saving:
         for piece in self.fetched:
             shares[epoch.owners[piece.block]][1].append(piece)
         self.fetched = []
-        go = Go(
-            epoch.first, epoch.number, epoch, stopped=self.has_final_states, new_constants=self.base.term == ORIGIN_TERM
-        )
+        go = replace(go, stopped=self.has_final_states, new_constants=self.base.term == ORIGIN_TERM)
         return [Send([seat], replace(go, restore=where, pieces=pieces)) for seat, (where, pieces) in shares.items()]
 
     def due(self, now: float, resizing: bool, worker_bytes: float, lengthy: bool = False) -> bool:

@@ -33,7 +33,7 @@ class Succession:
                 self._warming = None
                 self._out.append(Send([asker], peer.Ready(plan)))
 
-    def bequeath(self, now: float, running_since: float, gauge: bytes) -> None:
+    def bequeath(self, now: float, running_since: float, gauge: bytes, eligible_s: float) -> None:
         steering = self._steering
         assert steering.handoff and steering.handoff.assignment
         word = peer.Succeed(
@@ -47,6 +47,7 @@ class Succession:
             base=self._saving.base,
             save_in_s=self._saving.due_at - now,
             roads=astuple(steering.roads),
+            eligible_s=eligible_s,
         )
         self._out.append(Note("succeeded", {"by": word.epoch.coordinator, "iteration": word.epoch.first}))
         self._out.append(Send([word.epoch.coordinator], word))

@@ -36,6 +36,7 @@ class Watchdog:
         self._stall_s = stall_s
         self._ticked = now
         self._quiet_s = self._round_s = self._still_s = 0.0
+        self._stalled_s = 0.0  # the part of `_round_s` in which the workers were sure of cores
         self._excused_s = 0.0  # of this round, left out of `_round_s`
         self._longest_quiet_s = 0.0  # the longest that the job has gone without news, and then got somewhere
         self._answers: dict[int, Blocked] = {}
@@ -50,11 +51,11 @@ class Watchdog:
             self.wave += 1
 
     def next_round(self) -> None:
-        self._round_s = self._excused_s = 0.0
+        self._round_s = self._excused_s = self._stalled_s = 0.0
 
     def excuse(self) -> None:
         """The wait so far is no stall. Nor is it progress, for which machines are kept on."""
-        self._round_s, self._excused_s = 0.0, self._excused_s + self._round_s
+        self._round_s, self._stalled_s, self._excused_s = 0.0, 0.0, self._excused_s + self._round_s
 
     def overdue(self, iteration_s: float) -> bool:
         """Whether this iteration, or the present silence within it, has lasted three times as long as before.
@@ -70,15 +71,21 @@ class Watchdog:
         if blocked.wave == self.wave:
             self._answers[seat] = blocked
 
-    def tick(self, now: float, current: Round | None, iteration_s: float) -> Deadlock | Stall | bool:
-        """A verdict, or else whether to send a probe numbered `wave`."""
+    def tick(
+        self, now: float, current: Round | None, iteration_s: float, share: float = 1.0
+    ) -> Deadlock | Stall | bool:
+        """A verdict, or else whether to send a probe numbered `wave`.
+
+        `share` is the part of this time for which each worker was guaranteed a core. The rest is never a stall.
+        """
         passed_s, self._ticked = min(now - self._ticked, LONGEST_TICK_S), now
         young = not self._round_s  # the round began since the last tick, perhaps only just
         self._round_s += passed_s
+        self._stalled_s += passed_s * min(share, 1.0)
         self._quiet_s += passed_s
         answers, self._answers = self._answers, {}
         answers = {seat: answer for seat, answer in answers.items() if answer.wave == self.wave}
-        if self._round_s > self._stall_s + AGENTS_FIRST_S:
+        if self._stalled_s > self._stall_s + AGENTS_FIRST_S:
             return Stall(f"no iteration has ended for {self._stall_s:g} s (the job's stall_s)", "job")
         if current is None:
             return False

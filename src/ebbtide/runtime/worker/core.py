@@ -12,7 +12,7 @@ The clock only times work. No decision depends on it.
 """
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from enum import Enum, auto
 from functools import partial
 
@@ -56,6 +56,8 @@ class Worker:
         self.epoch: peer.Epoch | None = None
         self.watcher: Callable[[str], None] = lambda moment: None  # is told when a round begins, and when it ends
         self.has_files: Callable[[], bool] = lambda: False  # whether the job has written in the working directory
+        # Fills in what the worker has used of its machine, and says when it had a core.
+        self.add_usage: Callable[[peer.Done], tuple[peer.Done, Sequence[object]]] = lambda done: (done, ())
         self._load_s = load_s  # how long the job took to import and construct, as it would have under MPI
         self._queued, self._cpu, self._cpu_s = queued, cpu, cpu()
         self._out: list[WorkerAction] = []
@@ -303,6 +305,7 @@ class Worker:
             received=traffic.received,
             ideal_s=engine.ideal.now_s,
             cpu_s=self._cpu_s - before_s,
+            sent_bytes=traffic.posted_bytes,
         )
         if self._final:
             self.state = State.ENDED
@@ -318,8 +321,10 @@ class Worker:
             self._describe_at = self.iteration + DESCRIBE_EVERY
         stop = self.iteration != peer.SETUP and engine.all_stop
         timings = engine.timings().T.tobytes()
-        self._out.append(Note("computed", {"iteration": self.iteration, "epoch": self.epoch.number}))
-        self._tell(done(stop, timings, partners=partners, sizes=sizes, edge_bytes=edge_bytes, queued_s=self._queued()))
+        report = done(stop, timings, partners=partners, sizes=sizes, edge_bytes=edge_bytes, queued_s=self._queued())
+        report, spans = self.add_usage(report)
+        self._out.append(Note("computed", {"iteration": self.iteration, "epoch": self.epoch.number, "spans": spans}))
+        self._tell(report)
         # One block that goes on proves that the job does, so only a worker with none has to ask.
         self.state = State.ASKING if stop else State.BETWEEN
         self._advance()

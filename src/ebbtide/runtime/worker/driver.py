@@ -10,9 +10,10 @@ from collections.abc import Callable
 from time import perf_counter, thread_time
 
 from ebbtide.runtime.actions import Stream
-from ebbtide.runtime.worker.core import Worker
+from ebbtide.runtime.worker.core import State, Worker
 from ebbtide.runtime.worker.neighbours import Neighbours
 from ebbtide.runtime.worker.polling import Polling
+from ebbtide.runtime.worker.turns import Turns
 
 # How long blocks that can run keep the worker from its sockets. User code leaves the processor's caches cold, so a look
 # costs about 0.2 ms, and nothing that it could find is needed while there is work in hand.
@@ -30,10 +31,15 @@ class Driver:
     """`act` carries out the core's actions. `computed` is told how long the worker was deaf to its links."""
 
     def __init__(
-        self, core: Worker, neighbours: Neighbours, act: Callable[[], None], computed: Callable[[float], None]
+        self,
+        core: Worker,
+        neighbours: Neighbours,
+        turns: Turns,
+        act: Callable[[], None],
+        computed: Callable[[float], None],
     ) -> None:
         self._core, self._neighbours, self._act, self._computed = core, neighbours, act, computed
-        self._loop = asyncio.get_running_loop()
+        self._turns, self._loop = turns, asyncio.get_running_loop()
         self.streams: list[Stream] = []
         self._polling = Polling()
         self._scheduled = self._on_links = self._polls = False
@@ -47,7 +53,7 @@ class Driver:
             self._loop.call_soon(self._turn)
 
     def _turn(self) -> None:
-        core, neighbours, act = self._core, self._neighbours, self._act
+        core, neighbours, turns, act = self._core, self._neighbours, self._turns, self._act
         neighbours.awake()
         began = now = perf_counter()
         began_cpu_s, self._polled_s = thread_time(), 0.0
@@ -61,9 +67,12 @@ class Driver:
                 self._look()
             if moved:
                 act()
-            if core.runnable:
+            if not core.runnable:
+                if not turns.keeps(perf_counter()):
+                    turns.rest(perf_counter())
+            elif core.traffic.due_reads or turns.take(perf_counter()):
                 for_s = POLLED_IN_DEMAND_S if core.engine.in_demand else POLLED_EVERY_S
-                core.compute(for_s if neighbours.readers else UNATTENDED_S)
+                core.compute(for_s if neighbours.readers or not turns.whole else UNATTENDED_S)
                 moved = True
                 act()
             if moved:
@@ -77,9 +86,12 @@ class Driver:
         self._computed(now - began)
         self._polling.account(perf_counter() - began, thread_time() - began_cpu_s, self._polled_s)
         act()
-        if moved or core.runnable or self._polls or not neighbours.may_sleep():
+        queued = core.runnable and turns.queued_since and not core.traffic.due_reads
+        if moved or (core.runnable and not queued) or self._polls or not neighbours.may_sleep():
             self._loop.call_soon(self._turn)
             return
+        if not queued:
+            turns.rest(perf_counter(), member=core.state not in (State.IDLE, State.ENDED))
         self._scheduled = False
         if neighbours.backlogs:
             self._loop.call_later(RETRY_S, self.schedule)
@@ -90,7 +102,8 @@ class Driver:
         if now > self._turn_until or self.streams:
             return False
         self._moved_at = now
-        return self._core.attend(self._poll) and not self._neighbours.needs_loop
+        ready = self._core.attend(self._poll)
+        return ready and self._turns.goes_on(perf_counter()) and not self._neighbours.needs_loop
 
     def _look(self) -> bool:
         """Delivers the traffic that has arrived. Returns whether anything moved."""
@@ -105,7 +118,7 @@ class Driver:
     def _wait(self) -> bool:
         """Polls for a short while, and returns whether there is news. Clears `_polls` if it is time to sleep."""
         now, neighbours = perf_counter(), self._neighbours
-        self._polls = self._polling.goes_on(now, now - self._moved_at, self._core.waits)
+        self._polls = self._turns.keeps(now) and self._polling.goes_on(now, now - self._moved_at, self._core.waits)
         if not self._polls:
             return False
         deadline, readers, on_links = now + LOOPLESS_S, neighbours.readers, self._on_links or neighbours.used_link

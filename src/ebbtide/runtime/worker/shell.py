@@ -6,8 +6,10 @@ from functools import partial
 
 from ebbtide.history import History
 from ebbtide.job.api import Job, JobError
+from ebbtide.job.position import tracker
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Action, Copy, Fetch, Note, Reserve, Send, Ship, Store, StoreFiles, Stream
+from ebbtide.runtime.core_table import CoreTable
 from ebbtide.runtime.errands import Errands
 from ebbtide.runtime.patience import PatientStore
 from ebbtide.runtime.repeats.gate import Gate
@@ -22,6 +24,8 @@ from ebbtide.runtime.worker.neighbours import Neighbours
 from ebbtide.runtime.worker.queueing import Queueing
 from ebbtide.runtime.worker.rehearsal import rehearse
 from ebbtide.runtime.worker.spool import OutputSpool
+from ebbtide.runtime.worker.turns import Turns
+from ebbtide.runtime.worker.usage import Usage
 from ebbtide.runtime.worker.vouching import Vouching
 from ebbtide.store.checkpoint import Extent, Piece, Shelf
 
@@ -35,7 +39,9 @@ class WorkerShell(Shell):
         super().__init__(seat, history)
         self._for_copies, self._for_arrivals = Buffers(), Buffers()
         self._neighbours = Neighbours(self.mesh, seat.machine)
-        self._core = Worker(job, seat.order.seat, time.perf_counter, Queueing().take_s, time.thread_time, seat.load_s)
+        self._turns = turns = Turns(CoreTable(seat.cores, history), seat.order.job, seat.ticket.speed)
+        self._core = Worker(job, seat.order.seat, turns.clock, Queueing().take_s, time.thread_time, seat.load_s)
+        self._core.add_usage, tracker.clock = Usage(turns).complete, turns.clock
         self._gate = Gate(seat, self._core.engine, self._core.fail, self._carry_out_for_gate, self._act)
         self._core.watcher = self._gate.on_round
         engine = self._core.engine
@@ -46,8 +52,8 @@ class WorkerShell(Shell):
         if seat.workdir:
             self._core.has_files = seat.workdir.has_files
         self._neighbours.attach(self._core)
-        self._driver = Driver(self._core, self._neighbours, super()._act, self._vouching.computed)
-        self.mesh.on_room = self._driver.schedule
+        self._driver = Driver(self._core, self._neighbours, turns, super()._act, self._vouching.computed)
+        self.mesh.on_room = turns.wake = self._driver.schedule
 
     def _on_messages(self, sender: int, messages: list[peer.PeerMessage]) -> None:
         for message in messages:
@@ -68,6 +74,7 @@ class WorkerShell(Shell):
         self._act()
 
     def _on_go(self, go: peer.Go) -> None:
+        self._turns.prioritise(go.priority, go.share)
         self._vouching.heard(time.perf_counter())
         if go.save or go.save_soon:
             self._for_copies.reserve(self._core.state_sizes())

@@ -1,0 +1,69 @@
+"""Promise 5: blocks compute only on a core, and a machine's workers never hold more cores than it has.
+
+Times here are readings of one machine's monotonic clock, so no two clocks are compared.
+"""
+
+import math
+from array import array
+from collections import defaultdict
+
+import numpy as np
+
+from .reading import Event
+from .verdict import Checks
+
+ROUNDING_S = 1e-4
+
+
+class CoreUse:
+    """Gathers each file's record of cores. It keeps 16 bytes for each stretch in which a worker had one."""
+
+    def __init__(self, checks: Checks) -> None:
+        self._checks = checks
+        self._cores: dict[str, int] = {}
+        self._spans: defaultdict[str, defaultdict[int, array[float]]] = defaultdict(lambda: defaultdict(_floats))
+        self._moves: defaultdict[tuple[str, int], list[tuple[float, str]]] = defaultdict(list)
+
+    def read(self, head: Event, events: list[Event]) -> None:
+        """Takes a worker's or an agent's file. Either may have taken a core from a holder, or returned one."""
+        machine, spans = head["machine"], None
+        for event in events:
+            if (kind := event["e"]) == "computed" and spans is not None:
+                for span in event["spans"]:
+                    spans.extend(span)
+                held_s, work_s = sum(end - start for start, end in event["spans"]), event["work_s"]
+                self._checks["on-a-core"].expect(
+                    work_s <= held_s * (1 + ROUNDING_S) + ROUNDING_S,
+                    "seat %d of job %s computed for %.4f s in iteration %d, and had a core for %.4f s",
+                    *(head["seat"], head["job"], work_s, event["iteration"], held_s),
+                )
+            elif kind == "shares_cores":
+                self._cores[machine], spans = event["cores"], self._spans[machine][event["pid"]]
+            elif kind in ("core_taken", "core_returned"):
+                self._moves[machine, event["pid"]].append((event["at"], kind))
+
+    def judge(self) -> None:
+        for machine, workers in self._spans.items():
+            spans = np.concatenate([self._held(machine, pid, spans) for pid, spans in workers.items()])
+            starts, ends = np.sort(spans[:, 0]), np.sort(spans[:, 1])
+            most = int((np.arange(1, len(starts) + 1) - ends.searchsorted(starts, "right")).max(initial=0))
+            self._checks["cores-fit"].expect(
+                most <= self._cores[machine], "%d workers computed at once on the %d cores of %s",
+                *(most, self._cores[machine], machine),
+            )  # fmt: skip
+
+    def _held(self, machine: str, pid: int, times: "array[float]") -> np.ndarray:
+        """The worker's spans, without the parts in which its core had been taken from it."""
+        spans, rests = np.array(times).reshape(-1, 2), []
+        moves = sorted(self._moves.get((machine, pid), ()))
+        places, cut = spans[:, 0].searchsorted([at for at, _ in moves], "right") - 1, spans.copy()
+        for (at, kind), place, (until, _) in zip(moves, places, [*moves[1:], (math.inf, "")], strict=False):
+            if place >= 0 and at < spans[place, 1]:
+                cut[place, 1] = min(cut[place, 1], at)
+                if kind == "core_returned":
+                    rests.append((at, min(until, spans[place, 1])))
+        return np.concatenate([cut, np.reshape(rests, (-1, 2))])
+
+
+def _floats() -> "array[float]":
+    return array("d")

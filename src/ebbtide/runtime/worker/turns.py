@@ -1,0 +1,145 @@
+"""One worker's side of the core scheduler: it takes a core to compute, lends it in its waits, and counts its use."""
+
+import asyncio
+import contextlib
+import os
+import zlib
+from collections.abc import Callable
+from time import perf_counter
+
+from ebbtide.policy.priority import BURST_S, Priority
+from ebbtide.runtime.core_table import TURN_S, WHOLE, CoreTable
+
+GRACE_S = 0.003  # for this long into a wait, a polling worker keeps its core from jobs with a worse priority
+LONGEST_NAP_S = 1.0  # between a waiter's reviews of the table
+
+
+class Turns:
+    """Nothing here blocks. `wake` is called when a core may have come, or when another worker needs this one's."""
+
+    def __init__(self, table: CoreTable, job: str, speed: float) -> None:
+        self.wake: Callable[[], None] = lambda: None
+        self.whole = True  # it keeps its core through its waits
+        self.queued_since = 0.0  # when it began to wait for a core, or 0
+        self._table, self._burst_s, self._loop = table, BURST_S / speed, asyncio.get_running_loop()
+        self._place = place = table.join(zlib.crc32(job.encode()))
+        self._core: int | None = None
+        self._review: asyncio.TimerHandle | None = None
+        self._busy_since = self._idle_since = 0.0  # of the stretch that counts as used, and of the wait within it; or 0
+        self._spans: list[tuple[float, float]] = []
+        self._waited_s = self._suspended_s = 0.0
+        self._turns = 0
+        suspended_s = table.suspended_s
+        self.clock: Callable[[], float] = lambda: perf_counter() - suspended_s[place]  # stands still while suspended
+        self._loop.add_reader(table.socket.fileno(), self._on_bell)
+        self.prioritise(None, 1.0)
+
+    def prioritise(self, priority: Priority | None, share: float) -> None:
+        """`share` is the job's claim for each worker. It bounds this worker's use within an iteration, however long."""
+        table, place, now = self._table, self._place, perf_counter()
+        self.whole = priority is None
+        table.due_at[place] = now + priority.due_s if priority else WHOLE
+        table.eligible_at[place] = now + priority.eligible_s if priority else 0.0
+        table.share[place], table.charged_until[place] = share, now - self._burst_s if priority else WHOLE
+
+    def take(self, now: float) -> bool:
+        """Returns whether the worker may compute. If not, it is in the queue. A better waiter gets its core first."""
+        if self.goes_on(now):
+            return True
+        table, place = self._table, self._place
+        if not self.queued_since:
+            self._end_span(now)
+            self.queued_since = now
+            with table.changing():
+                table.release(place)
+                table.waiting[place] = 1.0
+        waiting = table.waiting[place]  # read first, since a grant clears it last
+        self._core = table.core_of(place)
+        if self._core is None:
+            if not waiting:  # it was stopped, and has lost the core that it was given
+                self._leave_queue()
+                self._loop.call_soon(self.wake)
+            elif not self._review:
+                self._review_after(TURN_S)
+            return False
+        self._leave_queue()
+        table.seen_at[place] = self._busy_since = perf_counter()
+        return True
+
+    def goes_on(self, now: float) -> bool:
+        """Whether the worker holds a core, and may run another block on it."""
+        if self._core is None:
+            return False
+        table, place = self._table, self._place
+        if not self.whole:
+            if not self._busy_since:
+                table.seen_at[place] = now
+            table.charge(place, now)
+            if (best := int(table.best_waiter[0])) and table.outranks(best, place, now):
+                return False
+        if table.holder[self._core] != place:  # it has been suspended, and is now on another core or on none
+            self._core = table.core_of(place)
+            return self._core is not None and self.goes_on(now)
+        if self._idle_since and now - self._idle_since > GRACE_S:
+            self._end_span(now)
+        self._busy_since, self._idle_since = self._busy_since or now, 0.0
+        return True
+
+    def keeps(self, now: float) -> bool:
+        """Called while no block can run. Returns whether the worker holds a core that it need not give up yet."""
+        table, place = self._table, self._place
+        if self._busy_since and not self._idle_since:
+            self._idle_since, self._turns = now, self._turns + 1
+            table.charge(place, now)
+        if self._core is None or self.whole:
+            return self._core is not None and not table.crowded[0]
+        table.seen_at[place], best = now, int(table.best_waiter[0])
+        return not best or (now - self._idle_since < GRACE_S and table.outranks(place, best, now))
+
+    def rest(self, now: float, member: bool = True) -> None:
+        """The worker has nothing to run, and stops polling. Only a member with a whole core keeps it."""
+        keeps = self.keeps(now) and self.whole and member
+        self._end_span(now)
+        if not keeps and (self._core is not None or self.queued_since):
+            with self._table.changing():
+                self._table.release(self._place)
+            self._core = None
+            self._leave_queue()
+
+    def account(self) -> tuple[float, float, int, list[tuple[float, float]]]:
+        """Since the last call: the seconds with a core and in wait for one, the turns, and when it had a core."""
+        now, busy = perf_counter(), self._busy_since
+        self._end_span(now)
+        self._busy_since = busy and now
+        suspended_s = self._table.suspended_s[self._place] - self._suspended_s
+        self._suspended_s += suspended_s
+        held_s = max(sum(end - start for start, end in self._spans) - suspended_s, 0.0)
+        counts = held_s, self._waited_s + suspended_s, max(self._turns, 1), self._spans
+        self._waited_s, self._turns, self._spans = 0.0, 0, []
+        return counts
+
+    def _end_span(self, now: float) -> None:
+        if self._busy_since:
+            self._spans.append((round(self._busy_since, 6), round(min(now, (self._idle_since or now) + GRACE_S), 6)))
+        self._busy_since = self._idle_since = 0.0
+
+    def _leave_queue(self) -> None:
+        if self._review:
+            self._review.cancel()
+        if self.queued_since and self._table.cpus:
+            os.sched_setaffinity(0, self._table.cpus)  # threads and children must not inherit a single CPU
+        self._waited_s += self.queued_since and perf_counter() - self.queued_since
+        self.queued_since, self._review = 0.0, None
+
+    def _review_after(self, nap_s: float) -> None:
+        def review() -> None:
+            self._review_after(min(2 * nap_s, LONGEST_NAP_S))
+            self._table.review()
+            self.wake()
+
+        self._review = self._loop.call_later(nap_s, review)
+
+    def _on_bell(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            self._table.socket.recv(1)
+        self.wake()

@@ -1,0 +1,103 @@
+"""One real machine with real jobs on it, and the test in the controller's place, so that it can set their claims."""
+
+import itertools
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+
+from ebbtide.job import loader, values
+from ebbtide.policy.load import Load
+from ebbtide.protocol.control import Assignment, Directive, JobReport, SeatOrder, Ticket
+from ebbtide.protocol.jobs import CheckpointRef, JobSpec, Limits
+from ebbtide.store.blobs import open_blobs
+from ebbtide.store.checkpoint import Shelf
+from tests.agent.rig import Rig
+
+BUSY = f"{Path(__file__).with_name('jobs.py')}:Busy"
+
+
+@dataclass
+class Running:
+    coordinator: int
+    workers: list[int]
+    claim: float | None
+    lag_s: float
+    saved: CheckpointRef | None = None
+    report: JobReport = field(default_factory=lambda: JobReport("", 1, 0, 0, "waiting"))
+
+    @property
+    def load(self) -> Load:
+        return self.report.load or Load()
+
+
+class SharedMachine(Rig):
+    def __init__(self, folder):
+        super().__init__(folder)
+        self.jobs, self._numbers = {}, itertools.count(1)
+
+    async def boot(self, cores, **settings):
+        await self.start(cores, "ebbtide.runtime.main:run", **settings)
+
+    def submit(self, name, workers, claim, params=None, lag_s=0.0, target=BUSY, stall_s=600.0, fixed=None):
+        params = {"blocks": 8, **(params or {})}
+        archive, entry = loader.bundle(target)
+        open_blobs(self.blobs).put(key := f"jobs/{name}/code.zip", [archive])
+        limits = Limits(fixed or workers, 1, params["blocks"])
+        spec = JobSpec(name, entry, params, params["blocks"], limits, "fixed", stall_s=stall_s)
+        identity = self.authority.issue(f"job-{name}")
+        self.tickets[name] = Ticket(spec, identity, self.blobs, key, values.checksum([archive]))
+        coordinator, *seats = itertools.islice(self._numbers, workers + 1)
+        job = self.jobs[name] = Running(coordinator, seats, claim, lag_s)
+        self._order([SeatOrder(name, 1, seat, "worker") for seat in seats])
+        self._order([SeatOrder(name, 1, coordinator, "coordinator")])
+        return job
+
+    def cancel(self, name):
+        self.seats = [order for order in self.seats if order.job != name]
+        self._order([])
+
+    async def result(self, name):
+        job = self.jobs[name]
+        await self.until(lambda: job.report.failed or job.report.broken or (job.saved and job.saved.final))
+        assert not job.report.failed and not job.report.broken, job.report
+        return values.loads(Shelf(open_blobs(self.blobs), name).result(job.saved))
+
+    async def advance(self, job, iterations):
+        goal = job.report.iteration + iterations
+        await self.until(lambda: job.report.iteration >= goal or job.report.broken or job.report.failed)
+        assert job.report.iteration >= goal, job.report
+
+    def _order(self, more):
+        self.seats, self.serial = self.seats + more, self.serial + 1
+        self._send_orders()
+
+    def _on_link(self, new):
+        if new.name.startswith("job-"):
+            new.on_frame = lambda frame: self._direct(new, msgspec.msgpack.decode(frame, type=JobReport))
+        else:
+            super()._on_link(new)
+
+    def _direct(self, link, report):
+        job = self.jobs[report.job]
+        job.report, self.serial = report, self.serial + 1
+        job.saved = report.offer or job.saved
+        seats = [seat for seat in self.report.seats if seat.job == report.job]
+        directive = Directive(
+            leader=1,
+            serial=self.serial,
+            term=1,
+            founder=job.coordinator,
+            restore=None,
+            assignment=Assignment(1, dict.fromkeys(job.workers, "m-1"), job.coordinator),
+            addresses={seat.seat: f"127.0.0.1:{seat.port}" for seat in seats if seat.port},
+            lost=[seat.seat for seat in seats if seat.ended],
+            saved=job.saved,
+            keep_from=0,
+            limits=self.tickets[report.job].spec.limits,
+            rebalance=False,
+            claim=job.claim,
+            lag_s=job.lag_s,
+        )
+        link.send(msgspec.msgpack.encode(directive))
+        self._reported.set()
