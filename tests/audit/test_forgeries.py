@@ -383,6 +383,23 @@ def one_process_finds_another_result(h):
     h.first("injector", "expected")["value"] = "0" * 64
 
 
+@caught_by("on-a-core")
+def a_block_sleeps_with_no_core(h):
+    h.all("worker", "computed")[-1]["work_s"] += 1
+
+
+@caught_by("cores-fit")
+def one_worker_too_many_computes_at_once(h):
+    machine = h.first("worker", "open")["machine"]
+    workers = [h.file_of(event) for event in h.all("worker", "shares_cores", machine=machine)]
+    lasts = [done[-1] for events in workers if (done := [event for event in events if event["e"] == "computed"])]
+    cores = h.first("worker", "shares_cores")["cores"]
+    for event in h.all("worker", "shares_cores", machine=machine):
+        event["cores"] = min(cores, len(lasts) - 1)
+    for event in lasts:
+        event["spans"].append([1e9, 1e9 + 1])
+
+
 def test_the_real_history_is_clean_and_tries_every_check(forgery):
     verdict = audit(forgery.write())
     assert verdict.ok, verdict.complaints

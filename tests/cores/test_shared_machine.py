@@ -1,6 +1,5 @@
 """Real jobs on a real machine that holds more workers than cores."""
 
-
 import pytest
 
 import ebbtide

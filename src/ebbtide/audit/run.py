@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from . import answers, blows, capacity, handoff, machines, membership, records, requests, saving
+from .cores import CoreUse
 from .reading import Archive, Event, File
 from .terms import Term, Worker
 from .verdict import Verdict, new_checks
@@ -31,6 +32,7 @@ class _Audit:
         self._handoffs: defaultdict[str, list[blows.Handoff]] = defaultdict(list)
         self._blows: list[Event] = []
         self._jobs: defaultdict[str, records.JobRecord] = defaultdict(records.JobRecord)
+        self._cores = CoreUse(self._checks)
         self._leak_s = 0.0
 
     def run(self) -> Verdict:
@@ -53,6 +55,9 @@ class _Audit:
         self._blows = [event for event in injected if event["e"] == "fault"]
         self._judge_jobs(committed, books, told, _joined(agents), injected)
 
+        for head, events in agents:
+            self._cores.read(head, events)
+        self._cores.judge()
         enlisted = {head["machine"] for head, _ in agents}
         for machine in sorted(self._used):
             checks["complete"].expect(machine in enlisted, "the agent of %s has left no record", machine)
@@ -111,6 +116,7 @@ class _Audit:
         for file in files:
             head, events = file.head, self._archive.read(file)
             if head["role"] == "worker":
+                self._cores.read(head, events)
                 terms[head["term"]].workers[head["seat"]] = Worker(head, events)
             else:
                 terms[head["term"]].coordinators[head["seat"]] = head, events

@@ -33,6 +33,8 @@ CHECKS = {
     "no-leak": (4, "No machine is billed for 120 s with no leader's care and no job to serve"),
     "keeps-size": (5, "A job that wants no fewer workers is not made smaller"),
     "keeps-running": (5, "Running jobs iterate on when the cloud refuses machines"),
+    "on-a-core": (5, "A worker's blocks compute only while it has a core"),
+    "cores-fit": (5, "No more workers have a core at once than their machine has cores"),
     "same-bits": (6, "A checkpoint of an iteration has the same digest in every term, and so has the answer"),
     "right-answer": (6, "The answer equals that of a run in one process"),
 }

@@ -73,6 +73,7 @@ class CoreTable:
     def join(self, job: int) -> int:
         """Returns this process's place. From now on, `socket` becomes readable when it should look at the table."""
         self.socket.bind("")  # the kernel picks a name of five hex digits, with no file
+        self._history.note("shares_cores", pid=os.getpid(), cores=len(self.holder))
         with self.changing():
             place = self.pid.tolist().index(0, 1)
             self.pid[place], self.job[place] = os.getpid(), job

@@ -320,10 +320,19 @@ class Worker:
             edge_bytes = traffic.posted_bytes // max(edges, 1)
             self._describe_at = self.iteration + DESCRIBE_EVERY
         stop = self.iteration != peer.SETUP and engine.all_stop
-        timings = engine.timings().T.tobytes()
-        report = done(stop, timings, partners=partners, sizes=sizes, edge_bytes=edge_bytes, queued_s=self._queued())
-        report, spans = self.add_usage(report)
-        self._out.append(Note("computed", {"iteration": self.iteration, "epoch": self.epoch.number, "spans": spans}))
+        timings = engine.timings()
+        report, spans = self.add_usage(
+            done(
+                stop,
+                timings.T.tobytes(),
+                partners=partners,
+                sizes=sizes,
+                edge_bytes=edge_bytes,
+                queued_s=self._queued(),
+            )
+        )
+        on_core = {"spans": spans, "work_s": round(sum(timings.ravel().tolist()), 6)}
+        self._out.append(Note("computed", {"iteration": self.iteration, "epoch": self.epoch.number, **on_core}))
         self._tell(report)
         # One block that goes on proves that the job does, so only a worker with none has to ask.
         self.state = State.ASKING if stop else State.BETWEEN
