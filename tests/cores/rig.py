@@ -13,6 +13,7 @@ from ebbtide.protocol.jobs import CheckpointRef, JobSpec, Limits
 from ebbtide.store.blobs import open_blobs
 from ebbtide.store.checkpoint import Shelf
 from tests.agent.rig import Rig
+from tests.sim.seats import published
 
 BUSY = f"{Path(__file__).with_name('jobs.py')}:Busy"
 
@@ -61,7 +62,7 @@ class SharedMachine(Rig):
         job = self.jobs[name]
         await self.until(lambda: job.report.failed or job.report.broken or (job.saved and job.saved.final))
         assert not job.report.failed and not job.report.broken, job.report
-        return values.loads(Shelf(open_blobs(self.blobs), name).result(job.saved))
+        return published(Shelf(open_blobs(self.blobs), name), job.saved)[0]
 
     async def advance(self, job, iterations):
         goal = job.report.iteration + iterations
