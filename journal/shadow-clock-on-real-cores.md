@@ -128,3 +128,48 @@ left 14.
   makes such jumps by itself. Growth past the fixed size is the dangerous direction; shrinking errs the safe way.
 - **Communication is taken as constant.** Relax waits for its neighbours in proportion to its work, so in a swell the
   shadow clock fell up to 17% short. That costs savings, not the promise.
+
+## The last figures of `real_solvers.py`
+
+The [real fleet](real-fleet.md) has replaced this benchmark, which is in commit 4697f7e.
+
+`python benchmarks/real_solvers.py CASE...` runs the examples under `adaptive` and `fixed`, and checks their answers. These
+figures are of commit eb9868c with `--seconds 15`, on a rented 32-vCPU AMD EPYC, with iterations of 30 to 200 ms. The
+cloud's and the policy's time was shortened 120-fold. Each is a median and range of three ratios to fixed-size runs.
+
+**Side by side** (`--together`), each run against the fixed-size run beside it.
+
+| job:fixed size:largest | time | shadow clock's error | worker-seconds | sizes |
+| --- | --- | --- | --- | --- |
+| heat:6:12 (memory-bound) | 1.01 (0.99 to 1.01) | -3% (-5 to -3) | 1.01 (0.99 to 1.01) | 6 |
+| heat:14:14 | 1.00 (1.00 to 1.01) | -10% (-10 to -7) | 1.00 (1.00 to 1.01) | 14 |
+| cg:6:12 (40 reductions an iteration) | 0.98 (0.94 to 1.02) | -6% (-9 to -3) | 1.00 (0.98 to 1.03) | 6-8 |
+| cg:14:14 | 1.03 (1.01 to 1.09) | -1% (-3 to 0) | 1.03 (1.01 to 1.09) | 14 |
+| cg-small:14:14 | 1.00 (0.99 to 1.00) | -2% (-3 to -2) | 1.00 (0.99 to 1.00) | 14 |
+| relax:6:12 | 0.98 (0.98 to 1.00) | -3% (-5 to -2) | 1.11 (1.00 to 1.11) | 6-12 |
+| relax:14:14 | 1.08 (1.03 to 1.09) | -6% (-6 to -1) | 1.08 (1.03 to 1.09) | 14 |
+| relax-lull:14:14 | 0.96 (0.96 to 1.00) | -5% (-7 to +1) | 0.96 (0.90 to 1.00) | 8-14 |
+| integrate:6:12 | 1.00 (0.93 to **1.104**) | +3% (+1 to +10) | 1.07 (1.00 to 1.10) | 6-7 |
+| integrate:14:14 | 1.00 (0.99 to 1.01) | -2% (-2 to 0) | 1.00 (0.99 to 1.01) | 14 |
+| heat:3:4, sharing machines with the next two | 1.00 (0.99 to 1.00) | -4% (-5 to -4) | 1.00 (0.99 to 1.00) | 3 |
+| cg:3:4, sharing | 1.07 (0.87 to **1.12**) | +4% (-22 to +6) | 1.11 (1.07 to 1.13) | 3-4 |
+| relax:3:4, sharing | 0.93 (0.90 to 0.95) | -6% (-8 to 0) | 1.13 (1.02 to 1.15) | 3-4 |
+
+**In turn**, each run against the median fixed-size run, so the host's own wandering is in the ratios.
+
+| job:fixed size:largest | time | shadow clock's error | worker-seconds | sizes |
+| --- | --- | --- | --- | --- |
+| heat:6:7, sharing machines with the next three | 0.99 (0.95 to 1.00) | -6% (-6 to -4) | 1.04 (1.00 to 1.05) | 6-7 |
+| cg:6:7, sharing | 0.99 (0.99 to 1.02) | -5% (-8 to -3) | 1.05 (1.04 to 1.09) | 6-7 |
+| relax:6:7, sharing | 0.99 (0.98 to 1.00) | -8% (-10 to -8) | 1.10 (1.09 to 1.11) | 6-7 |
+| integrate:6:7, sharing | 0.99 (0.97 to 1.04) | -1% (-6 to +4) | 0.99 (0.97 to 1.04) | 6 |
+| relax:24:24 | 1.04 (1.03 to 1.05) | -3% (-3 to -3) | 1.04 (1.03 to 1.05) | 24 |
+| relax:8:12, joined midway by heat at 16 (nine ratios) | 1.03 (0.78 to **1.15**) | -6% (-27 to +5) | 1.16 (0.78 to 1.28) | 8-12 |
+
+**Every median keeps the promise, and five of the 63 single ratios do not.** The last row pools two sets of runs, and
+**the first set was late by its median**: three ratios of 1.10 to 1.15. The second had six of 0.78 to 1.11, and alternated
+with commit 86e397c, which had 1.05 to 1.32. That row's fixed-size runs took 7.5 to 13.0 s. Only `relax-lull` saves
+anything, and a solver that grows to catch up costs up to a fifth more worker time.
+
+Single runs mean little. With `--policy fixed`, on a shared host, 12 pairs of fixed-size runs side by side had ratios of
+0.98 to 1.10. In turn, four fixed-size runs of the sharing heat took 15.4 to 19.4 s.

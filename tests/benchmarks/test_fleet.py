@@ -1,0 +1,50 @@
+"""The fleet's solvers give one answer under MPI and Ebbtide, and its report holds them to the references."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from benchmarks.fleet.__main__ import report
+from benchmarks.fleet.jobs import JOBS
+from benchmarks.fleet.references import HERE, TOLERANCE, Hardware, MpiRun
+from benchmarks.fleet.run import FleetRun, JobRun
+from ebbtide.job.environment import ENVIRONMENT
+
+# Runs a script of the fleet's after making every job small.
+SHRUNK = """
+import dataclasses, runpy, sys
+from jobs import JOBS
+for name, job in JOBS.items():
+    JOBS[name] = dataclasses.replace(job, tiles=4, steps=3, serial=min(job.serial, 5), iterations_a_minute=3)
+"""
+ON_MPI = "runpy.run_path('on_mpi.py')"
+ON_EBBTIDE = "import ebbtide, on_ebbtide; print([ebbtide.run(on_ebbtide.Solve(sys.argv[1], 3)).result])"
+
+
+def answer(launcher, code, name):
+    command = [*launcher, sys.executable, "-c", SHRUNK + code, name, "1"]
+    done = subprocess.run(command, cwd=HERE, env=os.environ | ENVIRONMENT, stdout=subprocess.PIPE, check=True)
+    return json.loads(done.stdout)[-1]
+
+
+@pytest.mark.parametrize("name", {job.solver: name for name, job in JOBS.items()}.values())
+def test_two_ranks_and_four_blocks_give_one_answer(name):
+    expected = answer([Path(sys.executable).with_name("mpiexec"), "-n", "2"], ON_MPI, name)
+    assert expected > 0 and answer([], ON_EBBTIDE, name) == pytest.approx(expected, rel=TOLERANCE)
+
+
+@pytest.mark.parametrize(
+    ("time_s", "result", "minutes", "verdict"),
+    [(109, 5.0, 2, "ok"), (111, 5.0, 2, "LATE"), (90, 5.000001, 2, "WRONG ANSWER"), (90, 5.0, 3, "no reference")],
+)
+def test_a_job_is_held_to_the_median_mpi_run_of_its_length(tmp_path, capsys, time_s, result, minutes, verdict):
+    runs = [MpiRun("shield", Hardware("", 1, 1), [40, end_s], [200, 480], [2.0, 5.0]) for end_s in (150, 100, 95)]
+    (path := tmp_path / "references.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(runs))
+    job = JobRun("shield", minutes, "completed", result, time_s, 100, 1.1, 480, [8], 0, 0)
+    assert report(FleetRun("fixed", 2, 0, 0, 0, 1, 0, [job]), path) == (verdict == "ok")
+    assert f"| {verdict} |" in capsys.readouterr().out
