@@ -37,6 +37,12 @@ def point_to_point(comm, size):
     comm.Sendrecv(first, me - 1, recvbuf=first, source=right if right else None)
     assert (first == pattern(me if right else left, size, 1)).all()
 
+    fortran, face = pattern(me, 3 * size).reshape(size, 3).T, np.zeros((3, 2, size))[:, 0]
+    comm.Sendrecv(fortran, right, recvbuf=face, source=left)
+    assert (face == pattern(left, 3 * size).reshape(size, 3).T).all()
+    comm.Sendrecv(face, left, recvbuf=(back := np.empty_like(fortran)), source=right)
+    assert (back == fortran).all()
+
     comm.send({"array": first}, right, 5)
     kept, first[:] = first.copy(), -1
     assert comm.sendrecv(me, left, source=right) == right
