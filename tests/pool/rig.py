@@ -55,7 +55,8 @@ class Job:
 
     def demand(self) -> Demand:
         pinned = [self.pending.coordinator] if self.pending else []
-        facts = (self.wants, self.members, self.held, self.coordinator, pinned, self.pending is not None)
+        members = self.pending.workers if self.pending else self.members
+        facts = (self.wants, members, self.held, self.coordinator, pinned, self.pending is not None)
         extra = {"arithmetic": self.arithmetic, **self.extra}
         return Demand(self.name, self.limits, self.stage, self.submitted_at, *facts, **extra)
 

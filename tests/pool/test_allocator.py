@@ -4,9 +4,9 @@ import random
 import pytest
 
 from ebbtide.policy.base import Wish
-from ebbtide.pool.allocator import STUCK_S
 from ebbtide.pool.glue import demand_of, reseat
 from ebbtide.pool.plan import Cause, Stage
+from ebbtide.pool.provision import STUCK_S
 from ebbtide.protocol.jobs import Limits
 from tests.pool.rig import SLOTS, Job, Pool
 

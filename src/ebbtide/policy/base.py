@@ -1,5 +1,6 @@
 """What every policy is told and what it answers. All times are policy seconds."""
 
+import math
 from typing import Protocol
 
 from msgspec import Struct
@@ -7,15 +8,21 @@ from msgspec import Struct
 from ebbtide.policy.load import Load
 from ebbtide.protocol.jobs import Limits
 
+PEAK_MEMORY = 2.2  # times the state, while it is copied for a checkpoint
+LEAST_SHARE = 1 / 16  # of a core for each worker, which bounds the processes of a machine
+
 
 class Situation(Struct, frozen=True):
+    """What the controller knows of a job, beside its load."""
+
     now: float
     elapsed_s: float  # since the job's first iteration, less suspensions; rollbacks and outages count
     limits: Limits
     size: int  # members
     asked: int  # the size last wished for, or on its way
     boot_s: float  # measured: about the longest that a machine takes to come
-    slot_memory_bytes: int = 0  # 0 if unknown
+    slot_memory_bytes: int = 0  # a machine's memory for each core; 0 if unknown
+    claim: float | None = None  # the cores that it has been granted; None if each worker has a whole one
 
     def clamp(self, size: int) -> int:
         return min(max(size, self.limits.min_workers), self.limits.max_workers)
@@ -24,8 +31,26 @@ class Situation(Struct, frozen=True):
         """How much more time the job could lose and still be on time, were it to end now. A cautious bound."""
         return self.limits.stretch * (load.shadow_s - load.doubt_s) - self.elapsed_s
 
+    def memory_floor(self, load: Load) -> int:
+        """The fewest workers whose memory holds the state. The owner vouches for the fixed size, if it fits at all."""
+        slots = load.state_bytes / self.slot_memory_bytes if self.slot_memory_bytes else 0.0
+        return self.clamp(math.ceil(max(slots, min(PEAK_MEMORY * slots, self.limits.workers))))
+
+
+class Sharing(Struct, frozen=True):
+    """What a job that shares cores with other jobs asks of the allocator."""
+
+    claim: float  # cores, for all of its workers together
+    least_share: float = LEAST_SHARE  # the part of a core, and of its memory, that each worker ties up even while idle
+    spread: float = 1.0  # the most workers that it wants on one machine, for each of that machine's cores
+    serial_part: float = 0.0  # of the claim is used by its serial phases,
+    serial_machine: str = ""  # which run here
+    memory_bound: bool = False  # it is best kept apart from other jobs that are
+
 
 class Wish(Struct, frozen=True):
+    """A policy's recommendation."""
+
     size: int
     reason: str  # with its numbers
     load: float = 0.0
@@ -33,18 +58,9 @@ class Wish(Struct, frozen=True):
     lower: float = 0.0
     slack_s: float = 0.0  # the job with the least comes first
     avoid: list[str] = []  # slow machines that the job would like to leave
-    # Sizes between the present one and `size` that are worth a move if the whole cannot be had, largest first.
-    steps: list[int] = []
-    # Workers beyond `size` that the job could not wait a boot for, should its load turn: a call for warm spares.
-    standby: int = 0
-    # A shrink that only saves money: the job loses nothing by keeping its workers while nobody needs their slots.
-    thrifty: bool = False
-    # Of a growth: from this size on the job loses no slack whatever its load does, so the rest is only worth its price.
-    enough: int | None = None
-    # Of a growth: up to this size it is for the sake of the promise, not of the bill.
-    needed: int = 0
     # What a move would cost it. Unless that is 0, the pool seldom moves it to save money while its slack cannot pay.
     pause_s: float = 0.0
+    sharing: Sharing | None = None  # None asks for a whole core for each worker
 
 
 class Policy(Protocol):

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import structs
 
-from ebbtide.policy.base import Wish
+from ebbtide.policy.base import Sharing, Wish
 from ebbtide.pool.plan import Demand, Slots, Stage
 from ebbtide.protocol.jobs import Limits
 
@@ -24,25 +24,26 @@ def demand_of(
     size: int | None = None,
     anchored: bool = False,
     memory_floor: int = 0,
+    claim: float | None = None,
 ) -> Demand:
-    """`size` overrides the wish, and is granted whole or not at all; it is 0 for a job that has ended.
+    """`size` overrides the wish, with whole cores, and is granted whole or not at all. It is 0 once a job has ended.
 
     `memory_floor` is the fewest workers whose memory holds the job's state. No shortage takes the job below it.
     """
     demand = Demand(job, limits, stage, submitted_at, limits.workers, members, held, coordinator, pinned, busy)
-    demand.reason, demand.anchored = "its fixed size", anchored
+    demand.reason, demand.anchored, demand.claim = "its fixed size", anchored, claim
     if wish is not None:
         demand.slack_s, demand.pause_s, demand.avoid = wish.slack_s, wish.pause_s, wish.avoid
     if size is not None:
         demand.size, demand.exact, demand.reason = size, True, "the size that was asked for"
     elif wish is not None:
         demand.size = min(max(wish.size, limits.min_workers), limits.max_workers)
-        demand.reason, demand.sizes, demand.needed = wish.reason, wish.steps, wish.needed
-        demand.standby, demand.thrifty, demand.enough = wish.standby, wish.thrifty, wish.enough
-    elif stage is Stage.RUNNING and members:
+        demand.reason, demand.sharing = wish.reason, wish.sharing
+    elif members and (stage is Stage.RUNNING or (stage is Stage.RECOVERING and claim)):
         # Nothing is known of its load yet, as after a change of controller, so it stays as it is.
-        demand.size = min(max(sum(members.values()), limits.min_workers), limits.max_workers)
-        demand.reason = "its limits"
+        size_now = sum(members.values())
+        demand.size, demand.reason = min(max(size_now, limits.min_workers), limits.max_workers), "its limits"
+        demand.sharing = Sharing(claim, claim / size_now) if claim else None
     if memory_floor > limits.min_workers:
         if wish is None and size is None and stage is not Stage.RUNNING:
             demand.size = min(max(demand.size, memory_floor), limits.max_workers)

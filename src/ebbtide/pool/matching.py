@@ -6,17 +6,17 @@ makes do with the matching slots that exist, or waits if those are too few. It t
 """
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from msgspec import structs
 
 from ebbtide.arithmetic.fingerprint import Fingerprint, difference
+from ebbtide.pool.admission import admit
 from ebbtide.pool.ledger import Ledger
 from ebbtide.pool.machines import Machine, State
 from ebbtide.pool.plan import Cause, Demand, Stage, Wait
-from ebbtide.pool.shares import admit
 
 FULL_ROUNDS = 3  # rounds of launches for all that a job lacks, before it makes do
 RETRY_AFTER_S = (60.0, 240.0, 960.0, 3840.0, 15360.0, 61440.0)  # the nth of these retries launches n machines
@@ -31,9 +31,9 @@ class Match:
     jobs: list[Demand]  # admitted, each with an arithmetic, and cut to the size that it can hope for
     waits: list[Wait]
     mixed: bool = False
-    missing: int = 0  # slots to have on their way, since the idle ones are of another arithmetic
-    hopeless: int = 0  # slots that jobs want in order to leave draining machines, and that are not to be bought
-    idle: int = 0  # slots that no job can use, in whole machines
+    missing: float = 0  # slots to have on their way, since the idle ones are of another arithmetic
+    hopeless: float = 0  # slots that jobs want in order to leave draining machines, and that are not to be bought
+    idle: float = 0  # slots that no job can use, in whole machines
     needed: set[str] = field(default_factory=set)  # machines of an arithmetic that has none to spare
 
 
@@ -104,7 +104,7 @@ class _MixedPass:
         self._supply: Counter[Fingerprint] = Counter()  # the arithmetic of the newest machine comes first
         for machine in sorted(self._up.values(), key=lambda machine: -machine.launched_at):
             self._supply[machine.arithmetic] += machine.slots
-        self._room = self._supply.copy()
+        self._room: dict[Fingerprint, float] = defaultdict(float, self._supply)
         self._retry_machines = 0
 
     def run(self, demands: list[Demand]) -> dict[str, Demand]:
@@ -112,7 +112,7 @@ class _MixedPass:
         ranked = sorted(demands, key=lambda d: (_RANKS[d.stage], d.submitted_at))
         for demand in ranked:
             if demand.stage is Stage.RUNNING:
-                self._room[self._arithmetic(demand)] -= self._kept(demand)
+                self._room[self._arithmetic(demand)] -= self._kept(demand) * _share(demand)
         fitted = {d.job: fit for d in ranked if (fit := self._fit(d))}
         if self._pool_is_full():
             self._stop_seeking()
@@ -137,15 +137,15 @@ class _MixedPass:
             return next((self._ledger.machines[m].arithmetic for m in demand.members if m in self._ledger.machines), "")
         if (search := self._earlier.get(demand.job)) and search.makes_do:
             return max(self._supply, key=self._room.__getitem__, default="")
-        return next((kind for kind in self._supply if self._room[kind] >= demand.size), next(iter(self._supply), ""))
+        return next((kind for kind in self._supply if self._room[kind] >= demand.cores), next(iter(self._supply), ""))
 
     def _fit(self, demand: Demand) -> Demand | None:
         kind, kept = self._arithmetic(demand), self._kept(demand)
-        possible = demand.size <= self._ledger.settings.quota * self._slots
-        more, room = demand.size - kept if possible else 0, max(0, self._room[kind])
+        possible, share = demand.cores <= self._ledger.settings.quota * self._slots, _share(demand)
+        more, room = demand.size - kept if possible else 0, int(max(0, self._room[kind]) / share)  # in workers
         search = self._search(demand, kind, short=more > room)
         if search is None or not search.makes_do or more <= room:
-            self._room[kind] -= more
+            self._room[kind] -= more * share
             return structs.replace(demand, arithmetic=kind)
         if search.seeking:
             self._retry_machines = max(self._retry_machines, search.misses - FULL_ROUNDS + 1)
@@ -153,13 +153,14 @@ class _MixedPass:
         if demand.stage is Stage.RUNNING:
             present = min(demand.size, sum(demand.members.values()))
             size = present if demand.exact else max(size, present)
-            self.match.hopeless += max(0, size - kept - room)
+            self.match.hopeless += max(0, size - kept - room) * share
         elif size < min(demand.limits.min_workers, demand.size):
             size = 0
-        self._room[kind] -= min(max(size - kept, 0), room)
+        self._room[kind] -= min(max(size - kept, 0), room) * share
         reason = self._explain(demand, kind, kept + room, search)
         self.match.waits.append(Wait(demand.job, Cause.ARITHMETIC, demand.size, reason))
-        return structs.replace(demand, arithmetic=kind, size=size) if size else None
+        sharing = demand.sharing and structs.replace(demand.sharing, claim=size * share)
+        return structs.replace(demand, arithmetic=kind, size=size, sharing=sharing) if size else None
 
     def _search(self, demand: Demand, kind: Fingerprint, short: bool) -> _Search | None:
         """Brings the job's search up to date with the machines that have come up since the last pass."""
@@ -204,3 +205,8 @@ class _MixedPass:
             return reason
         first = "suspend it, then " if demand.stage is Stage.RUNNING else ""
         return f"{reason}; to accept the others, {first}run `ebbtide resume {demand.job} --new-arithmetic`"
+
+
+def _share(demand: Demand) -> float:
+    """The cores that the job wants for each worker."""
+    return demand.cores / demand.size if demand.size else 1.0

@@ -1,95 +1,212 @@
-"""Which machine: the free slots of one pass, and the choice of slots to take and to give up."""
+"""The allocator's second step: gives each job the workers that it asks for, as far as there is room.
 
-from collections.abc import Collection, Mapping
+In order of rank: recoveries; shrinks, and workers on machines that are draining; new jobs, as far as machines on their
+way would not start them in time; growth, least slack first; the other new jobs; then moves off other closed machines.
+A job that cannot be served keeps the free cores from those behind it, so that small requests cannot starve it.
+"""
 
-from ebbtide.pool.plan import Slots
+import bisect
+import math
+from collections.abc import Sequence
 
+from ebbtide.pool.occupancy import ROUNDING, Occupancy, Tenant
+from ebbtide.pool.picking import Picker
+from ebbtide.pool.plan import Stage, Wait
+from ebbtide.pool.supply import Supply
+from ebbtide.work import Work
 
-class FreeSlots:
-    """The free slots of the machines that are open to new work, indexed by how many each has."""
-
-    def __init__(self, sizes: Mapping[str, int], used: Mapping[str, int], last: Collection[str] = ()) -> None:
-        """Of wholly empty machines, those first in `sizes` are broken into first. Those in `last` are a last resort."""
-        self._sizes, self.last = sizes, last
-        self._last_resort: dict[str, None] = {}
-        self.free: dict[str, int] = {}
-        self._holes: list[dict[str, None]] = [{} for _ in range(max(sizes.values(), default=0) + 1)]
-        self._empty: dict[str, None] = {}
-        self.total = 0
-        for machine, size in sizes.items():
-            self._set(machine, max(0, size - used.get(machine, 0)))
-
-    def claimable(self, wanted: Slots) -> dict[str, int]:
-        """Those of these very slots that are free, and are no last resort."""
-        return {m: min(count, self.free.get(m, 0)) for m, count in wanted.items() if m not in self.last}
-
-    def claim(self, wanted: Slots, most: int) -> dict[str, int]:
-        """Take as many of these very slots as are claimable."""
-        got = {}
-        for machine, free in self.claimable(wanted).items():
-            if (count := min(free, most)) > 0:
-                self._set(machine, self.free[machine] - count)
-                got[machine] = count
-                most -= count
-        return got
-
-    def take(self, count: int, into: dict[str, int], barred: str | None = None) -> None:
-        """Add `count` free slots to a job's, on as few further machines as leaves empty machines empty.
-
-        The `barred` machine must be a last resort. Its slots are taken only when no others are left.
-        """
-        for machine in sorted(into, key=into.__getitem__, reverse=True):
-            if machine not in self.last:
-                count -= self._take_from(machine, count, into)
-        while count:
-            count -= self._take_from(self._best(count, barred), count, into)
-
-    def tidy(self, workers: dict[str, int]) -> None:
-        """Bring a job's stragglers to the machines where it has more workers, as far as those have room."""
-        for machine in sorted(workers, key=workers.__getitem__):
-            homes = [m for m in workers if m != machine and workers[m] >= workers[machine] and m not in self.last]
-            if sum(self.free.get(m, 0) for m in homes) >= workers[machine]:
-                count = workers.pop(machine)
-                for home in homes:
-                    count -= self._take_from(home, count, workers)
-
-    def _best(self, count: int, barred: str | None) -> str:
-        # A job that needs a whole machine gets one: strewing it over holes frees nothing that draining would not.
-        if self._empty and count >= self._sizes[empty := next(iter(self._empty))]:
-            return empty
-        for holes in self._holes[count:]:
-            if holes:
-                return next(iter(holes))
-        for holes in reversed(self._holes[:count]):
-            if holes:
-                return next(iter(holes))
-        return next(iter(self._empty or sorted(self._last_resort, key=lambda machine: machine == barred)))
-
-    def _take_from(self, machine: str, most: int, into: dict[str, int]) -> int:
-        if count := min(most, self.free.get(machine, 0)):
-            self._set(machine, self.free[machine] - count)
-            into[machine] = into.get(machine, 0) + count
-        return count
-
-    def _set(self, machine: str, free: int) -> None:
-        if before := self.free.pop(machine, 0):
-            del self._shelf(machine, before)[machine]
-        if free:
-            self.free[machine] = free
-            self._shelf(machine, free)[machine] = None
-        self.total += free - before
-
-    def _shelf(self, machine: str, free: int) -> dict[str, None]:
-        if machine in self.last:
-            return self._last_resort
-        return self._empty if free == self._sizes[machine] else self._holes[free]
+START_LEAD_S = 8.0  # a new job counts on machines launched up to this long after its submission
+LEAST_STEP = 0.15  # part of a growth is worth a move of its own if it adds this much to the job's size
+LAST_CALL_S = 30.0  # before a preemption, workers that have nowhere to go are given up
 
 
-def give_up(workers: dict[str, int], count: int, closed: Collection[str], used: Mapping[str, int]) -> None:
-    """Drop `count` of a job's slots: on machines that are to be emptied, then where it has the fewest."""
-    for machine in sorted(workers, key=lambda m: (m not in closed, workers[m], used.get(m, 0))):
-        dropped = min(count, workers[machine])
-        count -= dropped
-        workers[machine] -= dropped
-        if not workers[machine]:
-            del workers[machine]
+class Placement:
+    """One pass. It changes the tenants' workers, and lists the jobs that must wait."""
+
+    def __init__(self, supply: Supply, occupancy: Occupancy, closed: dict[str, str]) -> None:
+        """`closed` gives the machines that are to be emptied, each with the reason."""
+        self.waits: list[Wait] = []
+        self.queued = 0.0  # the cores that they wait for
+        self._supply, self._occupancy, self._closed = supply, occupancy, closed
+        self._picker = Picker(occupancy, supply.last_resort)
+
+    def run(self, tenants: Sequence[Tenant]) -> Work[None]:
+        supply, closed = self._supply, self._closed
+        ready = [t for t in tenants if not t.demand.busy and t.demand.size]
+        if recovering := [t for t in ready if t.demand.stage is Stage.RECOVERING]:
+            self._occupancy.offer(supply.usable())
+            self._recover(sorted(recovering, key=by_slack))
+        self._occupancy.offer(machine for machine in supply.usable() if machine.id not in closed)
+        yield
+        running = [
+            t
+            for t in ready
+            if t.demand.stage is Stage.RUNNING
+            and (t.demand.size != t.size or t.demand.coordinator in closed or not closed.keys().isdisjoint(t.workers))
+        ]
+        running.sort(key=by_slack)
+        for tenant in running:
+            if tenant.demand.size < tenant.size:
+                self._resize(tenant, tenant.demand.size)
+            self._leave(tenant, [machine for machine in tenant.workers if machine in supply.draining])
+            yield
+        new = [t for t in ready if t.demand.stage is Stage.NEW]
+        later = self._start_urgent(new) if supply.starts_first else new
+        for tenant in running:
+            if tenant.demand.size > tenant.size:
+                self._grow(tenant)
+                yield
+        for tenant in later:
+            is_left_over = tenant.demand.cores <= self._occupancy.free(tenant.demand.arithmetic) + ROUNDING
+            if not (is_left_over and self._start(tenant)):
+                self._wait(tenant, tenant.demand.size, keep=tenant.demand.size if is_left_over else 0)
+            yield
+        for tenant in running:
+            if not tenant.demand.anchored:
+                self._leave(tenant, sorted(closed.keys() & tenant.workers.keys() - supply.draining.keys()))
+            if tenant.reasons and tenant.whole and not (self.queued or tenant.demand.exact or tenant.demand.anchored):
+                self._picker.gather(tenant)
+            yield
+
+    def _recover(self, tenants: list[Tenant]) -> None:
+        """First the least that each needs to run, so that no job waits while another has more than that."""
+        picker, slow = self._picker, self._supply.slow
+        for tenant in tenants:
+            if sum(picker.reclaimable(tenant).values()) >= _least(tenant):
+                picker.reclaim(tenant, _least(tenant))
+        for tenant in (tenant for tenant in tenants if not tenant.size):
+            least = _least(tenant)
+            # A barred machine that cannot be replaced is better than none.
+            even_barred = tenant.demand.barred not in slow
+            if least <= sum(picker.rooms(tenant, wanted=False, even_barred=even_barred).values()):
+                picker.reclaim(tenant, least)
+                picker.take(tenant, least - tenant.size, picker.rooms(tenant, wanted=False, even_barred=even_barred))
+            else:
+                self._wait(tenant, least, keep=least, size=least)
+        served = [tenant for tenant in tenants if tenant.size]
+        for tenant in served:
+            picker.reclaim(tenant, _allowed(tenant) - tenant.size)
+        for tenant in served:
+            if (more := _allowed(tenant) - tenant.size) > 0:
+                rooms = picker.rooms(tenant, wanted=False, even_barred=tenant.demand.barred in tenant.workers)
+                picker.take(tenant, more, rooms)
+            tenant.reasons.append(f"recovers on {tenant.size} of the {tenant.demand.size} workers that it wants")
+
+    def _start_urgent(self, new: list[Tenant]) -> list[Tenant]:
+        """Starts, or keeps cores for, the jobs that machines on their way would not start in time. Returns the rest."""
+        supply = self._supply
+        launches = sorted(machine.launched_at for machine in supply.booting) if new else []
+        later, counted_on = [], 0.0
+        for tenant in new:
+            due_at, cores = tenant.demand.submitted_at + START_LEAD_S, tenant.demand.cores
+            in_time = max(0, bisect.bisect_right(launches, due_at) * supply.slots - counted_on)
+            if supply.now < due_at or in_time >= cores:
+                later.append(tenant)
+                counted_on += cores
+            elif not self._start(tenant):
+                self._wait(tenant, tenant.demand.size, keep=tenant.demand.size - int(in_time / tenant.wants))
+                counted_on += in_time
+        return later
+
+    def _start(self, tenant: Tenant) -> bool:
+        rooms, demand = self._picker.rooms(tenant), tenant.demand
+        if sum(rooms.values()) >= demand.size:
+            self._picker.take(tenant, demand.size, rooms)
+            tenant.reasons.append(f"starts with {demand.size} workers: {demand.reason}")
+        return bool(tenant.reasons)
+
+    def _grow(self, tenant: Tenant) -> None:
+        """A job that shares needs no more cores to be wider. Any other needs one for each new worker."""
+        demand, size = tenant.demand, tenant.size
+        if demand.sharing:
+            goal = demand.size
+        else:
+            goal = _allowed(tenant)
+            goal = goal if goal == demand.size or (goal >= size * (1 + LEAST_STEP) and not demand.exact) else size
+        if tenant.whole:
+            reach = min(goal, size + sum(self._picker.rooms(tenant).values()))
+        else:
+            free = self._occupancy.free(demand.arithmetic) + size * tenant.wants + ROUNDING
+            reach = goal if demand.sharing or goal <= free else size
+        # Part of the way is worth a second move only if it is a good part, and the rest is not about to come.
+        is_step = not demand.exact and reach - size >= max(size * LEAST_STEP, (goal - size) / 3)
+        if reach > size and (reach == goal or (is_step and goal - reach > self._supply.coming_soon)):
+            self._resize(tenant, reach)
+        if tenant.size < demand.size:
+            missing = max(goal - tenant.size, 0)
+            self._wait(tenant, missing, keep=missing)
+
+    def _resize(self, tenant: Tenant, size: int) -> None:
+        before, picker, demand = tenant.size, self._picker, tenant.demand
+        if size < before:
+            claim = tenant.claim
+            picker.give_up(tenant, before - size, self._closed)
+            self._divide(tenant, size, claim, within_room=True)
+        else:
+            seats = sum(self._occupancy.seats(tenant, m) for m in self._occupancy.open[demand.arithmetic])
+            if (size := min(size, before + seats)) == before:
+                return
+            self._divide(tenant, size, tenant.claim)
+            left = picker.take(tenant, size - before, picker.rooms(tenant))
+            picker.squeeze(tenant, left and picker.take(tenant, left, picker.rooms(tenant, wanted=False)))
+        if tenant.size != before:
+            part = "" if tenant.size == demand.size else f" (of the {demand.size} that it wants)"
+            tenant.reasons.append(f"{before} -> {tenant.size} workers{part}: {demand.reason}")
+
+    def _divide(self, tenant: Tenant, size: int, claim: float, within_room: bool = False) -> None:
+        """Shares a tenant's claim among a new number of workers."""
+        if not tenant.whole:
+            has = tenant.has
+            self._occupancy.count(tenant, -1)
+            tenant.divide(size, claim)
+            if within_room:  # each gets more only as far as its machine has room, which the last step works out
+                tenant.has = min(tenant.has, has)
+            self._occupancy.count(tenant, 1)
+
+    def _leave(self, tenant: Tenant, machines: list[str]) -> None:
+        """Moves a tenant's workers off each of these machines for which there is room elsewhere."""
+        supply, picker = self._supply, self._picker
+        for machine in machines:
+            count, rooms = tenant.workers[machine], picker.rooms(tenant)
+            if sum(rooms.values()) < count and machine in supply.draining:
+                rooms = picker.rooms(tenant, wanted=False)
+            lacking = count - sum(rooms.values())
+            if lacking <= 0:
+                tenant.reasons.append(f"it moves {count} of its workers off {machine}: {self._closed[machine]}")
+            elif supply.notice_left_s(machine) <= LAST_CALL_S and tenant.size - lacking >= _least(tenant):
+                tenant.reasons.append(
+                    f"it gives up {lacking} of its workers: {machine} is preempted, with no slot free"
+                )
+            else:
+                if machine in supply.draining:
+                    self._wait(tenant, count, keep=count, size=tenant.size, what=f"to leave {machine}")
+                continue
+            self._occupancy.shift(tenant, machine, -count)
+            picker.take(tenant, count, rooms)
+
+    def _wait(self, tenant: Tenant, workers: int, keep: int, size: int | None = None, what: str = "") -> None:
+        """Lists a tenant as waiting for room for so many workers, and keeps room for `keep` of them from others."""
+        demand, occupancy, size = tenant.demand, self._occupancy, size or tenant.demand.size
+        free, cores = max(occupancy.free(demand.arithmetic), 0.0), workers * tenant.wants
+        self.waits.append(self._supply.explain(tenant, size, cores, self.queued, free, what))
+        self.queued += cores
+        if keep > 0:
+            stand_in = tenant.stand_in()
+            left = self._picker.take(stand_in, keep, self._picker.rooms(stand_in))
+            # Where the cores are there but in fractions, machines are overbooked, so that others' workers move off.
+            if left and left * tenant.wants <= occupancy.free(demand.arithmetic) + ROUNDING:
+                for machine in sorted(occupancy.open[demand.arithmetic], key=occupancy.planned.__getitem__)[:left]:
+                    occupancy.planned[machine] += tenant.wants
+
+
+def by_slack(tenant: Tenant) -> tuple[float, float]:
+    return tenant.demand.slack_s, tenant.demand.submitted_at
+
+
+def _least(tenant: Tenant) -> int:
+    return min(tenant.demand.limits.min_workers, tenant.demand.size)
+
+
+def _allowed(tenant: Tenant) -> int:
+    """The workers that a tenant may have."""
+    return tenant.demand.size if tenant.demand.sharing else math.floor(tenant.cores + ROUNDING)

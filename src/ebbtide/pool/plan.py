@@ -6,9 +6,10 @@ from enum import StrEnum
 from msgspec import Struct
 
 from ebbtide.arithmetic.fingerprint import Fingerprint
+from ebbtide.policy.base import Sharing
 from ebbtide.protocol.jobs import Limits
 
-Slots = Mapping[str, int]  # machine to a number of worker slots, never 0
+Slots = Mapping[str, int]  # machine to a number of workers, never 0
 
 
 class Stage(StrEnum):
@@ -20,9 +21,9 @@ class Stage(StrEnum):
 class Demand(Struct):
     """One unfinished job, stated afresh for each pass. `ebbtide.pool.glue.demand_of` builds it.
 
-    The allocator remembers no reservation: a slot is taken exactly while some demand lists it in `held`. So a job that
-    has ended, but whose seats are not yet freed, is listed as `busy` with size 0. A recovering job holds nothing,
-    and `members` says where it was; plan in the same instant as its slots are freed, and it gets them back.
+    The allocator remembers no reservation: cores are taken exactly while some demand lists them. So a job that has
+    ended, but whose seats are not yet freed, is listed as `busy` with size 0. A recovering job holds nothing, and
+    `members` and `claim` say what it had; plan in the same instant as they are freed, and it gets them back.
     """
 
     job: str
@@ -30,25 +31,27 @@ class Demand(Struct):
     stage: Stage
     submitted_at: float
     size: int  # the workers that it wants
-    members: Slots = {}  # the workers that own blocks
+    members: Slots = {}  # the workers that own blocks, or that will once the assignment in flight is carried out
     held: Slots = {}  # members, newcomers and leavers
     coordinator: str | None = None  # the machine of the coordinator in charge
     pinned: Sequence[str] = ()  # machines of its other coordinator seats
-    busy: bool = False  # an assignment is in flight, or the job is starting or ending: it gets no grant
+    busy: bool = False  # an assignment is in flight, or the job is starting or ending: its workers stay where they are
+    sharing: Sharing | None = None  # None if it wants a whole core for each worker
+    claim: float | None = None  # the cores that it has been granted; None if each worker has a whole one
     exact: bool = False  # a person asked for `size`: it is granted whole or not at all
     anchored: bool = False  # its policy moves nothing, so it leaves a machine only if that is draining
-    thrifty: bool = False  # it shrinks only to save money, so not before that would
     slack_s: float = 0.0
     reason: str = ""  # why it wants `size`
     avoid: Sequence[str] = ()  # machines that it has found slow
-    sizes: Sequence[int] = ()  # smaller sizes worth growing to if `size` cannot be had yet; empty means any
-    enough: int | None = None  # a growth may stop here, if the rest would leave most of a new machine idle
-    standby: int = 0  # further workers that it could need sooner than a machine boots
-    needed: int = 0  # up to this size it grows to keep its promise, so it may borrow what is left for newcomers
     pause_s: float = 0.0  # what a move would take out of its slack; 0 if it does not care
     suspects: Sequence[str] = ()  # machines on which its processes have failed repeatedly: their slots are taken last
     barred: str | None = None  # the suspect that is so probably broken that the job would rather wait for another
     arithmetic: Fingerprint = ""  # it may use only machines with this fingerprint; if empty, any that are alike
+
+    @property
+    def cores(self) -> float:
+        """The cores that it wants."""
+        return min(self.sharing.claim, self.size) if self.sharing else self.size
 
 
 class Grant(Struct, frozen=True):
@@ -59,6 +62,7 @@ class Grant(Struct, frozen=True):
     coordinator: str
     reason: str
     arithmetic: Fingerprint = ""  # of every machine in it
+    claim: float | None = None  # None gives each worker a whole core
 
     @property
     def size(self) -> int:
@@ -70,7 +74,6 @@ class Cause(StrEnum):
 
     BOOTING = "booting"  # machines are on their way
     ADMISSION = "admission"  # the fixed sizes of older jobs fill the quota
-    NO_SAVING = "no-saving"  # its shrink would free no machine, or its growth would leave most of a new one idle
     QUOTA = "quota"  # refused: the quota is used up
     CAPACITY = "capacity"  # refused: the cloud has no more machines
     BOOT_FAILURES = "boot-failures"  # refused: launches are held back because machines do not come up
@@ -87,14 +90,14 @@ class Wait(Struct, frozen=True):
 
     @property
     def refused(self) -> bool:
-        return self.cause not in (Cause.BOOTING, Cause.ADMISSION, Cause.NO_SAVING)
+        return self.cause not in (Cause.BOOTING, Cause.ADMISSION)
 
 
 class Plan(Struct):
     grants: list[Grant] = []
+    claims: dict[str, float | None] = {}  # new claims of jobs whose workers stay where they are
     waits: list[Wait] = []  # every job that waits now; one that was granted part of its growth is in both lists
     launch: int = 0  # machines to ask for, beyond those on their way
     launch_reason: str = ""
     too_many_coming: bool = False  # jobs could do without a whole machine of those on their way
     release: dict[str, str] = {}  # machine to reason; none of them holds a seat or is named by a grant
-    spare_slots: int = 0  # the warm slots that it means to keep

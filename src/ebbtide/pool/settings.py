@@ -9,7 +9,6 @@ class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
     boot_s: float = 90.0  # the longest that a healthy boot is expected to take
     least_boot_wait_s: float = 0.0  # however short `boot_s`, no machine is blamed sooner than this
     min_spare_slots: int = 0  # kept free and warm whatever the jobs need
-    max_spare_slots: int | None = None  # a cap on the warm slots kept for jobs that are short of slack
     billing_s: float = 60.0  # a machine is billed for every started period of this length
     release_margin_s: float = 3.0  # a machine is released this long before its next period starts
     notice_s: float = 120.0  # the warning that the cloud gives of a preemption
@@ -27,7 +26,5 @@ class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
         for name in ("quota", "boot_s", "min_spare_slots", "release_margin_s", "notice_s", "listing_lag_s"):
             if not getattr(self, name) >= 0:
                 raise ValueError(f"{name} must be 0 or more, not {getattr(self, name)}")
-        if self.max_spare_slots is not None and self.max_spare_slots < self.min_spare_slots:
-            raise ValueError(f"max_spare_slots ({self.max_spare_slots}) is below min_spare_slots")
         if self.release_margin_s >= self.billing_s:
             raise ValueError(f"release_margin_s ({self.release_margin_s}) must be below billing_s ({self.billing_s})")

@@ -104,6 +104,7 @@ class JobSummary(Struct, frozen=True, kw_only=True):
     time_s: float = 0.0  # by the wall, from its first workers until its result is stored, in policy time
     late: str | None = None  # a sentence with the cause, if it is late or will be
     stored_bytes: int | None = None  # in the checkpoint store; None until it has been measured
+    claim: float | None = None  # the cores that it is guaranteed, if it shares them; None if each worker has its own
 
     @property
     def has_stopped(self) -> bool:

@@ -5,7 +5,7 @@ import random
 
 from ebbtide.control.settings import Tuning
 from ebbtide.pool.plan import Stage
-from ebbtide.simulate.shards import Slow, Stall
+from ebbtide.simulate.shards import Slow
 from ebbtide.simulate.world import Run, World
 from ebbtide.workload.format import Fault, Workload
 
@@ -96,5 +96,5 @@ class Faults:
                 elif killed or fault.for_s > patience_s:
                     world.break_term(run, patience_s)
                 else:
-                    world.orders.append(Stall(run.index, fault.for_s))
+                    world.cores.stall(run.index, fault.for_s)
         return len(victims)

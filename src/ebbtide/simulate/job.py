@@ -1,39 +1,44 @@
 """One job in virtual time, around the real gauge and a real policy.
 
-It stands in for the coordinator and the workers: block timings come from the workload, and communication, moves,
-checkpoints and restores are charged at a price list. It knows nothing of other jobs or of where machines come from.
+It stands in for the coordinator and the workers. It names iterations a little ahead, with block timings from the
+workload, and with communication, moves, checkpoints and restores charged at a price list. `Cores` runs them, and the
+job is then told how long each took. It knows nothing of other jobs or of where machines come from.
 """
 
 import copy
-import math
 import random
+from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from ebbtide.job.ideal import LINK_BYTES_PER_S
 from ebbtide.policy.base import Policy, Situation, Wish
-from ebbtide.policy.gauge import Gauge
+from ebbtide.policy.gauge import Gauge, Usage
 from ebbtide.protocol.control import SAVE_EVERY_S
 from ebbtide.runtime.coordinator.saving import COPY_SHARE
+from ebbtide.simulate.cores import HEADER, WORKER
 from ebbtide.workload.costs import Costs
 from ebbtide.workload.format import Job
 from ebbtide.workload.report import Resize
-from ebbtide.workload.synthetic import EXCHANGES, partners_of
+from ebbtide.workload.synthetic import EXCHANGES, ROWS, partners_of
 
-LEAD_ITERATIONS = 2  # the coordinator has named the iteration after the one under way, so a change comes after that
-TIMED_PART = 0.5  # of a wait for a core lengthens the blocks; replayed jobs make up for the rest
+LEAD_S = 2.0  # of iterations are named beyond the one under way, so that `Cores` never waits for the next
+TIMED_PART = 0.5  # of a wait in the kernel's queue lengthens the blocks; replayed jobs make up for the rest
+SLOT_MEMORY_BYTES = 2 << 30
 
 
 @dataclass(frozen=True)
 class Charges:
     """What the live runtime costs a job. `benchmarks/charges.py` measures these, and docs/workloads.md says on what."""
 
-    iteration_s: float = 0.0031  # overhead of an iteration, with the next three
-    worker_s: float = 0.0001  # for each worker
-    block_s: float = 0.00012  # for each block of the mean worker
+    iteration_s: float = 0.0031  # of each worker's core in an iteration, with the next two
+    block_s: float = 0.00012  # for each of its blocks
     exchange_s: float = 0.00005  # for each exchange of each of those blocks
+    worker_s: float = 0.0001  # of an iteration's latency, for each worker
     pause_s: float = 0.008  # of a change, plus the most that one worker sends or receives at the next rate
     move_bytes_per_s: float = 4e9
     checkpoint_s: float = 0.005  # plus a worker's state at the next rate
@@ -45,39 +50,80 @@ class Charges:
     machine_sigma: float = 0.0  # for life: a job feels its worst machine
     iteration_sigma: float = 0.0
     pause_sigma: float = 0.0
-    queued_part: float = 0.0  # workers also wait for a core, for this part of the overhead
+    queued_part: float = 0.0  # workers also wait in the kernel's queue, for this part of the overhead
 
 
-@dataclass
-class _Change:
-    workers: dict[int, str]
-    owners: NDArray[np.int32]
-    iteration: int  # the first under the new map
+class Placed:
+    """A partition map, with all that follows from it worked out once."""
+
+    def __init__(
+        self, job: "VirtualJob", seats: Mapping[int, str], numbers: Mapping[str, int], owners: NDArray[np.int32]
+    ):
+        """`numbers` are those by which `Cores` knows the machines."""
+        charges, spec, order = job.charges, job.job, np.array(sorted(seats, key=lambda seat: (seats[seat], seat)))
+        self.seats, self.numbers, self.owners = dict(seats), numbers, owners
+        self.machines = [seats[seat] for seat in order.tolist()]
+        by_number = np.argsort(order)
+        self.ranks = by_number[np.searchsorted(order[by_number], owners)]
+        self.blocks = np.bincount(self.ranks, minlength=len(order))
+        self.own_s = charges.iteration_s + self.blocks * (charges.block_s + charges.exchange_s * EXCHANGES[spec.kind])
+        self.roughness = max(job.roughness(machine) for machine in set(self.machines))
+        self.workers = np.zeros(len(order), WORKER)
+        self.workers["machine"] = [numbers[machine] for machine in self.machines]
+        sender, receiver = self.ranks[job.edges]
+        edge_bytes = EXCHANGES[spec.kind] * spec.block_bytes / ROWS
+        crossing = self.workers["machine"][sender] != self.workers["machine"][receiver]
+        self.workers["link_s"] = np.bincount(sender, crossing, len(order)) * edge_bytes / LINK_BYTES_PER_S
+        self.link_s = float(self.workers["link_s"].max())
+        self.sent_bytes = int((sender != receiver).sum() * edge_bytes)
+
+
+class _Named(NamedTuple):
+    """An iteration that is under way, or soon will be."""
+
+    placed: Placed
+    timings: NDArray[np.float32]
+    alone_s: float  # its time if it waits for no core
+    used_s: float
+    queued_s: float
+    saves: bool
+    pause_s: float  # if it is the first under its map
 
 
 class VirtualJob:
-    def __init__(self, job: Job, seed: int, policy: Policy, charges: Charges | None = None) -> None:
+    """`number` is the job's place in its workload."""
+
+    def __init__(self, job: Job, seed: int, policy: Policy, charges: Charges | None = None, number: int = 0) -> None:
         self.job, self.charges = job, charges or Charges()
-        self.members: dict[int, str] = {}  # seat to machine
         self.iteration = 0  # whole iterations done
         self.started_s: float | None = None
         self.finished_s: float | None = None
         self.rollbacks = 0
         self.resizes: list[Resize] = []
-        self.worker_s = 0.0  # members' time, from the first iteration on
+        self.used_s = 0.0
         self.policy, self._unused_policy = policy, copy.deepcopy(policy)
-        self._limits = job.limits
+        self._number, self._term = number, 0
         self._costs = Costs(job, seed)
         self._seed, self._luck = seed, random.Random(f"{seed}/{job.name}/charges")
         self._partners = dict(enumerate(partners_of(job, seed)))
+        pairs = [(block, other) for block, others in self._partners.items() for other in others]
+        self.edges = np.array(pairs, np.int64).reshape(-1, 2).T
         self._saved: tuple[int, bytes | None] = (0, None)
         self._slow: dict[str, float] = {}
-        self._change: _Change | None = None
-        self._settled_at = 0  # the controller hears that its assignment is carried out once this many are done
-        self._save_named = False  # a checkpoint, too, is ordered an iteration ahead
-        self._ends_s = math.inf  # when the iteration under way does
-        self._begun_s = self._save_at_s = 0.0
+        self._save_at_s = self._deadline = 0.0
         self._restore()
+
+    def _restore(self) -> None:
+        self.iteration, saved = self._saved
+        self._named: deque[_Named] = deque()
+        # The maps of the last iteration that ended, of the last that was named, and of the next if that differs.
+        self._running: Placed | None = None
+        self._newest: Placed | None = None
+        self._next: Placed | None = None
+        self._settled_at = 0  # the controller hears that its assignment is carried out once this many are done
+        self.gauge = Gauge(self.job.blocks, self.job.limits, saved)
+        self.gauge.even = not self.policy.rebalances
+        self.gauge.describe(self._partners, dict.fromkeys(range(self.job.blocks), self.job.block_bytes))
 
     @property
     def changing(self) -> bool:
@@ -85,132 +131,111 @@ class VirtualJob:
         return self.iteration < self._settled_at
 
     @property
-    def holding(self) -> dict[int, str]:
-        """Members and newcomers."""
-        return self.members | self._change.workers if self._change else self.members
+    def size(self) -> int:
+        return len(self._running.seats) if self._running else 0
 
-    @property
-    def next_s(self) -> float:
-        """When the iteration under way ends; infinity if there is none."""
-        return self._ends_s
-
-    def assign(self, now: float, workers: Mapping[int, str], new_coordinator: bool = False) -> None:
+    def assign(
+        self, term: int, seats: Mapping[int, str], numbers: Mapping[str, int], new_coordinator: bool = False
+    ) -> None:
         """Starts or restarts the job on these seats, or has it move to them a few iterations on."""
-        if self.finished_s is not None:
-            return
-        if self.members:
-            first, moves = self.iteration + LEAD_ITERATIONS, workers != self.members
-            self._change = _Change(dict(workers), self.gauge.plan(workers), first) if moves else None
-            # Blocks move in the course of that iteration, and a new coordinator takes over at the boundary after.
-            self._settled_at = first + moves + (moves and new_coordinator) if moves or new_coordinator else 0
-            return
-        self._place(dict(workers), self.gauge.plan(workers))
-        restore_s = 0.0
-        if self.started_s is None:
-            self.started_s = now
-        else:
-            restore_s = self.charges.restore_s + self._bytes_a_worker() / self.charges.restore_bytes_per_s
-        self._save_at_s = now + restore_s + self.charges.save_every_s
-        self._begin(now + restore_s, 0.0, disturbed=True)
+        self._term, moves = term, self._newest is not None and seats != self._newest.seats
+        if self._newest is None or moves:
+            self._next = Placed(self, seats, numbers, self.gauge.plan(seats))
+        # Blocks move in the course of the next iteration, and a new coordinator takes over at the boundary after.
+        if self._newest is not None and (moves or new_coordinator):
+            self._settled_at = self.iteration + len(self._named) + 1 + (moves and new_coordinator)
 
-    def advance(self, until: float) -> None:
-        """Runs the iterations that end by then."""
-        while (now := self._ends_s) <= until:
-            self.gauge.observe(now - self._begun_s, self._timings, self._disturbed, self._queued_s)
-            self.worker_s += (now - self._begun_s) * len(self.members)
-            self.iteration += 1
-            if self.iteration == self.job.iterations:
-                self.finished_s, self._ends_s, self._change = now, math.inf, None
-                return
-            extra_s = self._save(now) if self._save_named else 0.0
-            self._save_named = now >= self._save_at_s
-            if self._change is None:
-                if not self.changing and (owners := self.gauge.rebalance()) is not None:
-                    self._change = _Change(self.members, owners, self.iteration + LEAD_ITERATIONS)
-            elif self.iteration >= self._change.iteration:
-                extra_s += self._switch(now, self._change)
-            self._begin(now, extra_s, disturbed=extra_s > 0)
+    def name_iterations(self, now: float) -> bytes:
+        """The next few, for `Cores.push`."""
+        packed, named = [], self._named
+        ahead_s = sum(one.alone_s for one in named) - (named[0].alone_s if named else 0.0)
+        while (self._newest or self._next) and ahead_s < LEAD_S and self.iteration + len(named) < self.job.iterations:
+            packed.append(self._name(now))
+            ahead_s += named[-1].alone_s if len(named) > 1 else 0.0
+        return b"".join(packed)
 
-    def decide(self, now: float, asked: int, boot_s: float) -> Wish:
+    def ended(self, began_s: float, ended_s: float, shared: bool) -> None:
+        """Takes the oldest iteration that it has named."""
+        one, before, wall_s = self._named.popleft(), self._running, ended_s - began_s
+        placed = self._running = one.placed
+        if placed is not before:
+            self.gauge.place(placed.owners, placed.seats)
+        if placed is not before and before is not None:
+            self.resizes.append(Resize(began_s, self.iteration, len(before.seats), self.size, one.pause_s))
+            self.gauge.moved(one.pause_s, int((placed.owners != before.owners).sum()))
+        if one.saves:
+            self._saved = (self.iteration, self.gauge.snapshot())
+        wait_s = max(wall_s - one.alone_s, 0.0) if shared else 0.0
+        usage = Usage(one.used_s, wait_s, self.size * (EXCHANGES[self.job.kind] + 1), placed.sent_bytes)
+        self.gauge.observe(wall_s, one.timings, one.saves or placed is not before, one.queued_s, usage=usage)
+        self.started_s = began_s if self.started_s is None else self.started_s
+        self.iteration += 1
+        self.used_s += one.used_s
+        if self.iteration == self.job.iterations:
+            self.finished_s = ended_s
+        is_settled = placed is self._newest and not (self._next or self.changing)
+        if is_settled and (owners := self.gauge.rebalance()) is not None:
+            self._next = Placed(self, placed.seats, placed.numbers, owners)
+
+    def decide(self, now: float, asked: int, boot_s: float, claim: float | None) -> Wish:
         elapsed_s = 0.0 if self.started_s is None else now - self.started_s
-        situation = Situation(now, elapsed_s, self._limits, len(self.members) or asked, asked, boot_s)
-        return self.policy.decide(self.gauge.load(), situation)
+        limits, load = self.job.limits, self.gauge.load()
+        situation = Situation(now, elapsed_s, limits, self.size or asked, asked, boot_s, SLOT_MEMORY_BYTES, claim)
+        self._deadline = now - elapsed_s + limits.stretch * load.shadow_s
+        return self.policy.decide(load, situation)
 
-    def crash(self, now: float) -> None:
+    def crash(self) -> None:
         """Loses the members, and all since the last checkpoint. Nothing runs until the next `assign`."""
-        if self.members and self.finished_s is None:
-            self.rollbacks += 1
-            self.members, self._change, self._ends_s = {}, None, math.inf
-            self._restore()
-
-    def stall(self, now: float, seconds: float) -> None:
-        self._ends_s += seconds
+        self.rollbacks += self._newest is not None
+        self._restore()
 
     def slow(self, machine: str, factor: float) -> None:
-        """From the next iteration on. A factor of 1 ends it."""
+        """From the next iteration that is named. A factor of 1 ends it."""
         self._slow = {name: slow for name, slow in (self._slow | {machine: factor}).items() if slow != 1}
-        if self.members:
-            self._find_slow_blocks()
 
     def forget(self) -> None:
         """The controller has restarted, and the policy with it."""
         self.policy = copy.deepcopy(self._unused_policy)
 
-    def _restore(self) -> None:
-        self.iteration, saved = self._saved
-        self._settled_at, self._save_named = 0, False
-        self.gauge = Gauge(self.job.blocks, self._limits, saved)
-        self.gauge.even = not self.policy.rebalances
-        self.gauge.describe(self._partners, dict.fromkeys(range(self.job.blocks), self.job.block_bytes))
+    def roughness(self, machine: str) -> float:
+        sigma = self.charges.machine_sigma
+        return random.Random(f"{self._seed}/{machine}/charges").lognormvariate(0, sigma) if sigma else 1.0
 
-    def _bytes_a_worker(self) -> float:
-        return self.job.blocks * self.job.block_bytes / len(self.members)
+    def _name(self, now: float) -> bytes:
+        job, charges, before = self.job, self.charges, self._newest
+        placed = self._next or before
+        assert placed is not None
+        self._newest, self._next, size = placed, None, len(placed.machines)
+        worker_bytes, pause_s, extra_s = job.blocks * job.block_bytes / size, 0.0, 0.0
+        if before is None:
+            self._save_at_s = now + charges.save_every_s
+            extra_s = charges.restore_s + worker_bytes / charges.restore_bytes_per_s if self.rollbacks else 0.0
+        elif placed is not before:
+            moved = placed.owners != before.owners
+            most = np.unique(np.concatenate([before.owners[moved], placed.owners[moved]]), return_counts=True)[1]
+            pause_s = charges.pause_s + int(most.max(initial=0)) * job.block_bytes / charges.move_bytes_per_s
+            extra_s = pause_s = pause_s * placed.roughness * self._luck.lognormvariate(0, charges.pause_sigma)
+        if saves := now >= self._save_at_s:
+            copy_s = worker_bytes / charges.copy_bytes_per_s
+            self._save_at_s = now + max(charges.save_every_s, copy_s / COPY_SHARE)
+            extra_s += charges.checkpoint_s + copy_s
 
-    def _save(self, now: float) -> float:
-        cost_s = self._bytes_a_worker() / self.charges.copy_bytes_per_s
-        self._saved = (self.iteration, self.gauge.snapshot())
-        self._save_at_s = now + max(self.charges.save_every_s, cost_s / COPY_SHARE)
-        return self.charges.checkpoint_s + cost_s
-
-    def _switch(self, now: float, change: _Change) -> float:
-        moved = change.owners != self._owners
-        most = np.unique(np.concatenate([self._owners[moved], change.owners[moved]]), return_counts=True)[1]
-        pause_s = self.charges.pause_s + int(most.max(initial=0)) * self.job.block_bytes / self.charges.move_bytes_per_s
-        pause_s *= self._roughness * self._luck.lognormvariate(0, self.charges.pause_sigma)
-        self.resizes.append(Resize(now, self.iteration, len(self.members), len(change.workers), pause_s))
-        self._change = None
-        self._place(change.workers, change.owners)
-        self.gauge.moved(pause_s, int(moved.sum()))
-        return pause_s
-
-    def _place(self, workers: dict[int, str], owners: NDArray[np.int32]) -> None:
-        charges, size = self.charges, len(workers)
-        self.members, self._owners = workers, owners
-        self._ranks = np.unique(owners, return_inverse=True)[1]
-        block_s = charges.block_s + charges.exchange_s * EXCHANGES[self.job.kind]
-        self._overhead_s = charges.iteration_s + charges.worker_s * size + block_s * self.job.blocks / size
-        self._roughness = max(_roughness(self._seed, name, charges.machine_sigma) for name in set(workers.values()))
-        self._find_slow_blocks()
-        self.gauge.place(owners, workers)
-
-    def _find_slow_blocks(self) -> None:
-        by_seat = [self._slow.get(self.members[seat], 1.0) for seat in sorted(self.members)] if self._slow else [1.0]
-        self._slowness = np.array(by_seat, dtype=np.float32)[self._ranks] if set(by_seat) != {1.0} else None
-
-    def _begin(self, now: float, extra_s: float, disturbed: bool) -> None:
-        timings = np.zeros((2, self.job.blocks), dtype=np.float32)
-        timings[0] = self._costs.blocks(self.iteration)
-        timings[1, 0] = self.job.serial_s
-        if self._slowness is not None:
-            timings *= self._slowness
-        overhead_s = self._overhead_s * self._roughness * self._luck.lognormvariate(0, self.charges.iteration_sigma)
-        self._queued_s = self.charges.queued_part * overhead_s
-        if self._queued_s:
-            timings[0] += TIMED_PART * self._queued_s * len(self.members) / self.job.blocks
-        compute_s = float(np.maximum.reduce(np.bincount(self._ranks, timings[0]))) + float(timings[1, 0])
-        self._timings, self._disturbed = timings, disturbed
-        self._begun_s, self._ends_s = now, now + compute_s + overhead_s + extra_s
-
-
-def _roughness(seed: int, machine: str, sigma: float) -> float:
-    return random.Random(f"{seed}/{machine}/charges").lognormvariate(0, sigma) if sigma else 1.0
+        timings = np.zeros((2, job.blocks), dtype=np.float32)
+        timings[0] = self._costs.blocks(self.iteration + len(self._named))
+        timings[1, 0] = job.serial_s
+        if self._slow:
+            timings *= np.array([self._slow.get(machine, 1.0) for machine in placed.machines], np.float32)[placed.ranks]
+        rough = placed.roughness * self._luck.lognormvariate(0, charges.iteration_sigma) if charges.machine_sigma else 1
+        latency_s = charges.worker_s * size * rough
+        queued_s = charges.queued_part * (latency_s + float(placed.own_s[0]) * rough)
+        if queued_s:
+            timings[0] += TIMED_PART * queued_s * size / job.blocks
+        workers, serial_s = placed.workers, float(timings[1, 0])
+        workers["work_s"] = work_s = np.bincount(placed.ranks, timings[0]) + placed.own_s * rough
+        workers["block_s"] = work_s / placed.blocks
+        alone_s = float(np.maximum.reduce(work_s)) + placed.link_s + serial_s + latency_s + extra_s
+        used_s = float(np.add.reduce(work_s)) + serial_s
+        deadline = (self._deadline or now) + sum(one.alone_s for one in self._named)
+        self._named.append(_Named(placed, timings, alone_s, used_s, queued_s, saves, pause_s))
+        header = HEADER.pack(self._number, self._term, size, placed.ranks[0], serial_s, latency_s + extra_s, deadline)
+        return header + workers.tobytes()

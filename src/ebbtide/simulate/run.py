@@ -45,6 +45,7 @@ def simulate(
         world = World(workload, settings, shards, anchored, trace)
         faults = Faults(workload, world)
         _play(workload, world, faults, on_progress)
+        world.cores.close()
     finally:
         shards.close()
 
@@ -56,6 +57,8 @@ def simulate(
         "machines_launched": len(world.cloud.books.machines),
         "launch_calls": world.cloud.launch_calls,
         "moves": counts["moves"],
+        "claim_changes": counts["claims"],
+        "workers_started": counts["workers_started"],
         "coordinator_moves": counts["coordinator_moves"],
         "machines_per_job": round(counts["job_machine_seconds"] / max(1, counts["job_seconds"]), 2),
     }

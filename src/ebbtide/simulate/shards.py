@@ -1,4 +1,4 @@
-"""The jobs of a simulation, dealt over processes. Jobs never touch each other, so the deal cannot change a result."""
+"""The jobs of a simulation, dealt over processes. Jobs meet only in `Cores`, so the deal cannot change a result."""
 
 import multiprocessing
 import traceback
@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from multiprocessing.connection import Connection
 
 import msgspec
+import numpy as np
 from msgspec import Struct
 
 from ebbtide.policy.base import Wish
@@ -19,17 +20,19 @@ REFRESH_S = 10.0  # a job that wants nothing new is heard this often, for its sl
 
 class Assign(Struct, tag=True, array_like=True):
     job: int
+    term: int
     workers: dict[int, str]
+    numbers: dict[str, int]  # of those machines, in `Cores`
     new_coordinator: bool
+
+
+class Claim(Struct, tag=True, array_like=True):
+    job: int
+    cores: float | None
 
 
 class Crash(Struct, tag=True, array_like=True):
     job: int
-
-
-class Stall(Struct, tag=True, array_like=True):
-    job: int
-    seconds: float
 
 
 class Slow(Struct, tag=True, array_like=True):
@@ -41,14 +44,14 @@ class Forget(Struct, tag=True, array_like=True):
     """The controller was replaced, and its policies with it."""
 
 
-Order = Assign | Crash | Stall | Slow | Forget
+Order = Assign | Claim | Crash | Slow | Forget
 
 
 class Tick(Struct, array_like=True):
-    now: float  # when the orders take effect
     until: float
     boot_s: float | None  # None while no controller decides
     orders: list[Order]
+    ended: bytes  # what `Cores.run` returned, after those orders
 
 
 class Ending(Struct, array_like=True):
@@ -56,6 +59,7 @@ class Ending(Struct, array_like=True):
     finished_s: float
     rollbacks: int
     resizes: list[Resize]
+    used_s: float
 
 
 class News(Struct, array_like=True):
@@ -65,10 +69,16 @@ class News(Struct, array_like=True):
     ending: Ending | None = None
 
 
+class Answer(Struct, array_like=True):
+    news: list[News]
+    iterations: dict[int, bytes]  # by job, for `Cores.push`
+
+
 class _Tracked(Struct):
     job: VirtualJob
     asked: int
-    decided_iteration: int = -1
+    claim: float | None = None
+    has_run: bool = True  # since its policy last decided
     told: tuple[object, ...] = ()
     told_at: float = 0.0
 
@@ -80,47 +90,52 @@ class Shard:
         self._ended: set[int] = set()
         self._slow: dict[str, float] = {}
 
-    def tick(self, tick: Tick) -> list[News]:
+    def tick(self, tick: Tick) -> Answer:
         for order in tick.orders:
-            self._obey(tick.now, order)
-        news = []
+            self._obey(order)
+        for number, began_s, ended_s in np.frombuffer(tick.ended).reshape(-1, 3).tolist():
+            if tracked := self._jobs.get(int(number)):
+                tracked.job.ended(began_s, ended_s, shared=tracked.claim is not None)
+                tracked.has_run = True
+        answer = Answer([], {})
         for index, tracked in list(self._jobs.items()):
             job = tracked.job
-            job.advance(tick.until)
             if job.started_s is not None and job.finished_s is not None:
-                resizes = msgspec.convert(job.resizes, list[Resize], from_attributes=True)
-                news.append(News(index, False, ending=Ending(job.started_s, job.finished_s, job.rollbacks, resizes)))
+                ending = Ending(job.started_s, job.finished_s, job.rollbacks, job.resizes, job.used_s)
+                answer.news.append(News(index, False, ending=ending))
                 del self._jobs[index]
                 self._ended.add(index)
                 continue
             wish, told = None, (job.changing, *tracked.told[1:])
-            if tick.boot_s is not None and job.iteration != tracked.decided_iteration:
-                wish = job.decide(tick.until, tracked.asked, tick.boot_s)
-                tracked.asked, tracked.decided_iteration = wish.size, job.iteration
-                told = (job.changing, wish.size, wish.standby, wish.thrifty, wish.enough, wish.avoid)
-            waiting = tracked.asked > len(job.members)
+            if tick.boot_s is not None and tracked.has_run:
+                wish = job.decide(tick.until, tracked.asked, tick.boot_s, tracked.claim)
+                tracked.asked, tracked.has_run = wish.size, False
+                told = (job.changing, wish.size, wish.sharing and wish.sharing.claim, wish.avoid)
+            waiting = tracked.asked > job.size
             if told != tracked.told or (wish and (waiting or tick.until - tracked.told_at >= REFRESH_S)):
                 tracked.told, tracked.told_at = told, tick.until
-                news.append(News(index, job.changing, wish))
-        return news
+                answer.news.append(News(index, job.changing, wish))
+            if iterations := job.name_iterations(tick.until):
+                answer.iterations[index] = iterations
+        return answer
 
-    def _obey(self, now: float, order: Order) -> None:
+    def _obey(self, order: Order) -> None:
         match order:
-            case Assign(index) | Crash(index) | Stall(index) if index in self._ended:
+            case Assign(index) | Claim(index) | Crash(index) if index in self._ended:
                 pass  # the order crossed the news of its end
-            case Assign(index, workers, new_coordinator):
+            case Assign(index, term, workers, numbers, new_coordinator):
                 if index not in self._jobs:
                     spec, policy = self._workload.jobs[index], make_policy(self._policy, self._options)
-                    job = VirtualJob(spec, self._workload.seed, policy, self._charges)
+                    job = VirtualJob(spec, self._workload.seed, policy, self._charges, index)
                     self._jobs[index] = _Tracked(job, spec.workers)
                     for machine, factor in self._slow.items():
                         job.slow(machine, factor)
-                self._jobs[index].job.assign(now, workers, new_coordinator)
+                self._jobs[index].job.assign(term, workers, numbers, new_coordinator)
                 self._jobs[index].told = ()
+            case Claim(index, cores):
+                self._jobs[index].claim = cores
             case Crash(index):
-                self._jobs[index].job.crash(now)
-            case Stall(index, seconds):
-                self._jobs[index].job.stall(now, seconds)
+                self._jobs[index].job.crash()
             case Slow(machine, factor):
                 self._slow[machine] = factor
                 for tracked in self._jobs.values():
@@ -139,7 +154,7 @@ def _serve(shard: Shard, pipe: Connection, others: Sequence[Connection]) -> None
         while True:
             tick = decode(pipe.recv_bytes())
             try:
-                answer: list[News] | str = shard.tick(tick)
+                answer: Answer | str = shard.tick(tick)
             except Exception:
                 answer = traceback.format_exc()
             pipe.send_bytes(msgspec.msgpack.encode(answer))
@@ -152,13 +167,13 @@ class Shards:
 
     def __init__(self, shard: Shard, count: int) -> None:
         self._local = shard
-        self._local_news: list[News] = []
+        self._local_answer = Answer([], {})
         self._awake: list[int] = []
         self._pipes: list[Connection] = []
         self._processes = []
         self._home: dict[int, int] = {}
         self._jobs_in = [0] * count
-        self._decode = msgspec.msgpack.Decoder(list[News] | str).decode
+        self._decode = msgspec.msgpack.Decoder(Answer | str).decode
         context = multiprocessing.get_context("fork")
         for _ in range(count if count > 1 else 0):
             ours, theirs = context.Pipe()
@@ -167,16 +182,11 @@ class Shards:
             self._processes[-1].start()
             theirs.close()
 
-    def exchange(self, tick: Tick) -> list[News]:
-        """Sets this tick going, and returns the news of the one before: the caller works while the shards do."""
-        if self._pipes:
-            news = self._gather()
-            self._scatter(tick)
-        else:
-            news, self._local_news = self._local_news, self._local.tick(tick)
-        return sorted(news, key=lambda item: item.job)
-
-    def _scatter(self, tick: Tick) -> None:
+    def send(self, tick: Tick) -> None:
+        """Sets the shards going. The caller works while they do, and then calls `receive`."""
+        if not self._pipes:
+            self._local_answer = self._local.tick(tick)
+            return
         orders: list[list[Order]] = [[] for _ in self._pipes]
         for order in tick.orders:
             if isinstance(order, Slow | Forget):
@@ -191,15 +201,18 @@ class Shards:
         for shard in self._awake:
             self._pipes[shard].send_bytes(msgspec.msgpack.encode(msgspec.structs.replace(tick, orders=orders[shard])))
 
-    def _gather(self) -> list[News]:
-        news: list[News] = []
+    def receive(self) -> Answer:
+        """To the last tick that was sent, in the order of the jobs."""
+        news, iterations = self._local_answer.news, self._local_answer.iterations
+        self._local_answer = Answer([], {})
         for shard in self._awake:
             answer = self._decode(self._pipes[shard].recv_bytes())
             if isinstance(answer, str):
                 raise RuntimeError(f"a simulated job failed:\n{answer}")
-            self._jobs_in[shard] -= sum(item.ending is not None for item in answer)
-            news += answer
-        return news
+            self._jobs_in[shard] -= sum(item.ending is not None for item in answer.news)
+            news += answer.news
+            iterations |= answer.iterations
+        return Answer(sorted(news, key=lambda item: item.job), dict(sorted(iterations.items())))
 
     def close(self) -> None:
         for pipe in self._pipes:

@@ -15,7 +15,8 @@ from ebbtide.pool.plan import Demand, Grant, Stage
 from ebbtide.pool.settings import PoolSettings
 from ebbtide.protocol.jobs import Limits
 from ebbtide.simulate.cloud import VirtualCloud
-from ebbtide.simulate.shards import Assign, Crash, Forget, News, Order, Shards, Tick
+from ebbtide.simulate.cores import Cores
+from ebbtide.simulate.shards import Assign, Claim, Crash, Forget, News, Order, Shards, Tick
 from ebbtide.workload.format import Workload
 from ebbtide.workload.report import JobOutcome
 
@@ -37,6 +38,8 @@ class Run(Struct):
     old_coordinator: str | None = None
     granted_at: float = 0.0
     next_seat: int = 0
+    term: int = 0
+    claim: float | None = None
     changing: bool = False
     wish: Wish | None = None
     broken_until: float | None = None  # its term is broken, and the controller will know by then
@@ -59,12 +62,13 @@ class World:
     ) -> None:
         self.now = 0.0
         self.cloud = VirtualCloud(workload.cloud, workload.seed)
+        self.cores = Cores(2 * workload.cloud.quota, workload.cloud.slots_per_machine, len(workload.jobs))
         self.outcomes = [JobOutcome(job.name, job.submit_s) for job in workload.jobs]
         self.runs: dict[str, Run] = {}
         self.orders: list[Order] = []
         self.down_until = 0.0  # the controller's
         self.silent_until: dict[str, float] = {}  # machines that are frozen, cut off or dead
-        self.slot_seconds = dict.fromkeys(("working", "warming", "booting", "idle"), 0.0)
+        self.slot_seconds = dict.fromkeys(("computing", "booting", "idle"), 0.0)
         self.counts: Counter[str] = Counter()
 
         self._workload, self._settings, self._shards, self._trace = workload, settings, shards, trace
@@ -72,6 +76,8 @@ class World:
         self._anchored = anchored
         self._records: dict[str, bytes] = {}
         self._spells = 0
+        self._numbers: dict[str, int] = {}  # by which `cores` knows the machines
+        self._free_numbers = list(range(2 * workload.cloud.quota))
         self._ledger: Ledger | None = None
         self._allocator = Allocator()
         self._unheard: dict[str, float] = {}  # machines that are up or were, and since when they have not been heard
@@ -90,8 +96,12 @@ class World:
         ledger = self._control() if now >= self.down_until else None
         self._account(ledger)
         # The news is a second old by the next pass, about as a heartbeat's is.
-        for news in self._shards.exchange(Tick(now, now + TICK_S, ledger.boot_s if ledger else None, self.orders)):
+        answer = self._shards.receive()
+        for news in answer.news:
             self._hear(news)
+        self.cores.push(b"".join(answer.iterations.values()))
+        ended = self.cores.run(now + TICK_S)
+        self._shards.send(Tick(now + TICK_S, ledger.boot_s if ledger else None, self.orders, ended.tobytes()))
         self.orders = []
         self.now += TICK_S
 
@@ -99,6 +109,7 @@ class World:
         """With no job and no machine, nothing happens before the next submission."""
         if self._arrivals and not self.runs and not self.cloud.running:
             self.now = max(self.now, min(until, self._workload.jobs[self._arrivals[-1]].submit_s) // TICK_S * TICK_S)
+            self.cores.run(self.now)
 
     def kill_controller(self) -> None:
         self._ledger = None
@@ -110,6 +121,8 @@ class World:
 
     def break_term(self, run: Run, noticed_in_s: float) -> None:
         if run.broken_until is None:
+            run.term += 1
+            self.cores.restart(run.index, run.term)
             self.orders.append(Crash(run.index))
             run.broken_until, run.demand = self.now + noticed_in_s, None
 
@@ -125,6 +138,8 @@ class World:
         plan = self._allocator.plan(now, ledger, [self._demand(run) for run in self.runs.values()])
         for grant in plan.grants:
             self._grant(grant)
+        for job, claim in plan.claims.items():
+            self._set_claim(self.runs[job], claim)
         ledger.carry_out(now, plan)
         actions = ledger.step(now)
         for key, value in actions.writes.items():
@@ -165,12 +180,13 @@ class World:
                 run.stage,
                 run.outcome.submitted_s,
                 run.wish,
-                slots_of(run.members),
+                slots_of(run.target or run.members),
                 slots_of(run.held),
                 run.coordinator,
                 [run.old_coordinator] if run.old_coordinator else [],
                 busy=run.changing or run.target is not None or run.broken_until is not None,
                 anchored=self._anchored,
+                claim=run.claim,
             )
         return run.demand
 
@@ -183,12 +199,28 @@ class World:
             self.counts["coordinator_moves"] += 1
         if running and len(seats) == len(run.members):
             self.counts["moves"] += seats != run.members
+        self.counts["workers_started"] += len(seats.keys() - run.members.keys())
         if not running:
             run.members = seats
         run.stage, run.target, run.coordinator, run.demand = Stage.RUNNING, seats, grant.coordinator, None
         run.granted_at = self.now
-        self.orders.append(Assign(run.index, seats, new_coordinator))
+        numbers = {machine: self._number(machine) for machine in grant.workers}
+        self.orders.append(Assign(run.index, run.term, seats, numbers, new_coordinator))
+        self._set_claim(run, grant.claim)
         self._say(grant.job, grant.reason)
+
+    def _set_claim(self, run: Run, claim: float | None) -> None:
+        self.counts["claims"] += claim != run.claim
+        run.claim, run.demand = claim, None
+        self.cores.set_claim(run.index, claim)
+        self.orders.append(Claim(run.index, claim))
+
+    def _number(self, machine: str) -> int:
+        if not self._free_numbers:
+            self._free_numbers = [self._numbers.pop(m) for m in list(self._numbers) if m not in self.cloud.running]
+        if machine not in self._numbers:
+            self._numbers[machine] = self._free_numbers.pop()
+        return self._numbers[machine]
 
     def _hear(self, news: News) -> None:
         outcome = self.outcomes[news.job]
@@ -196,6 +228,8 @@ class World:
         if ending := news.ending:
             outcome.started_s, outcome.finished_s = ending.started_s, ending.finished_s
             outcome.rollbacks, outcome.resizes = ending.rollbacks, ending.resizes
+            self.slot_seconds["computing"] += ending.used_s
+            self.slot_seconds["idle"] -= ending.used_s
             del self.runs[outcome.name]
             self._say(outcome.name, "finished")
             return
@@ -207,13 +241,9 @@ class World:
         """Where the bill goes, and which machines nobody cares for."""
         running, slots = self.cloud.running, self._settings.slots_per_machine
         working = [run for run in self.runs.values() if run.stage is Stage.RUNNING]
-        members = sum(len(run.members) for run in working)
-        moving = sum(len(run.held) - len(run.members) for run in working if run.target is not None)
         booting = sum(machine.up_s is None for machine in running.values())
-        self.slot_seconds["working"] += members * TICK_S
-        self.slot_seconds["warming"] += moving * TICK_S
         self.slot_seconds["booting"] += booting * slots * TICK_S
-        self.slot_seconds["idle"] += ((len(running) - booting) * slots - members - moving) * TICK_S
+        self.slot_seconds["idle"] += (len(running) - booting) * slots * TICK_S  # less what jobs turn out to have used
         self.counts["job_seconds"] += len(working)
         self.counts["job_machine_seconds"] += sum(len(run.demand.members) for run in working if run.demand)
 

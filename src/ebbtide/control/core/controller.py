@@ -258,7 +258,7 @@ class Controller:
             machines=len(ledger.machines) - len(by_state[State.GONE]),
             booting=len(by_state[State.BOOTING]),
             spare=sum(not self.agents.is_busy(machine) for machine in by_state[State.UP]),
-            slots_used=sum(job.seating.held.total() for job in self.active.values()),
+            slots_used=round(sum(job.seating.slots for job in self.active.values())),
             machine_minutes=self.accounts.billed(now),
             fixed_machine_minutes=self.accounts.all_fixed_minutes(self.jobs.values()) + archived.fixed_minutes,
         )

@@ -144,7 +144,8 @@ class Job:
         wish, coordinator, others, members, busy = self.sizing.wish, None, [], self.former, False
         stage = Stage.NEW if record.state == "queued" else Stage.RECOVERING
         if seating.seats:
-            stage, members = Stage.RUNNING, seating.member_slots or seating.held
+            stage = Stage.RUNNING
+            members = seating.assigned if seating.in_flight else seating.member_slots or seating.held
             in_charge = seating.record.in_charge
             coordinator = seating.seats[in_charge].machine
             others = [seating.seats[number].machine for number in seating.coordinators if number != in_charge]
@@ -164,6 +165,7 @@ class Job:
             size=record.pinned,
             anchored=not self.sizing.policy.rebalances,
             memory_floor=record.memory_floor,
+            claim=seating.record.claim,
         )
         demand.suspects, demand.barred = self._suspects.verdict(now)
         if seating.seats or self.resume_point or record.saved is not None:  # one that has saved nothing begins anywhere
@@ -186,6 +188,7 @@ class Job:
             reason=grant.reason,
             before=before,
             wanted=self.wanted,
+            claim=grant.claim,
         )
         if self.record.arithmetic != grant.arithmetic:
             self.record.arithmetic = grant.arithmetic
@@ -203,6 +206,15 @@ class Job:
         begins = f"iteration {self.record.restore.iteration}" if self.record.restore else "setup"
         self.diary.remark(now, "start", f"term {self.record.term} begins from {begins} on {grant.size} workers")
         self.save()
+
+    def set_claim(self, now: float, claim: float | None) -> None:
+        """Changes the cores that the job is guaranteed, and leaves its workers where they are."""
+        wish, before = self.sizing.wish, self.seating.record.claim
+        wanted = wish.sharing.claim if wish and wish.sharing else None
+        self.seating.set_claim(now, claim)
+        self._outbox.note("claim", job=self.id, term=self.record.term, claim=claim, before=before, wanted=wanted)
+        what = "a whole core for each worker" if claim is None else f"{claim:.1f} cores, shared by {self.size} workers"
+        self.diary.decide(now, "claim", f"it now has {what}" + (f": {wish.reason}" if wish else ""))
 
     def directive(self) -> Directive:
         record, seats = self.record, self.seating.record
@@ -224,6 +236,8 @@ class Job:
             save_now=record.state == "suspending",
             keeps_output=max(record.kept_output, default=0) > (record.restore.iteration if record.restore else 0),
             beats=self.around.beats.jobs,
+            claim=seats.claim,
+            lag_s=self.sizing.lag_s,
         )
 
     def lose_seat(self, number: int, why: str, blame: Blame = "machine") -> None:

@@ -48,9 +48,16 @@ class Planner:
         # Not contained, since a pass that overlooked one job's seats would give their slots away.
         demands = yield from each(lambda job: job.demand(now), self._jobs.values())
         plan = yield from self._allocator.planning(at, ledger, list(filter(None, demands)))
-        if plan.grants:
+        if plan.grants or plan.claims:
             self._outbox.seal()  # or a commit cut short could record a slot's new holder and not its freeing
-        yield from self._grant(now, plan.grants)
+        # A claim may have been raised into cores that a grant frees, so it waits if any grant has to.
+        is_whole = yield from self._grant(now, plan.grants)
+        for name, claim in plan.claims.items():
+            job = self._jobs[name]
+            if is_whole or (claim is not None and claim < (job.seating.record.claim or job.size)):
+                with self._outbox.containing(f"job {name}"):
+                    job.set_claim(now, claim)
+                yield
         waits: dict[str, Wait] = {wait.job: wait for wait in reversed(plan.waits)}
         for job in self._jobs.values():
             wait = job.sizing.wait = waits.get(job.id)
@@ -60,8 +67,8 @@ class Planner:
         self._machines.carry_out(now, plan)
         self._machines.stirred = True
 
-    def _grant(self, now: float, grants: list[Grant]) -> Work[None]:
-        """As far down the ranks as one batch allows. The allocator reserves nothing, so it offers the rest again."""
+    def _grant(self, now: float, grants: list[Grant]) -> Work[bool]:
+        """As far down the ranks as one batch allows. Returns whether that was all; the rest are offered again."""
         seats_left = max(_SEATS_A_PASS, _SEATS_A_JOB * len(self._jobs))
         for grant in grants:
             job = self._jobs[grant.job]
@@ -72,3 +79,4 @@ class Planner:
             with self._outbox.containing(f"job {job.id}"):
                 job.grant(now, grant)
             yield
+        return not self._owed

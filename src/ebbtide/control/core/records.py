@@ -117,7 +117,8 @@ class SeatsRecord(Record):
     founder: int = 0
     in_charge: int = 0
     next_seat: int = 0
-    slot_s: dict[int, float] = {}  # slot-seconds held, by the start of each period
+    claim: float | None = None  # the cores that it is guaranteed, or last was; None for a whole one for each worker
+    slot_s: dict[int, float] = {}  # slot-seconds claimed or borrowed, by the start of each period
     run_s: float = 0.0  # real seconds for which it has held any slot
     metered_at: float = 0.0
 

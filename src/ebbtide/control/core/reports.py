@@ -5,7 +5,6 @@ from ebbtide.control.core.diary import RESIZES_A_PAGE
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.sizing import DECIDE_EVERY_S
 from ebbtide.policy.base import Situation
-from ebbtide.policy.sizes import smallest_size
 from ebbtide.protocol.api import Resize
 from ebbtide.protocol.control import BEAT_S, Change, JobReport
 from ebbtide.store.blobs import means_full
@@ -132,8 +131,11 @@ def _weigh(job: Job, now: float, report: JobReport) -> None:
         asked=before,
         boot_s=around.boot_s(),
         slot_memory_bytes=around.agents.slot_memory_bytes,
+        claim=job.seating.record.claim,
     )
-    record.memory_floor = smallest_size(report.load, situation)
+    if situation.claim is not None:
+        job.seating.charge_borrowed(now, report.load.used_s / around.speed)
+    record.memory_floor = situation.memory_floor(report.load)
     sizing.decide(now, report.load, situation, None if record.pinned else job.diary)
     job.stirred |= job.wanted != before
     if report.load.iterations and job.diary.sample_due(now, around.speed, report.load.work_s):

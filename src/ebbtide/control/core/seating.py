@@ -55,12 +55,25 @@ class Seating:
             record.founder = record.in_charge = coordinator
         number = record.assignment.number + 1 if record.assignment else 1
         record.assignment, record.reason = Assignment(number, workers, coordinator), grant.reason
+        record.claim = grant.claim
         # The coordinator is ordered first, since everyone else waits for it.
         self._add(term, coordinator, grant.coordinator, "coordinator", number)
         for seat, machine in workers.items():
             self._add(term, seat, machine, "worker", number)
         self._changed()
         return record.assignment
+
+    def set_claim(self, now: float, claim: float | None) -> None:
+        self._meter(now)
+        self.record.claim = claim
+        self._changed()
+
+    def charge_borrowed(self, now: float, used_s: float) -> None:
+        """Takes the core-seconds that the job has used in all. It pays for those if they exceed its claims."""
+        self._meter(now)
+        if (borrowed_s := used_s - sum(self.record.slot_s.values())) > 0:
+            period = math.floor(now / self._period_s) * self._period_s
+            self.record.slot_s[period] = self.record.slot_s.get(period, 0.0) + borrowed_s
 
     def take_word(self, now: float, report: JobReport) -> bool:
         """Frees what the coordinator in charge has let go. True if any seat was freed."""
@@ -103,16 +116,16 @@ class Seating:
     def slot_seconds(self, now: float) -> dict[int, float]:
         """By period, up to now."""
         used, at = dict(self.record.slot_s), self.record.metered_at
-        while self._slots and at < now:
+        while self.slots and at < now:
             period = math.floor(at / self._period_s) * self._period_s
             until = min(now, period + self._period_s)
-            used[period] = used.get(period, 0.0) + self._slots * (until - at)
+            used[period] = used.get(period, 0.0) + self.slots * (until - at)
             at = until
         return used
 
     def run_seconds(self, now: float) -> float:
         """For how long the job has held any slot, up to now."""
-        return self.record.run_s + (max(0.0, now - self.record.metered_at) if self._slots else 0.0)
+        return self.record.run_s + (max(0.0, now - self.record.metered_at) if self.slots else 0.0)
 
     def _meter(self, now: float) -> None:
         self.record.run_s = self.run_seconds(now)
@@ -149,4 +162,7 @@ class Seating:
         self.held = Counter(seat.machine for seat in self.seats.values() if seat.role == "worker")
         self.member_slots = Counter(self.seats[number].machine for number in self.members)
         self.coordinators = [number for number, seat in self.seats.items() if seat.role == "coordinator"]
-        self._slots = self.held.total()
+        newest = self.record.assignment
+        is_whole = newest is not None and newest.workers.keys() <= self.seats.keys()
+        self.assigned = Counter(newest.workers.values()) if newest and is_whole else self.held
+        self.slots = (self.record.claim or self.held.total()) if self.held else 0  # that it pays for

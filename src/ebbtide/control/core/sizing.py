@@ -19,13 +19,14 @@ class Sizing:
         self.wish: Wish | None = None
         self.wait: Wait | None = None  # from the allocator's last pass
         self.decided_at = 0.0
+        self.lag_s = 0.0  # the job's time outside its iterations
         self.declined: str | None = None
         self.retry_at = 0.0
         self._declines = 0
 
     def decide(self, now: float, load: Load, situation: Situation, diary: Diary | None) -> None:
         """`diary` is None while the size is pinned: the policy then only keeps its averages warm."""
-        self.decided_at, self.load = now, load
+        self.decided_at, self.load, self.lag_s = now, load, situation.elapsed_s - load.wall_s
         # Should the policy raise, the job keeps its size.
         before, self.wish = self.wish, None
         self.wish = wish = self.policy.decide(load, situation)

@@ -37,6 +37,7 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         stop_cause=record.stop_cause,
         time_s=job.time_s(now) * job.around.speed,
         late=lateness_of(job, now),
+        claim=job.seating.record.claim if job.seating.seats else None,
     )
 
 

@@ -1,0 +1,87 @@
+"""The model behind `adaptive`: what a job would cost in each shape that it could take.
+
+A *shape* is a number of workers, and whether they share cores with other jobs. Its *load* is the time that an iteration
+would take with no wait for a core, over the time that it may take. Its *cost* is the cores that must be paid for while
+the job just keeps pace:
+
+    whole cores     workers x load
+    shared cores    cores used x (1 + WORKER_WASTE x workers / fixed size + QUEUE_WASTE / (1 - load))
+
+A job on shared cores pays only for its computing, and for the cores that must stand idle so that it is not kept waiting
+too long. The more of its time it can afford to wait, the fewer those are, which is why a job that scales is widened.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ebbtide.policy.base import LEAST_SHARE, PEAK_MEMORY, Situation
+from ebbtide.policy.load import Load
+
+Floats = NDArray[np.float64]
+
+WORKER_WASTE = 0.026  # each worker adds a process, messages and memory
+QUEUE_WASTE = 0.01
+SHORTEST_TURN_S = 0.01  # workers that wait for each other more often than this must all hold their cores at once
+NETWORK_BYTES_PER_S = 3e8  # what one core can encrypt and send, and receive and decrypt
+LATENESS_PRICE = 3.0  # where no shape keeps pace, 1% of time is worth this many percent of the fixed size
+
+
+class Shape(NamedTuple):
+    workers: int
+    shared: bool
+
+
+class Shapes:
+    """Arrays with a column for each size on the job's curve. Row 0 is for whole cores, and row 1 for shared ones."""
+
+    def __init__(self, load: Load, situation: Situation, work_s: float, used: float, lend: bool) -> None:
+        """`work_s` is an iteration's smoothed parallel work, and `used` the cores that the job uses at its pace."""
+        limits = self._limits = situation.limits
+        self.workers = workers = np.frombuffer(load.curve.sizes, "<u2").astype(np.float64)
+        shares = np.frombuffer(load.curve.shares, "<f4") * load.miss
+        allowed_s = limits.stretch * max(load.serial_s + load.credit_s + work_s * load.fixed_share, 1e-9)
+        # More workers are assumed to communicate more, but fewer are not trusted to communicate less.
+        overheads_s = load.overhead_s * np.sqrt(np.maximum(workers / load.size, 1))
+        whole = (load.serial_s + overheads_s + work_s * shares) / allowed_s
+        # A job that shares is spread over machines. If it is not yet, its messages will cost more than they do now.
+        network = load.sent_bytes / NETWORK_BYTES_PER_S / allowed_s if situation.claim is None else 0.0
+        shared = whole + network / workers
+        waste = WORKER_WASTE * workers / limits.workers + QUEUE_WASTE / np.maximum(1 - shared, QUEUE_WASTE)
+        tied_up = workers * least_share(load, situation, workers)
+        self.loads: Floats = np.stack([whole, shared])
+        self.costs: Floats = np.stack([workers * whole, np.maximum((used + network) * (1 + waste), tied_up)])
+        fits = (workers >= situation.memory_floor(load)) & (workers <= limits.max_workers)
+        can_share = lend and not 0 < load.turn_s < SHORTEST_TURN_S
+        self.possible = np.stack([fits, fits & (shared < 1) & can_share])
+
+    def at(self, shape: Shape) -> tuple[int, int]:
+        """The row and column of a shape."""
+        return int(shape.shared), min(int(self.workers.searchsorted(shape.workers)), len(self.workers) - 1)
+
+    def sound(self, most_load: float, least_cores: float) -> NDArray[np.bool_]:
+        """The shapes that are fast enough, and have enough workers to use this many cores."""
+        sound: NDArray[np.bool_] = self.possible & (self.loads <= most_load) & (self.workers >= least_cores)
+        return sound
+
+    def prices(self, most_load: float, least_cores: float) -> Floats:
+        """Each sound shape's cost. If there is none, whole cores are priced with the time that they would lose."""
+        if (sound := self.sound(most_load, least_cores)).any():
+            return np.where(sound, self.costs, np.inf)
+        fixed = min(self._limits.workers, self.workers[-1])
+        lateness = LATENESS_PRICE * fixed * np.maximum(self.loads / most_load - 1, 0)
+        return np.where(self.possible & (self.workers >= fixed) & [[True], [False]], self.costs + lateness, np.inf)
+
+    def cheapest(self, prices: Floats) -> Shape:
+        row, column = divmod(int(prices.argmin()), len(self.workers))
+        return Shape(int(self.workers[column]), bool(row))
+
+
+def least_share(load: Load, situation: Situation, workers: float | Floats) -> Floats:
+    """The part of a slot that each of this many workers ties up with its memory."""
+    state_bytes = PEAK_MEMORY * load.state_bytes
+    own_bytes = max(load.worker_bytes - state_bytes / load.size, 0.0)
+    needed = (own_bytes + state_bytes / np.asarray(workers)) / (situation.slot_memory_bytes or np.inf)
+    share: Floats = np.clip(needed, LEAST_SHARE, 1.0)
+    return share

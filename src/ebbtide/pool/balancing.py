@@ -1,0 +1,141 @@
+"""Moves the workers of jobs that share cores, so that machines are equally full and no job crowds one machine.
+
+A job runs at the pace of its fullest machine, so cores that are free on the others are wasted. These moves change no
+job's size, and lower no claim.
+"""
+
+import functools
+from collections import defaultdict
+from collections.abc import Collection, Sequence
+
+from ebbtide.pool.occupancy import ROUNDING, Occupancy, Tenant
+from ebbtide.work import Work
+
+TOLERANCE = 0.03  # of its cores: a machine may be this much fuller than the mean, or just full if that is more
+UNDERFULL = 0.2  # a machine that is this much emptier than the mean draws workers from the others
+SWAP_TRIES = 12  # machines that are tried, for each that a job must spread to
+
+
+class Balancer:
+    """One pass over the machines of one arithmetic."""
+
+    def __init__(self, occupancy: Occupancy, machines: list[str], movable: Sequence[Tenant], shared: Collection[str]):
+        """`movable` is in the order in which tenants should be moved. `shared` are the machines that hold sharers."""
+        self._occupancy, self._movable = occupancy, movable
+        cores, planned = occupancy.cores, occupancy.planned
+        # Machines that are full of whole-core workers take no part.
+        self._machines = [m for m in machines if m in shared or planned[m] < cores[m] - ROUNDING]
+        self._level = sum(planned[m] for m in self._machines) / max(sum(cores[m] for m in self._machines), 1)
+        self._high = max(self._level + TOLERANCE, 1.0) + ROUNDING
+        self._fills = {m: planned[m] / cores[m] for m in self._machines}
+
+    def run(self) -> Work[None]:
+        for tenant in self._movable:
+            limit = self._occupancy.limit(tenant, tenant.size)
+            crowded = [m for m, count in tenant.workers.items() if count > limit and m in self._fills]
+            # A move of its own needs more cause than one that joins a move that is being made anyway.
+            if crowded and (tenant.reasons or max(tenant.workers[m] for m in crowded) > 1.5 * limit):
+                if sum(self._spread(tenant, machine, limit) for machine in crowded):
+                    tenant.reasons.append("it is spread over more machines")
+                yield
+        fills = self._fills
+        emptier = sorted((m for m in fills if fills[m] < self._level), key=fills.__getitem__)
+        for tenant in sorted(self._movable, key=lambda tenant: not tenant.reasons):
+            if not emptier:
+                return
+            drawn = fills[emptier[0]] < self._level - UNDERFULL
+            high = self._level + TOLERANCE if drawn or tenant.reasons else self._high
+            if fuller := [m for m in tenant.workers if fills.get(m, 0.0) > high]:
+                fuller.sort(key=fills.__getitem__, reverse=True)
+                if sum(self._relieve(tenant, machine, emptier) for machine in fuller):
+                    tenant.reasons.append(f"it moves workers off {fuller[0]}, which is fuller than other machines")
+                    emptier = sorted((m for m in emptier if fills[m] < self._level), key=fills.__getitem__)
+                yield
+
+    def _relieve(self, tenant: Tenant, source: str, emptier: list[str]) -> int:
+        """Moves workers from a machine, until it is no fuller than the mean. Returns how many."""
+        occupancy, fills, workers, moved = self._occupancy, self._fills, tenant.workers, 0
+        step, limit = tenant.wants / occupancy.cores[source], occupancy.limit(tenant, tenant.size)
+        own = [m for m in workers if fills.get(m, 1e9) < self._level]
+        others = sorted(emptier[:SWAP_TRIES], key=functools.partial(occupancy.crowding, tenant))
+        for target in (*sorted(own, key=fills.__getitem__), *others):
+            while (
+                fills[source] - step / 2 > self._level > fills[target] + step / 2
+                and fills[target] + step <= self._high
+                and workers.get(target, 0) < limit
+                and self._may_move(tenant, source, target)
+                and occupancy.room(tenant, target, wanted=False)
+            ):
+                self._move(tenant, source, target)
+                moved += 1
+        return moved
+
+    def _spread(self, tenant: Tenant, source: str, limit: int) -> int:
+        """Moves the workers beyond the limit to other machines, whose jobs make room by moving the other way."""
+        occupancy, workers, before = self._occupancy, tenant.workers, tenant.workers[source]
+        targets = [m for m in self._machines if workers.get(m, 0) < limit]
+        targets.sort(key=lambda m: (m not in workers, occupancy.crowding(tenant, m)))
+        for target in targets[: len(workers) + SWAP_TRIES * -(-before // limit)]:
+            while workers[source] > limit > workers.get(target, 0) and self._swap(tenant, source, target):
+                pass
+            if workers[source] <= limit:
+                break
+        return before - workers[source]
+
+    def _swap(self, tenant: Tenant, source: str, target: str) -> bool:
+        """Moves one worker, and others back if need be. Undoes it all if either machine would be worse off."""
+        occupancy, fills = self._occupancy, self._fills
+        if not self._may_move(tenant, source, target):
+            return False
+        bounds = {
+            m: (max(fills[m], self._high), max(occupancy.granted[m], occupancy.cores[m]) + ROUNDING)
+            for m in (source, target)
+        }
+
+        def fits(machine: str) -> bool:
+            return fills[machine] <= bounds[machine][0] and occupancy.granted[machine] <= bounds[machine][1]
+
+        self._move(tenant, source, target)
+        back: list[Tenant] = []
+        # Jobs that move anyway are asked first, and then those that crowd the target most.
+        for other in sorted(self._residents[target], key=lambda t: (not t.reasons, -t.workers.get(target, 0))):
+            limit = occupancy.limit(other, other.size)
+            while (
+                other is not tenant
+                and not fits(target)
+                and other.workers.get(source, 0) < max(limit, other.workers.get(target, 0) - 1)
+                and self._may_move(other, target, source)
+            ):
+                self._move(other, target, source)
+                back.append(other)
+        # A worker that came back may have been larger than the one that went, so a second may have to go.
+        went = 1
+        while fits(target) and not fits(source) and self._may_move(tenant, source, target):
+            self._move(tenant, source, target)
+            went += 1
+        if fits(source) and fits(target):
+            for other in back:
+                other.reasons = other.reasons or [f"it makes room for job {tenant.demand.job} on {target}"]
+            return True
+        for mover, here, there in [(t, source, target) for t in back] + [(tenant, target, source)] * went:
+            self._move(mover, here, there)
+        return False
+
+    @functools.cached_property
+    def _residents(self) -> dict[str, list[Tenant]]:
+        residents = defaultdict(list)
+        for tenant in self._movable:
+            for machine in tenant.workers:
+                residents[machine].append(tenant)
+        return residents
+
+    def _may_move(self, tenant: Tenant, source: str, target: str) -> bool:
+        """A job keeps a worker beside its coordinator, and one for its serial phases."""
+        kept = source in (tenant.demand.coordinator, tenant.sharing.serial_machine)
+        return tenant.workers.get(source, 0) > kept and self._occupancy.seats(tenant, target) > 0
+
+    def _move(self, tenant: Tenant, source: str, target: str) -> None:
+        occupancy = self._occupancy
+        for machine, count in ((source, -1), (target, 1)):
+            occupancy.shift(tenant, machine, count)
+            self._fills[machine] = occupancy.planned[machine] / occupancy.cores[machine]

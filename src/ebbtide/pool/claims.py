@@ -1,0 +1,38 @@
+"""Raises claims, into cores that are granted to nobody. So no claim ever shrinks for another job's growth."""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+
+from ebbtide.pool.machines import Machine
+from ebbtide.pool.occupancy import ROUNDING, Cores, Occupancy, Tenant
+
+LEAST_CHANGE = 0.02  # of a claim: each change is a write to the record store
+
+
+def raise_claims(tenants: Sequence[Tenant], occupancy: Occupancy, machines: Mapping[str, Machine]) -> None:
+    """A job is held back by its fullest machine, whose free cores are shared in proportion to what each job lacks."""
+    short = [tenant for tenant in tenants if tenant.wants > tenant.has + ROUNDING and tenant.size]
+    lacking: Cores = defaultdict(float)
+    for tenant in short:
+        for machine, weight in tenant.weights():
+            lacking[machine] += weight * (tenant.wants - tenant.has)
+    free = {m: machines[m].slots - occupancy.granted[m] + ROUNDING if m in machines else 0.0 for m in lacking}
+    for tenant in short:
+        part = min(1.0, *(free[machine] / lacking[machine] for machine, _ in tenant.weights()))
+        if (more := part * (tenant.wants - tenant.has)) > LEAST_CHANGE * tenant.has or part == 1:
+            tenant.has += more
+
+
+def claim_of(tenant: Tenant, occupancy: Occupancy) -> float | None:
+    """The claim to record. A job that asks for whole cores gets them once each of its workers has one granted."""
+    demand = tenant.demand
+    if not tenant.whole and not demand.sharing and not demand.busy and tenant.has > 1 - ROUNDING:
+        held = {m: max(count, tenant.workers.get(m, 0)) for m, count in {**tenant.workers, **demand.held}.items()}
+        tied_up = {machine: occupancy.tied_up[machine] + count * (1 - tenant.least) for machine, count in held.items()}
+        if all(cores <= occupancy.cores.get(machine, 0) + ROUNDING for machine, cores in tied_up.items()):
+            occupancy.tied_up.update(tied_up)
+            return None
+    if tenant.whole:
+        return None
+    is_same = demand.claim is not None and abs(tenant.claim - demand.claim) <= ROUNDING * tenant.size
+    return demand.claim if is_same else tenant.claim

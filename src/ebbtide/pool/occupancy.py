@@ -1,0 +1,146 @@
+"""What each machine is to hold, as one pass of the allocator changes it.
+
+A machine's cores are counted three ways:
+
+    planned   what its jobs want. Workers are placed and moved by this.
+    granted   what its jobs are guaranteed. A claim rises only into cores that are granted to nobody.
+    tied up   what its processes take even while idle: a whole core, or a share for their memory. Leavers count until
+              they are gone, and no worker is ever placed beyond this.
+"""
+
+import copy
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+
+from ebbtide.arithmetic.fingerprint import Fingerprint
+from ebbtide.policy.base import LEAST_SHARE, Sharing
+from ebbtide.pool.machines import Machine
+from ebbtide.pool.plan import Demand, Stage
+
+ROUNDING = 1e-6  # cores
+
+Cores = defaultdict[str, float]  # by machine
+
+
+class Tenant:
+    """One job during a pass: where its workers are to be, and the cores that each wants and has."""
+
+    def __init__(self, demand: Demand, cores: float) -> None:
+        """`cores` is as much of its demand as it may have."""
+        running = demand.stage is Stage.RUNNING
+        self.demand, self.cores = demand, cores
+        self.workers = dict(demand.members) if running else {}
+        self.size = sum(self.workers.values())
+        self.reasons: list[str] = []  # why it gets a grant; empty if it gets none
+        self.whole = demand.sharing is None and not (running and demand.claim)
+        self.sharing = demand.sharing or _OWN_CORES
+        self.least = 1.0 if self.whole else self.sharing.least_share
+        self.wants = self.has = 1.0
+        self.serial = 0.0  # its serial phases weigh as much as this many more workers on their machine
+        if not self.whole:
+            kept = demand.claim if demand.stage is not Stage.NEW else None
+            self.divide(self.size or demand.size, min(kept or self.size or cores, cores))
+
+    def divide(self, size: int, claim: float) -> None:
+        """Divides what it wants, and this claim, among `size` workers."""
+        part = min(self.sharing.serial_part, 0.9) if self.sharing.serial_machine in self.workers else 0.0
+        self.serial = size * part / (1 - part)
+        self.wants, self.has = (max(min(total, size), ROUNDING) / (size + self.serial) for total in (self.cores, claim))
+
+    def stand_in(self) -> "Tenant":
+        """A copy whose workers only keep room free: they are never granted."""
+        other = copy.copy(self)
+        other.workers = dict(self.workers)
+        return other
+
+    @property
+    def claim(self) -> float:
+        return self.has * (self.size + self.serial)
+
+    def weights(self) -> list[tuple[str, float]]:
+        """Its machines, with the number of workers' shares that it takes on each."""
+        serial = [(self.sharing.serial_machine, self.serial)] if self.serial else []
+        return [*self.workers.items(), *serial]
+
+
+_OWN_CORES = Sharing(math.inf, LEAST_SHARE)  # of a job that still shares, until whole cores are free for it
+
+
+class Occupancy:
+    """The machines' three counts. Every change to a tenant's workers goes through here."""
+
+    def __init__(self, tenants: Iterable[Tenant]) -> None:
+        self.planned: Cores = defaultdict(float)
+        self.granted: Cores = defaultdict(float)
+        self.tied_up: Cores = defaultdict(float)  # a machine with only a coordinator is here too, with 0
+        self.streaming: Cores = defaultdict(float)  # the part of `planned` that is for memory-bound jobs
+        self.cores: dict[str, int] = {}  # of the machines that may take new workers
+        self.open: dict[Fingerprint, list[str]] = defaultdict(list)
+        tied_up = self.tied_up
+        for tenant in tenants:
+            self.count(tenant, 1)
+            demand, least = tenant.demand, tenant.least
+            for machine, count in demand.held.items():
+                tied_up[machine] += count * least
+            if demand.coordinator is not None and demand.stage is Stage.RUNNING:
+                tied_up[demand.coordinator] += 0
+            for machine in demand.pinned:
+                tied_up[machine] += 0
+        self.occupied = set(tied_up)
+
+    def offer(self, machines: Iterable[Machine]) -> None:
+        """Sets the machines that may take new workers. Of equals, the first is taken."""
+        self.cores, self.open = {}, defaultdict(list)
+        for machine in machines:
+            self.cores[machine.id] = machine.slots
+            self.open[machine.arithmetic].append(machine.id)
+
+    def count(self, tenant: Tenant, sign: int) -> None:
+        """Adds a tenant's claim to the counts, or takes it out so that it can be divided anew."""
+        planned, granted, wants, has = self.planned, self.granted, sign * tenant.wants, sign * tenant.has
+        for machine, weight in tenant.weights():
+            planned[machine] += weight * wants
+            granted[machine] += weight * has
+        for machine, weight in tenant.weights() if tenant.sharing.memory_bound else ():
+            self.streaming[machine] += weight * wants
+
+    def shift(self, tenant: Tenant, machine: str, count: int) -> None:
+        """Gives a tenant more workers on a machine, or fewer if `count` is negative."""
+        before, held = tenant.workers.get(machine, 0), tenant.demand.held.get(machine, 0)
+        if before + count:
+            tenant.workers[machine] = before + count
+        else:
+            tenant.workers.pop(machine, None)
+        tenant.size += count
+        self.planned[machine] += count * tenant.wants
+        self.granted[machine] += count * tenant.has
+        self.tied_up[machine] += (max(before + count, held) - max(before, held)) * tenant.least
+        if tenant.sharing.memory_bound:
+            self.streaming[machine] += count * tenant.wants
+
+    def seats(self, tenant: Tenant, machine: str) -> int:
+        """How many more of a tenant's processes the machine can hold at all."""
+        return max(int((self.cores.get(machine, 0) - self.tied_up[machine] + ROUNDING) / tenant.least), 0)
+
+    def room(self, tenant: Tenant, machine: str, wanted: bool = True) -> int:
+        """How many more of a tenant's workers fit beside what other jobs want; or else, beside what they have."""
+        used, share = (self.planned, tenant.wants) if wanted else (self.granted, tenant.has)
+        free = self.cores.get(machine, 0) - used[machine] + ROUNDING
+        return min(int(free / share), self.seats(tenant, machine)) if free >= share else 0
+
+    def free(self, kind: Fingerprint) -> float:
+        """The cores of this arithmetic that no job wants, less those that are wanted beyond what machines have."""
+        return sum(self.cores[machine] - self.planned[machine] for machine in self.open[kind])
+
+    def limit(self, tenant: Tenant, size: int) -> int:
+        """The most workers that a tenant of this size should have on one machine."""
+        machines = self.open[tenant.demand.arithmetic]
+        if not machines:
+            return size
+        return max(math.ceil(tenant.sharing.spread * self.cores[machines[0]]), math.ceil(size / len(machines)))
+
+    def crowding(self, tenant: Tenant, machine: str) -> float:
+        """How ill a machine suits a tenant that shares: how full it is, with jobs that would slow it counted twice."""
+        rivals = self.streaming[machine] if tenant.sharing.memory_bound else 0.0
+        return (self.planned[machine] + rivals) / self.cores[machine]
