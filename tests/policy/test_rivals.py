@@ -104,7 +104,7 @@ def test_only_fixed_never_moves_a_block():
         ("static", {"step": 1.5}, "step must be a whole number"),
         ("hpa", {"target": float("nan")}, "target must be a finite number"),
         ("hpa", {"target": 80}, "target must be above 0 and at most 1"),
-        ("adaptive", {"even_pace": 2}, "must be 0 or 1"),
+        ("adaptive", {"lend": 2}, "must be 0 or 1"),
     ],
 )
 def test_a_mistake_is_named(name, options, complaint):

@@ -3,7 +3,7 @@ import random
 
 import pytest
 
-from ebbtide.policy.base import Wish
+from ebbtide.policy.base import Sharing, Wish
 from ebbtide.pool.glue import demand_of, reseat
 from ebbtide.pool.plan import Cause, Stage
 from ebbtide.pool.provision import STUCK_S
@@ -64,11 +64,10 @@ def test_a_shrink_gives_up_whole_machines() -> None:
     assert set(pool.cloud.running) == set(job.members)
 
 
-def test_spares_follow_the_jobs_calls_between_the_floor_and_the_cap() -> None:
-    pool = Pool(min_spare_slots=SLOTS, max_spare_slots=3 * SLOTS)
+def test_the_operators_spares_are_kept_beside_what_jobs_use() -> None:
+    pool = Pool(min_spare_slots=SLOTS)
     job = pool.start("a", SLOTS)
-    for standby, machines in ((0, 2), (2 * SLOTS, 3), (10 * SLOTS, 4), (0, 2)):
-        job.extra["standby"] = standby
+    for job.wants, machines in ((SLOTS, 2), (3 * SLOTS, 4), (SLOTS, 2)):
         pool.run(160)
         assert len(pool.cloud.running) == machines
     assert len(pool.books.machines) == 4
@@ -120,10 +119,13 @@ def test_slots_gather_for_the_job_with_least_slack() -> None:
 
 def test_part_of_a_growth_is_granted_only_at_a_useful_size() -> None:
     pool = Pool()
-    job = pool.start("a", 2, sizes=[12, 7])
+    job = pool.start("a", 2)
     job.wants = 16
     pool.until(lambda: job.size == 16)
-    assert [grant.size for grant in job.grants] == [2, 7, 16]
+    pool.start("b", SLOTS - 1)
+    job.wants = 17 + SLOTS
+    pool.until(lambda: job.size == job.wants)
+    assert [grant.size for grant in job.grants] == [2, 8, 16, 25]
 
 
 def test_slots_beyond_a_fixed_size_are_lent_only_from_what_nobody_is_promised() -> None:
@@ -135,19 +137,6 @@ def test_slots_beyond_a_fixed_size_are_lent_only_from_what_nobody_is_promised() 
     assert cause(pool, greedy) is Cause.QUOTA
     modest.wants = 24
     pool.until(lambda: modest.size == 24)
-
-
-def test_what_is_left_for_newcomers_is_lent_only_to_keep_a_promise_and_least_slack_first() -> None:
-    pool = Pool(quota=100)
-    bulk = pool.start("bulk", 94 * SLOTS)
-    thrifty = pool.start("thrifty", SLOTS, slack_s=-9.0)
-    late, later = (pool.start(f"late{n}", SLOTS, slack_s=-float(n), needed=3 * SLOTS) for n in (1, 2))
-    bulk.wants, thrifty.wants, late.wants, later.wants = 90 * SLOTS, 4 * SLOTS, 4 * SLOTS, 4 * SLOTS
-    pool.run(200)
-    assert (thrifty.size, late.size, later.size) == (SLOTS, 2 * SLOTS, 3 * SLOTS)
-    assert cause(pool, late) is Cause.QUOTA
-    bulk.wants = 94 * SLOTS
-    pool.until(lambda: bulk.size == 94 * SLOTS)
 
 
 def test_a_shortage_is_shared_evenly_shrinks_nobody_and_ends_with_the_drought() -> None:
@@ -327,7 +316,7 @@ def storm(seed: int) -> None:
             case 3 if job:
                 del pool.jobs[job.name]
             case 4 | 5 | 6 | 7 | 8 | 9 if job and job.size:
-                job.wants, job.extra["thrifty"] = draw.randint(4, 35), second % 2 == 0
+                job.wants = draw.randint(4, 35)
             case 10 if machine:
                 pool.kill(machine)
             case 11 if machine:
@@ -349,7 +338,7 @@ def storm(seed: int) -> None:
     for job in pool.jobs.values():
         job.extra["avoid"] = []
     pool.run(600)
-    assert all(job.size == job.wants or cause(pool, job) is Cause.NO_SAVING for job in pool.jobs.values())
+    assert all(job.size == job.wants for job in pool.jobs.values())
     assert len(pool.cloud.running) == math.ceil(sum(job.wants for job in pool.jobs.values()) / SLOTS)
     grants = sum(len(job.grants) for job in pool.jobs.values())
     pool.run(130)
@@ -368,11 +357,11 @@ def test_a_demand_keeps_within_limits_and_holds_still_without_a_wish() -> None:
     assert (size(Stage.NEW, None), size(Stage.RUNNING, None)) == (8, 5)
 
 
-def test_a_pinned_job_is_spared_moves_too_but_needs_nothing_of_its_policy() -> None:
-    wish = Wish(12, "", slack_s=-1.0, needed=12, pause_s=0.3)
-    for size, needed in ((None, 12), (5, 0)):
+def test_a_pinned_job_is_spared_moves_too_but_has_whole_cores() -> None:
+    wish = Wish(12, "", slack_s=-1.0, pause_s=0.3, sharing=Sharing(6.0))
+    for size, cores in ((None, 6.0), (5, 5)):
         demand = demand_of("a", Limits(8, 4, 16), Stage.RUNNING, 0, wish, {"m": 5}, {"m": 5}, "m", size=size)
-        assert (demand.slack_s, demand.pause_s, demand.needed) == (-1.0, 0.3, needed)
+        assert (demand.slack_s, demand.pause_s, demand.cores) == (-1.0, 0.3, cores)
 
 
 def test_an_anchored_job_is_moved_by_a_drain_and_by_nothing_else() -> None:
@@ -439,43 +428,12 @@ def test_a_job_with_no_slack_still_leaves_a_machine_for_reasons_other_than_money
 def test_a_resize_brings_stragglers_home() -> None:
     pool = Pool()
     filler = pool.start("filler", 3)
-    job = pool.start("a", 7)
+    job = pool.start("a", 5)
+    job.wants = 7
+    pool.until(lambda: job.size == 7)
     assert sorted(job.members.values()) == [2, 5]
     del pool.jobs[filler.name]
     job.wants = 8
     pool.run(3)
     assert list(job.members.values()) == [8]
-    assert len(job.grants) == 2
-
-
-def test_a_thrifty_shrink_waits_until_it_frees_a_machine_or_serves_a_job() -> None:
-    pool = Pool()
-    job = pool.start("a", 3 * SLOTS, thrifty=True)
-    job.wants = 2 * SLOTS + 1
-    pool.run(200)
-    assert (job.size, cause(pool, job)) == (3 * SLOTS, Cause.NO_SAVING)
-    job.wants = SLOTS + 4
-    assert pool.until(lambda: len(pool.cloud.running) == 2) <= 65
-    other = pool.start("b", 4)
-    job.wants = SLOTS
-    pool.run(100)
-    other.wants = SLOTS
-    assert pool.until(lambda: other.size == SLOTS) <= 6
-    assert len(pool.books.machines) == 3
-
-
-@pytest.mark.parametrize(
-    ("wants", "enough", "size", "machines"),
-    [(17, 14, 16, 2), (17, 17, 17, 3), (17, None, 17, 3), (23, 14, 23, 3), (25, 14, 24, 3), (17, 12, 16, 2)],
-)
-def test_no_machine_is_bought_for_the_last_slots_of_a_growth_that_can_do_without(
-    wants: int, enough: int | None, size: int, machines: int
-) -> None:
-    pool = Pool()
-    job = pool.start("a", 12, enough=enough, sizes=[24, 16, 14])
-    job.wants = wants
-    pool.run(200)
-    assert (job.size, len(pool.books.machines)) == (size, machines)
-    assert cause(pool, job) is (Cause.NO_SAVING if size < wants else None)
-    job.extra["enough"] = None
-    pool.until(lambda: job.size == wants, within_s=100)
+    assert len(job.grants) == 3

@@ -17,6 +17,7 @@ from ebbtide.store.checkpoint import Shelf
 from tests.sim.seats import MemoryBlobs, SeatShell, published
 from tests.sim.tangle import Tangle
 
+MOST_WORKERS_A_CORE = 16
 LEAK_S = 120.0
 ABANDONED_S = 60.0
 HARMLESS_S = 1.2  # a seat or machine that is out of action for no longer than this excuses nothing
@@ -46,6 +47,7 @@ class Seat:
     vital: bool  # it founded its term, or a switch that involves it has begun
     until: float = math.inf
     lost: bool = False
+    shares: bool = False  # its job has a claim, and not a whole core for each worker
     started: bool = False
     in_charge: bool = False
     has_iterated: bool = False
@@ -124,8 +126,8 @@ class Judge:
                 if going:
                     self._releasing.add(name)
         held = [job.seats[number] for job in self.jobs.values() for number in job.held]
-        for machine, count in Counter(seat.machine for seat in held if seat.role == "worker").items():
-            demand(count <= self.world.slots, "%s has %d workers on record", machine, count)
+        for machine in {seat.machine for seat in held}:
+            self._check_room(machine, "has on record", [seat for seat in held if seat.machine == machine])
         for seat in held:
             demand(seat.lost or seat.machine not in self._releasing, "%s is released with a live seat", seat.machine)
 
@@ -188,6 +190,20 @@ class Judge:
             emitted = [(one.iteration, one.block, one.value) for one in right.outputs if one.iteration >= since]
             demand(outputs == emitted, "%s published the wrong output", name)
         demand(self.jobs.keys() == self.world.client.jobs.keys(), "the jobs are not those submitted")
+
+    def _check_room(self, machine, verb, seats):
+        """A worker has a whole core to itself, or shares one of the others with a bounded number."""
+        shares = Counter(seat.shares for seat in seats if seat.role == "worker")
+        fits = shares[False] + shares[True] / MOST_WORKERS_A_CORE <= self.world.slots
+        demand(fits, "%s %s %d workers with whole cores and %d that share", machine, verb, shares[False], shares[True])
+
+    def _check_claim(self, facts):
+        """A claim is cut only as far as the job asks, or to a core for each worker after a growth was declined."""
+        if facts["claim"] is not None:
+            job = self.jobs[facts["job"]]
+            workers = sum(job.seats[number].role == "worker" for number in job.held)
+            owed = min(facts["before"] or workers, facts["wanted"] or workers, workers)
+            demand(facts["claim"] >= owed - 1e-3, "the claim of %s is cut: %s", facts["job"], facts)
 
     def _serves(self, agent):
         """Whether it has a seat of a term that iterates, or is in a first or last round, whose length is unknown."""
@@ -257,8 +273,8 @@ class Judge:
                 job.seats[facts["seat"]].unsaved.remove(iteration)
             case "started":
                 demand(not seat.started and seat.machine == source.host, "seat %d is started twice", order.seat)
-                workers = sum(other.order.role == "worker" for other in source.agent.seats)
-                demand(workers <= self.world.slots, "%s runs %d workers", source.host, workers)
+                running = [self.jobs[other.order.job].seats[other.order.seat] for other in source.agent.seats]
+                self._check_room(source.host, "runs", running)
                 seat.started = True
             case "dismissed":
                 given_up = seat.lost or order.seat not in job.held or self._troubled(order.job, order.seat, seat)
@@ -282,6 +298,8 @@ class Judge:
                 size, least = len(facts["workers"]), self.jobs[facts["job"]].record.limits.min_workers
                 kept = self._preempted or size >= min(facts["before"], facts["wanted"])
                 demand(size >= least and kept, "%s is made smaller than it wants to be", facts["job"])
+            case "claim":
+                self._check_claim(facts)
             case "asking" if facts["verb"] in ("cancel", "suspend", "resume", "change_limits"):
                 self.jobs[facts["args"][0]].asked.add(facts["verb"])
             case "asking" if facts["verb"] == "tear_down":
@@ -355,7 +373,7 @@ class Judge:
             demand(number in job.held or number not in job.seats, "seat %d is used again", number)
             seat = job.seats.setdefault(number, Seat(record.term, stored.machine, stored.role, now, founding))
             demand(seat.term == record.term, "seat %d outlives its term", number)
-            seat.lost = stored.lost is not None
+            seat.lost, seat.shares = stored.lost is not None, new.claim is not None
         for number in set(job.held).difference(new.seats):
             seat = job.seats[number]
             seat.until = now

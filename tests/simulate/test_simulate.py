@@ -11,6 +11,7 @@ from ebbtide.simulate.job import Charges, VirtualJob
 from ebbtide.simulate.run import simulate
 from ebbtide.workload.format import Cloud, Fault, Job, Workload, load
 from ebbtide.workload.report import Report
+from tests.simulate.alone import Alone
 
 WORKLOADS = Path(__file__).parents[2] / "workloads"
 
@@ -34,7 +35,7 @@ def steady(*faults: Fault, submit_s: float = 0, capacity: list[tuple[float, int]
 def test_a_fixed_run_takes_its_stated_time_and_pays_started_minutes() -> None:
     report = simulate(steady(submit_s=1e6), "fixed")
     (job,) = report.jobs
-    assert job.started_s == 1e6 + 40
+    assert job.started_s == 1e6 + 40 + 1  # a grant reaches the workers in the next second
     assert job.finished_s == pytest.approx(1e6 + 340, abs=3)
     assert (report.machine_minutes, report.machines_left, job.resizes) == (12, 0, [])
     assert sum(report.details["minutes"].values()) == pytest.approx(12, abs=0.05)
@@ -110,10 +111,11 @@ def test_a_bad_policy_is_refused_before_anything_runs() -> None:
 
 def test_a_change_comes_two_iterations_after_its_grant_and_settles_when_they_have_run() -> None:
     job = VirtualJob(steady().jobs[0], 1, make_policy("balanced", {}))
-    job.assign(0.0, dict.fromkeys(range(16), "a"))
-    job.advance(10.5)
-    job.assign(10.5, dict.fromkeys(range(8), "b"), new_coordinator=True)
+    alone = Alone(job, cores=16)
+    alone.assign(dict.fromkeys(range(16), "a"))
+    alone.run(10.5)
+    alone.assign(dict.fromkeys(range(8), "b"), new_coordinator=True)
     while job.changing:
-        job.advance(job.next_s)
+        alone.step()
     assert [(resize.iteration, resize.to_workers) for resize in job.resizes] == [(12, 8)]
     assert job.iteration == 14

@@ -1,6 +1,6 @@
 """The four steps of a handoff: ask, prepare, switch and release."""
 
-from tests.mutation.mutant import ALLOCATOR, COORDINATOR, SEATING, SEEDS, STEERING, WORKER, mutant
+from tests.mutation.mutant import COORDINATOR, OCCUPANCY, SEATING, SEEDS, STEERING, WORKER, mutant
 
 MUTANTS = [
     mutant(
@@ -76,6 +76,6 @@ MUTANTS = [
         "release-occupied",
         "Release: a machine goes only when it holds no worker and no coordinator",
         SEEDS,
-        (ALLOCATOR, "used.setdefault(demand.coordinator, 0)", "pass"),
+        (OCCUPANCY, "tied_up[demand.coordinator] += 0", "pass"),
     ),
 ]

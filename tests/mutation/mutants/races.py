@@ -2,12 +2,12 @@
 
 from tests.mutation.mutant import (
     AGENT,
-    ALLOCATOR,
     CONTROLLER,
     COORDINATOR,
     HEARING,
     JOB,
     LEDGER,
+    PLACEMENT,
     RECORDS,
     REPORTS,
     SCENARIOS,
@@ -195,16 +195,16 @@ MUTANTS = [
         "A job below its minimum takes all that it needs, or nothing",
         SEEDS,
         (
-            ALLOCATOR,
-            "if sum(free.claimable(demand.members).values()) >= _least(demand):",
-            "if sum(free.claimable(demand.members).values()):",
+            PLACEMENT,
+            "if sum(picker.reclaimable(tenant).values()) >= _least(tenant):",
+            "if sum(picker.reclaimable(tenant).values()):",
         ),
     ),
     mutant(
         "growth-first",
         "Recovery outranks growth",
         "tests/pool/test_allocator.py::test_slots_gather_for_a_recovery_that_must_wait_and_no_growth_takes_them",
-        (ALLOCATOR, "self._wait(demand, least, least, gather=least)", "self._wait(demand, least, least, gather=0)"),
+        (PLACEMENT, "least, keep=least, size=least)", "least, keep=0, size=least)"),
     ),
     mutant(
         "grant-before-freeing",
@@ -234,7 +234,7 @@ MUTANTS = [
         "suspects-ignored",
         "A recovery leaves a machine on which the job keeps failing",
         "tests/pool/test_bad_machines.py::test_a_recovery_leaves_many_suspects_at_once",
-        (ALLOCATOR, "FreeSlots(sizes[kind], used, self.last_resort)", "FreeSlots(sizes[kind], used)"),
+        (PLACEMENT, "Picker(occupancy, supply.last_resort)", "Picker(occupancy, set())"),
     ),
     mutant(
         "collects-while-parsing",
