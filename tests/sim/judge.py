@@ -202,7 +202,7 @@ class Judge:
         if facts["claim"] is not None:
             job = self.jobs[facts["job"]]
             workers = sum(job.seats[number].role == "worker" for number in job.held)
-            owed = min(facts["before"] or workers, facts["wanted"] or workers, workers)
+            owed = min(facts["before"] or workers, facts["wanted"], workers)
             demand(facts["claim"] >= owed - 1e-3, "the claim of %s is cut: %s", facts["job"], facts)
 
     def _serves(self, agent):

@@ -209,8 +209,8 @@ class Job:
 
     def set_claim(self, now: float, claim: float | None) -> None:
         """Changes the cores that the job is guaranteed, and leaves its workers where they are."""
-        wish, before = self.sizing.wish, self.seating.record.claim
-        wanted = wish.sharing.claim if wish and wish.sharing else None
+        wish, before, demand = self.sizing.wish, self.seating.record.claim, self.demand(now)
+        wanted = demand.cores if demand else 0.0
         self.seating.set_claim(now, claim)
         self._outbox.note("claim", job=self.id, term=self.record.term, claim=claim, before=before, wanted=wanted)
         what = "a whole core for each worker" if claim is None else f"{claim:.1f} cores, shared by {self.size} workers"
