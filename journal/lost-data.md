@@ -55,4 +55,8 @@ Lines were lost in four places.
 | The controller recorded only the last 8 KiB, once a minute. | It records each whole log as it stops. Doing so all the time would send up to 64 KiB a second from each machine to the record store. |
 | Lines in flight went with the link. | Chunks are numbered, an agent resends its last six beats on a new link, and the log's record says which it has. Acknowledgements would have changed the orders with every report, and orders are cached frames. |
 | With no controller, an agent kept 16 KiB a worker. | It keeps 2 MiB for the machine. |
-| A machine was released in the batch that dismissed its workers. | A release waits for the agent's report that they have ended: up to 3 s at `down`, and otherwise only while over half of the margin before its next billed minute is left. |
+| A machine was released in the batch that dismissed its workers. | A release waits up to 3 s for the agent's report that they have ended. |
+
+The first version of that wait gave way when the machine was about to be billed for another minute. On a busy host a job
+that ended at such a moment then lost its last 28 lines of 280. The exception also saved little: a job ends at no
+particular time, so a wait costs on average its own length, which is normally one round trip.

@@ -1,5 +1,6 @@
 """A controller that stops in good order, and a teardown, lose no line of a job's log."""
 
+import pytest
 from msgspec import structs
 
 from ebbtide.agent.logs import RESENT_BEATS, SEAT_BYTES, UNSENT_CHARS, Logs
@@ -52,6 +53,25 @@ def test_a_teardown_releases_a_machine_only_after_its_seats_last_lines(world: Wo
     world.silent.clear()
     world.until(lambda: machine not in world.cloud.live, 1.5)
     assert printed(world, job) == LINES[:3]
+
+
+@pytest.mark.parametrize("seats_end", [True, False])
+def test_a_release_waits_for_the_last_lines_but_not_for_ever(world: World, seats_end: bool) -> None:
+    job = world.start()
+    machine = world.seats(job)[0].machine
+    agent, ledger = world.agents[machine], world.core.ledger
+    agent.obey = lambda orders: []  # so it goes on listing its seats
+    world.until(lambda: ledger.paid_s(world.now, ledger.machines[machine]) < 3, 61)
+    world.commands.drain(world.now, world.key(), machine)
+    world.core.jobs[job].end(world.now, "completed")
+    world.core.review(world.now, world.core.jobs[job])
+    world.run(2.5)
+    assert machine in world.cloud.live
+    if seats_end:
+        agent.seats.clear()
+        send(world, agent, job, range(3))
+        assert printed(world, job) == LINES[:3]
+    world.until(lambda: machine not in world.cloud.live, 0.3 if seats_end else 3)
 
 
 def test_an_agent_keeps_lines_for_the_next_controller_and_repeats_the_latest() -> None:

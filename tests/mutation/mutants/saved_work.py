@@ -59,6 +59,12 @@ MUTANTS = [
         ("control/core/machines.py", " and not awaits_lines:", ":"),
     ),
     mutant(
+        "release-cuts-log",
+        "A machine's release waits for the last lines that its seats printed",
+        "tests/control/test_logs.py::test_a_release_waits_for_the_last_lines_but_not_for_ever",
+        ("control/core/machines.py", "del plan.release[machine]", "pass"),
+    ),
+    mutant(
         "stop-drops-log",
         "A controller that is stopped records its jobs' whole logs",
         "tests/live/test_logs.py::test_restart_and_down_lose_no_line_of_a_running_job",

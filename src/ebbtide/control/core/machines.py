@@ -18,7 +18,7 @@ from ebbtide.protocol.api import PoolLimits
 
 _TEARDOWN = "the cluster is being torn down"
 _CLOUD_SILENT_S = 15.0  # with the 90 s that a machine outlives its last renewal, this keeps a leak under 2 minutes
-_LAST_LINES_S = 3.0  # the longest that a teardown waits for dismissed seats to end
+_LAST_LINES_S = 3.0  # the longest that a release or a teardown waits for dismissed seats to end
 _STAYS_SHUT_S = 60.0  # a successor that lives this long is not being stopped with the rest: the cluster was restarted
 
 
@@ -45,6 +45,7 @@ class Machines:
         self.ledger = Ledger(self._settings(), now * speed, stem, own)
         self.stirred = True  # the ledger may have something to write or to call
         self._listed_at = -math.inf
+        self._awaited: dict[str, float] = {}  # since when each of these machines would have been released
         self._busy_at = now
         self._stranded_since = math.inf
         self._reopen_at = now + _STAYS_SHUT_S if cluster.torn_down else math.inf
@@ -73,15 +74,11 @@ class Machines:
         self._save()
 
     def carry_out(self, now: float, plan: Plan) -> None:
-        """A release waits for the last lines of the machine's seats, unless it is about to be billed for more."""
-        ledger, at = self.ledger, now * self._speed
-        for machine in list(filter(self._agents.runs_seats, plan.release)):
-            if (
-                self.cluster.torn_down
-                or ledger.paid_s(at, ledger.machines[machine]) > ledger.settings.release_margin_s / 2
-            ):
-                del plan.release[machine]
-        ledger.carry_out(at, plan)
+        """A release waits for the last lines that the machine's seats printed."""
+        self._awaited = {id: self._awaited.get(id, now) for id in filter(self._agents.runs_seats, plan.release)}
+        for machine in [id for id, since in self._awaited.items() if now - since < _LAST_LINES_S]:
+            del plan.release[machine]
+        self.ledger.carry_out(now * self._speed, plan)
 
     def close_if_idle(self, now: float, all_idle: bool) -> None:
         """Completes a teardown, once its jobs have saved, and their agents have sent their last lines."""
