@@ -58,5 +58,6 @@ Lines were lost in four places.
 | A machine was released in the batch that dismissed its workers. | A release waits up to 3 s for the agent's report that they have ended. |
 
 The first version of that wait gave way when the machine was about to be billed for another minute. On a busy host a job
-that ended at such a moment then lost its last 28 lines of 280. The exception also saved little: a job ends at no
+that ended at such a moment then lost its last 28 lines of 280. With 30 short jobs on a simulated cloud at `speed = 100`,
+7 logs were cut with the exception and none without it. It also saved little: a job ends at no
 particular time, so a wait costs on average its own length, which is normally one round trip.
