@@ -6,15 +6,14 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from ebbtide.store.servers.plan import LOOPBACK, Member, Stores, plan_stores
-from ebbtide.store.servers.ready import standing
+from ebbtide.store.servers.plan import LOOPBACK, plan_stores
+from ebbtide.store.servers.ready import standing, wait_until_ready
 
 TOOLS = Path(__file__).parents[2] / ".tools/bin"
 PATIENCE_S = 50
@@ -101,18 +100,3 @@ def running(folder: Path, kind: str, without: str = "", **settings: Any) -> Iter
     finally:
         rig.kill(*rig.processes)
         shutil.rmtree(folder)  # etcd reserves 128 MB for each member's log
-
-
-def wait_until_ready(stores: Stores, timeout_s: float = 60.0, members: Sequence[Member] | None = None) -> None:
-    """Block until every member, or each of those given, has caught up and serves."""
-    deadline = time.monotonic() + timeout_s
-    members = stores.members if members is None else members
-    with ThreadPoolExecutor() as threads:
-        while True:
-            standings = zip(members, threads.map(lambda member: standing(stores, member), members), strict=True)
-            waiting = [f"{member.name}: {found.detail}" for member, found in standings if not found.ready]
-            if not waiting:
-                return
-            if time.monotonic() > deadline:
-                raise TimeoutError("\n  ".join([f"the stores are not ready after {timeout_s:g} s:", *waiting]))
-            time.sleep(0.2)

@@ -3,7 +3,7 @@ import subprocess
 import pytest
 
 from ebbtide.store.servers.plan import plan_stores
-from tests.store.rig import wait_until_ready
+from ebbtide.store.servers.ready import wait_until_ready
 
 
 def test_a_plan_is_kept_and_its_secrets_are_private(tmp_path):

@@ -1,6 +1,9 @@
 """Asks the store members how they are doing."""
 
 import http.client
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import msgspec
@@ -20,3 +23,18 @@ def standing(stores: Stores, member: Member) -> Standing:
         return Standing(False, f"no answer from {member.launcher_url}: {error}")
     finally:
         connection.close()
+
+
+def wait_until_ready(stores: Stores, timeout_s: float = 60.0, members: Sequence[Member] | None = None) -> None:
+    """Block until every member, or each of those given, has caught up and serves."""
+    deadline = time.monotonic() + timeout_s
+    members = stores.members if members is None else members
+    with ThreadPoolExecutor() as threads:
+        while True:
+            standings = zip(members, threads.map(lambda member: standing(stores, member), members), strict=True)
+            waiting = [f"{member.name}: {found.detail}" for member, found in standings if not found.ready]
+            if not waiting:
+                return
+            if time.monotonic() > deadline:
+                raise TimeoutError("\n  ".join([f"the stores are not ready after {timeout_s:g} s:", *waiting]))
+            time.sleep(0.2)
