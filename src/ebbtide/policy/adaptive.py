@@ -19,12 +19,14 @@ from ebbtide.policy.shapes import Shape, Shapes, least_share
 FIRST_SAMPLES = 8  # at fixed size, before anything is decided
 SMOOTH_S, QUICK_S = 60.0, 8.0  # the memory of the moving averages that follow the trend, and that catch a cliff
 SAFE_PART = 0.95  # of its fixed size keeps a job on time whatever its load does
-LEAD_S = 40.0  # beyond a boot: to see a cliff, and to move workers to the new machines
+LEAD_S = 10.0  # beyond a boot: to see a cliff, and to move workers to the new machines
 SPARE_SLACK_S = 20.0  # is kept beyond the reserve, so that noise does not change the claim or the shape
 FEEDBACK_S = 200.0  # a claim aims to bring the slack to its target in this long
 SLOWEST, FASTEST = 0.6, 1.25  # times its pace
 BAND = 0.04  # from the middle to each threshold
 LEAST_GAIN = 0.01  # of its cost, for a job to change its shape
+SWITCH_GAIN = 0.03  # more, to begin or to stop sharing
+SHARE_FROM_S = 2.0  # of slack
 DWELL_S = 200.0  # between two such changes
 SPREAD = 0.25  # of a machine's cores: a job that takes more at once waits longer for them
 
@@ -61,6 +63,7 @@ class Adaptive:
 
     _trend: Rates = field(default_factory=lambda: Rates(SMOOTH_S), init=False)
     _recent: Rates = field(default_factory=lambda: Rates(QUICK_S), init=False)
+    _covered: Rates = field(default_factory=lambda: Rates(SMOOTH_S), init=False)  # while its claim covers its use
     _seen: Load | None = field(default=None, init=False)
     _claim: float | None = field(default=None, init=False)  # that it has asked for; None for whole cores
     _reshaped_at: float = field(default=-math.inf, init=False)
@@ -76,10 +79,6 @@ class Adaptive:
             sharing = Sharing(self._claim) if self._claim else None
             return Wish(situation.asked, "measuring again after a restart", slack_s=slack_s, sharing=sharing)
 
-        shapes = Shapes(load, situation, self._trend.work_s, self._trend.used, self._may_share(situation, slack_s))
-        shape = Shape(situation.asked, self._claim is not None)
-        cores = self._claim or shape.workers
-        needed = self._trend.used if shape.shared else float(shapes.costs[shapes.at(shape)])
         # While more cores boot, the job goes on losing slack with those that it has.
         wait_s, safe = situation.boot_s + LEAD_S, SAFE_PART * fixed
         losing = max(1 - (situation.claim or situation.size) / max(self._recent.used, 1e-9), 0.0)
@@ -94,13 +93,19 @@ class Adaptive:
             pace = max(1 + (target_s - slack_s) / FEEDBACK_S, SLOWEST)
             return max(min(needed * pace, max(safe, needed * catching_up)), least_cores(slack_s), 1e-3)
 
+        may_share, used = self._may_share(situation, slack_s), self._trend.used
+        shapes = Shapes(load, situation, self._trend.work_s, used, may_share)
+        shape = Shape(situation.asked, self._claim is not None)
+        cores = self._claim or shape.workers
+        needed = used if shape.shared or shapes.possible[1].any() else float(shapes.costs[shapes.at(shape)])
         now, middle = needed / cores, needed / claim_for(needed)
         upper, lower, verdict = middle * (1 + BAND), middle * (1 - BAND), "between the thresholds"
         is_sound = shapes.sound(_most_load(slack_s), least_cores(slack_s))[shapes.at(shape)]
         if not (is_sound and lower <= now <= upper):
             # A new shape must be sound with less slack than the job has, or it might soon be driven from it.
             careful_s = max(slack_s - SPARE_SLACK_S, min(slack_s, 0.0))
-            prices = shapes.prices(_most_load(careful_s), least_cores(careful_s))
+            prices = shapes.prices(min(_most_load(slack_s), 1.0), least_cores(careful_s))
+            prices[int(not shape.shared)] *= 1 + SWITCH_GAIN
             price = shapes.costs[shapes.at(shape)] if is_sound else prices[shapes.at(shape)]
             may_move = math.isinf(price) or situation.now - self._reshaped_at >= DWELL_S
             verdict = "no other size would do better"
@@ -123,16 +128,17 @@ class Adaptive:
         elif before.iterations and load.wall_s > before.wall_s and load.work_s:  # a rollback lowers the totals
             self._trend.add(before, load, situation.limits.stretch)
             self._recent.add(before, load, situation.limits.stretch)
+            if (situation.claim or 0.0) * self._recent.allowed_s > self._recent.used_s:
+                self._covered.add(before, load, situation.limits.stretch)
 
     def _may_share(self, situation: Situation, slack_s: float) -> bool:
         """Not once waits for cores are using up the last of its slack although it claims enough, until it has more."""
-        trend = self._trend
-        if slack_s > SPARE_SLACK_S:
+        lost_s = self._covered.wall_s - self._covered.allowed_s
+        if max(slack_s, 0.0) < lost_s and self._covered.wall_s > SMOOTH_S / 4:
+            self._crowded_out, self._covered = True, Rates(SMOOTH_S)
+        elif slack_s > SPARE_SLACK_S:
             self._crowded_out = False
-        elif (situation.claim or 0.0) >= max(self._recent.used, trend.used) * FASTEST:
-            lost_s = trend.wall_s - trend.allowed_s
-            self._crowded_out |= slack_s < lost_s < trend.core_wait_s and lost_s > 0
-        return self.lend and not self._crowded_out
+        return self.lend and not self._crowded_out and (self._claim is not None or slack_s > SHARE_FROM_S)
 
     def _sharing(self, load: Load, situation: Situation, workers: int, claim: float) -> Sharing:
         least = float(least_share(load, situation, workers))

@@ -21,8 +21,9 @@ from ebbtide.policy.load import Load
 
 Floats = NDArray[np.float64]
 
-WORKER_WASTE = 0.026  # each worker adds a process, messages and memory
+WORKER_WASTE = 0.015  # each worker adds a process, messages and memory
 QUEUE_WASTE = 0.01
+FILLER_GAIN = 0.06
 SHORTEST_TURN_S = 0.01  # workers that wait for each other more often than this must all hold their cores at once
 NETWORK_BYTES_PER_S = 3e8  # what one core can encrypt and send, and receive and decrypt
 LATENESS_PRICE = 3.0  # where no shape keeps pace, 1% of time is worth this many percent of the fixed size
@@ -49,6 +50,7 @@ class Shapes:
         network = load.sent_bytes / NETWORK_BYTES_PER_S / allowed_s if situation.claim is None else 0.0
         shared = whole + network / workers
         waste = WORKER_WASTE * workers / limits.workers + QUEUE_WASTE / np.maximum(1 - shared, QUEUE_WASTE)
+        waste -= FILLER_GAIN
         tied_up = workers * least_share(load, situation, workers)
         self.loads: Floats = np.stack([whole, shared])
         self.costs: Floats = np.stack([workers * whole, np.maximum((used + network) * (1 + waste), tied_up)])

@@ -76,11 +76,11 @@ class Balancer:
         targets = [m for m in self._machines if workers.get(m, 0) < limit]
         targets.sort(key=lambda m: (m not in workers, occupancy.crowding(tenant, m)))
         for target in targets[: len(workers) + SWAP_TRIES * -(-before // limit)]:
-            while workers[source] > limit > workers.get(target, 0) and self._swap(tenant, source, target):
+            while workers.get(source, 0) > limit > workers.get(target, 0) and self._swap(tenant, source, target):
                 pass
-            if workers[source] <= limit:
+            if workers.get(source, 0) <= limit:
                 break
-        return before - workers[source]
+        return before - workers.get(source, 0)
 
     def _swap(self, tenant: Tenant, source: str, target: str) -> bool:
         """Moves one worker, and others back if need be. Undoes it all if either machine would be worse off."""

@@ -15,7 +15,7 @@ from ebbtide.pool.supply import Supply
 # Shared claims may fill this part of their cores before a machine is launched, and must fit in the second part for one
 # to be emptied. The rest is room to move workers about in. It is not idle: any job may borrow it.
 LAUNCH_FILL, RELEASE_FILL = 0.98, 0.95
-EMPTYING_S = 20.0  # a machine is chosen at most this long before its release: workers leave only at boundaries
+EMPTYING_S = 30.0  # a machine is chosen at most this long before its release: workers leave only at boundaries
 QUICKEST_EMPTYING_S = 4.0
 WORKER_MOVE_SLOT_S = 8.0  # what moving one core's workers is taken to cost, in slot-seconds
 PAUSES_IN_HAND = 10.0  # the slack that a move to save money asks for: one pause in a hundred is this much longer

@@ -1,7 +1,8 @@
 /* The machines' core schedulers and links, in virtual time. `cores.py` builds this file and describes its calls.
  *
  * An iteration is a parallel phase on every worker, then a serial phase on one, then a fixed latency. A worker computes
- * only while it has a core, and gives way between blocks to a better priority, as `ebbtide.policy.priority` defines it.
+ * only while it has a core, and gives way between blocks to a better priority, as `ebbtide.policy.priority` defines it,
+ * or to a worker of its own job that has twice as much work left.
  */
 #include <math.h>
 #include <stdint.h>
@@ -60,7 +61,7 @@ static void schedule_job(World *w, Job *job, Phase phase, double at) {
 
 /* Lower goes first. */
 static double rank(const World *w, const Job *job) {
-    return (job->eligible_at > w->now ? 1e9 : 0) + (job->phase == SERIAL && SERIAL_FIRST ? -1e8 : 0) + job->due;
+    return (job->eligible_at > w->now ? 1e9 : 0) + job->due;
 }
 
 static void enqueue(Machine *m, Job *job, Worker *from, Worker *to) {
@@ -71,7 +72,9 @@ static void enqueue(Machine *m, Job *job, Worker *from, Worker *to) {
 static Waiters *best_waiters(const World *w, Machine *m) {
     Waiters *best = NULL;
     for (Waiters *one = m->waiters; one < m->waiters + m->waiting; one++)
-        if (!best || rank(w, one->job) < rank(w, best->job)) best = one;
+        if (!best || rank(w, one->job) < rank(w, best->job) ||
+            (one->job == best->job && one->from->work_s > best->from->work_s))
+            best = one;
     return best;
 }
 
@@ -91,8 +94,10 @@ static void dispatch(World *w, Machine *m) {
     double next = INFINITY, bar = best ? rank(w, best->job) : INFINITY;
     for (int at = 0; at < m->holding; at++) {
         Holder *one = m->holders + at;
-        if (best && rank(w, one->job) > bar) {
-            double block_s = one->worker->block_s, blocks = floor((w->now - one->since) / block_s) + 1;
+        if (best && (rank(w, one->job) > bar || one->job == best->job)) {
+            double from = w->now - one->since, block_s = one->worker->block_s;
+            if (one->job == best->job) from = fmax(from, one->worker->work_s - best->from->work_s / 2);
+            double blocks = floor(from / block_s) + 1;
             m->events[at] = fmin(m->events[at], one->since + blocks * block_s);
         }
         if (m->events[at] < next) next = m->events[at];
@@ -183,7 +188,8 @@ static void on_machine_event(World *w, Machine *m) {
         Holder one = m->holders[at];
         Job *job = one.job;
         double ends = one.since + one.worker->work_s;
-        if (ends > w->now + 1e-6 && rank(w, job) <= bar) {
+        int is_ahead = best && best->job == job && 2 * (ends - w->now) <= best->from->work_s;
+        if (ends > w->now + 1e-6 && rank(w, job) <= bar && !is_ahead) {
             m->events[at] = ends;
             continue;
         }

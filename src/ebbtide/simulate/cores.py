@@ -5,7 +5,6 @@ It is C because eight hours of 400 jobs are over a billion events. It decides no
 
 import ctypes
 import functools
-import os
 import struct
 import subprocess
 import tempfile
@@ -32,20 +31,7 @@ def _library() -> ctypes.CDLL:
         built = f"{folder}/cores.so"
         try:
             source = Path(__file__).with_suffix(".c")
-            subprocess.run(
-                [
-                    "cc",
-                    "-O2",
-                    f"-DSERIAL_FIRST={os.environ.get('SF', 1)}",
-                    "-shared",
-                    "-fPIC",
-                    "-o",
-                    built,
-                    source,
-                    "-lm",
-                ],
-                check=True,
-            )
+            subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", built, source, "-lm"], check=True)
         except (OSError, subprocess.CalledProcessError) as error:
             raise NoCompilerError(f"the simulator needs a C compiler named cc: {error}") from None
         library = ctypes.CDLL(built)

@@ -1,5 +1,6 @@
 """Fresh workloads from a seed, most of them made to catch a policy out. The same name and seed give the same one."""
 
+import itertools
 import math
 import random
 from collections.abc import Callable
@@ -50,6 +51,10 @@ def _any(draw: random.Random, length_s: float) -> Shape:
     return draw.choice([_waves, _steps, _slope, _cliff, _spikes, _saw])(draw, length_s)
 
 
+def _sudden(draw: random.Random, length_s: float) -> Shape:
+    return draw.choice([_cliff, _spikes, _saw])(draw, length_s)
+
+
 def _slow_swings(draw: random.Random, length_s: float) -> Shape:
     return draw.choice([_waves, _steps, _slope])(draw, length_s)
 
@@ -59,8 +64,12 @@ class Family:
     about: str
     shape: Callable[[random.Random, float], Shape]
     length_s: tuple[float, float] = (900, 3600)
-    growth: float = 3.0  # `max_workers` over `workers`
+    growths: tuple[float, ...] = (3.0,)  # `max_workers` over `workers`, for one job after another
     overweight: bool = False
+    hot_part: float = 0.35  # of the jobs have a hot spot
+    serial_s: tuple[float, ...] = (0.01, 0.05, 0.2, 0.45)
+    block_noise: tuple[float, ...] = (0, 0.05, 0.15, 0.3)
+    arrivals_s: float = 600.0
 
 
 FAMILIES = {
@@ -69,8 +78,18 @@ FAMILIES = {
     "spikes": Family("bursts shorter than a boot, the last at the very end", _spikes),
     "saw": Family("saw teeth of one to ten minutes", _saw),
     "short": Family("jobs of three minutes", _any, (170, 190)),
-    "capped": Family("jobs that cannot grow past their fixed size", _any, growth=1.0),
+    "capped": Family("jobs that cannot grow past their fixed size", _any, growths=(1.0,)),
     "overweight": Family("one block costs as much as 3 to 60 others", _any, overweight=True),
+    "scalable": Family(
+        "a fifth have hot spots, and most scale well",
+        _slow_swings,
+        (1800, 7200),
+        hot_part=0.2,
+        serial_s=(0.01, 0.02, 0.05, 0.05, 0.3),
+    ),
+    "sudden": Family("cliffs, spikes and saw teeth; half of the jobs cannot grow", _sudden, growths=(1.0, 3.0)),
+    "herd": Family("all fall off a cliff at once, and end soon after", _cliff, (700, 701), (1.0, 3.0), arrivals_s=0),
+    "parallel": Family("perfectly parallel jobs", _any, hot_part=0, serial_s=(0,), block_noise=(0,)),
 }
 
 
@@ -80,25 +99,26 @@ def generate(family: str, seed: int, jobs: int = 100) -> Workload:
     if jobs < 1:
         raise ValueError(f"a workload needs at least one job, not {jobs}")
     draw = random.Random(f"{family}/{seed}")
-    made = [_job(f"{family}-{number}", FAMILIES[family], draw) for number in range(jobs)]
+    growths = itertools.cycle(FAMILIES[family].growths)
+    made = [_job(f"{family}-{number}", FAMILIES[family], next(growths), draw) for number in range(jobs)]
     machines = sum(math.ceil(job.max_workers / SLOTS) for job in made) + 2
     return Workload(f"{family}-{seed}", seed, Cloud(SLOTS, (30, 90), [(0, machines)]), made)
 
 
-def _job(name: str, family: Family, draw: random.Random) -> Job:
+def _job(name: str, family: Family, growth: float, draw: random.Random) -> Job:
     workers = round(SMALLEST * (LARGEST / SMALLEST) ** draw.random())
-    largest = min(round(workers * family.growth), LARGEST)
+    largest = min(round(workers * growth), LARGEST)
     blocks = largest * draw.randint(4, 12) + draw.choice([0, 0, draw.randrange(largest)])
     hot = None
     if family.overweight:
         hot = Hot(1 / blocks, round(3 * 20 ** draw.random(), 1), draw.choice([0, 0, 0.02]))
-    elif draw.random() < 0.35:
+    elif draw.random() < family.hot_part:
         hot = Hot(draw.choice([0.02, 0.05, 0.15]), draw.choice([2, 3, 5]), draw.choice([0, 0.01, 0.1]))
-    noise = Noise(draw.choice([0, 0.03, 0.1, 0.2]), draw.choice([0, 0.5, 0.9]), draw.choice([0, 0.05, 0.15, 0.3]))
+    noise = Noise(draw.choice([0, 0.03, 0.1, 0.2]), draw.choice([0, 0.5, 0.9]), draw.choice(family.block_noise))
     job = Job(
         name=name,
         kind=draw.choice(["stencil", "relaxation", "sweep"]),
-        submit_s=round(draw.uniform(0, 600)),
+        submit_s=round(draw.uniform(0, family.arrivals_s)),
         workers=workers,
         min_workers=SMALLEST,
         max_workers=largest,
@@ -106,7 +126,7 @@ def _job(name: str, family: Family, draw: random.Random) -> Job:
         blocks=blocks,
         block_bytes=4096,
         work_s=[(0, 1)],
-        serial_s=draw.choice([0.01, 0.05, 0.2, 0.45]),
+        serial_s=draw.choice(family.serial_s),
         hot=hot,
         noise=noise,
     )
