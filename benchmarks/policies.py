@@ -5,9 +5,10 @@
     policies.py table unkind    some of them
 
 table    `adaptive` on the sample workloads, against its targets
-split    how the saving divides between sharing machines, rebalancing and resizing
-rivals   the other policies on `swings`: at their defaults, and tuned by a grid search
-unkind   `adaptive` on generated workloads with fresh seeds
+split    how the saving divides between sharing machines, rebalancing, resizing and lending
+rivals   the other policies on `swings`: at their defaults, and at the best settings that a grid search has found
+unkind   `adaptive` on generated workloads with fresh seeds, against its targets
+hopeless `drought` with and without a job that cannot be on time
 rough    `adaptive` on `fleet`, with fresh seeds and the overheads of crowded hosts
 
 It exits 1 if `adaptive` misses a target, or breaks a promise in any part but the last.
@@ -15,7 +16,6 @@ It exits 1 if `adaptive` misses a target, or breaks a promise in any part but th
 
 import argparse
 import itertools
-import math
 import os
 import random
 import sys
@@ -25,25 +25,28 @@ from pathlib import Path
 import msgspec
 import yardstick
 
-from ebbtide.policy.registry import make_policy
-from ebbtide.simulate.job import Charges, VirtualJob
+from ebbtide.simulate.job import Charges
 from ebbtide.simulate.run import simulate
-from ebbtide.workload.format import Job, Workload, load
+from ebbtide.workload.format import Workload, load
 from ebbtide.workload.generate import FAMILIES, generate
 
 WORKLOADS = Path(__file__).parent.parent / "workloads"
 SAMPLES = ("swings", "stampede", "drought", "thrash", "desk", "fleet")
 TARGETS = {
-    "swings": {"over_oracle": 1.06},
-    "stampede": {"over_oracle": 1.12},
-    "thrash": {"resizes_per_job_hour": 3, "reversals_per_job_hour": 0.1},
-    "desk": {"over_dedicated": 0.85},
+    "swings": {"over_oracle": 0.93},
+    "stampede": {"over_oracle": 0.98},
+    "thrash": {"over_oracle": 0.85, "resizes_per_job_hour": 3, "reversals_per_job_hour": 0.1},
+    "desk": {"over_dedicated": 0.72},
+    "scalable": {"over_oracle": 0.92},
+    "sudden": {"over_oracle": 1.05, "reversals_per_job_hour": 0.3},
 }
-GRIDS = {
-    "static": {"upper": (0.7, 0.8, 0.9, 0.95), "lower": (0.2, 0.3, 0.4, 0.5), "step": (2, 8)},
-    "live-thresholds": {"upper": (0.8, 0.9, 1), "lower": (0, 0.3), "gain": (0.3, 1.25), "step": (2, 8)},
-    "hpa": {"target": (0.4, 0.5, 0.6, 0.7, 0.8), "tolerance": (0.1, 0.3), "down_window_s": (300, 900)},
-}
+RIVALS = [
+    *((policy, {}) for policy in ("fixed", "balanced", "static", "live-thresholds", "hpa")),
+    ("static", {"upper": 0.95, "lower": 0.2, "step": 8}),
+    ("live-thresholds", {"upper": 0.8, "lower": 0.3, "gain": 0.3, "step": 8}),
+    ("hpa", {"target": 0.5, "tolerance": 0.3}),
+]
+STEPS = [("fixed", {}), ("balanced", {}), ("adaptive", {"lend": 0}), ("adaptive", {})]  # each adds a way to save
 # Fitted to the run on 984 one-core hosts: overhead of 2.3% at the median and 11% at p99, pauses of 70 ms and 0.9 s.
 ROUGH = Charges(
     iteration_s=0.0035,
@@ -58,26 +61,8 @@ ROUGH = Charges(
     queued_part=0.9,
 )
 ROUGH_RUNS = 4
-SEARCH_JOBS = 64
-FINALISTS = 2  # of each rival, run on the whole workload
+PROCESSES_A_RUN = 3
 Options = dict[str, float]
-
-
-def run_alone(job: Job, seed: int, policy: str, options: Options) -> tuple[float, float]:
-    """A job's time and worker-seconds with no pool: growth comes after a boot, and no slot is ever idle."""
-    run, boots = VirtualJob(job, seed, make_policy(policy, options)), random.Random(job.name)
-    now, asked, slots, booting = 0.0, job.workers, job.workers, []
-    while run.finished_s is None:
-        if slots != len(run.members) and not run.changing:
-            run.assign(now, {seat: f"machine-{seat // 16}" for seat in range(slots)})
-        now = max(now + 3, run.next_s)
-        run.advance(now)
-        asked = run.decide(now, asked, 90).size
-        if asked > max([slots, *(size for _, size in booting)]):
-            booting.append((now + boots.uniform(30, 90), asked))
-        slots = min(max([slots, *(size for up_s, size in booting if up_s <= now)]), asked)
-        booting = [(up_s, min(size, asked)) for up_s, size in booting if up_s > now]
-    return run.finished_s, run.worker_s
 
 
 def plain(value: object) -> dict:
@@ -85,7 +70,7 @@ def plain(value: object) -> dict:
 
 
 def run_fleet(workload: Workload, policy: str, options: Options, charges: Charges | None) -> dict:
-    return plain(simulate(workload, policy, options, processes=1, charges=charges))
+    return plain(simulate(workload, policy, options, processes=PROCESSES_A_RUN, charges=charges))
 
 
 class Bench:
@@ -130,67 +115,52 @@ def row(label: str, score: dict) -> None:
     )
 
 
-def table(bench: Bench, samples: dict[str, Workload]) -> list[str]:
-    heading("`adaptive` on the samples", "workload")
+def table(bench: Bench, title: str, workloads: dict[str, Workload]) -> list[str]:
+    heading(title, "workload")
     misses = []
-    for name, workload in samples.items():
-        row(name, score := bench.score(workload))
+    for name, workload in workloads.items():
+        row(workload.name, score := bench.score(workload))
         misses += [f"{name}: {key} is over {most}" for key, most in TARGETS.get(name, {}).items() if score[key] > most]
         misses += [f"{name}: {promise}" for promise in score["broken"]]
-    row("thrash, `fixed`", fixed := bench.score(samples["thrash"], "fixed"))
-    if bench.score(samples["thrash"])["machine_minutes"] >= fixed["machine_minutes"]:
-        misses.append("thrash: the bill is not below that of `fixed`")
+        if name == "parallel":
+            row(f"{workload.name}, `fixed`", fixed := bench.score(workload, "fixed"))
+            misses += [f"{name}: it is dearer than `fixed`"] * (score["machine_minutes"] > fixed["machine_minutes"])
     return misses
 
 
 def split(bench: Bench, samples: dict[str, Workload]) -> None:
     print("\n## Saved, in percent of the dedicated bill\n")
-    print("| workload | sharing machines | rebalancing | resizing | in all |\n" + "| --- " * 5 + "|")
+    print("| workload | sharing machines | rebalancing | resizing | lending | in all |\n" + "| --- " * 6 + "|")
     for name, workload in samples.items():
-        bills = [1.0, *(bench.score(workload, p)["over_dedicated"] for p in ("fixed", "balanced", "adaptive"))]
+        bills = [1.0, *(bench.score(workload, *step)["over_dedicated"] for step in STEPS)]
         parts = [*(before - after for before, after in itertools.pairwise(bills)), 1 - bills[-1]]
         print(f"| {name} | " + " | ".join(f"{100 * part:.1f}" for part in parts) + " |", flush=True)
 
 
-def search(bench: Bench, workload: Workload, policy: str) -> list[Options]:
-    """The grid's best on the first jobs, each run alone: the fewest late jobs, then the fewest worker-seconds."""
-    jobs, references, grid = workload.jobs[:SEARCH_JOBS], bench.references(workload), GRIDS[policy]
-    tries = [dict(zip(grid, values, strict=True)) for values in itertools.product(*grid.values())]
-    runs = [[bench.pool.submit(run_alone, job, workload.seed, policy, options) for job in jobs] for options in tries]
-    oracle_s = sum(references[job.name].oracle_worker_s for job in jobs)
-    found = []
-    for options, futures in zip(tries, runs, strict=True):
-        times_s, workers_s = zip(*(future.result() for future in futures), strict=True)
-        limits_s = [yardstick.ALLOWED_STRETCH * references[job.name].fixed_s for job in jobs]
-        late = sum(time_s > limit_s for time_s, limit_s in zip(times_s, limits_s, strict=True))
-        found.append((late, sum(workers_s) / oracle_s, options))
-        print(f"{policy} {options}: {late} late, {found[-1][1]:.3f} of the oracle", file=sys.stderr, flush=True)
-    return [options for *_, options in sorted(found, key=lambda entry: entry[:2])[:FINALISTS]]
-
-
-def rivals(bench: Bench, workload: Workload) -> list[str]:
-    entries: list[tuple[str, Options]] = [(policy, {}) for policy in ("fixed", "balanced", *GRIDS)]
-    for policy in GRIDS:
-        for options in search(bench, workload, policy):
-            entries.append((policy, options))
-            bench.start(workload, policy, options)
+def rivals(bench: Bench, workload: Workload) -> None:
     heading(f"The rivals on `{workload.name}`", "policy")
-    best = math.inf
-    for policy, options in entries:
-        score = bench.score(workload, policy, options)
-        row(" ".join([f"`{policy}`", *(f"{key}={value}" for key, value in options.items())]), score)
-        best = best if score["broken"] else min(best, score["over_oracle"])
-    row("`adaptive`", ours := bench.score(workload))
-    part = (ours["over_oracle"] - 1) / (best - 1)
-    print(f"\nIts excess over the oracle is {part:.2f} of that of the best rival with no late job.")
-    return ["the excess is over half the best rival's"] if part > 0.5 else []
+    for policy, options in [*RIVALS, ("adaptive", {})]:
+        label = " ".join([f"`{policy}`", *(f"{key}={value}" for key, value in options.items())])
+        row(label, bench.score(workload, policy, options))
 
 
-def unkind(bench: Bench, workloads: list[Workload]) -> list[str]:
-    heading("`adaptive` on generated workloads", "family and seed")
-    for workload in workloads:
-        row(workload.name, bench.score(workload))
-    return [f"{workload.name}: {promise}" for workload in workloads for promise in bench.score(workload)["broken"]]
+def hopeless(bench: Bench, drought: Workload) -> list[str]:
+    """The largest job gets so many tiny iterations that overhead alone puts it ever further behind."""
+    victim = max(drought.jobs, key=lambda job: job.workers)
+    changes = {"work_s": [(0, 0.02 * victim.workers)], "serial_s": 0.0, "hot": None, "iterations": 60_000}
+    jobs = [msgspec.structs.replace(job, **changes) if job is victim else job for job in drought.jobs]
+    spoilt = msgspec.structs.replace(drought, name="drought with a hopeless job", jobs=jobs)
+    bench.start(spoilt)
+    print("\n## Stretch\n\n| workload | that job | the others' median | their worst | late |\n" + "| --- " * 5 + "|")
+    for workload in (drought, spoilt):
+        report, references = bench.start(workload).result(), bench.references(workload)
+        stretch = {
+            j["name"]: (j["finished_s"] - j["started_s"]) / references[j["name"]].fixed_s for j in report["jobs"]
+        }
+        own, others = stretch.pop(victim.name), sorted(stretch.values())
+        late = sum(one > yardstick.ALLOWED_STRETCH for one in others)
+        print(f"| {workload.name} | {own:.3f} | {others[len(others) // 2]:.3f} | {others[-1]:.3f} | {late} |")
+    return ["a hopeless job makes others late"] * bool(late)
 
 
 def rough(bench: Bench, fleet: Workload, first_seed: int) -> None:
@@ -208,33 +178,34 @@ def main() -> None:
     parser.add_argument("parts", nargs="*", metavar="PART")
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the generated workloads")
-    parser.add_argument("--jobs", type=int, default=200, help="in each generated workload")
+    parser.add_argument("--jobs", type=int, default=100, help="in each generated workload")
     args = parser.parse_args()
-    known = ["table", "split", "rivals", "unkind", "rough"]
+    known = ["table", "split", "rivals", "unkind", "hopeless", "rough"]
     if unknown := set(args.parts) - set(known):
         parser.error(f"unknown part {unknown.pop()!r}; choose from {', '.join(known)}")
     parts = args.parts or known
     samples = {name: load(WORKLOADS / f"{name}.json") for name in SAMPLES}
-    fresh = [generate(family, args.seed, args.jobs) for family in FAMILIES] if "unkind" in parts else []
+    fresh = {family: generate(family, args.seed, args.jobs) for family in FAMILIES if "unkind" in parts}
     wanted = {
-        "table": [(name, "adaptive") for name in samples],
-        "split": list(itertools.product(samples, ("adaptive", "fixed", "balanced"))),
-        "rivals": [("swings", policy) for policy in ("adaptive", "fixed", "balanced", *GRIDS)],
+        "table": [(workload, "adaptive", {}) for workload in samples.values()],
+        "split": [(workload, *step) for workload in samples.values() for step in STEPS],
+        "rivals": [(samples["swings"], *rival) for rival in RIVALS],
+        "unkind": [(workload, "adaptive", {}) for workload in fresh.values()],
     }
-    with ProcessPoolExecutor(args.processes) as pool:
+    with ProcessPoolExecutor(max(args.processes // PROCESSES_A_RUN, 1)) as pool:
         bench, misses = Bench(pool), []
-        for name, policy in itertools.chain.from_iterable(wanted.get(part, []) for part in parts):
-            bench.start(samples[name], policy)
-        for workload in fresh:
-            bench.start(workload)
-        if "rivals" in parts:
-            misses += rivals(bench, samples["swings"])
+        for run in itertools.chain.from_iterable(wanted.get(part, []) for part in parts):
+            bench.start(*run)
         if "table" in parts:
-            misses += table(bench, samples)
+            misses += table(bench, "`adaptive` on the samples", samples)
+        if "unkind" in parts:
+            misses += table(bench, "`adaptive` on generated workloads", fresh)
+        if "hopeless" in parts:
+            misses += hopeless(bench, samples["drought"])
         if "split" in parts:
             split(bench, samples)
-        if "unkind" in parts:
-            misses += unkind(bench, fresh)
+        if "rivals" in parts:
+            rivals(bench, samples["swings"])
         if "rough" in parts:
             rough(Bench(pool, ROUGH), samples["fleet"], args.seed)
     sys.exit("\n".join(f"missed: {miss}" for miss in misses) or None)

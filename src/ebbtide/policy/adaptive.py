@@ -12,11 +12,14 @@ On a crossing, the job claims what puts its load back between the thresholds, an
 import math
 from dataclasses import dataclass, field
 
+from msgspec import structs
+
 from ebbtide.policy.base import Sharing, Situation, Wish
 from ebbtide.policy.load import Load
 from ebbtide.policy.shapes import Shape, Shapes, least_share
 
 FIRST_SAMPLES = 8  # at fixed size, before anything is decided
+DECIDE_EVERY_S = 3.0
 SMOOTH_S, QUICK_S = 60.0, 8.0  # the memory of the moving averages that follow the trend, and that catch a cliff
 SAFE_PART = 0.95  # of its fixed size keeps a job on time whatever its load does
 LEAD_S = 10.0  # beyond a boot: to see a cliff, and to move workers to the new machines
@@ -26,7 +29,6 @@ SLOWEST, FASTEST = 0.6, 1.25  # times its pace
 BAND = 0.04  # from the middle to each threshold
 LEAST_GAIN = 0.01  # of its cost, for a job to change its shape
 SWITCH_GAIN = 0.03  # more, to begin or to stop sharing
-SHARE_FROM_S = 2.0  # of slack
 DWELL_S = 200.0  # between two such changes
 SPREAD = 0.25  # of a machine's cores: a job that takes more at once waits longer for them
 
@@ -65,6 +67,8 @@ class Adaptive:
     _recent: Rates = field(default_factory=lambda: Rates(QUICK_S), init=False)
     _covered: Rates = field(default_factory=lambda: Rates(SMOOTH_S), init=False)  # while its claim covers its use
     _seen: Load | None = field(default=None, init=False)
+    _wish: Wish | None = field(default=None, init=False)
+    _decided_at: float = field(default=0.0, init=False)
     _claim: float | None = field(default=None, init=False)  # that it has asked for; None for whole cores
     _reshaped_at: float = field(default=-math.inf, init=False)
     _crowded_out: bool = field(default=False, init=False)  # it has lost time to neighbours in spite of its claim
@@ -73,12 +77,18 @@ class Adaptive:
         slack_s, fixed = situation.slack_s(load), situation.limits.workers
         self._smooth(load, situation)
         if load.calibrating or load.samples < FIRST_SAMPLES:
-            self._claim = None
+            self._claim = self._wish = None
             return Wish(situation.clamp(fixed), "measuring at fixed size", slack_s=slack_s, pause_s=load.pause_s)
         if not (load.curve.sizes and load.size and self._recent.allowed_s):
             sharing = Sharing(self._claim) if self._claim else None
             return Wish(situation.asked, "measuring again after a restart", slack_s=slack_s, sharing=sharing)
+        if self._wish and self._wish.size == situation.asked and situation.now < self._decided_at + DECIDE_EVERY_S:
+            return structs.replace(self._wish, slack_s=slack_s)
+        self._wish, self._decided_at = self._think(load, situation, slack_s), situation.now
+        return self._wish
 
+    def _think(self, load: Load, situation: Situation, slack_s: float) -> Wish:
+        fixed = situation.limits.workers
         # While more cores boot, the job goes on losing slack with those that it has.
         wait_s, safe = situation.boot_s + LEAD_S, SAFE_PART * fixed
         losing = max(1 - (situation.claim or situation.size) / max(self._recent.used, 1e-9), 0.0)
@@ -100,18 +110,17 @@ class Adaptive:
         needed = used if shape.shared or shapes.possible[1].any() else float(shapes.costs[shapes.at(shape)])
         now, middle = needed / cores, needed / claim_for(needed)
         upper, lower, verdict = middle * (1 + BAND), middle * (1 - BAND), "between the thresholds"
-        is_sound = shapes.sound(_most_load(slack_s), least_cores(slack_s))[shapes.at(shape)]
-        if not (is_sound and lower <= now <= upper):
-            # A new shape must be sound with less slack than the job has, or it might soon be driven from it.
-            careful_s = max(slack_s - SPARE_SLACK_S, min(slack_s, 0.0))
-            prices = shapes.prices(min(_most_load(slack_s), 1.0), least_cores(careful_s))
+        price = shapes.prices(_most_load(slack_s), least_cores(slack_s))[shapes.at(shape)]
+        if math.isinf(price) or not lower <= now <= upper:
+            # A new shape must do with less slack than the job has, or the job might soon be driven from it.
+            prices = shapes.prices(min(_most_load(slack_s), 1.0), least_cores(slack_s - SPARE_SLACK_S))
             prices[int(not shape.shared)] *= 1 + SWITCH_GAIN
-            price = shapes.costs[shapes.at(shape)] if is_sound else prices[shapes.at(shape)]
-            may_move = math.isinf(price) or situation.now - self._reshaped_at >= DWELL_S
-            verdict = "no other size would do better"
+            best, verdict = shapes.cheapest(prices), "no other size would do better"
+            is_faster = slack_s < 0 and shapes.loads[shapes.at(best)] < shapes.loads[shapes.at(shape)]
+            may_move = math.isinf(price) or situation.now - self._reshaped_at >= DWELL_S / (4 if is_faster else 1)
             if may_move and prices.min() < price * (1 - LEAST_GAIN):
-                shape, self._reshaped_at = shapes.cheapest(prices), situation.now
-                verdict = f"{shape.workers} workers {'cost less' if is_sound else 'are needed to keep it on time'}"
+                why = "are needed to keep it on time" if math.isinf(price) or is_faster else "cost less"
+                shape, self._reshaped_at, verdict = best, situation.now, f"{best.workers} workers {why}"
             self._claim = min(claim_for(self._trend.used), shape.workers) if shape.shared else None
 
         sharing = self._sharing(load, situation, shape.workers, self._claim) if self._claim else None
@@ -138,7 +147,7 @@ class Adaptive:
             self._crowded_out, self._covered = True, Rates(SMOOTH_S)
         elif slack_s > SPARE_SLACK_S:
             self._crowded_out = False
-        return self.lend and not self._crowded_out and (self._claim is not None or slack_s > SHARE_FROM_S)
+        return self.lend and not self._crowded_out
 
     def _sharing(self, load: Load, situation: Situation, workers: int, claim: float) -> Sharing:
         least = float(least_share(load, situation, workers))

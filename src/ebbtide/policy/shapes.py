@@ -26,7 +26,8 @@ QUEUE_WASTE = 0.01
 FILLER_GAIN = 0.06
 SHORTEST_TURN_S = 0.01  # workers that wait for each other more often than this must all hold their cores at once
 NETWORK_BYTES_PER_S = 3e8  # what one core can encrypt and send, and receive and decrypt
-LATENESS_PRICE = 3.0  # where no shape keeps pace, 1% of time is worth this many percent of the fixed size
+LATENESS_PRICE = 4.0  # to a job that is behind, 1% of time is worth this many percent of its fixed size
+MOST_CORES = 1.25  # times its fixed size
 
 
 class Shape(NamedTuple):
@@ -56,24 +57,26 @@ class Shapes:
         self.costs: Floats = np.stack([workers * whole, np.maximum((used + network) * (1 + waste), tied_up)])
         fits = (workers >= situation.memory_floor(load)) & (workers <= limits.max_workers)
         can_share = lend and not 0 < load.turn_s < SHORTEST_TURN_S
-        self.possible = np.stack([fits, fits & (shared < 1) & can_share])
+        most = max(MOST_CORES * limits.workers, limits.workers + 1, situation.memory_floor(load))
+        self.possible = np.stack([fits & (workers <= most), fits & (shared < 1) & can_share])
 
     def at(self, shape: Shape) -> tuple[int, int]:
         """The row and column of a shape."""
         return int(shape.shared), min(int(self.workers.searchsorted(shape.workers)), len(self.workers) - 1)
 
-    def sound(self, most_load: float, least_cores: float) -> NDArray[np.bool_]:
-        """The shapes that are fast enough, and have enough workers to use this many cores."""
-        sound: NDArray[np.bool_] = self.possible & (self.loads <= most_load) & (self.workers >= least_cores)
-        return sound
-
     def prices(self, most_load: float, least_cores: float) -> Floats:
-        """Each sound shape's cost. If there is none, whole cores are priced with the time that they would lose."""
-        if (sound := self.sound(most_load, least_cores)).any():
-            return np.where(sound, self.costs, np.inf)
-        fixed = min(self._limits.workers, self.workers[-1])
-        lateness = LATENESS_PRICE * fixed * np.maximum(self.loads / most_load - 1, 0)
-        return np.where(self.possible & (self.workers >= fixed) & [[True], [False]], self.costs + lateness, np.inf)
+        """Each shape's cost, with a charge for load beyond `most_load`.
+
+        It is infinite if the shape has too few workers to use `least_cores`, or is both beyond that load and slower
+        than the fixed size.
+        """
+        fixed = self.at(Shape(self._limits.workers, False))
+        size = self.workers[fixed[1]]
+        is_fast = self.loads <= max(most_load, self.loads[fixed])
+        lateness = LATENESS_PRICE * size * np.maximum(self.loads / most_load - 1, 0)
+        return np.where(
+            self.possible & is_fast & (self.workers >= min(least_cores, size)), self.costs + lateness, np.inf
+        )
 
     def cheapest(self, prices: Floats) -> Shape:
         row, column = divmod(int(prices.argmin()), len(self.workers))

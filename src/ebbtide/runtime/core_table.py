@@ -31,7 +31,7 @@ LOCK_PATIENCE_S = 1.0
 NOBODY = 0  # places are numbered from 1
 WHOLE = -1e12  # the deadline of a worker that keeps a whole core
 _INELIGIBLE_S = 1e9  # is added to the deadline of a worker that has used up its job's claim
-_COLUMNS = 13
+_COLUMNS = 14
 
 
 class Cores(Struct, frozen=True):
@@ -67,6 +67,7 @@ class CoreTable:
         self.pid, self.job, self.bell, self.suspended_at, self.suspended_s = columns[6:11]
         self.holder = columns[11][: cores.count]  # by core
         self.best_waiter, self.crowded, self._lock_byte = (columns[12][word : word + 1] for word in range(3))
+        self.progress = columns[13]  # orders the workers of one job: the iteration, and then the time computed in it
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._to_wake: list[int] = []
 
@@ -103,9 +104,14 @@ class CoreTable:
     def outranks(self, place: int, holder: int, now: float) -> bool:
         return self.job[place] != self.job[holder] and self.rank(place, now) < self.rank(holder, now) - MARGIN_S
 
+    def lags(self, place: int, holder: int, by_s: float) -> bool:
+        """Whether a waiter of the holder's own job is this far behind it. Taking turns, the two finish together."""
+        return self.job[place] == self.job[holder] and self.progress[place] + by_s < self.progress[holder]
+
     def charge(self, place: int, now: float) -> None:
         """Counts the time since the holder was last seen against its share, and marks it as seen."""
         self.charged_until[place] += (now - self.seen_at[place]) / self.share[place]
+        self.progress[place] += now - self.seen_at[place]
         self.seen_at[place] = now
 
     def release(self, place: int) -> None:
@@ -162,7 +168,8 @@ class CoreTable:
         if len(places) <= 1:
             return int(places[0]) if len(places) else NOBODY
         ranks = due_at + _INELIGIBLE_S * (np.maximum(eligible_at, charged_until) > now)
-        return int(places[ranks[places].argmin()])
+        job, progress = self._arrays[7][places], self._arrays[13][places]
+        return int(places[np.where(job == job[ranks[places].argmin()], progress, np.inf).argmin()])
 
     def _free_core_for(self, waiter: int, now: float) -> int | None:
         """A core that is free, or else that of the worst holder whose turn is over and whom the waiter outranks."""

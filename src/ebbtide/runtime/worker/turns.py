@@ -11,6 +11,8 @@ from ebbtide.policy.priority import BURST_S, Priority
 from ebbtide.runtime.core_table import TURN_S, WHOLE, CoreTable
 
 GRACE_S = 0.003  # for this long into a wait, a polling worker keeps its core from jobs with a worse priority
+SLICES, SHORTEST_SLICE_S = 4, 0.01  # of a stretch of computing, when a job has more ready workers than cores
+ITERATION_S = 1e4  # of progress
 LONGEST_NAP_S = 1.0  # between a waiter's reviews of the table
 
 
@@ -28,7 +30,7 @@ class Turns:
         self._busy_since = self._idle_since = 0.0  # of the stretch that counts as used, and of the wait within it; or 0
         self._spans: list[tuple[float, float]] = []
         self._waited_s = self._suspended_s = 0.0
-        self._turns = 0
+        self._turns, self._slice_s = 0, SHORTEST_SLICE_S
         suspended_s = table.suspended_s
         self.clock: Callable[[], float] = lambda: perf_counter() - suspended_s[place]  # stands still while suspended
         self._loop.add_reader(table.socket.fileno(), self._on_bell)
@@ -75,7 +77,9 @@ class Turns:
             if not self._busy_since:
                 table.seen_at[place] = now
             table.charge(place, now)
-            if (best := int(table.best_waiter[0])) and table.outranks(best, place, now):
+            if (best := int(table.best_waiter[0])) and (
+                table.outranks(best, place, now) or table.lags(best, place, self._slice_s)
+            ):
                 return False
         if table.holder[self._core] != place:  # it has been suspended, and is now on another core or on none
             self._core = table.core_of(place)
@@ -106,7 +110,7 @@ class Turns:
             self._core = None
             self._leave_queue()
 
-    def account(self) -> tuple[float, float, int, list[tuple[float, float]]]:
+    def account(self, iteration: int) -> tuple[float, float, int, list[tuple[float, float]]]:
         """Since the last call: the seconds with a core and in wait for one, the turns, and when it had a core."""
         now, busy = perf_counter(), self._busy_since
         self._end_span(now)
@@ -115,6 +119,8 @@ class Turns:
         self._suspended_s += suspended_s
         held_s = max(sum(end - start for start, end in self._spans) - suspended_s, 0.0)
         counts = held_s, self._waited_s + suspended_s, max(self._turns, 1), self._spans
+        self._slice_s = max(held_s / counts[2] / SLICES, SHORTEST_SLICE_S)
+        self._table.progress[self._place] = (iteration + 1) * ITERATION_S
         self._waited_s, self._turns, self._spans = 0.0, 0, []
         return counts
 

@@ -21,7 +21,7 @@ class Usage:
 
     def complete(self, done: Done) -> tuple[Done, list[tuple[float, float]]]:
         """Fills in the usage since the last call. Also returns when the worker had a core, for the history."""
-        held_s, waited_s, turns, spans = self._turns.account()
+        held_s, waited_s, turns, spans = self._turns.account(done.iteration)
         memory_bytes = 0
         if (now := perf_counter()) - self._surveyed_at > SURVEY_EVERY_S:
             self._surveyed_at, self._children_s = now, linux.descendants_cpu_s(os.getpid())
