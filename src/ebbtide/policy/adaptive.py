@@ -94,14 +94,14 @@ class Adaptive:
         losing = max(1 - (situation.claim or situation.size) / max(self._recent.used, 1e-9), 0.0)
         reserve_s = wait_s * losing
 
-        def least_cores(slack_s: float) -> float:
-            return safe * min(1 - (slack_s - reserve_s) / wait_s, 1.0)
+        def least_workers(slack_s: float) -> float:
+            return fixed * min(1 - (slack_s - reserve_s) / wait_s, 1.0)
 
         def claim_for(needed: float) -> float:
             target_s = wait_s * max(1 - needed / safe, 0.0) + SPARE_SLACK_S
             catching_up = min(1 / SAFE_PART - min(slack_s, 0.0) / FEEDBACK_S, FASTEST)
             pace = max(1 + (target_s - slack_s) / FEEDBACK_S, SLOWEST)
-            return max(min(needed * pace, max(safe, needed * catching_up)), least_cores(slack_s), 1e-3)
+            return max(min(needed * pace, max(safe, needed * catching_up)), SAFE_PART * least_workers(slack_s), 1e-3)
 
         may_share, used = self._may_share(situation, slack_s), self._trend.used
         shapes = Shapes(load, situation, self._trend.work_s, used, may_share)
@@ -110,10 +110,10 @@ class Adaptive:
         needed = used if shape.shared or shapes.possible[1].any() else float(shapes.costs[shapes.at(shape)])
         now, middle = needed / cores, needed / claim_for(needed)
         upper, lower, verdict = middle * (1 + BAND), middle * (1 - BAND), "between the thresholds"
-        price = shapes.prices(_most_load(slack_s), least_cores(slack_s))[shapes.at(shape)]
+        price = shapes.prices(_most_load(slack_s), least_workers(slack_s))[shapes.at(shape)]
         if math.isinf(price) or not lower <= now <= upper:
             # A new shape must do with less slack than the job has, or the job might soon be driven from it.
-            prices = shapes.prices(min(_most_load(slack_s), 1.0), least_cores(slack_s - SPARE_SLACK_S))
+            prices = shapes.prices(min(_most_load(slack_s), 1.0), least_workers(slack_s - SPARE_SLACK_S))
             prices[int(not shape.shared)] *= 1 + SWITCH_GAIN
             best, verdict = shapes.cheapest(prices), "no other size would do better"
             is_faster = slack_s < 0 and shapes.loads[shapes.at(best)] < shapes.loads[shapes.at(shape)]

@@ -5,7 +5,7 @@ would take with no wait for a core, over the time that it may take. Its *cost* i
 the job just keeps pace:
 
     whole cores     workers x load
-    shared cores    cores used x (1 + WORKER_WASTE x workers / fixed size + QUEUE_WASTE / (1 - load))
+    shared cores    cores used x (1 + WORKER_WASTE x workers / fixed size + QUEUE_WASTE / (1 - load) - FILLER_GAIN)
 
 A job on shared cores pays only for its computing, and for the cores that must stand idle so that it is not kept waiting
 too long. The more of its time it can afford to wait, the fewer those are, which is why a job that scales is widened.
@@ -23,7 +23,8 @@ Floats = NDArray[np.float64]
 
 WORKER_WASTE = 0.015  # each worker adds a process, messages and memory
 QUEUE_WASTE = 0.01
-FILLER_GAIN = 0.06
+FILLER_GAIN = 0.06  # a job that shares also fills cores that others leave idle
+LEAST_WAIT = 0.05  # of its allowed time, which even the most urgent job spends waiting for shared cores
 SHORTEST_TURN_S = 0.01  # workers that wait for each other more often than this must all hold their cores at once
 NETWORK_BYTES_PER_S = 3e8  # what one core can encrypt and send, and receive and decrypt
 LATENESS_PRICE = 4.0  # to a job that is behind, 1% of time is worth this many percent of its fixed size
@@ -53,7 +54,7 @@ class Shapes:
         waste = WORKER_WASTE * workers / limits.workers + QUEUE_WASTE / np.maximum(1 - shared, QUEUE_WASTE)
         waste -= FILLER_GAIN
         tied_up = workers * least_share(load, situation, workers)
-        self.loads: Floats = np.stack([whole, shared])
+        self.loads: Floats = np.stack([whole, shared + LEAST_WAIT])
         self.costs: Floats = np.stack([workers * whole, np.maximum((used + network) * (1 + waste), tied_up)])
         fits = (workers >= situation.memory_floor(load)) & (workers <= limits.max_workers)
         can_share = lend and not 0 < load.turn_s < SHORTEST_TURN_S
@@ -64,10 +65,10 @@ class Shapes:
         """The row and column of a shape."""
         return int(shape.shared), min(int(self.workers.searchsorted(shape.workers)), len(self.workers) - 1)
 
-    def prices(self, most_load: float, least_cores: float) -> Floats:
+    def prices(self, most_load: float, least_workers: float) -> Floats:
         """Each shape's cost, with a charge for load beyond `most_load`.
 
-        It is infinite if the shape has too few workers to use `least_cores`, or is both beyond that load and slower
+        It is infinite if the shape has fewer than `least_workers`, or is both beyond that load and slower
         than the fixed size.
         """
         fixed = self.at(Shape(self._limits.workers, False))
@@ -75,7 +76,7 @@ class Shapes:
         is_fast = self.loads <= max(most_load, self.loads[fixed])
         lateness = LATENESS_PRICE * size * np.maximum(self.loads / most_load - 1, 0)
         return np.where(
-            self.possible & is_fast & (self.workers >= min(least_cores, size)), self.costs + lateness, np.inf
+            self.possible & is_fast & (self.workers >= min(least_workers, size)), self.costs + lateness, np.inf
         )
 
     def cheapest(self, prices: Floats) -> Shape:

@@ -24,6 +24,7 @@ from ebbtide.pool.supply import SlowMachines, Supply
 from ebbtide.work import Work, finish
 
 BALANCE_EVERY_S = 3.0
+GATHER_AFTER_S = 30.0  # by then, most new jobs have begun to share
 SHORT_PART = 0.9  # a job that is granted less than this part of the claim that it wants is shown as waiting
 
 
@@ -87,7 +88,20 @@ class Allocator:
         for kind in sorted({tenant.demand.arithmetic for tenant in movable}):
             machines = [machine for machine in occupancy.open[kind] if machine not in supply.last_resort]
             alike = [tenant for tenant in movable if tenant.demand.arithmetic == kind]
-            yield from Balancer(occupancy, machines, alike, shared).run()
+            balancer = Balancer(occupancy, machines, alike, shared)
+            for tenant in tenants:
+                if tenant.demand.arithmetic == kind and self._is_scattered(tenant, supply):
+                    balancer.gather(tenant)
+                    yield
+            yield from balancer.run()
+
+    def _is_scattered(self, tenant: Tenant, supply: Supply) -> bool:
+        """Whether a job with whole cores has for a while been on far more machines than it needs."""
+        demand = tenant.demand
+        if not tenant.whole or demand.busy or demand.anchored or demand.stage is not Stage.RUNNING:
+            return False
+        is_settled = supply.now - self._handoffs.still_since[demand.job] >= GATHER_AFTER_S
+        return is_settled and len(tenant.workers) > 1.5 * math.ceil(tenant.size / supply.slots)
 
 
 def _conclude(plan: Plan, tenant: Tenant, supply: Supply, occupancy: Occupancy, closed: dict[str, str]) -> None:

@@ -52,6 +52,19 @@ class Balancer:
                     emptier = sorted((m for m in emptier if fills[m] < self._level), key=fills.__getitem__)
                 yield
 
+    def gather(self, tenant: Tenant) -> None:
+        """Brings a job with whole cores onto fewer machines, by swapping its workers with those of jobs that share."""
+        workers, occupancy = tenant.workers, self._occupancy
+        order = sorted(
+            workers.keys() & self._fills.keys(), key=lambda m: (m != tenant.demand.coordinator, -workers[m], m)
+        )
+        while len(order) > 1:
+            source, homes = order.pop(), order
+            lendable = sum(occupancy.seats(tenant, home) for home in homes)
+            for home in homes if lendable >= workers[source] else ():
+                while self._swap(tenant, source, home):
+                    tenant.reasons = tenant.reasons or ["it is brought onto fewer machines"]
+
     def _relieve(self, tenant: Tenant, source: str, emptier: list[str]) -> int:
         """Moves workers from a machine, until it is no fuller than the mean. Returns how many."""
         occupancy, fills, workers, moved = self._occupancy, self._fills, tenant.workers, 0

@@ -66,8 +66,10 @@ class Placed:
         by_number = np.argsort(order)
         self.ranks = by_number[np.searchsorted(order[by_number], owners)]
         self.blocks = np.bincount(self.ranks, minlength=len(order))
-        self.own_s = charges.iteration_s + self.blocks * (charges.block_s + charges.exchange_s * EXCHANGES[spec.kind])
-        self.roughness = max(job.roughness(machine) for machine in set(self.machines))
+        by_machine = {machine: job.roughness(machine) for machine in set(self.machines)}
+        block_s = charges.block_s + charges.exchange_s * EXCHANGES[spec.kind]
+        self.own_s = (charges.iteration_s + self.blocks * block_s) * [by_machine[m] for m in self.machines]
+        self.roughness = max(by_machine.values())
         self.workers = np.zeros(len(order), WORKER)
         self.workers["machine"] = [numbers[machine] for machine in self.machines]
         sender, receiver = self.ranks[job.edges]
@@ -225,13 +227,13 @@ class VirtualJob:
         timings[1, 0] = job.serial_s
         if self._slow:
             timings *= np.array([self._slow.get(machine, 1.0) for machine in placed.machines], np.float32)[placed.ranks]
-        rough = placed.roughness * self._luck.lognormvariate(0, charges.iteration_sigma) if charges.machine_sigma else 1
-        latency_s = charges.worker_s * size * rough
-        queued_s = charges.queued_part * (latency_s + float(placed.own_s[0]) * rough)
+        luck = self._luck.lognormvariate(0, charges.iteration_sigma) if charges.iteration_sigma else 1.0
+        latency_s = charges.worker_s * size * placed.roughness * luck
+        queued_s = charges.queued_part and charges.queued_part * (latency_s + float(placed.own_s.max()) * luck)
         if queued_s:
             timings[0] += TIMED_PART * queued_s * size / job.blocks
         workers, serial_s = placed.workers, float(timings[1, 0])
-        workers["work_s"] = work_s = np.bincount(placed.ranks, timings[0]) + placed.own_s * rough
+        workers["work_s"] = work_s = np.bincount(placed.ranks, timings[0]) + placed.own_s * luck
         workers["block_s"] = work_s / placed.blocks
         alone_s = float(np.maximum.reduce(work_s)) + placed.link_s + serial_s + latency_s + extra_s
         used_s = float(np.add.reduce(work_s)) + serial_s
