@@ -11,7 +11,7 @@ from collections.abc import Collection, Sequence
 from ebbtide.pool.occupancy import ROUNDING, Occupancy, Tenant
 from ebbtide.work import Work
 
-TOLERANCE = 0.03  # of its cores: a machine may be this much fuller than the mean, or just full if that is more
+TOLERANCE = 0.015  # of its cores: a machine may be this much fuller than the mean, or just full if that is more
 UNDERFULL = 0.2  # a machine that is this much emptier than the mean draws workers from the others
 SWAP_TRIES = 12  # machines that are tried, for each that a job must spread to
 
