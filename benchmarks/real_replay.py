@@ -80,7 +80,7 @@ def times_s(report: dict) -> dict[str, float]:
 
 def judge(workload: dict, report: dict, runs_s: dict[str, list[float]]) -> dict:
     """The yardstick's score, with the median of each job's `runs_s` for its fixed-size time."""
-    references = {name: yardstick.Reference(statistics.median(runs), 0.0) for name, runs in runs_s.items()}
+    references = {name: yardstick.Reference(statistics.median(runs), 0.0, 0.0) for name, runs in runs_s.items()}
     stretches = {name: time_s / references[name].fixed_s for name, time_s in times_s(report).items()}
     score = yardstick.score(workload, report, references, {})
     return score | {"median_stretch": statistics.median(stretches.values()) if stretches else None}

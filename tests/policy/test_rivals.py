@@ -110,3 +110,7 @@ def test_only_fixed_never_moves_a_block():
 def test_a_mistake_is_named(name, options, complaint):
     with pytest.raises(ValueError, match=complaint):
         make_policy(name, options)
+
+
+def test_a_job_stored_with_an_option_that_is_gone_still_gets_its_policy() -> None:
+    assert make_policy("adaptive", {"even_pace": 1}).rebalances

@@ -21,7 +21,8 @@ def score(workload: Workload, report: Report) -> dict[str, Any]:
     rng = np.random.default_rng(0)
     # The oracle is slow to work out, and nothing here is compared with it.
     references = {
-        job["name"]: yardstick.Reference(yardstick.fixed_size_time(job, workload.seed, rng), 1) for job in plain["jobs"]
+        job["name"]: yardstick.Reference(yardstick.fixed_size_time(job, workload.seed, rng), 1, 1)
+        for job in plain["jobs"]
     }
     return yardstick.score(plain, msgspec.to_builtins(report), references, yardstick.bills(plain, references))
 

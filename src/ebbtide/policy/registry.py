@@ -29,6 +29,8 @@ def make_policy(name: str, options: Mapping[str, float] | None = None) -> Policy
     types: dict[str, Any] = {field.name: field.type for field in dataclasses.fields(kind) if field.init}
     values = {}
     for key, value in (options or {}).items():
+        if (name, key) == ("adaptive", "even_pace"):  # jobs stored by 0.3.0 may have it, and it no longer matters
+            continue
         if key not in types:
             raise ValueError(f"policy {name} has no option {key!r}; it takes {', '.join(types) or 'none'}")
         if not isinstance(value, int | float) or not math.isfinite(value) or types[key](value) != value:

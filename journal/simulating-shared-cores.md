@@ -1,0 +1,34 @@
+# Simulating shared cores
+
+## The problem
+
+In 0.3.0 simulated jobs never touched each other, so each could run alone in its own process. With shared cores, a job's iteration depends on every neighbour
+on every machine that it uses. Eight hours of 400 jobs are about ten million iterations, 700 million workers' stretches, and 14 billion blocks.
+
+## Options
+
+| option | cost | verdict |
+| --- | --- | --- |
+| An event for each block | 14 billion events | Too slow even in C. Not built. |
+| NumPy, in fixed steps of 20 ms | Each phase ends up to a step late, which is 4% of a short iteration, and the promise is 10% | Too coarse. Not built. |
+| The real controller in virtual time, as `tests/sim` runs it | It needs a third of a core in real time at this size: over two hours | Not built. See below. |
+| Numba | Installing it changes every machine's arithmetic fingerprint | Not built. |
+| **An event for each worker's stretch, in C; a block's end is an event only if a better worker waits** | 220 lines, compiled on first use | Chosen. |
+
+Gauges and policies stay in Python, dealt over processes. They name iterations 2 s ahead, so the C loop runs one second while they digest the last. A
+change of map therefore takes effect about as late as a live one does.
+
+## What is shared with the live system, and what is not
+
+The gauge, the policy, the whole allocator, the ledger, the cloud's books and the step from a wish to a demand are the live code. The controller's
+loop, the coordinator's protocol and the claim clock's one formula are not: the first two for speed, and the last because it runs inside the C loop.
+`tests/sim` covers those with the real code, at small sizes.
+
+An iteration is one parallel phase and one serial phase. A live worker also needs a core for each short step after an exchange, and suspends a neighbour
+in mid-block after 50 ms. Neither is modelled.
+
+## What it found
+
+- Workers of one job that run to their ends take two rounds when twelve share eight cores. Taking turns cut `thrash` by 1.9%, and was then added to the
+  live scheduler.
+- Putting serial phases first gains nothing, so the live scheduler does not.
