@@ -1,9 +1,12 @@
 #!/usr/bin/env python3
 """Times one pass of the allocator, in CPU milliseconds, in the situations that cost it most.
 
-python benchmarks/allocator.py
+python benchmarks/allocator.py [--times 10]
+
+Jobs that share have two workers for each core that they claim, and are spread over about 12 machines each.
 """
 
+import argparse
 import random
 import statistics
 import time
@@ -11,6 +14,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from ebbtide.policy.base import Sharing
 from ebbtide.pool.allocator import Allocator
 from ebbtide.pool.ledger import Ledger
 from ebbtide.pool.machines import Sighting
@@ -20,19 +24,28 @@ from ebbtide.protocol.jobs import Limits
 
 SLOTS = 16
 NOW = 1000.0
-REPEATS = 9
+REPEATS = 5
+SPREAD = 0.4
+
+
+def scaled(demand: Demand, workers: float, cores: float) -> Demand:
+    sharing = demand.sharing and replace(demand.sharing, claim=cores * demand.sharing.claim)
+    return replace(demand, size=int(workers * demand.size), sharing=sharing)
+
 
 SITUATIONS: dict[str, Callable[[Demand], Demand]] = {
     "nothing changes": lambda d: d,
-    "all start": lambda d: Demand(d.job, d.limits, Stage.NEW, 0.0, d.size),
-    "all want to triple": lambda d: replace(d, size=3 * d.size),
-    "all halve": lambda d: replace(d, size=d.size // 2),
+    "all start": lambda d: Demand(d.job, d.limits, Stage.NEW, 0.0, d.limits.workers),
+    "all want to triple": lambda d: scaled(d, 3, 3),
+    "all claims triple": lambda d: replace(d, claim=d.claim and d.claim / 3),
+    "all claims want to double": lambda d: scaled(d, 1, 2),
+    "all halve": lambda d: scaled(d, 0.5, 0.5),
     "all recover": lambda d: replace(d, stage=Stage.RECOVERING, held={}),
 }
 
 
-def running_pool(jobs: int, machines: int) -> tuple[Ledger, list[Demand]]:
-    """Jobs of 8 to 68 workers, which fill 95% of the machines; the quota allows 30% more."""
+def running_pool(jobs: int, machines: int, share: bool) -> tuple[Ledger, list[Demand]]:
+    """Jobs of 8 to 68 cores, which fill 95% of the machines; the quota allows 30% more."""
     draw = random.Random(0)
     ledger = Ledger(PoolSettings(SLOTS, machines * 13 // 10), 0.0, "s")
     ledger.carry_out(0.0, Plan(launch=machines))
@@ -43,26 +56,39 @@ def running_pool(jobs: int, machines: int) -> tuple[Ledger, list[Demand]]:
     sizes = [8 + number % 61 for number in range(jobs)]
     draw.shuffle(sizes)
     new = {f"j{n}": Demand(f"j{n}", Limits(size, 4, 200), Stage.NEW, 0.0, size) for n, size in enumerate(sizes)}
+    for job, demand in new.items() if share else ():
+        sharing = Sharing(demand.size, spread=SPREAD)
+        new[job] = replace(demand, stage=Stage.RECOVERING, size=2 * demand.size, sharing=sharing, claim=demand.size)
     grants = Allocator().plan(NOW, ledger, list(new.values())).grants
     assert len(grants) == jobs
     return ledger, [
-        replace(new[g.job], stage=Stage.RUNNING, members=g.workers, held=g.workers, coordinator=g.coordinator)
+        replace(
+            new[g.job], stage=Stage.RUNNING, members=g.workers, held=g.workers, coordinator=g.coordinator, claim=g.claim
+        )
         for g in grants
     ]
 
 
 def main() -> None:
-    for jobs, machines in ((400, 1000), (4000, 10_000)):
-        ledger, running = running_pool(jobs, machines)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--times", type=int, default=1, help="multiplies the 400 jobs and the 1,000 machines")
+    times = parser.parse_args().times
+    for share in (False, True):
+        ledger, running = running_pool(400 * times, 1000 * times, share)
+        spread = statistics.mean(len(demand.members) for demand in running)
+        print(f"{'shared' if share else 'whole'} cores, {spread:.1f} machines a job")
         for name, change in SITUATIONS.items():
+            if "claims" in name and not share:
+                continue
             demands, times_ms = [change(demand) for demand in running], []
             for _ in range(REPEATS):
                 began = time.process_time()
                 plan = Allocator().plan(NOW, ledger, demands)
                 times_ms.append(1000 * (time.process_time() - began))
             print(
-                f"{jobs} jobs, {machines} machines, {name}: median {statistics.median(times_ms):.1f} ms,"
-                f" worst {max(times_ms):.1f} ms ({len(plan.grants)} grants, {len(plan.waits)} waits)"
+                f"  {name}: median {statistics.median(times_ms):.1f} ms,"
+                f" worst {max(times_ms):.1f} ms"
+                f" ({len(plan.grants)} grants, {len(plan.claims)} claims, {len(plan.waits)} waits)"
             )
 
 

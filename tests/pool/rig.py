@@ -1,8 +1,9 @@
-"""The real ledger and allocator against the simulated cloud's books, with jobs that only hold slots.
+"""The real ledger and allocator against the simulated cloud's books, with jobs that only hold workers and claims.
 
 Every second it checks what must always hold, so each test proves those too.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -10,9 +11,11 @@ from typing import Any
 
 import msgspec
 
+from ebbtide.policy.base import Sharing
 from ebbtide.pool.allocator import Allocator
 from ebbtide.pool.ledger import Ledger
 from ebbtide.pool.machines import LAUNCHES, MACHINES, Actions, Machine, State
+from ebbtide.pool.picking import OVERBOOKING
 from ebbtide.pool.plan import Demand, Grant, Plan, Stage, Wait
 from ebbtide.pool.settings import PoolSettings
 from ebbtide.protocol.jobs import Limits
@@ -20,6 +23,7 @@ from ebbtide.simulate.cloud import VirtualCloud
 from ebbtide.workload.format import Cloud
 
 SLOTS = 8
+ROUNDING = 1e-3
 
 
 @dataclass
@@ -38,6 +42,23 @@ class Job:
     started_at: float | None = None
     grants: list[Grant] = field(default_factory=list)
     arithmetic: str = ""
+    sharing: Sharing | None = None  # what it asks for
+    claim: float | None = None  # what it has
+    least_share: float = 0.0  # of a core's memory, that each worker really takes
+    declines: int = 0  # this many of its next handoffs fail
+
+    def share(self, claim: float, least_share: float = 1 / 16, spread: float = 0.25, **more: Any) -> None:
+        self.sharing, self.least_share = Sharing(claim, least_share, spread, **more), least_share
+
+    @property
+    def cores(self) -> float:
+        """That it is guaranteed, once its handoff has ended."""
+        size = sum(self.target.values())
+        return min(self.claim or size, size)
+
+    @property
+    def target(self) -> dict[str, int]:
+        return {} if self.stage is not Stage.RUNNING else self.pending.workers if self.pending else self.members
 
     @property
     def size(self) -> int:
@@ -57,7 +78,7 @@ class Job:
         pinned = [self.pending.coordinator] if self.pending else []
         members = self.pending.workers if self.pending else self.members
         facts = (self.wants, members, self.held, self.coordinator, pinned, self.pending is not None)
-        extra = {"arithmetic": self.arithmetic, **self.extra}
+        extra = {"arithmetic": self.arithmetic, "sharing": self.sharing, "claim": self.claim, **self.extra}
         return Demand(self.name, self.limits, self.stage, self.submitted_at, *facts, **extra)
 
 
@@ -68,11 +89,12 @@ class Pool:
         capacity: list[tuple[float, int]] | None = None,
         boot_s: tuple[float, float] = (30, 90),
         seed: int = 1,
+        slots: int = SLOTS,
         **settings: Any,
     ) -> None:
-        self.now = 0.0
-        self.settings = PoolSettings(SLOTS, quota, boot_s[1], **settings)
-        self.cloud = VirtualCloud(Cloud(SLOTS, boot_s, capacity or [(0, quota)]), seed)
+        self.now, self.slots = 0.0, slots
+        self.settings = PoolSettings(slots, quota, boot_s[1], **settings)
+        self.cloud = VirtualCloud(Cloud(slots, boot_s, capacity or [(0, quota)]), seed)
         self.books = self.cloud.books
         self.records: dict[str, bytes] = {}
         self.jobs: dict[str, Job] = {}
@@ -97,6 +119,22 @@ class Pool:
         job = self.submit(name, workers, least, most, **extra)
         self.until(lambda: job.size == workers and not job.pending)
         return job
+
+    def lend(self, name: str, workers: int, claim: float, fixed: int | None = None, **sharing: Any) -> Job:
+        """Starts a job on whole cores, as every job starts, and then has it share."""
+        job = self.start(name, fixed or math.ceil(claim))
+        job.wants = workers
+        job.share(claim, **sharing)
+        self.until(lambda: job.size == workers and job.claim is not None and not job.pending)
+        return job
+
+    def granted(self) -> Counter[str]:
+        """The cores that are guaranteed on each machine, if each claim is divided evenly among its workers."""
+        cores: Counter[str] = Counter()
+        for job in self.jobs.values():
+            for machine, count in job.target.items():
+                cores[machine] += count * job.cores / sum(job.target.values())
+        return cores
 
     def kill(self, machine: str, noticed: bool = True) -> None:
         self.dead.add(machine)
@@ -133,13 +171,22 @@ class Pool:
             if machine.up_s is not None:
                 if machine.id not in self.arithmetic:
                     self.arithmetic[machine.id] = self.delivers()
-                self.ledger.heard(now, machine.id, machine.token, SLOTS, arithmetic=self.arithmetic[machine.id])
+                self.ledger.heard(now, machine.id, machine.token, self.slots, arithmetic=self.arithmetic[machine.id])
         for job in self.jobs.values():
-            if job.pending and now >= job.settles_at:
+            if job.pending and now >= job.settles_at and job.declines:
+                job.pending, job.declines = None, job.declines - 1
+            elif job.pending and now >= job.settles_at:
                 job.members, job.coordinator, job.pending = job.pending.workers, job.pending.coordinator, None
         self.plan = self.allocator.plan(now, self.ledger, [job.demand() for job in self.jobs.values()])
+        before = self.granted()
         for grant in self.plan.grants:
             self._apply(grant)
+        for name, claim in self.plan.claims.items():
+            self._set_claim(self.jobs[name], claim)
+        for machine, cores in self.granted().items() if self.plan.grants or self.plan.claims else ():
+            assert cores <= max(before[machine], self.slots * (1 + OVERBOOKING)) + ROUNDING, (
+                f"{cores} cores of {machine} are claimed"
+            )
         self.ledger.carry_out(now, self.plan)
         actions = self.ledger.step(now)
         for key, value in actions.writes.items():
@@ -158,7 +205,7 @@ class Pool:
         assert {self.arithmetic[machine] for machine in [*grant.workers, grant.coordinator]} == {grant.arithmetic}
         assert job.arithmetic in ("", grant.arithmetic), "a job was moved to another arithmetic"
         job.arithmetic = grant.arithmetic
-        kept = job.held
+        kept, had, size = job.held, job.cores, job.size
         gains = [machine for machine, count in grant.workers.items() if count > kept.get(machine, 0)]
         for machine in gains + [grant.coordinator] * (grant.coordinator != job.coordinator):
             assert machine in self.ledger.reachable
@@ -168,10 +215,23 @@ class Pool:
             job.started_at = self.now if job.started_at is None else job.started_at
         job.pending, job.settles_at = grant, self.now + job.handoff_s
         job.grants.append(grant)
+        job.claim = grant.claim
+        owed = min(had * min(1, grant.size / max(size, 1)), job.demand().cores)
+        assert job.cores >= owed - ROUNDING or "preempted" in grant.reason, (
+            f"a move cut the claim of {job.name} from {had} to {job.cores}"
+        )
+
+    def _set_claim(self, job: Job, claim: float | None) -> None:
+        assert job.stage is Stage.RUNNING and claim != job.claim and (claim is None or claim > 0)
+        had, job.claim = job.cores, claim
+        assert job.cores >= min(had, job.demand().cores) - ROUNDING, f"{job.name}'s claim was cut from {had} to {claim}"
 
     def _check(self, actions: Actions) -> None:
-        used = sum((Counter(job.held) for job in self.jobs.values()), Counter())
-        assert max(used.values(), default=0) <= SLOTS, "a machine is overbooked"
+        used: Counter[str] = Counter()
+        for job in self.jobs.values():
+            for machine, count in job.held.items():
+                used[machine] += count * (1 if job.claim is None else job.least_share)
+        assert max(used.values(), default=0) <= self.slots + ROUNDING, "a machine is overbooked"
         assert all(wait.reason for wait in self.plan.waits)
         seated = set(used).union(*(job.machines for job in self.jobs.values()))
         seated.update(job.pending.coordinator for job in self.jobs.values() if job.pending)

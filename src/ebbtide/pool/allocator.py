@@ -12,7 +12,7 @@ from collections.abc import Container, Sequence
 
 from ebbtide.pool.admission import within_capacity, within_quota
 from ebbtide.pool.balancing import Balancer
-from ebbtide.pool.claims import claim_of, raise_claims
+from ebbtide.pool.claims import SHORT_PART, claim_of, raise_claims
 from ebbtide.pool.ledger import Ledger
 from ebbtide.pool.machines import State
 from ebbtide.pool.matching import Matching
@@ -25,7 +25,6 @@ from ebbtide.work import Work, finish
 
 BALANCE_EVERY_S = 3.0
 GATHER_AFTER_S = 30.0  # by then, most new jobs have begun to share
-SHORT_PART = 0.9  # a job that is granted less than this part of the claim that it wants is shown as waiting
 
 
 class Allocator:
@@ -37,6 +36,7 @@ class Allocator:
         self._handoffs = Handoffs()
         self._provisioner = Provisioner()
         self._balanced_at = -math.inf
+        self._held_back: set[str] = set()  # jobs whose machines had no room for their claims in the last pass
 
     def plan(self, now: float, ledger: Ledger, demands: Sequence[Demand]) -> Plan:
         return finish(self.planning(now, ledger, demands))
@@ -46,7 +46,7 @@ class Allocator:
         match = self._matching.match(now, ledger, demands)
         freeing, stuck = self._handoffs.update(now, demands)
         supply = Supply(now, ledger, match.jobs, self._slow.update(now, match.jobs, ledger.by_state[State.UP]), freeing)
-        has = [(d.claim or sum(d.members.values())) if d.stage is Stage.RUNNING else 0 for d in match.jobs]
+        has = [demand.granted for demand in match.jobs]
         allowed = fair = within_quota(match.jobs, has, supply.quota * supply.slots)
         if supply.short:
             fair = within_capacity(match.jobs, has, allowed, supply.cores + len(supply.booting) * supply.slots)
@@ -70,12 +70,22 @@ class Allocator:
         raise_claims(tenants, occupancy, ledger.machines)
         yield
         plan = Plan(waits=match.waits + placement.waits)
-        for tenant in tenants:
-            _conclude(plan, tenant, supply, occupancy, closed)
+        self._held_back = set()
+        for tenant in (tenant for tenant in tenants if tenant.workers):
+            claim = claim_of(tenant, occupancy)
+            _conclude(plan, tenant, claim, supply, closed)
+            demand = tenant.demand
+            if claim is not None and claim < (SHORT_PART * demand.cores if demand.sharing else math.inf):
+                may_have = min(tenant.cores, tenant.size)
+                is_held_back = claim < SHORT_PART * may_have or (not demand.sharing and may_have == tenant.size)
+                self._held_back.update([demand.job] * (is_held_back and not demand.busy))
+                missing = max(may_have - claim, 0.1) if is_held_back else 0.0
+                if tenant.size == demand.size:  # or it is listed already
+                    plan.waits.append(supply.explain(tenant, demand.size, missing, 0.0, 0.0, "more, for its claim"))
 
         used = occupancy.occupied.union(*(grant.workers for grant in plan.grants))
         empty = {machine: why for machine, why in closed.items() if machine not in used}
-        self._provisioner.provision(plan, supply, need, empty, placement.queued)
+        self._provisioner.provision(plan, supply, need, empty, placement.queued, self._held_back)
         return plan
 
     def _balance(self, supply: Supply, occupancy: Occupancy, tenants: Sequence[Tenant]) -> Work[None]:
@@ -93,7 +103,7 @@ class Allocator:
                 if tenant.demand.arithmetic == kind and self._is_scattered(tenant, supply):
                     balancer.gather(tenant)
                     yield
-            yield from balancer.run()
+            yield from balancer.run(self._held_back)
 
     def _is_scattered(self, tenant: Tenant, supply: Supply) -> bool:
         """Whether a job with whole cores has for a while been on far more machines than it needs."""
@@ -104,12 +114,9 @@ class Allocator:
         return is_settled and len(tenant.workers) > 1.5 * math.ceil(tenant.size / supply.slots)
 
 
-def _conclude(plan: Plan, tenant: Tenant, supply: Supply, occupancy: Occupancy, closed: dict[str, str]) -> None:
+def _conclude(plan: Plan, tenant: Tenant, claim: float | None, supply: Supply, closed: dict[str, str]) -> None:
     """Adds to the plan whatever has changed for one job."""
     demand, workers = tenant.demand, tenant.workers
-    if not workers:
-        return
-    claim = claim_of(tenant, occupancy)
     present = demand.coordinator if demand.stage is Stage.RUNNING else None
     leave = supply.draining if demand.anchored else closed
     if not demand.busy and (tenant.reasons or present in leave):
@@ -122,9 +129,6 @@ def _conclude(plan: Plan, tenant: Tenant, supply: Supply, occupancy: Occupancy, 
             plan.grants.append(Grant(demand.job, workers, coordinator, reason, demand.arithmetic, claim))
     if not tenant.reasons and claim != demand.claim:
         plan.claims[demand.job] = claim
-    if claim is not None and claim < SHORT_PART * demand.cores:
-        missing = max(tenant.cores - claim, 0.0) if claim < SHORT_PART * tenant.cores else 0.0
-        plan.waits.append(supply.explain(tenant, demand.size, missing, 0.0, 0.0, "more, for its claim"))
 
 
 def _coordinator(

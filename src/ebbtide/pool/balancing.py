@@ -29,7 +29,13 @@ class Balancer:
         self._high = max(self._level + TOLERANCE, 1.0) + ROUNDING
         self._fills = {m: planned[m] / cores[m] for m in self._machines}
 
-    def run(self) -> Work[None]:
+    def run(self, held_back: Collection[str]) -> Work[None]:
+        """`held_back` are the jobs whose claims have found no room."""
+        yield from self._spread_all()
+        yield from self._level_all()
+        yield from self._free_all([tenant for tenant in self._movable if tenant.demand.job in held_back])
+
+    def _spread_all(self) -> Work[None]:
         for tenant in self._movable:
             limit = self._occupancy.limit(tenant, tenant.size)
             crowded = [m for m, count in tenant.workers.items() if count > limit and m in self._fills]
@@ -38,6 +44,8 @@ class Balancer:
                 if sum(self._spread(tenant, machine, limit) for machine in crowded):
                     tenant.reasons.append("it is spread over more machines")
                 yield
+
+    def _level_all(self) -> Work[None]:
         fills = self._fills
         emptier = sorted((m for m in fills if fills[m] < self._level), key=fills.__getitem__)
         for tenant in sorted(self._movable, key=lambda tenant: not tenant.reasons):
@@ -64,6 +72,20 @@ class Balancer:
             for home in homes if lendable >= workers[source] else ():
                 while self._swap(tenant, source, home):
                     tenant.reasons = tenant.reasons or ["it is brought onto fewer machines"]
+
+    def _free_all(self, tenants: Sequence[Tenant]) -> Work[None]:
+        """One full machine holds back a job's whole claim, so its workers there go wherever there is room."""
+        occupancy, fills = self._occupancy, self._fills
+        roomy = sorted((m for m in fills if fills[m] < 1), key=fills.__getitem__) if tenants else []
+        for tenant in tenants:
+            for source in [m for m in tenant.workers if fills.get(m, 0.0) > 1 + ROUNDING]:
+                for target in roomy[:SWAP_TRIES]:
+                    while fills[source] > 1 + ROUNDING and source in tenant.workers and occupancy.room(tenant, target):
+                        self._move(tenant, source, target)
+                        tenant.reasons = tenant.reasons or [f"it moves workers off {source}, to raise its claim"]
+            if tenant.reasons:
+                roomy.sort(key=fills.__getitem__)
+            yield
 
     def _relieve(self, tenant: Tenant, source: str, emptier: list[str]) -> int:
         """Moves workers from a machine, until it is no fuller than the mean. Returns how many."""
@@ -122,8 +144,8 @@ class Balancer:
                 self._move(other, target, source)
                 back.append(other)
         # A worker that came back may have been larger than the one that went, so a second may have to go.
-        went = 1
-        while fits(target) and not fits(source) and self._may_move(tenant, source, target):
+        went, room = 1, occupancy.limit(tenant, tenant.size) - tenant.workers[target]
+        while went <= room and fits(target) and not fits(source) and self._may_move(tenant, source, target):
             self._move(tenant, source, target)
             went += 1
         if fits(source) and fits(target):

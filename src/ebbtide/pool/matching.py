@@ -159,7 +159,8 @@ class _MixedPass:
         self._room[kind] -= min(max(size - kept, 0), room) * share
         reason = self._explain(demand, kind, kept + room, search)
         self.match.waits.append(Wait(demand.job, Cause.ARITHMETIC, demand.size, reason))
-        sharing = demand.sharing and structs.replace(demand.sharing, claim=size * share)
+        claim = min(demand.cores, max(size * share, demand.granted))
+        sharing = demand.sharing and structs.replace(demand.sharing, claim=claim)
         return structs.replace(demand, arithmetic=kind, size=size, sharing=sharing) if size else None
 
     def _search(self, demand: Demand, kind: Fingerprint, short: bool) -> _Search | None:

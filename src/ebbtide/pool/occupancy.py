@@ -34,13 +34,18 @@ class Tenant:
         self.size = sum(self.workers.values())
         self.reasons: list[str] = []  # why it gets a grant; empty if it gets none
         self.whole = demand.sharing is None and not (running and demand.claim)
-        self.sharing = demand.sharing or _OWN_CORES
-        self.least = 1.0 if self.whole else self.sharing.least_share
+        # A job that asks for whole cores shares until they are free. Its claim is known to cover its memory.
+        self.sharing = demand.sharing or Sharing(math.inf, max((demand.claim or 0.0) / max(self.size, 1), LEAST_SHARE))
+        self.least = 1.0 if self.whole else min(self.sharing.least_share, 1.0)
         self.wants = self.has = 1.0
         self.serial = 0.0  # its serial phases weigh as much as this many more workers on their machine
         if not self.whole:
             kept = demand.claim if demand.stage is not Stage.NEW else None
-            self.divide(self.size or demand.size, min(kept or self.size or cores, cores))
+            # Until a job has been narrowed, each worker keeps what it will need afterwards.
+            most = cores * max(self.size / max(demand.size, 1), 1)
+            self.divide(self.size or demand.size, min(kept or self.size or cores, most))
+            self.has = self.has if running else max(self.has, self.least)
+            self.wants = max(self.wants, self.has)
 
     def divide(self, size: int, claim: float) -> None:
         """Divides what it wants, and this claim, among `size` workers."""
@@ -58,13 +63,16 @@ class Tenant:
     def claim(self) -> float:
         return self.has * (self.size + self.serial)
 
+    @property
+    def allowed(self) -> int:
+        """The most workers that its cores can bear: each takes a whole core, or the share that its memory ties up."""
+        least = self.least if self.demand.sharing else 1.0
+        return min(self.demand.size, math.floor(self.cores / least + ROUNDING))
+
     def weights(self) -> list[tuple[str, float]]:
         """Its machines, with the number of workers' shares that it takes on each."""
         serial = [(self.sharing.serial_machine, self.serial)] if self.serial else []
         return [*self.workers.items(), *serial]
-
-
-_OWN_CORES = Sharing(math.inf, LEAST_SHARE)  # of a job that still shares, until whole cores are free for it
 
 
 class Occupancy:

@@ -8,6 +8,8 @@ from collections.abc import Collection
 
 from ebbtide.pool.occupancy import Occupancy, Tenant
 
+OVERBOOKING = 0.05  # of a machine's cores may be claimed beyond them, where a job's claim does not divide evenly
+
 
 class Picker:
     """Adds workers to tenants, and takes them away. It uses the machines in `last` only when no other has room."""
@@ -52,7 +54,12 @@ class Picker:
         """Adds workers that fit in no room, one each to the machines with the least granted. Returns the rest."""
         occupancy = self._occupancy
         usable = [m for m in occupancy.open[tenant.demand.arithmetic] if m not in self._last or m in tenant.workers]
-        while count and (usable := [machine for machine in usable if occupancy.seats(tenant, machine)]):
+
+        def fits(machine: str) -> bool:
+            is_within = occupancy.granted[machine] + tenant.has <= occupancy.cores[machine] * (1 + OVERBOOKING)
+            return is_within and occupancy.seats(tenant, machine) > 0
+
+        while count and (usable := list(filter(fits, usable))):
             for machine in sorted(usable, key=lambda m: occupancy.granted[m] - occupancy.cores[m])[:count]:
                 count -= self._add(tenant, machine, 1)
         return count
@@ -64,6 +71,18 @@ class Picker:
             dropped = min(count, workers[machine])
             self._occupancy.shift(tenant, machine, -dropped)
             count -= dropped
+
+    def thin_out(self, tenant: Tenant, count: int, closed: Collection[str]) -> None:
+        """Drops workers that share, one at a time: on machines that are to be emptied, and then on the fullest."""
+        occupancy, workers = self._occupancy, tenant.workers
+        homes = (tenant.demand.coordinator, tenant.sharing.serial_machine)
+
+        def rank(machine: str) -> tuple[bool, bool, float]:
+            excess = occupancy.granted[machine] - occupancy.cores.get(machine, 0)
+            return machine in closed, workers[machine] > 1 or machine not in homes, excess
+
+        for _ in range(count):
+            occupancy.shift(tenant, max(workers, key=rank), -1)
 
     def gather(self, tenant: Tenant) -> None:
         """Brings a tenant's stragglers to the machines where it has more workers, as far as those have room."""

@@ -6,7 +6,6 @@ A job that cannot be served keeps the free cores from those behind it, so that s
 """
 
 import bisect
-import math
 from collections.abc import Sequence
 
 from ebbtide.pool.occupancy import ROUNDING, Occupancy, Tenant
@@ -85,9 +84,9 @@ class Placement:
                 self._wait(tenant, least, keep=least, size=least)
         served = [tenant for tenant in tenants if tenant.size]
         for tenant in served:
-            picker.reclaim(tenant, _allowed(tenant) - tenant.size)
+            picker.reclaim(tenant, tenant.allowed - tenant.size)
         for tenant in served:
-            if (more := _allowed(tenant) - tenant.size) > 0:
+            if (more := tenant.allowed - tenant.size) > 0:
                 rooms = picker.rooms(tenant, wanted=False, even_barred=tenant.demand.barred in tenant.workers)
                 picker.take(tenant, more, rooms)
             tenant.reasons.append(f"recovers on {tenant.size} of the {tenant.demand.size} workers that it wants")
@@ -119,9 +118,9 @@ class Placement:
         """A job that shares needs no more cores to be wider. Any other needs one for each new worker."""
         demand, size = tenant.demand, tenant.size
         if demand.sharing:
-            goal = demand.size
+            goal = tenant.allowed
         else:
-            goal = _allowed(tenant)
+            goal = tenant.allowed
             goal = goal if goal == demand.size or (goal >= size * (1 + LEAST_STEP) and not demand.exact) else size
         if tenant.whole:
             reach = min(goal, size + sum(self._picker.rooms(tenant).values()))
@@ -138,30 +137,44 @@ class Placement:
 
     def _resize(self, tenant: Tenant, size: int) -> None:
         before, picker, demand = tenant.size, self._picker, tenant.demand
-        if size < before:
-            claim = tenant.claim
+        if tenant.whole and size < before:
             picker.give_up(tenant, before - size, self._closed)
-            self._divide(tenant, size, claim, within_room=True)
+        elif tenant.whole:
+            picker.take(tenant, size - before, picker.rooms(tenant))
+        elif size < before:
+            self._narrow(tenant, size)
         else:
-            seats = sum(self._occupancy.seats(tenant, m) for m in self._occupancy.open[demand.arithmetic])
-            if (size := min(size, before + seats)) == before:
-                return
-            self._divide(tenant, size, tenant.claim)
-            left = picker.take(tenant, size - before, picker.rooms(tenant))
-            picker.squeeze(tenant, left and picker.take(tenant, left, picker.rooms(tenant, wanted=False)))
+            self._widen(tenant, size)
         if tenant.size != before:
             part = "" if tenant.size == demand.size else f" (of the {demand.size} that it wants)"
             tenant.reasons.append(f"{before} -> {tenant.size} workers{part}: {demand.reason}")
 
-    def _divide(self, tenant: Tenant, size: int, claim: float, within_room: bool = False) -> None:
-        """Shares a tenant's claim among a new number of workers."""
-        if not tenant.whole:
-            has = tenant.has
-            self._occupancy.count(tenant, -1)
-            tenant.divide(size, claim)
-            if within_room:  # each gets more only as far as its machine has room, which the last step works out
-                tenant.has = min(tenant.has, has)
-            self._occupancy.count(tenant, 1)
+    def _narrow(self, tenant: Tenant, size: int) -> None:
+        """The workers that stay take over the claim of those that go, as far as their machines have room."""
+        occupancy, machines, had = self._occupancy, self._supply.ledger.machines, tenant.has
+        self._divide(tenant, size, min(tenant.claim, tenant.cores))
+        self._picker.thin_out(tenant, tenant.size - size, self._closed)
+        excesses = [(occupancy.granted[m] - machines[m].slots) / n for m, n in tenant.weights() if m in machines]
+        if (excess := max(excesses, default=0.0)) > ROUNDING:
+            occupancy.count(tenant, -1)
+            tenant.has = max(tenant.has - excess, min(had, tenant.has))
+            occupancy.count(tenant, 1)
+
+    def _widen(self, tenant: Tenant, size: int) -> None:
+        """Divides its claim among more workers: all of them, or none if they do not all find a place."""
+        occupancy, picker, before, claim = self._occupancy, self._picker, dict(tenant.workers), tenant.claim
+        self._divide(tenant, size, max(claim, min(tenant.least, tenant.has) * size))
+        left = picker.take(tenant, size - tenant.size, picker.rooms(tenant))
+        left = left and picker.take(tenant, left, picker.rooms(tenant, wanted=False))
+        if left and picker.squeeze(tenant, left):
+            for machine, count in list(tenant.workers.items()):
+                occupancy.shift(tenant, machine, before.get(machine, 0) - count)
+            self._divide(tenant, tenant.size, claim)
+
+    def _divide(self, tenant: Tenant, size: int, claim: float) -> None:
+        self._occupancy.count(tenant, -1)
+        tenant.divide(size, claim)
+        self._occupancy.count(tenant, 1)
 
     def _leave(self, tenant: Tenant, machines: list[str]) -> None:
         """Moves a tenant's workers off each of these machines for which there is room elsewhere."""
@@ -205,8 +218,3 @@ def by_slack(tenant: Tenant) -> tuple[float, float]:
 
 def _least(tenant: Tenant) -> int:
     return min(tenant.demand.limits.min_workers, tenant.demand.size)
-
-
-def _allowed(tenant: Tenant) -> int:
-    """The workers that a tenant may have."""
-    return tenant.demand.size if tenant.demand.sharing else math.floor(tenant.cores + ROUNDING)

@@ -53,6 +53,11 @@ class Demand(Struct):
         """The cores that it wants."""
         return min(self.sharing.claim, self.size) if self.sharing else self.size
 
+    @property
+    def granted(self) -> float:
+        """The cores that it has."""
+        return (self.claim or sum(self.members.values())) if self.stage is Stage.RUNNING else 0
+
 
 class Grant(Struct, frozen=True):
     """A job's whole next assignment, on machines that are up. Record it before the next pass."""

@@ -4,9 +4,12 @@ What jobs want and what the pool has are both counted as they will be once every
 So a need is never counted both as placed and as waiting, and one that is withdrawn stops counting at once.
 """
 
+import heapq
 import math
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Sequence, Set
 
+from ebbtide.arithmetic.fingerprint import Fingerprint
 from ebbtide.pool.matching import Match
 from ebbtide.pool.occupancy import ROUNDING, Occupancy, Tenant
 from ebbtide.pool.plan import Demand, Plan
@@ -17,6 +20,7 @@ from ebbtide.pool.supply import Supply
 LAUNCH_FILL, RELEASE_FILL = 0.98, 0.95
 EMPTYING_S = 30.0  # a machine is chosen at most this long before its release: workers leave only at boundaries
 QUICKEST_EMPTYING_S = 4.0
+SPARE_CANDIDATES = 8  # machines that are tried for emptying, beyond the number that may go
 WORKER_MOVE_SLOT_S = 8.0  # what moving one core's workers is taken to cost, in slot-seconds
 PAUSES_IN_HAND = 10.0  # the slack that a move to save money asks for: one pause in a hundred is this much longer
 PAUSES_APART = 100.0  # with less it is moved this seldom, so that it is not stuck with idle or crowded machines
@@ -69,6 +73,7 @@ class Need:
         # A slow machine that is not yet to be replaced counts only for the work that is on it.
         shunned = (supply.up[m].slots - occupancy.planned[m] for m, replace in supply.slow.items() if not replace)
         self.cores = supply.cores - sum(max(idle, 0) for idle in shunned)
+        self.unused = len(supply.up.keys() - occupancy.occupied - supply.slow.keys()) * supply.slots
 
     def missing(self) -> float:
         """Beyond the cores that are up or on their way. Negative if those are more than enough."""
@@ -90,14 +95,16 @@ class Provisioner:
     def __init__(self) -> None:
         self.leaving: list[str] = []
         self._planned_at = math.inf
-        self._blocked_since: float | None = None  # since when jobs have waited with no machine on its way
+        # Since when each job has been held back with no machine on its way. None stands for all that wait for workers.
+        self._blocked_since: dict[str | None, float] = {}
+        self._served: set[str | None] = set()  # those for which machines are added, until they find room
 
     def consolidate(
         self, supply: Supply, need: Need, tenants: Sequence[Tenant], occupancy: Occupancy, moves: Handoffs
     ) -> None:
         """Sets `leaving`: the machines that a surplus lets go, and that jobs should now move off."""
         now, ledger, chosen, count = supply.now, supply.ledger, set(self.leaving), int(need.idle() // supply.slots)
-        if count <= 0 or self._is_blocked(now):
+        if count <= 0 or self._served:
             self.leaving = []
             return
         left_s = {
@@ -122,10 +129,15 @@ class Provisioner:
             for machine, left in left_s.items()
             if machine in chosen or left >= takes_s.get(machine, -math.inf)
         ]
-        self.leaving = [machine for _, _, machine in sorted(ranked)[:count]]
+        self.leaving = _can_be_emptied([machine for _, _, machine in sorted(ranked)], count, supply, tenants, occupancy)
 
-    def provision(self, plan: Plan, supply: Supply, need: Need, empty: dict[str, str], queued: float) -> None:
-        """Releases closed machines that are `empty`, and launches for the shortfall. Jobs wait for `queued` cores."""
+    def provision(
+        self, plan: Plan, supply: Supply, need: Need, empty: dict[str, str], queued: float, held_back: Set[str]
+    ) -> None:
+        """Releases closed machines that are `empty`, and launches for the shortfall.
+
+        Workers wait for `queued` cores, and the jobs in `held_back` wait for room for their claims.
+        """
         now, ledger, slots, missing = supply.now, supply.ledger, supply.slots, need.missing()
         # If passes come seldom, the next may be too late.
         margin_s = ledger.settings.release_margin_s + max(0.0, now - self._planned_at - 1.0)
@@ -143,17 +155,49 @@ class Provisioner:
                 surplus -= slots
 
         is_explained = supply.coming or supply.freeing or missing > 0 or len(ledger.reachable) < len(supply.up)
-        if not queued or is_explained or need.match.mixed:
-            self._blocked_since = None
-        elif self._blocked_since is None:
-            self._blocked_since = now
+        waiting = [*held_back, *[None] * bool(queued)]
+        blocked = [] if is_explained or need.match.mixed else waiting
+        self._blocked_since = {job: self._blocked_since.get(job, now) for job in blocked}
+        self._served.intersection_update(waiting)
+        overdue = [job for job, since in self._blocked_since.items() if now - since >= PATIENCE_S]
+        self._served.update(overdue)
         plan.too_many_coming = supply.coming > 0 and missing <= -slots
-        if missing > 0 or self._is_blocked(now):
+        # If empty machines already have the room, more of them would not help.
+        if missing > 0 or (overdue and need.unused <= queued):
             plan.launch = min(max(math.ceil(missing / slots), 1), ledger.room(now))
             plan.launch_reason = (
                 f"jobs want {need.wanted:.0f} slots and {need.spare} spare;"
                 f" {need.cores:.0f} are up and {supply.coming} on their way"
             )
 
-    def _is_blocked(self, now: float) -> bool:
-        return self._blocked_since is not None and now - self._blocked_since >= PATIENCE_S
+
+def _can_be_emptied(
+    candidates: list[str], count: int, supply: Supply, tenants: Sequence[Tenant], occupancy: Occupancy
+) -> list[str]:
+    """The first `count` machines whose workers all fit on the others. Free cores may be in too small pieces."""
+    if not candidates:
+        return []
+    shares: dict[str, list[float]] = {machine: [] for machine in candidates}
+    for tenant in tenants:
+        for machine in shares.keys() & tenant.workers.keys():
+            shares[machine] += [tenant.wants] * tenant.workers[machine]
+    free: dict[Fingerprint, dict[str, float]] = defaultdict(dict)
+    for other in supply.usable():
+        if other.id not in supply.slow and (cores := other.slots - occupancy.planned[other.id]) > ROUNDING:
+            free[other.arithmetic][other.id] = cores
+    leaving: list[str] = []
+    for machine in candidates[: count + SPARE_CANDIDATES]:
+        rooms, workers = free[supply.up[machine].arithmetic], shares[machine]
+        largest = [(-rooms[m], m) for m in heapq.nlargest(len(workers) + 1, rooms, rooms.__getitem__) if m != machine]
+        heapq.heapify(largest)
+        for share in sorted(workers, reverse=True):
+            if not largest or -largest[0][0] < share - ROUNDING:
+                break
+            heapq.heapreplace(largest, (largest[0][0] + share, largest[0][1]))
+        else:
+            leaving.append(machine)
+            rooms.update((other, -room) for room, other in largest)
+            rooms.pop(machine, None)
+        if len(leaving) == count:
+            break
+    return leaving

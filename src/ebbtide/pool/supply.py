@@ -93,7 +93,7 @@ class Supply:
             reason = f"the quota of {quota} machines is promised to jobs' fixed sizes or shared out; {share}"
         elif lacking > 0 and obstacle:
             cause, reason = obstacle[0], f"{obstacle[1]}; it needs {numbers}"
-        elif lacking > max(0, quota - held) * self.slots:
+        elif lacking > max(0, quota - held) * self.slots or (held >= quota and not self.coming and not self.freeing):
             cause, reason = Cause.QUOTA, f"{held} machines of a quota of {quota} are held; it needs {numbers}"
         else:
             cause, reason = Cause.BOOTING, "; ".join([f"it needs {numbers}", *self.ledger.errors.describe(self.now)])
