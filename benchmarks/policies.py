@@ -58,7 +58,6 @@ ROUGH = Charges(
     machine_sigma=0.8,
     iteration_sigma=0.5,
     pause_sigma=0.8,
-    queued_part=0.9,
 )
 ROUGH_RUNS = 4
 PROCESSES_A_RUN = 3

@@ -195,7 +195,6 @@ class StandInCoordinator:
             iterations=count,
             size=size,
             samples=count,
-            worked_s=self._load.worked_s + size * self.busy,
             settled=count,
             shadow_s=self.iteration,
             wall_s=count,

@@ -12,7 +12,7 @@ from tests.job.rig import job_of
 COORDINATOR = 9
 
 
-def play(hook, machines):
+def play(hook, machines, cores=None):
     """Runs `hook(block, compute)` as the setup of one block a worker. Every step of Ebbtide's own takes 100 s."""
     now, dones, seats = [0.0], {}, range(len(machines))
 
@@ -23,6 +23,7 @@ def play(hook, machines):
     workers = [Worker(job, seat, lambda: now[0]) for seat in seats]
     places = {seat: peer.Place("", machines[seat]) for seat in seats}
     for worker in workers:
+        worker.engine.ideal.machine_cores = cores or machines.count(machines[0])
         worker.on_message(COORDINATOR, peer.Prepare(0, places, [], {}, []))
         worker.on_message(COORDINATOR, peer.Go(peer.SETUP, 0, peer.Epoch(0, peer.SETUP, list(seats), COORDINATOR)))
     for worker in workers * 20:
@@ -63,7 +64,7 @@ def test_a_collective_waits_for_the_last_worker():
             block.allreduce(1.0)
 
     ideal_s, own_s = play(hook, "aabb")
-    assert ideal_s == pytest.approx([6 + 2 * ideal.collective_s(4, 2)] * 4) and own_s == [3] * 4
+    assert ideal_s == pytest.approx([6 + 2 * (2 * ideal.CALL_S + ideal.NETWORK_S)] * 4) and own_s == [3] * 4
 
 
 def test_a_message_between_machines_takes_the_links_time():
@@ -72,6 +73,15 @@ def test_a_message_between_machines_takes_the_links_time():
 
     assert play(hook, "ab")[0][1] == pytest.approx(8e6 / ideal.LINK_BYTES_PER_S, rel=0.01)
     assert play(hook, "aa")[0][1] < 1e-4
+
+
+def test_messages_cost_no_more_for_a_job_that_is_spread_over_more_machines_than_mpiexec_would_use():
+    def hook(block, compute):
+        block.Sendrecv(np.zeros(10**6), 1 - block.rank, recvbuf=np.empty(10**6), source=1 - block.rank)
+        block.Alltoall(*np.zeros((2, 10**6)))
+        block.allreduce(1.0)
+
+    assert play(hook, "ab", cores=8)[0] == pytest.approx(play(hook, "aa", cores=8)[0], abs=1e-5)
 
 
 @pytest.mark.parametrize(("late_s", "bursts"), [(0, 4), (1, 1)])

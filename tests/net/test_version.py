@@ -9,7 +9,7 @@ from ebbtide.protocol import control, peer
 from ebbtide.runtime import relay
 from tests.net.ends import End, controller, on_uvloop, until
 
-SHAPES = {2: "b7c064bc21536bff", 3: "e791c98ba179e357", 4: "fa0b12cb8175d335"}
+SHAPES = {2: "b7c064bc21536bff", 3: "e791c98ba179e357", 4: "19fd5f37dd4b36b1"}
 
 
 def shape(kind):

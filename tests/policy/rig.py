@@ -33,7 +33,7 @@ class Solver:
     crowding: Callable[[int], float] = lambda size: 1.0
     overhead_s: Callable[[int], float] = lambda size: 0.002
     messages_s: float = 0.0  # of the overhead, what an ideal MPI would spend too
-    queued_s: float = 0.0  # of the overhead, as the kernel counts it
+    computes: bool = False  # its workers time the probe, which a slow machine slows as much as their blocks
     core_wait_s: Callable[[int], float] = lambda iteration: 0.0
     block_bytes: int = 4096
     per_machine: int = 8
@@ -71,13 +71,15 @@ class Solver:
         timings[0] *= self.crowding(self.size)
         if self.slow:
             timings *= [self.slow.get(self.workers[seat], 1.0) for seat in self.owners.tolist()]
+        if self.computes:
+            self.gauge.probed({seat: 1e-4 * self.slow.get(name, 1.0) for seat, name in self.workers.items()}, 8)
         if spoil:
             spoil(timings)
         self.last_s = np.bincount(self.owners, timings[0]).max() + timings[1, 0] + self.overhead_s(self.size) + extra_s
         usage = Usage(timings.sum(), self.core_wait_s(self.iteration), 2 * self.size, 1000, 1 << 26)
         self.last_s = float(self.last_s + usage.core_wait_s)
         timings = timings.astype(np.float32)
-        self.gauge.observe(self.last_s, timings, disturbed, self.queued_s, self.messages_s, cold, usage)
+        self.gauge.observe(self.last_s, timings, disturbed, self.messages_s, cold, usage)
         self.iteration += 1
         self.now += self.last_s
         self.worker_s += self.last_s * self.size

@@ -256,34 +256,3 @@ def test_idle_blocks_and_changing_phases_do_no_harm(blocks, wall_s):
             gauge.rebalance()
     assert 0 <= gauge.load().shadow_s <= 600 * wall_s * 1.001
     assert len(set(gauge.plan(workers).tolist())) == len(workers)
-
-
-def test_high_overhead_widens_the_doubt_but_leaves_a_fixed_size_job_some_slack():
-    def doubt_part(overhead_s):
-        gauge = Gauge(32, Limits(8, 1, 16))
-        gauge.place(gauge.plan(dict.fromkeys(range(8), "m")), dict.fromkeys(range(8), "m"))
-        for _ in range(100):
-            gauge.observe(1.0 + overhead_s, np.full((1, 32), 0.25, np.float32), False)
-        load = gauge.load()
-        assert 1.1 * (load.shadow_s - load.doubt_s) > 1.06 * load.shadow_s
-        return load.doubt_s / load.shadow_s
-
-    assert doubt_part(0.005) < 0.005
-    assert doubt_part(0.02) > 0.01
-    assert doubt_part(0.05) > 0.025
-    assert doubt_part(0.06) > 0.025
-    assert doubt_part(0.5) < 0.04
-
-
-def test_a_measured_wait_for_a_core_widens_the_doubt_past_its_cap():
-    def doubt_part(overhead_s, queued_s):
-        gauge = Gauge(32, Limits(8, 1, 16))
-        gauge.place(gauge.plan(dict.fromkeys(range(8), "m")), dict.fromkeys(range(8), "m"))
-        for _ in range(100):
-            gauge.observe(1.0 + overhead_s, np.full((1, 32), 0.25, np.float32), False, queued_s)
-        return gauge.load().doubt_s / gauge.load().shadow_s
-
-    assert doubt_part(0.15, 0.0) < 0.04
-    assert doubt_part(0.15, 0.06) == pytest.approx(0.06, abs=0.005)
-    assert 0.1 < doubt_part(0.15, 0.5) < 0.15
-    assert doubt_part(0.002, 0.5) < 0.005, "a wait that delays no iteration has not slowed the slowest worker"

@@ -19,7 +19,8 @@ def at_home(solver):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_cores_that_stay_slow_for_a_while_are_neither_chased_nor_blamed_on_a_machine(seed):
-    solver, random = solver_on(24, serial_s=0.0, overhead_s=lambda _: 0.0, seed=seed), np.random.default_rng(seed)
+    solver = solver_on(24, serial_s=0.0, overhead_s=lambda _: 0.0, computes=True, seed=seed)
+    random = np.random.default_rng(seed)
     moods, fixed_s = random.standard_normal(24), 0.0
     for _ in range(600):
         moods = 0.8 * moods + 0.6 * random.standard_normal(24)
@@ -39,14 +40,6 @@ def test_communication_that_a_rebalance_adds_is_not_slack():
     assert load.shadow_s == pytest.approx(solver.fixed_s + 8.0 * 100, rel=0.01)
 
 
-def test_a_job_that_rebalancing_slows_goes_back_to_the_fixed_size_map_for_longer_each_time():
-    solver = solver_on(8, shape=lambda _: np.where(np.arange(96) < 12, 1.4, 1.0))
-    solver.overhead_s = lambda _: 0.0 if at_home(solver) else 3.0
-    solver.run(800)
-    assert 2 <= solver.rebalances <= 10
-    assert solver.now < 1.05 * solver.fixed_s
-
-
 def test_a_moment_s_work_after_a_reduction_does_not_vouch_for_a_machine():
     solver = solver_on(8, serial_s=0.001)
     solver.run(40)
@@ -64,7 +57,8 @@ def test_workers_that_run_ahead_of_the_slowest_do_not_make_slack():
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("exponent", [0.0, 0.3])
 def test_growth_onto_a_busy_memory_bus_makes_no_slack_where_noise_hides_it(exponent, seed):
-    solver = Solver(jitter=0.2, crowding=lambda size: (size / 32) ** exponent, block_bytes=1 << 20, seed=seed)
+    solver = Solver(jitter=0.2, crowding=lambda size: (size / 32) ** exponent, block_bytes=16 << 20, seed=seed)
+    solver.computes = True
     solver.run(60)
     solver.resize(48)
     load = solver.run(300)

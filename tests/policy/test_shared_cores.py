@@ -1,9 +1,13 @@
 """A job that shares its machines' cores with other jobs."""
 
+import numpy as np
 import pytest
 from msgspec.structs import asdict
 
-from tests.policy.rig import Solver
+from ebbtide.policy.gauge import Gauge
+from ebbtide.policy.speeds import WANDER
+from ebbtide.protocol.jobs import Limits
+from tests.policy.rig import Solver, seats
 
 
 @pytest.mark.parametrize("work_s", [32.0, 1.0])
@@ -21,6 +25,64 @@ def test_what_the_job_takes_of_its_machines_is_reported():
     assert (load.serial_machine, load.sent_bytes, load.worker_bytes) == ("m00", 1000, 1 << 26)
 
 
-@pytest.mark.parametrize(("block_bytes", "bound"), [(4096, False), (1 << 20, False), (32 << 20, True)])
-def test_a_job_is_memory_bound_if_it_goes_through_a_large_state_quickly(block_bytes, bound):
-    assert Solver(block_bytes=block_bytes).run(10).memory_bound == bound
+@pytest.mark.parametrize(
+    ("block_bytes", "computes", "bound"), [(1 << 20, True, False), (32 << 20, False, False), (32 << 20, True, True)]
+)
+def test_a_job_is_memory_bound_if_it_goes_through_a_large_state_quickly(block_bytes, computes, bound):
+    assert Solver(block_bytes=block_bytes, computes=computes).run(10).memory_bound == bound
+
+
+def spread(fixed=8, **settings):
+    """A job that computes, widened to twice its fixed size on four machines."""
+    solver = Solver(96, Limits(fixed, 1, 96), lambda _: 8.0, serial_s=0.0, computes=True, **settings)
+    solver.move_to(seats(2 * fixed, fixed // 2))
+    return solver
+
+
+SLOWNESS = {"m00": 0.8, "m01": 1 / 1.1, "m02": 1.1, "m03": 1.25}
+
+
+def test_a_spread_job_is_held_to_its_mean_machine_and_deals_its_blocks_by_speed():
+    solver = spread(noise=0.03)
+    solver.slow = SLOWNESS
+    load = solver.run(100)
+    assert load.shadow_s == pytest.approx(solver.fixed_s, rel=0.01)
+    assert load.doubt_s < 0.01 * load.shadow_s
+    assert solver.last_s < 0.58  # 0.5 s if blocks could be divided, and 0.63 s with equal shares
+
+
+@pytest.mark.parametrize(("fixed", "slowness"), [(16, 1.25**0.5), (32, 1.25)])
+def test_a_fixed_size_run_on_several_machines_would_wait_for_the_slowest_of_them(fixed, slowness):
+    solver = spread(fixed)
+    solver.slow = SLOWNESS
+    assert solver.run(100).shadow_s == pytest.approx(slowness * solver.fixed_s, rel=0.01)
+
+
+def test_a_hot_spot_on_one_machine_is_still_work():
+    solver = spread(shape=lambda _: np.where(np.arange(96) < 24, 1.3, 1.0))
+    assert solver.run(100).shadow_s == pytest.approx(solver.fixed_s, rel=0.001)
+
+
+def test_neighbours_that_slow_every_machine_earn_no_more_than_machines_wander():
+    solver = spread(noise=0.03)
+    solver.run(20)
+    solver.slow = dict.fromkeys(SLOWNESS, 1.6)
+    before, fixed_s = solver.run(100), solver.fixed_s
+    assert solver.run(100).shadow_s - before.shadow_s == pytest.approx(WANDER * (solver.fixed_s - fixed_s), rel=0.02)
+
+
+@pytest.mark.parametrize(("core_noise", "block_noise"), [(0.15, 0.02), (0.0, 0.2)])
+def test_widening_does_not_hide_the_slowest_core_that_a_fixed_size_run_would_wait_for(core_noise, block_noise):
+    solver, random = spread(noise=block_noise), np.random.default_rng(1)
+    solver.gauge.even = True
+    for _ in range(400):
+        slowness = random.lognormal(0, core_noise, 16)
+        solver.step(spoil=lambda timings, by=slowness: np.multiply(timings, by[solver.owners], out=timings))
+    slowest = random.lognormal(0, core_noise, (1000, 8)).max(axis=1).mean()
+    assert solver.gauge.load().shadow_s == pytest.approx(slowest * solver.fixed_s, rel=0.02)
+
+
+def test_a_job_asks_for_its_fixed_size_only_at_its_start():
+    solver = Solver()
+    assert solver.run(2).calibrating and not solver.run(10).calibrating
+    assert not Gauge(solver.blocks, solver.limits, solver.gauge.snapshot()).load().calibrating

@@ -72,12 +72,3 @@ def test_a_fresh_map_is_balanced_and_leaves_nobody_idle(seed):
     assert set(fresh.tolist()) == set(range(size))
     fair = weights.sum() / (1 / slowness).sum()
     assert (np.bincount(fresh, weights) * slowness).max() < 1.15 * max(fair, 2 * weights.max())
-
-
-@pytest.mark.parametrize(("queued_s", "factor", "moves"), [(0.0, 1.2, True), (0.1, 1.2, False), (0.1, 3.0, True)])
-def test_an_imbalance_that_a_wait_for_a_core_could_explain_is_not_chased(queued_s, factor, moves):
-    shape = np.where(np.arange(BLOCKS) < 20, factor, 1.0)
-    solver = Solver(BLOCKS, Limits(30, 4, 60), lambda _: 9.0, lambda _: shape, overhead_s=lambda _: 0.1)
-    solver.queued_s = queued_s
-    solver.run(60)
-    assert bool(solver.rebalances) == moves

@@ -6,19 +6,27 @@ import time
 from ebbtide.runtime.worker.queueing import Queueing
 
 
-def test_a_wait_for_a_shared_core_is_counted_once():
+def compute(seconds):
+    until = time.thread_time() + seconds
+    while time.thread_time() < until:
+        pass
+
+
+def test_a_wait_for_a_shared_core_is_told_from_sleep_and_counted_only_while_blocks_run():
     allowed = os.sched_getaffinity(0)
     os.sched_setaffinity(0, {min(allowed)})
     rival = subprocess.Popen([sys.executable, "-c", "print(flush=True)\nwhile True: pass"], stdout=subprocess.PIPE)
     try:
         rival.stdout.readline()
-        queueing, began = Queueing(), time.monotonic()
-        until = time.thread_time() + 0.2
-        while time.thread_time() < until:
-            pass
-        first_s, second_s = queueing.take_s(), queueing.take_s()
-        assert first_s > 0.05
-        assert first_s + second_s <= time.monotonic() - began + 0.05
+        queueing, began = Queueing(time.monotonic), time.monotonic()
+        queueing.start()
+        compute(0.2)
+        time.sleep(0.1)
+        queued_s, slept_s = queueing.take()
+        assert queued_s > 0.05 and slept_s > 0.09
+        assert queued_s + slept_s <= time.monotonic() - began - 0.19
+        compute(0.1)
+        assert queueing.take() == (0, 0)
     finally:
         rival.kill()
         rival.communicate()

@@ -44,7 +44,7 @@ def test_a_fixed_run_takes_its_stated_time_and_pays_started_minutes() -> None:
 
 def test_rough_hosts_cost_time_and_the_same_on_any_number_of_processes() -> None:
     workload = load(WORKLOADS / "desk.json")
-    rough = Charges(machine_sigma=0.8, iteration_sigma=0.5, pause_sigma=0.8, queued_part=0.9)
+    rough = Charges(machine_sigma=0.8, iteration_sigma=0.5, pause_sigma=0.8)
     calm, alone, dealt = (
         simulate(workload, "balanced", charges=c, processes=n) for c, n in ((None, 1), (rough, 1), (rough, 2))
     )

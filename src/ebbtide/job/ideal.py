@@ -7,8 +7,9 @@ Ebbtide's overhead. The baseline estimate is built on it. No result depends on i
 """
 
 import math
+import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable
 
 CALL_S = 1e-6  # one message through mpi4py and shared memory, for the sender and again for the receiver
 NETWORK_S = 15e-6  # the latency of TCP between two machines
@@ -21,17 +22,23 @@ Burst = tuple[float, float, float]
 class IdealClock:
     """Its reading is the sum of two parts, so that each call of a block has to update only the first."""
 
-    __slots__ = ("_crowds", "_link_free_s", "_machines", "lag_s", "link_sharers", "own_s")
+    __slots__ = ("_crowds", "_link_free_s", "_machines", "lag_s", "link_sharers", "machine_cores", "own_s")
 
     def __init__(self) -> None:
         self.own_s = 0.0  # spent in the job's own code
-        self.restart({}, "")
+        self.machine_cores = sys.maxsize
+        self.restart([0], 0)
 
-    def restart(self, machines: Mapping[int, str], here: str) -> None:
-        """Sets the reading to 0, at the start of an epoch. Takes each worker's machine, and this worker's."""
+    def restart(self, owners: Iterable[int], here: int) -> None:
+        """Sets the reading to 0, at the start of an epoch. Takes each block's worker, and this worker.
+
+        The workers are taken to fill as few machines as they can, as under `mpiexec`, wherever they really are.
+        """
+        machines = {worker: rank // self.machine_cores for rank, worker in enumerate(dict.fromkeys(owners))}
         self._machines, self._crowds = machines, Counter(machines.values())
         # The workers of this machine, if the job has other machines too.
-        self.link_sharers = {worker for worker in machines if machines[worker] == here and len(self._crowds) > 1}
+        mine = machines.get(here) if len(self._crowds) > 1 else None
+        self.link_sharers = {worker for worker in machines if machines[worker] == mine}
         self.lag_s = -self.own_s  # spent on messages and on waiting for them
         self._link_free_s = 0.0
 
@@ -44,8 +51,10 @@ class IdealClock:
         self.lag_s += CALL_S
         return self.own_s + self.lag_s
 
-    def cross(self, sent_s: float, network_bytes: int) -> float:
-        """Returns when a message that left at `sent_s` would arrive on another machine, if no other worker sends."""
+    def cross(self, sent_s: float, network_bytes: int, worker: int) -> float:
+        """Returns when a message that left at `sent_s` would reach `worker`, if no other worker used the link."""
+        if not self.link_sharers or worker in self.link_sharers:
+            return sent_s
         self._link_free_s = max(self._link_free_s, sent_s) + network_bytes / LINK_BYTES_PER_S
         return self._link_free_s + NETWORK_S
 
@@ -73,7 +82,7 @@ class IdealClock:
         if (lag_s := ended_s - self.own_s) > self.lag_s:
             self.lag_s = lag_s
 
-
-def collective_s(workers: int, machines: int) -> float:
-    """How long MPI would take for a small collective, by recursive doubling."""
-    return math.log2(workers) * CALL_S + math.log2(machines) * NETWORK_S
+    def collective_s(self, workers: Collection[int]) -> float:
+        """How long MPI would take for a small collective of these workers, by recursive doubling."""
+        machines = {self._machines[worker] for worker in workers}
+        return math.log2(len(workers)) * CALL_S + math.log2(len(machines)) * NETWORK_S

@@ -1,13 +1,12 @@
 """Decides where blocks go, and when moving them among the same workers repays the move."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.policy.layout import Layout, in_order, ranks
-from ebbtide.policy.machines import Machines
 from ebbtide.policy.partition import Neighbours, even_layout, partition
 from ebbtide.policy.scaling import expected_slowest, padded
 from ebbtide.policy.tidying import Prices, cut_anew, messages
@@ -21,7 +20,6 @@ PAYBACK = 2.0  # a move must win back this many times its pause
 LONGEST_LIFE_S = 600.0
 FIRST_LOOK = 4  # iterations until a map that could not be bettered is looked at again; doubles each time
 LAST_LOOK = 256
-QUEUED_PART = 0.5
 TIDY_BYTES = 1 << 20  # a worker that holds more cannot change all of it within an iteration on a slow link
 TIDY_LIFE_S = 60.0  # within which a fresh map must repay its larger move
 GUESSED_PAUSE_S = 0.02
@@ -49,9 +47,9 @@ class Pauses:
 
 
 class Balancer:
-    def __init__(self, weights: Weights, machines: Machines) -> None:
+    def __init__(self, weights: Weights, slowness: Callable[[Sequence[str]], Floats]) -> None:
         self.neighbours = Neighbours(len(weights.mean))
-        self._weights, self._machines = weights, machines
+        self._weights, self._slowness = weights, slowness
         self._peak = 0.0  # the least imbalance seen since the last look
         self._wait = FIRST_LOOK
         self._due = 0
@@ -71,9 +69,7 @@ class Balancer:
 
     def worth_a_look(self, layout: Layout) -> bool:
         """Cheap. True if the map has got worse, or was last looked at a while ago."""
-        loads = np.bincount(layout.ranks, self._weights.mean)
-        if self._machines.slowness:
-            loads *= self._machines.factors(layout.names)[layout.seat_hosts]
+        loads = np.bincount(layout.ranks, self._weights.mean) * self._slowness(layout.names)[layout.seat_hosts]
         peak = float(loads.max()) * layout.size / len(layout.ranks)
         self._peak = min(self._peak, peak)
         if peak > self._peak * (1.02 + self._weights.noise / 10):
@@ -87,14 +83,12 @@ class Balancer:
     def improve(self, layout: Layout, best_share: float, prices: Prices) -> tuple[Owners, float] | None:
         """A better map for the same workers, and the part of the parallel time that it would save."""
         machines = [layout.machines[seat] for seat in layout.seats]
-        slowness = self._machines.factors(machines)
+        slowness = self._slowness(machines)
         now = self._slowest(layout.ranks, slowness)
         if now < best_share * (1 + LEAST_GAIN):
             return None
         dealt = self._deal(layout, layout.ranks, machines, prices)
-        saved_s = self._saved_s(layout, layout.ranks, dealt, machines, prices)
-        # A wait for a core is timed as the work of whichever block it falls in, and does not move with that block.
-        gain = (saved_s - QUEUED_PART * min(prices.queued_s, prices.overhead_s)) / (now * prices.work_s)
+        gain = self._saved_s(layout, layout.ranks, dealt, machines, prices) / (now * prices.work_s)
         return (np.array(layout.seats, dtype=np.int32)[dealt], gain) if gain > LEAST_GAIN else None
 
     def repays(self, saved_per_s: float, pause_s: float, now_s: float) -> bool:
@@ -108,7 +102,7 @@ class Balancer:
 
     def _deal(self, layout: Layout | None, start: Owners, machines: list[str], prices: Prices) -> Owners:
         """The map nearest to `start`, or a fresh one if its fewer messages soon repay the larger move."""
-        slowness = self._machines.factors(machines)
+        slowness = self._slowness(machines)
         weights = padded(self._weights.settled(), self._weights.noise, len(machines))
         near = partition(weights, slowness, start, self.neighbours)
         least_s = LEAST_GAIN * prices.iteration_s
@@ -121,7 +115,7 @@ class Balancer:
 
     def _saved_s(self, layout: Layout, old: Owners, new: Owners, machines: list[str], prices: Prices) -> float:
         """In each iteration. The overhead under `layout` is put down to its messages and its blocks alike."""
-        slowness, hosts = self._machines.factors(machines), _hosts(machines)
+        slowness, hosts = self._slowness(machines), _hosts(machines)
         message_s = prices.overhead_s / (messages(layout.ranks, layout.seat_hosts, self.neighbours) + len(old))
         old_s, new_s = (
             prices.work_s * self._slowest(dealt, slowness) + message_s * messages(dealt, hosts, self.neighbours)

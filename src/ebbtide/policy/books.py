@@ -1,17 +1,18 @@
 """What a gauge has learned. It is saved with each checkpoint, and handed to a coordinator's successor."""
 
-import math
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Self
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
-from ebbtide.policy.allowance import Allowance
 from ebbtide.policy.balance import Pauses
 from ebbtide.policy.crowding import Crowding
 from ebbtide.policy.machines import Machines
 from ebbtide.policy.shadow import Shadow
+from ebbtide.policy.speeds import Speeds
 from ebbtide.policy.weights import Weights
 
 VERSION = 1
@@ -49,11 +50,6 @@ class Average:
         """Lets the next few samples outweigh all before."""
         self.count = min(self.count, 3)
 
-    @property
-    def error(self) -> float:
-        """The standard error of the mean."""
-        return 1.25 * self.spread / math.sqrt(min(self.count, 2 * self.memory) or 1)
-
     def surprised_by(self, sample: float) -> bool:
         return self.count > 1 and abs(sample - self.mean) > SURPRISE_SIGMAS * 1.25 * self.spread + 0.02 * self.mean
 
@@ -64,9 +60,9 @@ class Books:
 
     weights: Weights
     shadow: Shadow = field(default_factory=Shadow)
-    allowance: Allowance = field(default_factory=Allowance)
     crowding: Crowding = field(default_factory=Crowding)
     machines: Machines = field(default_factory=Machines)
+    speeds: Speeds = field(default_factory=Speeds)
     pauses: Pauses = field(default_factory=Pauses)
     wall_s: float = 0.0
     lost_s: float = 0.0  # the part of `wall_s` that an ideal MPI would not have spent on the same workers
@@ -76,8 +72,6 @@ class Books:
     used_s: float = 0.0
     core_wait_s: float = 0.0
     samples: int = 0
-    worked_s: float = 0.0
-    longest_s: float = 0.0
     recent: list[tuple[float, float]] = field(default_factory=list)  # the last few iterations' work and serial time
     iteration_s: Average = field(default_factory=lambda: Average(4))
     serial_s: Average = field(default_factory=lambda: Average(24))
@@ -98,6 +92,10 @@ class Books:
         if books.version != VERSION or len(books.weights.mean) != blocks:
             raise ValueError(f"the saved gauge is not of version {VERSION} with {blocks} blocks")
         return books
+
+    def slowness(self, names: Sequence[str]) -> NDArray[np.float64]:
+        """Of these machines: what the probe shows, times what the blocks' timings show beyond that."""
+        return self.speeds.relative(names) * self.machines.factors(names)
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self, enc_hook=lambda array: array.astype("<f8").tobytes())

@@ -15,7 +15,8 @@ import numpy as np
 SPAN = 4  # iterations on each side of a resize
 CACHE_BYTES = 2 << 20  # a worker whose state is far smaller than this cannot feel the cache or the bus
 USUAL_EXPONENT = 0.06  # expected of a large state before there is evidence: 7% at a third of the size
-BUS_FACTOR = 5.0  # times that, above the fixed size: on a full memory bus, more workers gain nothing at all
+BUS_EXPONENT = 0.3  # the same above the fixed size, of a memory-bound job: on a full bus, more workers gain nothing
+STREAMING_BYTES_PER_S = 2e8  # a worker that goes through a large state faster than this is memory-bound
 PROOF_SIGMAS = 4.5  # evidence this strong overrules that expectation
 WITNESS_SIGMAS = 3.0  # the most that one resize can count for, in favour of more slack
 FEW = 4
@@ -32,6 +33,7 @@ class Crowding:
     exponents: tuple[float, float] = (0.0, 0.0)  # below and above the fixed size
     errors: tuple[float, float] = (0.0, 0.0)
     usual: float = 0.0
+    memory_bound: bool = False
     precision: tuple[float, float, float] = (0.0, 0.0, 0.0)  # of the evidence: below, across, above
     evidence: tuple[float, float] = (0.0, 0.0)
     wander: float = 0.0  # the variance of the same jump where there is no resize
@@ -40,10 +42,7 @@ class Crowding:
     recent: list[float] = field(default_factory=list)  # logarithms of the work at this size
     size_before: int = 0
     before: list[float] = field(default_factory=list)
-
-    @property
-    def outgrows_cache(self) -> bool:
-        return self.usual >= USUAL_EXPONENT
+    after: list[float] = field(default_factory=list)  # the first of `recent`, until the wander is known
 
     def factor(self, size: int, fixed: int) -> float:
         below, above = _sides(size, fixed)
@@ -54,9 +53,14 @@ class Crowding:
         below, above = _sides(size, fixed)
         return self.errors[0] * below + self.errors[1] * above
 
-    def expect(self, bytes_a_worker: float) -> None:
-        self.usual = USUAL_EXPONENT * min(bytes_a_worker / CACHE_BYTES, 1.0) ** 2
-        self._fit()
+    def expect(self, bytes_a_worker: float, bytes_per_s: float) -> bool:
+        """Takes a worker's state at fixed size, and how fast it goes through it. True if that changed the fit."""
+        usual = USUAL_EXPONENT * min(bytes_a_worker / CACHE_BYTES, 1.0) ** 2
+        bound = bytes_a_worker > CACHE_BYTES and bytes_per_s > STREAMING_BYTES_PER_S / (2 if self.memory_bound else 1)
+        if changed := bound != self.memory_bound or abs(usual - self.usual) > self.usual / 25:
+            self.usual, self.memory_bound = usual, bound
+            self._fit()
+        return changed
 
     def learn(self, size: int, fixed: int, work_s: float) -> bool:
         """Takes one undisturbed iteration. True if the exponents were fitted anew."""
@@ -65,7 +69,7 @@ class Crowding:
                 self.size_before, self.before = self.size, self.recent[-SPAN:]
             elif self.recent:
                 self.before = []
-            self.size, self.recent = size, []
+            self.size, self.recent, self.after = size, [], []
         self.recent.append(math.log(work_s))
         if len(self.recent) == 2 * SPAN:
             jump = (sum(self.recent[SPAN:]) - sum(self.recent[:SPAN])) / SPAN
@@ -73,9 +77,11 @@ class Crowding:
             square = min(jump * jump, 9 * self.wander + 1e-4) if self.wander_samples > 3 else jump * jump
             self.wander += (square - self.wander) / min(self.wander_samples, 30)
             del self.recent[:SPAN]
-        elif len(self.recent) == SPAN and self.before:
+        elif len(self.recent) == SPAN:
+            self.after = self.recent[:]
+        if self.before and self.after and self.wander_samples >= FEW:
             before, self.before = self.before, []
-            return self._weigh(before, self.recent, _sides(self.size_before, fixed), _sides(size, fixed))
+            return self._weigh(before, self.after, _sides(self.size_before, fixed), _sides(size, fixed))
         return False
 
     def _weigh(self, before: list[float], after: list[float], was: tuple[float, ...], now: tuple[float, ...]) -> bool:
@@ -83,9 +89,9 @@ class Crowding:
         jump = statistics.fmean(after) - statistics.fmean(before)
         # Resizes follow trends, so a trend on either side is taken as noise of the size that it would add.
         trend = max(abs(side[-1] - side[0]) for side in (before, after)) * (SPAN + 2) / (SPAN - 1)
-        wander = self.wander * (1 + (FEW / max(self.wander_samples, 1)) ** 2)  # a few samples may all have been calm
+        wander = self.wander * (1 + (FEW / self.wander_samples) ** 2)  # a few samples may all have been calm
         variance = wander + trend * trend / 2 + 1e-5
-        if not self.wander_samples or abs(jump) > STEEPEST * (abs(below) + abs(above)) + 3 * math.sqrt(variance):
+        if abs(jump) > STEEPEST * (abs(below) + abs(above)) + 3 * math.sqrt(variance):
             return False
         if jump * (below + above) < 0:  # it would add to the slack, so one resize alone must never prove it
             variance = max(variance, (jump / WITNESS_SIGMAS) ** 2)
@@ -104,6 +110,10 @@ class Crowding:
             return (covariance @ self.evidence).tolist(), np.sqrt(covariance.diagonal()).tolist()
 
         proven = [abs(mean) > PROOF_SIGMAS * error for mean, error in zip(*posterior([1.0, 1.0]), strict=True)]
-        (below, above), errors = posterior(np.where(proven, 1.0, [self.usual, BUS_FACTOR * self.usual]).tolist())
+        (below, above), errors = posterior(
+            np.where(proven, 1.0, [self.usual, BUS_EXPONENT * self.memory_bound]).tolist()
+        )
         # So wide an expectation would let a lucky dip pass for blocks that growth has sped up.
-        self.exponents, self.errors = (below, above if proven[1] else max(above, 0.0)), (errors[0], errors[1])
+        # Such a dip only narrows the doubt.
+        dip = 0.0 if proven[1] else min(above, 0.0)
+        self.exponents, self.errors = (below, above - dip), (errors[0], max(errors[1] + dip / 3, 0.0))

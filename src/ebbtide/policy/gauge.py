@@ -16,13 +16,12 @@ from numpy.typing import NDArray
 
 from ebbtide.policy.balance import Balancer
 from ebbtide.policy.books import Average, Books
-from ebbtide.policy.homing import Homing
 from ebbtide.policy.layout import Layout
 from ebbtide.policy.load import Load
 from ebbtide.policy.partition import Neighbours, first_blocks
 from ebbtide.policy.phases import Phases, Sample
 from ebbtide.policy.scaling import Forecast
-from ebbtide.policy.shadow import CROWDING_SIGMAS
+from ebbtide.policy.speeds import on_one_core_each
 from ebbtide.policy.tidying import Prices
 from ebbtide.protocol.jobs import Limits
 
@@ -33,10 +32,7 @@ MOST_DISTURBED = 3  # samples in a row; after that, disturbed is how this job ru
 STALL = 3.0  # times the usual share of the slowest fixed-size worker
 STEADY = 0.1  # serial time that varies less than this can vouch for a machine,
 SUBSTANTIAL = 0.01  # if it is this much of an iteration: a few microseconds after a reduction say nothing
-PATIENCE = 24  # samples for which a job that is behind and cannot grow still tries to make up for communication
-STREAMING_BYTES_PER_S = (
-    1e8  # of state for each second of computing: above this, a large state keeps the memory bus busy
-)
+CALIBRATION = 8  # samples under the fixed-size run's own conditions, at the start
 TINY_S = 1e-9
 
 
@@ -58,19 +54,21 @@ class Gauge:
         self._books = Books.new(blocks) if saved is None else Books.decode(saved, blocks)
         self.even = False  # set when the policy never rebalances
         self._blocks = blocks
-        self._balancer = Balancer(self._books.weights, self._books.machines)
+        self._balancer = Balancer(self._books.weights, self._books.slowness)
         self._forecast = Forecast()
-        self._homing = Homing()
         self._at_home = False  # the map is that of the fixed-size run
         self._phases = Phases()
         self._bytes = np.zeros(blocks)
         self._state_bytes = 0
         self._layout: Layout | None = None
         self._before: Layout | None = None  # the map before a move, until the blocks that moved have been timed
-        self._speeds: NDArray[np.float32] | None = None  # of each block's machine, if any is slow
+        # Factors that take the machines' speeds out of each block's time: wholly, and as far as a fixed-size run would
+        # not feel them. None if all machines are alike.
+        self._speeds: tuple[NDArray[np.float32], NDArray[np.float32]] | None = None
+        self._machine_cores = 1
         self._window: list[NDArray[np.float32]] = []
-        self._share, self._queued_s, self._waited_s = Average(24), Average(16), Average(16)
-        self._last_fixed_share = self._last_overhead_s = self._credit_s = self._excused_s = self._best_share = 0.0
+        self._share = Average(24)
+        self._last_fixed_share = self._last_overhead_s = self._best_share = 0.0
         self._crowded, self._crowding_error = 1.0, 0.0
         self._disturbed, self._settled = 0.0, 0
         self._part: Sample | None = None  # short iterations, until they make a sample
@@ -91,6 +89,10 @@ class Gauge:
             self._limits = limits
             self._fixed = min(limits.workers, self._blocks)
             self._first_blocks = first_blocks(self._blocks, self._fixed)
+            counts = np.diff(self._first_blocks, append=self._blocks)
+            self._middle_blocks = np.repeat(
+                self._first_blocks + counts // 2, counts
+            )  # of each block's fixed-size worker
             self._recalibrate()
 
     def place(self, owners: NDArray[np.int32], machines: Mapping[int, str]) -> None:
@@ -100,7 +102,6 @@ class Gauge:
         if before is None or before.size != self._layout.size:
             self._settled, self._share = 0, Average(24)
             self._books.overhead_s.loosen()
-            self._homing.forget()
         self._books.machines.keep([*self._layout.names, *(self._before.names if self._before else ())])
         self._look, self._part = False, None
         self._recalibrate()
@@ -110,11 +111,14 @@ class Gauge:
         self._balancer.neighbours.update(partners)
         if block_bytes:
             self._bytes[list(block_bytes)] = list(block_bytes.values())
-            total = int(self._bytes.sum())
-            if abs(total - self._state_bytes) > self._state_bytes / 50:
-                self._state_bytes = total
-                self._books.crowding.expect(total / self._fixed)
-                self._recalibrate()
+            self._state_bytes = int(self._bytes.sum())
+
+    def probed(self, probes_s: Mapping[int, float], machine_cores: int) -> None:
+        """Takes the times of the workers' speed probes, by seat, before the iteration in which they ran."""
+        assert self._layout
+        self._books.speeds.add(probes_s, self._layout.machines)
+        self._machine_cores = machine_cores
+        self._find_speeds(self._layout)
 
     def moved(self, pause_s: float, blocks: int) -> None:
         """Takes the measured cost of a finished change."""
@@ -133,11 +137,7 @@ class Gauge:
     def rebalance(self) -> NDArray[np.int32] | None:
         """A new map for the same workers, if it would repay the move."""
         books, layout = self._books, self._layout
-        if self.even or layout is None:
-            return None
-        if self._homing.gives_up(books.samples):
-            return self._balancer.plan(layout, layout.machines, True, self._prices())
-        if not self._look or (self._at_home and self._speeds is None and self._homing.stays(books.samples)):
+        if self.even or layout is None or not self._look:
             return None
         self._look = False
         better = self._balancer.improve(layout, self._best_share, self._prices())
@@ -159,16 +159,14 @@ class Gauge:
         wall_s: float,
         timings: NDArray[np.float32],
         disturbed: bool,
-        queued_s: float = 0.0,
         messages_s: float = 0.0,
         cold: bool = False,
         usage: Usage = NO_USAGE,
     ) -> float:
         """Takes one iteration: seconds in user code by [phase, block]. A handoff, copy or restore `disturbed` it.
 
-        `queued_s` is the longest that any worker waited for a core. `messages_s` is what an ideal MPI would have added
-        to the busiest workers' time. The iteration is `cold` if it is some worker's first, in which that worker may
-        have compiled or loaded what the fixed-size run needed only once.
+        `messages_s` is what an ideal MPI would have added to the busiest workers' time. The iteration is `cold` if it
+        is some worker's first, in which that worker may have compiled what the fixed-size run compiled only once.
 
         Returns the seconds of the busiest workers' time that were put down to that, or to a stall, and not to work.
         """
@@ -200,7 +198,8 @@ class Gauge:
         messages_s = min(float(messages_s), wall_s - busiest_s)
         doubted_s = busiest_s * (1 - (fixed_s + serial_s + TINY_S) / (seen.fixed_s + seen.serial_s + TINY_S))
         books.lost_s += wall_s - busiest_s - messages_s + doubted_s
-        if self._at_home and self._speeds is None and not (cold or stalled):
+        if self._at_home and not (cold or stalled):
+            messages_s *= min(compute_s / (busiest_s + TINY_S), 1.0)  # a slow machine lengthens the waits for it too
             books.shadow.measure_messages(compute_s, messages_s)
         else:
             messages_s = books.shadow.messages_s(compute_s)
@@ -211,7 +210,7 @@ class Gauge:
                 if wall_s >= SAMPLE_S or not self._check_machines(layout, sample, True):
                     self._sample(layout, sample)
 
-        self._tick(layout.size, wall_s, fixed_s, serial_s, messages_s, queued_s)
+        books.shadow.add(layout.size, fixed_s, serial_s + messages_s, self._crowded, self._crowding_error)
         return doubted_s
 
     def load(self) -> Load:
@@ -230,19 +229,13 @@ class Gauge:
             used_s=books.used_s,
             core_wait_s=books.core_wait_s,
             samples=books.samples,
-            worked_s=books.worked_s,
             settled=self._settled,
             iteration_s=books.iteration_s.mean + self._core_wait_s.mean,
-            longest_s=books.longest_s,
             work_s=self._work_s(),
             serial_s=books.serial_s.mean,
             overhead_s=books.overhead_s.mean,
-            credit_s=self._credit_s,
-            excused_s=self._excused_s,
-            all_excused_s=books.allowance.excused_s,
-            waited_s=self._waited_s.mean,
+            credit_s=books.shadow.messages_s(books.last_compute_s),
             share=self._share.mean * self._crowded,
-            share_error=self._share.error,
             fixed_share=books.fixed_share.mean,
             curve=self._forecast.curve,
             miss=books.miss.mean or 1.0,
@@ -252,48 +245,27 @@ class Gauge:
             turn_s=compute_s / int(usage.turns) if usage.turns else 0.0,
             sent_bytes=float(usage.sent_bytes),
             worker_bytes=int(self._worker_bytes),
-            memory_bound=books.crowding.outgrows_cache and self._state_bytes > STREAMING_BYTES_PER_S * compute_s > 0,
+            memory_bound=books.crowding.memory_bound,
             slow_machines=books.machines.worth_leaving(layout.names) if layout else [],
-            lenient=books.allowance.given_up,
+            calibrating=books.samples < CALIBRATION,
         )
 
     def snapshot(self) -> bytes:
         """To be saved with each checkpoint, or a rollback would count work twice."""
         return self._books.encode()
 
-    def _tick(
-        self, size: int, wall_s: float, fixed_s: float, serial_s: float, messages_s: float, queued_s: float
-    ) -> None:
-        """Advances the shadow clock by one iteration."""
-        books, stretch = self._books, self._limits.stretch
-        shadow, allowance = books.shadow, books.allowance
-        self._credit_s = shadow.messages_s(books.last_compute_s)
-        baseline_s, ideal_s = fixed_s + serial_s + self._credit_s, max(self._credit_s, 0.0)
-        # Communication grows with size, so what it costs now bounds what it could cost at fixed size.
-        overhead_s = min(shadow.fixed_overhead_s, books.overhead_s.mean * max(self._fixed / size, 1.0))
-        self._excused_s = allowance.excuse(baseline_s, max(overhead_s - ideal_s, 0.0), stretch)
-        waited_s = shadow.distrust(baseline_s, books.overhead_s.mean - ideal_s, self._excused_s, queued_s, stretch)
-        self._waited_s.add(waited_s)
-        shadow.add(size, fixed_s, serial_s + messages_s, self._crowded, self._crowding_error)
-        cautious_s = fixed_s / self._crowded / (1 + CROWDING_SIGMAS * self._crowding_error)
-        allowance.extra_s += wall_s * size / self._fixed - shadow.at_home_s(cautious_s + serial_s)
-        allowance.queued_s += queued_s
-        self._queued_s.add(queued_s)
-        capped = (self.even or size >= self._limits.max_workers) and self._settled > PATIENCE
-        # Where a worker holds megabytes, more workers may only crowd the memory bus, so they are not even tried.
-        stuck = books.crowding.outgrows_cache or (
-            capped and books.wall_s > stretch * (shadow.total_s + allowance.excused_s)
-        )
-        allowance.reconsider(shadow.total_s, size > self._fixed, stuck)
-
     def _measure(self, layout: Layout, wall_s: float, timings: NDArray[np.float32]) -> Sample:
         split = self._phases.split
         busiest_s, alone_s = split.dot(layout.busiest(timings)).tolist()
+        at_fixed_size = timings
         if self._speeds is not None:
-            timings = timings * self._speeds
-        slowest = np.maximum.reduce(np.add.reduceat(timings, self._first_blocks, axis=1), axis=1)
-        fixed_s, serial_s = split.dot(slowest).tolist()
+            timings, at_fixed_size = timings * self._speeds[0], timings * self._speeds[1]
         times = self._phases.parallel.dot(timings)
+        if self._books.speeds.machines and self._books.weights.seen and not self._at_home:
+            stand_ins = layout.ranks[self._middle_blocks]
+            at_fixed_size = at_fixed_size * on_one_core_each(times, self._books.weights.mean, layout.ranks, stand_ins)
+        slowest = np.maximum.reduce(np.add.reduceat(at_fixed_size, self._first_blocks, axis=1), axis=1)
+        fixed_s, serial_s = split.dot(slowest).tolist()
         return Sample(times, wall_s, busiest_s, alone_s, float(np.add.reduce(times)) + TINY_S, fixed_s, serial_s)
 
     def _check_machines(self, layout: Layout, seen: Sample, usable: bool) -> bool:
@@ -308,7 +280,7 @@ class Gauge:
         if changed:
             self._window.clear()
         elif len(layout.names) > 1:
-            if before or self._speeds is not None or self._share.surprised_by(seen.busiest_s / seen.work_s):
+            if before or books.machines.slowness or self._share.surprised_by(seen.busiest_s / seen.work_s):
                 changed = books.machines.compare(seen.times, 1, weights, layout.hosts, layout.names)
         elif books.serial_s.surprised_by(seen.serial_s) and self._serial_can_vouch():
             usual_work_s, usual_serial_s = map(statistics.median, zip(*books.recent, strict=True))
@@ -356,18 +328,12 @@ class Gauge:
         usual_s = max(3 * books.overhead_s.mean + 0.02 * seen.busiest_s, self._last_overhead_s)
         books.overhead_s.add(min(overhead_s, usual_s) if books.overhead_s.count else overhead_s)
         self._last_overhead_s = overhead_s
-        if layout.size == self._fixed:
-            books.shadow.measure_overhead(overhead_s, self._at_home)
-            if not self._at_home and self._speeds is None:
-                self._homing.compare(seen.wall_s, books.shadow.at_home_s(seen.fixed_s + seen.serial_s))
-        if books.crowding.learn(layout.size, self._fixed, seen.work_s):
+        if books.crowding.learn(layout.size, self._fixed, seen.work_s / books.speeds.level_s):
             self._recalibrate()
         books.iteration_s.add(seen.wall_s)
         self._core_wait_s.add(float(self._usage.core_wait_s))
         books.serial_s.follow(seen.serial_s)
-        books.longest_s = max(books.longest_s, seen.fixed_s + seen.serial_s)
         books.recent = [*books.recent[-4:], (seen.work_s / self._crowded, seen.serial_s)]
-        books.worked_s += seen.work_s / self._crowded
         books.samples += 1
         self._settled += 1
 
@@ -392,7 +358,10 @@ class Gauge:
             self._look = True
             return
         weights.learn(window)
-        if self._forecast.is_stale(weights):
+        # A worker is taken to go through its state once between two waits. One that sleeps has timed no probe.
+        passes = max(self._usage.turns / layout.size, 1.0) if books.speeds.machines else 0.0
+        refitted = books.crowding.expect(self._state_bytes / self._fixed, passes * self._state_bytes / self._work_s())
+        if refitted or self._forecast.is_stale(weights):
             self._recalibrate()
         self._look |= not self.even and self._balancer.worth_a_look(layout)
 
@@ -404,11 +373,25 @@ class Gauge:
             self._forecast.update(books.weights, books.crowding, self._limits)
         if layout is not None:
             self._at_home = self._is_home(layout.owners)
-            slowness = books.machines.factors(layout.names)
-            self._speeds = (1 / slowness).astype(np.float32)[layout.hosts] if slowness.max() > 1 else None
+            self._find_speeds(layout)
             self._crowded = books.crowding.factor(layout.size, self._fixed)
             self._crowding_error = books.crowding.error(layout.size, self._fixed)
             self._best_share = self._forecast.share(layout.size)
+
+    def _find_speeds(self, layout: Layout) -> None:
+        """A fixed-size run waits for the slowest of its machines, which is the mean one if it needs only one.
+
+        The slowest of n machines is slower than the mean by an amount that grows about as log(n). So the job's machines
+        keep that part of their differences which makes the slowest of them stand for the fixed-size run's slowest.
+        """
+        books, names = self._books, layout.names
+        speeds = 1 / (books.slowness(names) * books.speeds.slowdown)
+        needed = math.ceil(self._fixed / self._machine_cores)
+        kept = math.log(needed) / math.log(len(names)) if needed < len(names) else 1.0
+        factors, felt = speeds[layout.hosts], (books.speeds.relative(names) ** kept)[layout.hosts[self._middle_blocks]]
+        self._speeds = (
+            None if np.allclose(speeds, 1) else (factors.astype(np.float32), (factors * felt).astype(np.float32))
+        )
 
     def _is_home(self, owners: NDArray[np.int32]) -> bool:
         return np.array_equal(np.flatnonzero(np.diff(owners)) + 1, self._first_blocks[1:])
@@ -419,7 +402,7 @@ class Gauge:
 
     def _prices(self) -> Prices:
         books, size = self._books, self._layout.size if self._layout else self._fixed
-        times_s = books.iteration_s.mean, self._work_s() + TINY_S, books.overhead_s.mean, self._queued_s.mean
+        times_s = books.iteration_s.mean, self._work_s() + TINY_S, books.overhead_s.mean
         return Prices(*times_s, self._state_bytes / size, lambda blocks: self._pause_s(blocks, size))
 
     def _pause_s(self, blocks: float, workers: int) -> float:

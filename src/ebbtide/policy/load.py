@@ -29,19 +29,13 @@ class Load(Struct, frozen=True):
     core_wait_s: float = 0.0  # total: the part of `wall_s` that was lost in waiting for the core scheduler
     # All below rests on samples: iterations that no handoff, checkpoint or stall disturbed, short ones in batches.
     samples: int = 0  # total
-    worked_s: float = 0.0  # total: of the parallel work in one iteration of each, in worker-seconds
     settled: int = 0  # how many of them ran at this size, since it was taken
     iteration_s: float = 0.0  # an iteration's wall time lately, with its wait for cores
-    longest_s: float = 0.0  # the longest that one would have taken at fixed size
     work_s: float = 0.0  # the parallel work of one, over the last few
     serial_s: float = 0.0  # phases that one block has to itself
     overhead_s: float = 0.0  # wall time that the busiest workers do not account for: communication, mostly
     credit_s: float = 0.0  # what an ideal MPI would spend on messages, at fixed size
-    excused_s: float = 0.0  # overhead that more workers would not make up for
-    all_excused_s: float = 0.0  # total of that
-    waited_s: float = 0.0  # what a confirmed wait for a core adds to `doubt_s` in each iteration
     share: float = 0.0  # measured at this size
-    share_error: float = 0.0  # its standard error
     fixed_share: float = 0.0
     curve: Curve = Curve()  # empty until there is something to go by
     miss: float = 1.0  # measured shares over the curve's, lately
@@ -56,4 +50,3 @@ class Load(Struct, frozen=True):
     # neighbours. True for a few samples at most.
     calibrating: bool = False
     slow_machines: list[str] = []
-    lenient: bool = False  # it no longer tries to make up for overhead with more workers

@@ -5,7 +5,6 @@ It is the solver's own computing, plus what an ideal MPI would spend on its mess
 
 import math
 from dataclasses import dataclass, field
-from statistics import median_low
 
 from ebbtide.policy.crowding import Crowding
 
@@ -13,12 +12,7 @@ LEAST_DOUBT = 0.003
 NOISE_SIGMAS = 3.0
 CROWDING_SIGMAS = 1.5
 INDEPENDENT_SAMPLES = 1000  # timing noise is never quite independent, so it stops averaging out
-OVERHEAD_SAMPLES = 15
 MESSAGE_SAMPLES = 16
-QUIET_PART = 0.05  # of the allowed stretch: an overhead up to this is no sign of a crowded machine
-UNSURE_SLOPE = 0.6  # of the overhead beyond that
-QUEUED_SLOPE = 0.8  # of the overhead not excused; on one-core hosts the clock ran ahead by up to 0.8 of it
-MOST_UNSURE_PART = 0.3  # of the allowed stretch, so that a job at its fixed size still gains slack
 
 
 @dataclass
@@ -30,13 +24,9 @@ class Shadow:
     crowding_error_s: float = 0.0
     iterations: int = 0
     squares: float = 0.0  # of the iterations' times, for the error of their sum
-    fixed_overheads_s: list[float] = field(default_factory=list)
-    home_overheads_s: list[float] = field(default_factory=list)  # those of them under the fixed-size run's own map
-    fixed_overhead_s: float = 0.0
     home_messages_s: float = 0.0  # moving averages of an iteration under the fixed-size run's map
     home_compute_s: float = 0.0
     home_samples: int = 0
-    unsure_s: float = 0.0
 
     @property
     def total_s(self) -> float:
@@ -59,26 +49,7 @@ class Shadow:
         """A bound on the error. Another fixed-size run would draw its slowest workers anew, with relative `noise`."""
         luck_s = noise * max(math.sqrt(self.squares), self.corrected_s / math.sqrt(INDEPENDENT_SAMPLES))
         errors_s = NOISE_SIGMAS * luck_s + CROWDING_SIGMAS * self.crowding_error_s
-        return LEAST_DOUBT * self.total_s + errors_s + self.unsure_s
-
-    def distrust(self, compute_s: float, overhead_s: float, excused_s: float, queued_s: float, stretch: float) -> float:
-        """Where overhead is high, workers also wait for a core inside their blocks, and that is timed as work.
-
-        Returns as much of the new doubt as the kernel confirms.
-        """
-        allowed_s = (stretch - 1) * compute_s
-        feared_s = min(UNSURE_SLOPE * max(overhead_s - QUIET_PART * allowed_s, 0.0), MOST_UNSURE_PART * allowed_s)
-        # A wait that the kernel confirms is not capped, but most of it is made up for, and hides behind the slowest.
-        waited_s = max(min(queued_s, QUEUED_SLOPE * (overhead_s - excused_s)), 0.0)
-        self.unsure_s += max(feared_s, waited_s)
-        return waited_s
-
-    def measure_overhead(self, overhead_s: float, at_home: bool) -> None:
-        """Takes one undisturbed iteration at fixed size. What another map adds to communication is not allowed for."""
-        self.fixed_overheads_s = [*self.fixed_overheads_s[1 - OVERHEAD_SAMPLES :], overhead_s]
-        if at_home:
-            self.home_overheads_s = [*self.home_overheads_s[1 - OVERHEAD_SAMPLES :], overhead_s]
-        self.fixed_overhead_s = min(map(median_low, filter(None, (self.fixed_overheads_s, self.home_overheads_s))))
+        return LEAST_DOUBT * self.total_s + errors_s
 
     def measure_messages(self, compute_s: float, messages_s: float) -> None:
         """Takes one iteration under the fixed-size run's map, with what an ideal MPI would add to its computing.
@@ -97,7 +68,3 @@ class Shadow:
         """
         following_s = self.home_messages_s * compute_s / self.home_compute_s if self.home_compute_s else 0.0
         return min(self.home_messages_s, following_s) if self.home_messages_s > 0 else following_s
-
-    def at_home_s(self, compute_s: float) -> float:
-        """An iteration's time under the fixed-size run's map, with all of its communication and overhead."""
-        return compute_s + min(self.messages_s(compute_s), 0.0) + self.fixed_overhead_s

@@ -22,7 +22,6 @@ class Prices:
     iteration_s: float
     work_s: float
     overhead_s: float
-    queued_s: float  # the longest that a worker waits for a core
     worker_bytes: float
     pause_s: Callable[[int], float]  # by the number of blocks
 

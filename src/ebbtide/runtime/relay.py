@@ -10,8 +10,6 @@ Large arrays take longer to merge than to pass on, so within a machine they reac
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
-from ebbtide.job.ideal import collective_s
-
 FEW_LEADERS = 4  # their messages grow as the square
 BULKY_FAN = 4  # of that tree
 
@@ -56,8 +54,8 @@ def choose_relays(machines: Mapping[int, str], bulky: bool = False) -> dict[int,
     return relays
 
 
-def route_of(seat: int, machines: Mapping[int, str], bulky: bool) -> Route:
-    ideal_s, here = collective_s(len(machines), len(set(machines.values()))), machines[seat]
+def route_of(seat: int, machines: Mapping[int, str], bulky: bool, ideal_s: float = 0.0) -> Route:
+    here = machines[seat]
     mates = {other: here for other, machine in machines.items() if machine == here}
     if seat != min(mates):  # only a leader needs the other machines, and every worker does this in a resize's pause
         machines = mates

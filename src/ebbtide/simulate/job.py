@@ -27,7 +27,6 @@ from ebbtide.workload.report import Resize
 from ebbtide.workload.synthetic import EXCHANGES, ROWS, partners_of
 
 LEAD_S = 2.0  # of iterations are named beyond the one under way, so that `Cores` never waits for the next
-TIMED_PART = 0.5  # of a wait in the kernel's queue lengthens the blocks; replayed jobs make up for the rest
 SLOT_MEMORY_BYTES = 2 << 30
 
 
@@ -50,7 +49,6 @@ class Charges:
     machine_sigma: float = 0.0  # for life: a job feels its worst machine
     iteration_sigma: float = 0.0
     pause_sigma: float = 0.0
-    queued_part: float = 0.0  # workers also wait in the kernel's queue, for this part of the overhead
 
 
 class Placed:
@@ -87,7 +85,6 @@ class _Named(NamedTuple):
     timings: NDArray[np.float32]
     alone_s: float  # its time if it waits for no core
     used_s: float
-    queued_s: float
     saves: bool
     pause_s: float  # if it is the first under its map
 
@@ -169,7 +166,7 @@ class VirtualJob:
             self._saved = (self.iteration, self.gauge.snapshot())
         wait_s = max(wall_s - one.alone_s, 0.0) if shared else 0.0
         usage = Usage(one.used_s, wait_s, self.size * (EXCHANGES[self.job.kind] + 1), placed.sent_bytes)
-        self.gauge.observe(wall_s, one.timings, one.saves or placed is not before, one.queued_s, usage=usage)
+        self.gauge.observe(wall_s, one.timings, one.saves or placed is not before, usage=usage)
         self.started_s = began_s if self.started_s is None else self.started_s
         self.iteration += 1
         self.used_s += one.used_s
@@ -229,15 +226,12 @@ class VirtualJob:
             timings *= np.array([self._slow.get(machine, 1.0) for machine in placed.machines], np.float32)[placed.ranks]
         luck = self._luck.lognormvariate(0, charges.iteration_sigma) if charges.iteration_sigma else 1.0
         latency_s = charges.worker_s * size * placed.roughness * luck
-        queued_s = charges.queued_part and charges.queued_part * (latency_s + float(placed.own_s.max()) * luck)
-        if queued_s:
-            timings[0] += TIMED_PART * queued_s * size / job.blocks
         workers, serial_s = placed.workers, float(timings[1, 0])
         workers["work_s"] = work_s = np.bincount(placed.ranks, timings[0]) + placed.own_s * luck
         workers["block_s"] = work_s / placed.blocks
         alone_s = float(np.maximum.reduce(work_s)) + placed.link_s + serial_s + latency_s + extra_s
         used_s = float(np.add.reduce(work_s)) + serial_s
         deadline = (self._deadline or now) + sum(one.alone_s for one in self._named)
-        self._named.append(_Named(placed, timings, alone_s, used_s, queued_s, saves, pause_s))
+        self._named.append(_Named(placed, timings, alone_s, used_s, saves, pause_s))
         header = HEADER.pack(self._number, self._term, size, placed.ranks[0], serial_s, latency_s + extra_s, deadline)
         return header + workers.tobytes()

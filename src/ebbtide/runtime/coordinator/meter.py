@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from ebbtide.policy.gauge import TINY_S, Gauge, Usage
+from ebbtide.policy.gauge import Gauge, Usage
 from ebbtide.protocol.jobs import JobSpec
 from ebbtide.protocol.peer import Done, Place
 from ebbtide.runtime.coordinator.rounds import Layout, Round
@@ -54,16 +54,12 @@ class Meter:
             self._placed = layout
             self.gauge.place(layout.owners, {seat: places[seat].machine for seat in layout.members})
         cold = layout is not before and not set(before.members if before else ()).issuperset(layout.members)
-        timings, busiest_s = layout.timings(current.dones)
-        ideal_s = self._read_ideal_clocks(current) or busiest_s
-        # A worker that computes all the time has been timed while it waited for a core. One that sleeps may not have.
-        longest = max(current.dones.values(), key=lambda done: done.queued_s)
-        timed_wait_s = longest.queued_s * min((longest.cpu_s + longest.queued_s) / max(wall_s, TINY_S), 1.0)
-        messages_s = max(ideal_s - timed_wait_s, ideal_s / 2) - busiest_s
-        queued_s = longest.queued_s - timed_wait_s
-        scaled = timings * np.float32(speed)
+        timings, busiest_s, timed_s = layout.timings(current.dones)
+        ideal_s = self._read_ideal_clocks(current) or timed_s
         dones = current.dones.values()
         core_wait_s = self._core_wait_s(wall_s - ideal_s, sum(done.core_wait_s for done in dones), current.disturbed)
+        if probes_s := {seat: done.probe_s for seat, done in current.dones.items() if done.probe_s}:
+            self.gauge.probed(probes_s, max(done.machine_cores for done in dones))
         usage = Usage(
             sum(done.used_s for done in dones) * speed,
             core_wait_s * speed,
@@ -71,9 +67,8 @@ class Meter:
             sum(done.sent_bytes for done in dones),
             max(done.memory_bytes for done in dones),
         )
-        doubted_s = self.gauge.observe(
-            wall_s * speed, scaled, current.disturbed, queued_s * speed, messages_s * speed, cold, usage
-        )
+        scaled, messages_s = timings * np.float32(speed), (ideal_s - timed_s) * speed
+        doubted_s = self.gauge.observe(wall_s * speed, scaled, current.disturbed, messages_s, cold, usage)
         self._timings, self.iteration_s = timings, wall_s
         overhead_s = wall_s - core_wait_s - busiest_s + doubted_s / speed
         usual_s = overhead_s if self._overhead_s is None else self._overhead_s

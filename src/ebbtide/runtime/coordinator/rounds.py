@@ -16,16 +16,22 @@ class Layout:
         self.epoch = epoch
         self.owners = np.array(epoch.owners, np.int32)
         self._by_seat = np.argsort(self.owners, kind="stable")
-        seats, self._starts = np.unique(self.owners[self._by_seat], return_index=True)
+        seats, self._starts, self._counts = np.unique(self.owners[self._by_seat], return_index=True, return_counts=True)
         self.members: list[int] = seats.tolist()
 
-    def timings(self, dones: dict[int, Done]) -> tuple[NDArray[np.float32], float]:
-        """Seconds by phase and block; and the sum, over the phases, of the busiest worker's."""
+    def timings(self, dones: dict[int, Done]) -> tuple[NDArray[np.float32], float, float]:
+        """Seconds by phase and block, without the time in which other processes had the workers' cores.
+
+        Also the sum, over the phases, of the busiest worker's seconds: without that time, and with it.
+        """
         joined = b"".join([dones[seat].timings for seat in self.members])
         by_seat = np.frombuffer(joined, np.float32).reshape(len(self.owners), -1)
+        timed = np.add.reduceat(by_seat, self._starts)
+        queued_s = np.array([dones[seat].queued_s for seat in self.members], np.float32)
+        kept = (1 - queued_s / (timed.sum(axis=1) + 1e-9))[:, None]
         by_block = np.empty_like(by_seat)
-        by_block[self._by_seat] = by_seat
-        return by_block.T, float(np.add.reduceat(by_seat, self._starts).max(axis=0).sum())
+        by_block[self._by_seat] = by_seat * kept.repeat(self._counts, axis=0)
+        return by_block.T, float((timed * kept).max(axis=0).sum()), float(timed.max(axis=0).sum())
 
 
 @dataclass

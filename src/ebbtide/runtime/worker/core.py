@@ -41,15 +41,7 @@ class State(Enum):
 
 
 class Worker:
-    def __init__(
-        self,
-        job: Job,
-        seat: int,
-        clock: Callable[[], float],
-        queued: Callable[[], float] = lambda: 0.0,
-        cpu: Callable[[], float] = lambda: 0.0,
-        load_s: float = 0.0,
-    ) -> None:
+    def __init__(self, job: Job, seat: int, clock: Callable[[], float], load_s: float = 0.0) -> None:
         self.seat = seat
         self.state = State.IDLE
         self.iteration = peer.SETUP  # under way, or the last one finished
@@ -59,7 +51,6 @@ class Worker:
         # Fills in what the worker has used of its machine, and says when it had a core.
         self.add_usage: Callable[[peer.Done], tuple[peer.Done, Sequence[object]]] = lambda done: (done, ())
         self._load_s = load_s  # how long the job took to import and construct, as it would have under MPI
-        self._queued, self._cpu, self._cpu_s = queued, cpu, cpu()
         self._out: list[WorkerAction] = []
         self.engine = Engine(job, clock)
         self._cargo = Cargo(self.engine, self._out, clock)
@@ -296,7 +287,6 @@ class Worker:
         self.watcher("end")
         engine, traffic = self.engine, self.traffic
         traffic.end()
-        before_s, self._cpu_s = self._cpu_s, self._cpu()
         done = partial(
             peer.Done,
             self.iteration,
@@ -304,7 +294,6 @@ class Worker:
             sent=traffic.sent,
             received=traffic.received,
             ideal_s=engine.ideal.now_s,
-            cpu_s=self._cpu_s - before_s,
             sent_bytes=traffic.posted_bytes,
         )
         if self._final:
@@ -322,14 +311,7 @@ class Worker:
         stop = self.iteration != peer.SETUP and engine.all_stop
         timings = engine.timings()
         report, spans = self.add_usage(
-            done(
-                stop,
-                timings.T.tobytes(),
-                partners=partners,
-                sizes=sizes,
-                edge_bytes=edge_bytes,
-                queued_s=self._queued(),
-            )
+            done(stop, timings.T.tobytes(), partners=partners, sizes=sizes, edge_bytes=edge_bytes)
         )
         on_core = {"spans": spans, "work_s": round(sum(timings.ravel().tolist()), 6)}
         self._out.append(Note("computed", {"iteration": self.iteration, "epoch": self.epoch.number, **on_core}))

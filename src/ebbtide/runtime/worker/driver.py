@@ -13,6 +13,7 @@ from ebbtide.runtime.actions import Stream
 from ebbtide.runtime.worker.core import State, Worker
 from ebbtide.runtime.worker.neighbours import Neighbours
 from ebbtide.runtime.worker.polling import Polling
+from ebbtide.runtime.worker.queueing import Queueing
 from ebbtide.runtime.worker.turns import Turns
 
 # How long blocks that can run keep the worker from its sockets. User code leaves the processor's caches cold, so a look
@@ -23,6 +24,7 @@ POLLED_EVERY_S, POLLED_IN_DEMAND_S = 0.005, 0.0005
 ON_LINKS_S = 1.0  # for this long after a message has taken a link, more are expected there
 
 CORE_TAKEN_S = 0.0005  # a polling worker offers its core to others, and one has taken it if this much time has passed
+SWITCHED_S = 0.00003  # a round of polling that takes longer has let another process run
 LOOPLESS_S = 0.0002  # between two turns of the event loop, in which this process's other threads can run too
 RETRY_S = 0.001  # nothing announces that a full ring has room again
 
@@ -35,11 +37,12 @@ class Driver:
         core: Worker,
         neighbours: Neighbours,
         turns: Turns,
+        queueing: Queueing,
         act: Callable[[], None],
         computed: Callable[[float], None],
     ) -> None:
         self._core, self._neighbours, self._act, self._computed = core, neighbours, act, computed
-        self._turns, self._loop = turns, asyncio.get_running_loop()
+        self._turns, self._queueing, self._loop = turns, queueing, asyncio.get_running_loop()
         self.streams: list[Stream] = []
         self._polling = Polling()
         self._scheduled = self._on_links = self._polls = False
@@ -72,7 +75,9 @@ class Driver:
                     turns.rest(perf_counter())
             elif core.traffic.due_reads or turns.take(perf_counter()):
                 for_s = POLLED_IN_DEMAND_S if core.engine.in_demand else POLLED_EVERY_S
+                self._queueing.start()
                 core.compute(for_s if neighbours.readers or not turns.whole else UNATTENDED_S)
+                self._queueing.stop()
                 moved = True
                 act()
             if moved:
@@ -128,6 +133,8 @@ class Driver:
             os.sched_yield()
             before, now = now, perf_counter()
             self._polled_s += now - before
+            if now - before > SWITCHED_S:
+                self._queueing.yielded(now - before)
             if now - before > CORE_TAKEN_S:
                 self._polling.core_taken(now, now - before)
             if neighbours.table.is_full():

@@ -40,8 +40,9 @@ class WorkerShell(Shell):
         self._for_copies, self._for_arrivals = Buffers(), Buffers()
         self._neighbours = Neighbours(self.mesh, seat.machine)
         self._turns = turns = Turns(CoreTable(seat.cores, history), seat.order.job, seat.ticket.speed)
-        self._core = Worker(job, seat.order.seat, turns.clock, Queueing().take_s, time.thread_time, seat.load_s)
-        self._core.add_usage, tracker.clock = Usage(turns).complete, turns.clock
+        self._core = Worker(job, seat.order.seat, turns.clock, seat.load_s)
+        self._core.engine.ideal.machine_cores, queueing = seat.cores.count, Queueing(turns.clock)
+        self._core.add_usage, tracker.clock = Usage(turns, queueing, seat.cores.count).complete, turns.clock
         self._gate = Gate(seat, self._core.engine, self._core.fail, self._carry_out_for_gate, self._act)
         self._core.watcher = self._gate.on_round
         engine = self._core.engine
@@ -52,7 +53,7 @@ class WorkerShell(Shell):
         if seat.workdir:
             self._core.has_files = seat.workdir.has_files
         self._neighbours.attach(self._core)
-        self._driver = Driver(self._core, self._neighbours, turns, super()._act, self._vouching.computed)
+        self._driver = Driver(self._core, self._neighbours, turns, queueing, super()._act, self._vouching.computed)
         self.mesh.on_room = turns.wake = self._driver.schedule
 
     def _on_messages(self, sender: int, messages: list[peer.PeerMessage]) -> None:

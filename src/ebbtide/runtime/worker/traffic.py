@@ -104,7 +104,7 @@ class Traffic:
     def take_up(self, epoch: peer.Epoch, places: Mapping[int, peer.Place]) -> None:
         self._epoch, self._owners, self._routes = epoch.number, epoch.owners, {}
         self._machines = {seat: places[seat].machine for seat in set(epoch.owners)}
-        self._ideal.restart(self._machines, places[self._seat].machine)
+        self._ideal.restart(epoch.owners, self._seat)
         if self._table:
             together = len(self._machines) > 1 and set(self._machines.values()) == {places[self._seat].machine}
             self._table.take_up(self._seat, epoch.owners if together else [])
@@ -193,10 +193,9 @@ class Traffic:
             seat = self._owners[destination]
             size = len(payload) if isinstance(payload, bytes) else payload.nbytes
             self.posted_bytes += size
-            if machines[seat] != here:
-                arrival_s = self._ideal.cross(arrival_s, size)
-                if size > LARGE_BYTES:
-                    self.outposts.add(key & SOURCE_MASK)
+            arrival_s = self._ideal.cross(arrival_s, size, seat)
+            if machines[seat] != here and size > LARGE_BYTES:
+                self.outposts.add(key & SOURCE_MASK)
             wire = payload if isinstance(payload, bytes) else self._lend(seat, payload, streams)
             batches.setdefault(seat, []).append((key, destination, wire, arrival_s))
         for seat, batch in batches.items():
@@ -232,7 +231,7 @@ class Traffic:
             machines = self._machines
             if group != WORLD:
                 machines = {seat: machines[seat] for seat in map(self._owners.__getitem__, team.members)}
-            route = self._routes[name] = route_of(self._seat, machines, team.bulky)
+            route = self._routes[name] = route_of(self._seat, machines, team.bulky, self._ideal.collective_s(machines))
         return route
 
     @property
