@@ -58,15 +58,23 @@ def is_running(pid: int) -> bool:
     return False
 
 
-def descendants_cpu_s(pid: int) -> float:
-    """The processor time of all that the process has started, whether still running or ended and waited for."""
+def children_cpu_s() -> float:
+    """The processor time of all that this process has started, whether still running or ended and waited for."""
+    try:
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+    except ChildProcessError:  # none is left, so /proc need not be read
+        return sum(os.times()[2:4])
+    return _descendants_cpu_s(os.getpid())
+
+
+def _descendants_cpu_s(pid: int) -> float:
     seconds = 0.0
     with suppress(OSError):  # a process has just ended
         seconds += sum(map(int, _status_fields(pid)[13:15])) / os.sysconf("SC_CLK_TCK")
         for thread in os.listdir(f"/proc/{pid}/task"):
             for child in map(int, Path(f"/proc/{pid}/task/{thread}/children").read_bytes().split()):
                 seconds += sum(map(int, _status_fields(child)[11:13])) / os.sysconf("SC_CLK_TCK")
-                seconds += descendants_cpu_s(child)
+                seconds += _descendants_cpu_s(child)
     return seconds
 
 

@@ -64,10 +64,10 @@ class Driver:
         del self.live[process]
         self.do(self.machine.gone(process, "killed by SIGKILL", self.now))
 
-    def wait(self, seconds, step=1, positions=None):
+    def wait(self, seconds, step=1, positions=None, suspended=()):
         for _ in range(seconds // step):
             self.now += step
-            self.do(self.machine.tick(self.now, positions or {}))
+            self.do(self.machine.tick(self.now, positions or {}, suspended))
 
     def seats(self):
         return {a.order.seat: process for process, a in self.live.items() if isinstance(a, m.StartSeat)}
@@ -283,3 +283,22 @@ def test_a_crash_keeps_its_cause_though_the_seat_was_dismissed_meanwhile():
     driver.order()
     driver.do(driver.machine.gone(worker, m.Ending("killed by SIGSEGV", "job", " in block 2"), driver.now))
     assert driver.all(m.Note)[-1].facts["why"] == "killed by SIGSEGV in block 2"
+
+
+def test_a_worker_that_is_suspended_for_want_of_a_core_is_neither_stopped_nor_stalled():
+    driver = Driver()
+    driver.order(1)
+    driver.announce(worker := driver.seats()[1])
+    driver.machine.stopped(worker, True, driver.now)
+    for _ in range(round(TICKET.spec.stall_s)):
+        driver.machine.serving(driver.now)
+        driver.wait(2, positions={worker: Position(0, 0, "step")}, suspended={1000 + worker})
+    assert not driver.all(m.Kill)
+    driver.wait(5)
+    assert driver.all(m.Kill) == [m.Kill(worker)]
+
+
+def test_a_machine_runs_up_to_32_workers_for_each_core():
+    driver = Driver(slots=2)
+    driver.order(*range(1, 100))
+    assert len(driver.seats()) == 64

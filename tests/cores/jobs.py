@@ -1,5 +1,6 @@
 """Jobs for the tests of the core scheduler."""
 
+import os
 import subprocess
 import sys
 import threading
@@ -17,14 +18,15 @@ def burn(seconds):
 class Busy(ebbtide.Job):
     """Each block computes for `block_s`, or from iteration `slow_from` on for `slow_s`, and then they all reduce."""
 
-    def __init__(self, blocks=8, iterations=10**9, block_s=0.002, slow_from=10**9, slow_s=0.0, helper=None):
-        self.blocks, self.iterations, self.helper = blocks, iterations, helper
+    def __init__(self, blocks=8, iterations=10**9, block_s=0.002, slow_from=10**9, slow_s=0.0, helper=None, cpus=None):
+        self.blocks, self.iterations, self.helper, self.cpus = blocks, iterations, helper, cpus
         self.block_s, self.slow_from, self.slow_s = block_s, slow_from, slow_s
 
     def setup(self, block):
         return {"sum": float(block.index)}
 
     def step(self, block, state):
+        assert self.cpus in (None, sorted(os.sched_getaffinity(0)))
         seconds = self.slow_s if block.iteration >= self.slow_from else self.block_s
         if self.helper == "thread":
             (thread := threading.Thread(target=burn, args=(seconds,))).start()
@@ -32,6 +34,8 @@ class Busy(ebbtide.Job):
         elif self.helper == "child":
             code = f"import time\nwhile time.process_time() < {seconds}: pass"
             subprocess.run([sys.executable, "-S", "-c", code], check=True)
+        elif self.helper == "sleep":
+            time.sleep(seconds)
         else:
             burn(seconds)
         state["sum"] = block.allreduce(state["sum"] / (block.index + 9), "sum") + block.iteration

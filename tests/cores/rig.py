@@ -6,6 +6,9 @@ from pathlib import Path
 
 import msgspec
 
+from ebbtide.audit.cores import CoreUse
+from ebbtide.audit.reading import Archive
+from ebbtide.audit.verdict import new_checks
 from ebbtide.job import loader, values
 from ebbtide.policy.load import Load
 from ebbtide.protocol.control import Assignment, Directive, JobReport, SeatOrder, Ticket
@@ -40,14 +43,27 @@ class SharedMachine(Rig):
     async def boot(self, cores, **settings):
         await self.start(cores, "ebbtide.runtime.main:run", **settings)
 
-    def submit(self, name, workers, claim, params=None, lag_s=0.0, target=BUSY, stall_s=600.0, fixed=None):
-        params = {"blocks": 8, **(params or {})}
+    def submit(
+        self,
+        name,
+        workers,
+        claim,
+        params=None,
+        lag_s=0.0,
+        target=BUSY,
+        stall_s=600.0,
+        fixed=None,
+        speed=1.0,
+        blocks=None,
+    ):
+        params = params or {}
+        blocks = blocks or params.get("blocks", 8)
         archive, entry = loader.bundle(target)
         open_blobs(self.blobs).put(key := f"jobs/{name}/code.zip", [archive])
-        limits = Limits(fixed or workers, 1, params["blocks"])
-        spec = JobSpec(name, entry, params, params["blocks"], limits, "fixed", stall_s=stall_s)
+        limits = Limits(fixed or workers, 1, blocks)
+        spec = JobSpec(name, entry, params, blocks, limits, "fixed", stall_s=stall_s)
         identity = self.authority.issue(f"job-{name}")
-        self.tickets[name] = Ticket(spec, identity, self.blobs, key, values.checksum([archive]))
+        self.tickets[name] = Ticket(spec, identity, self.blobs, key, values.checksum([archive]), speed)
         coordinator, *seats = itertools.islice(self._numbers, workers + 1)
         job = self.jobs[name] = Running(coordinator, seats, claim, lag_s)
         self._order([SeatOrder(name, 1, seat, "worker") for seat in seats])
@@ -68,6 +84,23 @@ class SharedMachine(Rig):
         goal = job.report.iteration + iterations
         await self.until(lambda: job.report.iteration >= goal or job.report.broken or job.report.failed)
         assert job.report.iteration >= goal, job.report
+
+    def events(self, event, job=None):
+        """From every process's history, oldest first, each with the facts of its file's first line."""
+        found = []
+        for path in self.folder.glob("history/*"):
+            lines = list(map(msgspec.json.decode, path.read_bytes().split(b"\n")[:-1]))
+            found += [lines[0] | line for line in lines if line["e"] == event and job in (None, lines[0].get("job"))]
+        return sorted(found, key=lambda line: line["t"])
+
+    def audit_cores(self):
+        checks = new_checks(())
+        archive, use = Archive(self.folder / "history", checks["readable"]), CoreUse(checks)
+        for file in archive.by_role["worker"] + archive.by_role["agent"]:
+            use.read(file.head, archive.read(file))
+        use.judge()
+        for name in ("on-a-core", "cores-fit"):
+            assert checks[name].facts and not checks[name].examples, checks[name]
 
     def _order(self, more):
         self.seats, self.serial = self.seats + more, self.serial + 1

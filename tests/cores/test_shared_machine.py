@@ -1,10 +1,19 @@
 """Real jobs on a real machine that holds more workers than cores."""
 
+import asyncio
+import contextlib
+import os
+import signal
+import time
+
 import pytest
 
 import ebbtide
+from ebbtide.workload import synthetic
 from tests.cores.jobs import Busy
 from tests.cores.rig import SharedMachine
+
+RELAXED = -1e4  # a lag that puts a job's deadline far behind its neighbours'
 
 
 @pytest.fixture
@@ -19,8 +28,101 @@ def right(iterations):
     return ebbtide.run(Busy(iterations=iterations, block_s=0)).result
 
 
+async def cores_had(machine, name, seconds):
+    """How many cores the job's blocks run on, on average, over the next seconds."""
+    since = time.time()
+    await asyncio.sleep(seconds)
+    done = [event["work_s"] for event in machine.events("computed", name) if since < event["t"] < since + seconds]
+    return sum(done) / seconds
+
+
 @pytest.mark.parametrize("claims", [(0.6, 0.6, 0.6), (None, 0.5, 0.5), (None, None, None)], ids=str)
 async def test_jobs_share_cores_and_never_deadlock_even_if_whole_cores_do_not_fit(machine, claims):
     for number, claim in enumerate(claims):
         machine.submit(f"j{number}", 4 if claim else 2, claim, {"iterations": 60})
     assert [await machine.result(name) for name in machine.jobs] == [right(60)] * 3
+    machine.audit_cores()
+
+
+async def test_a_job_switches_between_whole_and_shared_cores_as_it_runs(machine):
+    switching = machine.submit("switching", 1, None, {"helper": "sleep"}, lag_s=RELAXED)
+    neighbour = machine.submit("neighbour", 4, 1.0, {"helper": "sleep", "block_s": 0.01})
+    for claim in (None, 0.2, None, 0.2):
+        switching.claim, neighbour.claim = claim, 2 - (claim or 1)
+        await machine.advance(neighbour, 1)
+        await machine.until(lambda serial=switching.report.serial: switching.report.serial > serial + 1)
+        await machine.advance(switching, 3)
+        before = switching.load
+        await machine.until(lambda before=before: switching.load.wall_s > before.wall_s)
+        assert (switching.load.core_wait_s > before.core_wait_s) == (claim is not None)
+    machine.audit_cores()
+
+
+@pytest.mark.parametrize(
+    "neighbour",
+    [
+        pytest.param({"params": {"block_s": 0.01}}, id="greedy"),
+        pytest.param({"params": {"block_s": 0.01}, "lag_s": 1e3}, id="hopeless"),
+        pytest.param({"params": {"blocks": 512, "block_s": 0, "slow_from": 2, "slow_s": 0.04}}, id="long-iteration"),
+        pytest.param({"params": {"slow_from": 2, "slow_s": 1e3}}, id="endless-block"),
+    ],
+)
+async def test_a_claim_holds_against_a_neighbour_with_a_nearer_deadline(machine, neighbour):
+    neighbour = neighbour | {"params": neighbour["params"] | {"helper": "sleep"}}
+    machine.submit("neighbour", 8, 1.0, speed=10, **neighbour)
+    job = machine.submit("job", 2, 1.0, {"helper": "sleep", "block_s": 0.02}, lag_s=RELAXED, speed=10)
+    await machine.until(lambda: len(machine.events("iteration", "neighbour")) >= 2)
+    await machine.advance(job, 5)
+    assert await cores_had(machine, "job", 4) > 0.7
+    machine.audit_cores()
+
+
+async def test_a_suspended_replay_sleeps_its_whole_cost_on_a_core_and_is_no_stall(machine):
+    spec = {"name": "r", "kind": "sweep", "submit_s": 0, "workers": 2, "min_workers": 1, "max_workers": 2, "blocks": 2}
+    spec |= {"iterations": 3, "block_bytes": 64, "work_s": [[0, 0.4]], "serial_s": 0}
+    urgent = machine.submit("urgent", 2, 1.8, {"helper": "sleep", "block_s": 0.01})
+    await machine.advance(urgent, 1)
+    params = {"job": spec, "seed": 1, "speed": 1}
+    machine.submit("replay", 2, 0.2, params, RELAXED, f"{synthetic.__file__}:Synthetic", stall_s=1, blocks=2)
+    await machine.result("replay")
+    assert machine.events("core_taken")
+    steps = [event["work_s"] for event in machine.events("computed", "replay") if event["iteration"] >= 0]
+    assert sum(steps) == pytest.approx(1.2, rel=0.1)
+    machine.audit_cores()
+
+
+@pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=lambda blow: blow.name)
+async def test_others_finish_when_the_holders_of_every_core_are_killed_or_stopped(machine, blow):
+    victim = machine.submit("victim", 2, 1.0, {"slow_from": 1, "slow_s": 1e3, "helper": "sleep"})
+    await machine.until(lambda: machine.events("iteration", "victim"))
+    await asyncio.sleep(0.1)
+    for seat in victim.workers:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(machine.seat(seat).pid, blow)
+    for name in ("a", "b"):
+        machine.submit(name, 4, 0.5, {"iterations": 40}, lag_s=RELAXED)
+    assert [await machine.result(name) for name in ("a", "b")] == [right(40)] * 2
+    cause = await machine.ended(victim.workers[0])
+    assert ("stayed stopped" if blow == signal.SIGSTOP else "SIGKILL") in cause
+    machine.audit_cores()
+
+
+@pytest.mark.parametrize("claim", [None, 2.0])
+@pytest.mark.parametrize(("helper", "cores"), [(None, 1), ("sleep", 1), ("thread", 2), ("child", 2)])
+async def test_use_is_the_time_on_a_core_and_the_cpu_of_threads_and_children(machine, claim, helper, cores):
+    """One of the two workers has half as much to do, and its wait is not counted."""
+    job = machine.submit("job", 2, claim, {"blocks": 3, "iterations": 8, "block_s": 0.1, "helper": helper})
+    await machine.result("job")
+    timed_s = sum(event["work_s"] for event in machine.events("computed", "job"))
+    helpers_s = (cores - 1) * 8 * 0.3
+    assert job.load.used_s - timed_s == pytest.approx(helpers_s, abs=0.5, rel=0.5)
+
+
+async def test_a_worker_on_its_own_cpus_leaves_them_all_to_its_threads(tmp_path):
+    machine, cpus = SharedMachine(tmp_path), sorted(os.sched_getaffinity(0))[:2]
+    await machine.boot(len(cpus), cpus=cpus)
+    try:
+        machine.submit("job", 4, 1.0, {"iterations": 20, "cpus": cpus})
+        assert await machine.result("job") == right(20)
+    finally:
+        machine.close()

@@ -11,8 +11,8 @@ from tests.sim.seats import CoordinatorShell, Ground, WorkerShell, published
 
 
 class Stage:
-    def __init__(self, job, workers, seed=0, stall_s=600.0, rebalance=False):
-        self.job, self._rebalance = job, rebalance
+    def __init__(self, job, workers, seed=0, stall_s=600.0, rebalance=False, claim=None):
+        self.job, self._rebalance, self._claim = job, rebalance, claim
         self.kernel = Kernel(seed)
         self.ground = Ground(self.kernel)
         self.shelf = Shelf(self.ground.blobs, "j")
@@ -103,6 +103,7 @@ class Stage:
             keep_from=self.saves[-2].iteration if len(self.saves) > 1 else 0,
             limits=self.spec.limits,
             rebalance=self._rebalance,
+            claim=self._claim,
             save_now=self.save_now,
         )
         for seat in seats.values():

@@ -27,11 +27,11 @@ from ebbtide.history import History
 WORKERS_PER_CORE = 32  # the most that a machine runs
 TURN_S = 0.05
 MARGIN_S = 0.01  # a core is taken from its holder only for a deadline that is this much nearer
-LOCK_PATIENCE_S = 1.0
+LOCK_TRIES, LOCK_PAUSE_S = 5000, 1e-4  # counted, not timed, so that a pause of the whole machine breaks no lock
 NOBODY = 0  # places are numbered from 1
 WHOLE = -1e12  # the deadline of a worker that keeps a whole core
 _INELIGIBLE_S = 1e9  # is added to the deadline of a worker that has used up its job's claim
-_COLUMNS = 14
+_COLUMNS = 15
 
 
 class Cores(Struct, frozen=True):
@@ -60,14 +60,17 @@ class CoreTable:
         self.cpus, self._history = cores.cpus, history
         self._file = os.open(cores.path, os.O_RDWR)
         words = np.frombuffer(mmap.mmap(self._file, 0), np.float64).reshape(_COLUMNS, -1)
-        self._arrays = list(words)
         columns: list[memoryview[float]] = [column.data.cast("B").cast("d") for column in words]
         # The worker writes these without the lock.
-        self.waiting, self.due_at, self.eligible_at, self.charged_until, self.share, self.seen_at = columns[:6]
-        self.pid, self.job, self.bell, self.suspended_at, self.suspended_s = columns[6:11]
-        self.holder = columns[11][: cores.count]  # by core
-        self.best_waiter, self.crowded, self._lock_byte = (columns[12][word : word + 1] for word in range(3))
-        self.progress = columns[13]  # orders the workers of one job: the iteration, and then the time computed in it
+        self.due_at, self.eligible_at = columns[:2]  # its job's priority
+        self.charged_until, self.share, self.charged_at = columns[2:5]  # its own virtual clock, within an iteration
+        self.turn_ends_at = columns[5]  # from then on it may be suspended
+        self.progress = columns[6]  # orders the workers of one job: the iteration, and then the time computed in it
+        # These change only under the lock.
+        self.waiting, self.pid, self.job, self.bell, self.suspended_at, self.suspended_s = columns[7:13]
+        self.holder = columns[13][: cores.count]  # by core
+        self.best_waiter, self.crowded, self._lock_byte = (columns[14][word : word + 1] for word in range(3))
+        self._arrays = [*words[:3], words[6], words[7], words[9]]  # the columns that order the waiters
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._to_wake: list[int] = []
 
@@ -86,7 +89,7 @@ class CoreTable:
         if pid and pid in (pids := self.pid.tolist()):
             with self.changing():
                 self.release(place := pids.index(pid))
-                self.pid[place] = self.suspended_at[place] = 0.0
+                self.pid[place] = 0.0
 
     def suspended(self) -> set[int]:
         """The pids of the workers that the scheduler has stopped."""
@@ -102,21 +105,23 @@ class CoreTable:
         return self.due_at[place] + _INELIGIBLE_S * ineligible
 
     def outranks(self, place: int, holder: int, now: float) -> bool:
-        return self.job[place] != self.job[holder] and self.rank(place, now) < self.rank(holder, now) - MARGIN_S
+        """Workers of one job differ only in whether they are eligible."""
+        margin_s = _INELIGIBLE_S / 2 if self.job[place] == self.job[holder] else MARGIN_S
+        return self.rank(place, now) < self.rank(holder, now) - margin_s
 
     def lags(self, place: int, holder: int, by_s: float) -> bool:
         """Whether a waiter of the holder's own job is this far behind it. Taking turns, the two finish together."""
         return self.job[place] == self.job[holder] and self.progress[place] + by_s < self.progress[holder]
 
     def charge(self, place: int, now: float) -> None:
-        """Counts the time since the holder was last seen against its share, and marks it as seen."""
-        self.charged_until[place] += (now - self.seen_at[place]) / self.share[place]
-        self.progress[place] += now - self.seen_at[place]
-        self.seen_at[place] = now
+        """Counts the holder's time since it was last charged against its share."""
+        self.charged_until[place] += (now - self.charged_at[place]) / self.share[place]
+        self.progress[place] += now - self.charged_at[place]
+        self.charged_at[place] = now
 
     def release(self, place: int) -> None:
         """Within `changing`: the worker neither holds a core nor waits for one."""
-        self.waiting[place] = 0.0
+        self.waiting[place] = self.suspended_at[place] = 0.0
         while (core := self.core_of(place)) is not None:
             self.holder[core] = NOBODY
 
@@ -139,17 +144,19 @@ class CoreTable:
                 self.socket.sendto(b"!", b"\0%05x" % int(self.bell[self._to_wake.pop()]))
 
     def _lock(self) -> int:
-        first, pauses = int(self._lock_byte[0]), 0
         while True:
             byte = int(self._lock_byte[0])
-            try:
-                fcntl.lockf(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, byte)
-                return byte
-            except BlockingIOError:
-                pauses += 1  # counted, not timed, so that a pause of the whole machine breaks no lock
-                if pauses > LOCK_PATIENCE_S / 1e-4 and byte == first:
-                    self._lock_byte[0] = byte + 1
-                time.sleep(5e-5)
+            for _ in range(LOCK_TRIES):
+                try:
+                    fcntl.lockf(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, byte)
+                except BlockingIOError:
+                    time.sleep(LOCK_PAUSE_S)
+                    continue
+                if byte == self._lock_byte[0]:
+                    return byte
+                fcntl.lockf(self._file, fcntl.LOCK_UN, 1, byte)
+                break
+            self._lock_byte[0] = max(self._lock_byte[0], byte + 1)
 
     def _hand_out(self, now: float) -> None:
         holder, best = self.holder, self._find_best_waiter(now)
@@ -163,13 +170,14 @@ class CoreTable:
         self.best_waiter[0], self.crowded[0] = best, crowded
 
     def _find_best_waiter(self, now: float) -> int:
-        waiting, due_at, eligible_at, charged_until = self._arrays[:4]
+        due_at, eligible_at, charged_until, progress, waiting, job = self._arrays
         places = waiting.nonzero()[0]
         if len(places) <= 1:
             return int(places[0]) if len(places) else NOBODY
-        ranks = due_at + _INELIGIBLE_S * (np.maximum(eligible_at, charged_until) > now)
-        job, progress = self._arrays[7][places], self._arrays[13][places]
-        return int(places[np.where(job == job[ranks[places].argmin()], progress, np.inf).argmin()])
+        ineligible = np.maximum(eligible_at[places], charged_until[places]) > now
+        best = (due_at[places] + _INELIGIBLE_S * ineligible).argmin()
+        siblings = places[(job[places] == job[places[best]]) & (ineligible == ineligible[best])]
+        return int(siblings[progress[siblings].argmin()])
 
     def _free_core_for(self, waiter: int, now: float) -> int | None:
         """A core that is free, or else that of the worst holder whose turn is over and whom the waiter outranks."""
@@ -177,17 +185,15 @@ class CoreTable:
         if NOBODY in holders:
             usual = waiter % len(holders)
             return usual if holders[usual] == NOBODY else holders.index(NOBODY)
-        overdue = [place for place in holders if now - self.seen_at[place] > TURN_S and self.due_at[place] != WHOLE]
+        overdue = [place for place in holders if now > self.turn_ends_at[place] and self.due_at[place] != WHOLE]
         for place in overdue:
-            self.charged_until[place] += max(now - self.seen_at[place] - TURN_S, 0.0) / self.share[place]
-            self.seen_at[place] = now - TURN_S
+            self.charge(place, now)
         worst = max(overdue, key=lambda place: self.rank(place, now), default=NOBODY)
         if not worst or not self.outranks(waiter, worst, now):
             return None
         pid = int(self.pid[worst])
         self._history.note("core_taken", pid=pid, at=now)
         if linux.is_running(pid):  # a process that someone else has stopped is not ours to continue
-            self.charge(worst, now)
             self.suspended_at[worst], self.waiting[worst] = now, 1.0
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGSTOP)
@@ -201,7 +207,9 @@ class CoreTable:
                 self.suspended_s[place] += now - since
             elif self.cpus:
                 os.sched_setaffinity(pid, [self.cpus[core]])  # the worker undoes this once it runs there
-        self.holder[core], self.waiting[place], self.seen_at[place] = place, 0.0, now
+        # A block that is continued has had its turn, so a better worker need not wait for it again.
+        self.charged_at[place], self.turn_ends_at[place] = now, now if since else now + TURN_S
+        self.holder[core], self.waiting[place] = place, 0.0
         if since:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGCONT)

@@ -1,6 +1,16 @@
 """All the mutants, in one module for each area."""
 
-from tests.mutation.mutants import answers, handoffs, leaks, messages, races, repeated_requests, saved_work, stores
+from tests.mutation.mutants import (
+    answers,
+    cores,
+    handoffs,
+    leaks,
+    messages,
+    races,
+    repeated_requests,
+    saved_work,
+    stores,
+)
 
-AREAS = races, leaks, handoffs, repeated_requests, saved_work, stores, messages, answers
+AREAS = races, leaks, handoffs, repeated_requests, saved_work, stores, messages, answers, cores
 MUTANTS = [mutant for area in AREAS for mutant in area.MUTANTS]

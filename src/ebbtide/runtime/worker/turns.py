@@ -29,7 +29,7 @@ class Turns:
         self._review: asyncio.TimerHandle | None = None
         self._busy_since = self._idle_since = 0.0  # of the stretch that counts as used, and of the wait within it; or 0
         self._spans: list[tuple[float, float]] = []
-        self._waited_s = self._suspended_s = 0.0
+        self._held_s = self._waited_s = self._suspended_s = 0.0
         self._turns, self._slice_s = 0, SHORTEST_SLICE_S
         suspended_s = table.suspended_s
         self.clock: Callable[[], float] = lambda: perf_counter() - suspended_s[place]  # stands still while suspended
@@ -37,12 +37,18 @@ class Turns:
         self.prioritise(None, 1.0)
 
     def prioritise(self, priority: Priority | None, share: float) -> None:
-        """`share` is the job's claim for each worker. It bounds this worker's use within an iteration, however long."""
+        """`share` is the job's claim for each worker.
+
+        The coordinator charges an iteration only when it ends. Until then, a worker that has used twice what it did in
+        the last one, or a burst of its share, is eligible only for its share.
+        """
         table, place, now = self._table, self._place, perf_counter()
         self.whole = priority is None
         table.due_at[place] = now + priority.due_s if priority else WHOLE
         table.eligible_at[place] = now + priority.eligible_s if priority else 0.0
-        table.share[place], table.charged_until[place] = share, now - self._burst_s if priority else WHOLE
+        saved_s = min(2 * self._held_s / share, self._burst_s)
+        table.share[place], table.charged_at[place] = share, now
+        table.charged_until[place] = now - saved_s if priority else WHOLE
 
     def take(self, now: float) -> bool:
         """Returns whether the worker may compute. If not, it is in the queue. A better waiter gets its core first."""
@@ -65,7 +71,8 @@ class Turns:
                 self._review_after(TURN_S)
             return False
         self._leave_queue()
-        table.seen_at[place] = self._busy_since = perf_counter()
+        self._busy_since = now = perf_counter()
+        table.turn_ends_at[place] = now + TURN_S
         return True
 
     def goes_on(self, now: float) -> bool:
@@ -74,8 +81,7 @@ class Turns:
             return False
         table, place = self._table, self._place
         if not self.whole:
-            if not self._busy_since:
-                table.seen_at[place] = now
+            table.turn_ends_at[place] = now + TURN_S
             table.charge(place, now)
             if (best := int(table.best_waiter[0])) and (
                 table.outranks(best, place, now) or table.lags(best, place, self._slice_s)
@@ -97,7 +103,7 @@ class Turns:
             table.charge(place, now)
         if self._core is None or self.whole:
             return self._core is not None and not table.crowded[0]
-        table.seen_at[place], best = now, int(table.best_waiter[0])
+        table.charged_at[place], table.turn_ends_at[place], best = now, now + TURN_S, int(table.best_waiter[0])
         return not best or (now - self._idle_since < GRACE_S and table.outranks(place, best, now))
 
     def rest(self, now: float, member: bool = True) -> None:
@@ -117,9 +123,9 @@ class Turns:
         self._busy_since = busy and now
         suspended_s = self._table.suspended_s[self._place] - self._suspended_s
         self._suspended_s += suspended_s
-        held_s = max(sum(end - start for start, end in self._spans) - suspended_s, 0.0)
-        counts = held_s, self._waited_s + suspended_s, max(self._turns, 1), self._spans
-        self._slice_s = max(held_s / counts[2] / SLICES, SHORTEST_SLICE_S)
+        self._held_s = max(sum(end - start for start, end in self._spans) - suspended_s, 0.0)
+        counts = self._held_s, self._waited_s + suspended_s, max(self._turns, 1), self._spans
+        self._slice_s = max(self._held_s / counts[2] / SLICES, SHORTEST_SLICE_S)
         self._table.progress[self._place] = (iteration + 1) * ITERATION_S
         self._waited_s, self._turns, self._spans = 0.0, 0, []
         return counts

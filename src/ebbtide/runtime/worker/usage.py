@@ -1,7 +1,6 @@
 """What a worker has used of its machine in each iteration, as `peer.Done` reports it."""
 
 import os
-from pathlib import Path
 from time import perf_counter, process_time, thread_time
 
 import numpy as np
@@ -20,8 +19,9 @@ PROBE_EVERY_S = 0.2
 class Usage:
     def __init__(self, turns: Turns, queueing: Queueing, machine_cores: int) -> None:
         self._turns, self._queueing, self._machine_cores = turns, queueing, machine_cores
+        self._statm = os.open("/proc/self/statm", os.O_RDONLY)
         self._probe, self._probed_at = Probe(), 0.0
-        self._surveyed_at, self._children_s = 0.0, linux.descendants_cpu_s(os.getpid())
+        self._surveyed_at, self._children_s = 0.0, linux.children_cpu_s()
         self._helpers_s = process_time() - thread_time() + self._children_s
 
     def complete(self, done: Done) -> tuple[Done, list[tuple[float, float]]]:
@@ -30,8 +30,8 @@ class Usage:
         held_s, waited_s, turns, spans = self._turns.account(done.iteration)
         memory_bytes = 0
         if (now := perf_counter()) - self._surveyed_at > SURVEY_EVERY_S:
-            self._surveyed_at, self._children_s = now, linux.descendants_cpu_s(os.getpid())
-            _, resident, shared, *_ = map(int, Path("/proc/self/statm").read_bytes().split())
+            self._surveyed_at, self._children_s = now, linux.children_cpu_s()
+            _, resident, shared, *_ = map(int, os.pread(self._statm, 128, 0).split())
             memory_bytes = (resident - shared) * os.sysconf("SC_PAGE_SIZE")
         before_s = self._helpers_s
         self._helpers_s = max(process_time() - thread_time() + self._children_s, before_s)

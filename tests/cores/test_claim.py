@@ -1,0 +1,47 @@
+"""The priority that a coordinator sends with each iteration, in virtual time."""
+
+import pytest
+from msgspec import structs
+
+from ebbtide.protocol import peer
+from ebbtide.runtime.worker.core import Worker
+from tests.cores.jobs import Busy
+from tests.runtime.stage import Stage
+
+
+@pytest.fixture
+def heard(monkeypatch):
+    """Every `Go` that a worker gets. Each worker says that it has used a second of a core in each iteration."""
+    heard, on_message = [], Worker.on_message
+
+    def record(worker, sender, message):
+        worker.add_usage = lambda done: (structs.replace(done, used_s=1.0), ())
+        heard.extend([message] if isinstance(message, peer.Go) else [])
+        on_message(worker, sender, message)
+
+    monkeypatch.setattr(Worker, "on_message", record)
+    return heard
+
+
+def test_a_job_with_no_claim_keeps_whole_cores(heard):
+    Stage(Busy(iterations=5, block_s=0), 2).finish_right()
+    assert {go.priority for go in heard} == {None}
+
+
+def test_a_debt_for_cores_outlasts_a_change_of_coordinator(heard):
+    stage = Stage(Busy(block_s=0), 2, claim=0.01)
+    stage.run_to(3)
+    stage.resize(2, move_coordinator=True)
+    stage.settle()
+    assert stage.notes("succeeded")
+    assert {go.share for go in heard} == {0.005}
+    assert all(go.priority.eligible_s > 100 for go in heard if go.iteration > 0)
+
+
+def test_setup_and_restore_have_a_priority(heard):
+    stage = Stage(Busy(block_s=0), 2, claim=1.0)
+    assert stage.run(until=lambda: stage.saved)
+    stage.begin_term(2)
+    assert stage.run(until=lambda: heard[-1].restore)
+    assert heard[0].iteration == peer.SETUP
+    assert all(go.priority for go in heard)

@@ -1,0 +1,65 @@
+"""The core scheduler: claims hold, failures cost no core, and waiting for one is neither work nor a stall."""
+
+from tests.mutation.mutant import AGENT, COORDINATOR, WATCHDOG, mutant
+
+TABLE, TURNS = "runtime/core_table.py", "runtime/worker/turns.py"
+LIVE, UNIT = "tests/cores/test_shared_machine.py::test_", "tests/cores/test_table.py::test_"
+CLAIM_HOLDS = LIVE + "a_claim_holds_against_a_neighbour_with_a_nearer_deadline"
+REPLAY = LIVE + "a_suspended_replay_sleeps_its_whole_cost_on_a_core_and_is_no_stall"
+
+MUTANTS = [
+    mutant(
+        "always-eligible",
+        "A job that has used up its claim goes after those that have not",
+        UNIT + "a_free_core_goes_to_the_eligible_waiter_with_the_nearest_deadline",
+        (TABLE, "_INELIGIBLE_S = 1e9", "_INELIGIBLE_S = 0"),
+    ),
+    mutant(
+        "uncharged-iteration",
+        "A worker's share bounds its use of cores within one long iteration",
+        CLAIM_HOLDS,
+        (TURNS, "now - saved_s if priority else WHOLE", "WHOLE"),
+    ),
+    mutant(
+        "endless-turn",
+        "A long block loses its core to a better waiter",
+        CLAIM_HOLDS,
+        (TABLE, "if not worst or not self.outranks(waiter, worst, now):", "if True:"),
+    ),
+    mutant(
+        "suspension-is-work",
+        "A block is not timed while its worker is suspended",
+        REPLAY,
+        (TURNS, "perf_counter() - suspended_s[place]", "perf_counter()"),
+    ),
+    mutant(
+        "whole-cores-deadlock",
+        "Whole cores are lent while they leave none for a waiter",
+        LIVE + "jobs_share_cores_and_never_deadlock_even_if_whole_cores_do_not_fit",
+        (TABLE, "crowded = bool(best) and", "crowded = False and"),
+    ),
+    mutant(
+        "stopped-in-lock",
+        "The table's lock is taken from a process that is stopped",
+        UNIT + "a_holder_that_fails_inside_the_lock_loses_the_lock_and_its_core",
+        (TABLE, "max(self._lock_byte[0], byte + 1)", "byte"),
+    ),
+    mutant(
+        "suspended-is-stopped",
+        "The agent does not end a worker that the core scheduler has suspended",
+        "tests/agent/test_machine.py::test_a_worker_that_is_suspended_for_want_of_a_core_is_neither_stopped_nor_stalled",
+        (AGENT, "if process.pid in suspended:", "if False:"),
+    ),
+    mutant(
+        "queue-is-stall",
+        "Waiting for a core is no stall",
+        "tests/runtime/test_watchdog.py::test_only_time_in_which_the_workers_were_sure_of_cores_counts_towards_a_stall",
+        (WATCHDOG, "passed_s * min(share, 1.0)", "passed_s"),
+    ),
+    mutant(
+        "debt-forgotten",
+        "A coordinator's successor inherits the job's debt for cores",
+        "tests/cores/test_claim.py::test_a_debt_for_cores_outlasts_a_change_of_coordinator",
+        (COORDINATOR, "now + word.eligible_s", "now"),
+    ),
+]
