@@ -12,5 +12,5 @@ from tests.mutation.mutants import (
     stores,
 )
 
-AREAS = races, leaks, handoffs, repeated_requests, saved_work, stores, messages, answers, cores
+AREAS = races, leaks, handoffs, repeated_requests, saved_work, stores, messages, cores, answers
 MUTANTS = [mutant for area in AREAS for mutant in area.MUTANTS]
