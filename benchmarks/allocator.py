@@ -25,6 +25,7 @@ from ebbtide.protocol.jobs import Limits
 SLOTS = 16
 NOW = 1000.0
 REPEATS = 5
+SETTLING_PASSES = 6
 SPREAD = 0.4
 
 
@@ -45,9 +46,9 @@ SITUATIONS: dict[str, Callable[[Demand], Demand]] = {
 
 
 def running_pool(jobs: int, machines: int, share: bool) -> tuple[Ledger, list[Demand]]:
-    """Jobs of 8 to 68 cores, which fill 95% of the machines; the quota allows 30% more."""
+    """Jobs of 8 to 68 cores, which fill 95% of the machines; 4% are spares, and the quota allows 30% more."""
     draw = random.Random(0)
-    ledger = Ledger(PoolSettings(SLOTS, machines * 13 // 10), 0.0, "s")
+    ledger = Ledger(PoolSettings(SLOTS, machines * 13 // 10, min_spare_slots=machines * SLOTS // 25), 0.0, "s")
     ledger.carry_out(0.0, Plan(launch=machines))
     (launch,) = ledger.step(0.0).launch
     ledger.launched(0.0, launch.token, [Sighting(f"m{n}", launch.token, draw.uniform(0, 60)) for n in range(machines)])
@@ -59,14 +60,12 @@ def running_pool(jobs: int, machines: int, share: bool) -> tuple[Ledger, list[De
     for job, demand in new.items() if share else ():
         sharing = Sharing(demand.size, spread=SPREAD)
         new[job] = replace(demand, stage=Stage.RECOVERING, size=2 * demand.size, sharing=sharing, claim=demand.size)
-    grants = Allocator().plan(NOW, ledger, list(new.values())).grants
-    assert len(grants) == jobs
-    return ledger, [
-        replace(
-            new[g.job], stage=Stage.RUNNING, members=g.workers, held=g.workers, coordinator=g.coordinator, claim=g.claim
-        )
-        for g in grants
-    ]
+    for _ in range(SETTLING_PASSES):
+        for g in Allocator().plan(NOW, ledger, list(new.values())).grants:
+            placed = {"members": g.workers, "held": g.workers, "coordinator": g.coordinator, "claim": g.claim}
+            new[g.job] = replace(new[g.job], stage=Stage.RUNNING, **placed)
+    assert all(demand.stage is Stage.RUNNING for demand in new.values())
+    return ledger, list(new.values())
 
 
 def main() -> None:

@@ -74,19 +74,27 @@ class Allocator:
         for tenant in (tenant for tenant in tenants if tenant.workers):
             claim = claim_of(tenant, occupancy)
             _conclude(plan, tenant, claim, supply, closed)
-            demand = tenant.demand
-            if claim is not None and claim < (SHORT_PART * demand.cores if demand.sharing else math.inf):
-                may_have = min(tenant.cores, tenant.size)
-                is_held_back = claim < SHORT_PART * may_have or (not demand.sharing and may_have == tenant.size)
-                self._held_back.update([demand.job] * (is_held_back and not demand.busy))
-                missing = max(may_have - claim, 0.1) if is_held_back else 0.0
-                if tenant.size == demand.size:  # or it is listed already
-                    plan.waits.append(supply.explain(tenant, demand.size, missing, 0.0, 0.0, "more, for its claim"))
+            if claim is not None:
+                self._note_shortfall(plan, tenant, claim, supply)
+            yield
 
         used = occupancy.occupied.union(*(grant.workers for grant in plan.grants))
         empty = {machine: why for machine, why in closed.items() if machine not in used}
         self._provisioner.provision(plan, supply, need, empty, placement.queued, self._held_back)
         return plan
+
+    def _note_shortfall(self, plan: Plan, tenant: Tenant, claim: float, supply: Supply) -> None:
+        """Lists a job as waiting if its claim is well short, or if it still shares though it wants whole cores."""
+        demand = tenant.demand
+        if demand.sharing and claim >= SHORT_PART * demand.cores:
+            return
+        may_have = min(tenant.cores, tenant.size)
+        is_held_back = claim < SHORT_PART * may_have or (not demand.sharing and may_have == tenant.size)
+        if is_held_back and not demand.busy:
+            self._held_back.add(demand.job)
+        if tenant.size == demand.size:  # or it is listed already, as waiting for workers
+            missing = max(may_have - claim, tenant.least) if is_held_back else 0.0
+            plan.waits.append(supply.explain(tenant, demand.size, missing, 0.0, 0.0, "more, for its claim"))
 
     def _balance(self, supply: Supply, occupancy: Occupancy, tenants: Sequence[Tenant]) -> Work[None]:
         """Jobs that have stood still the longest are moved first."""

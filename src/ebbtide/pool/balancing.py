@@ -8,7 +8,8 @@ import functools
 from collections import defaultdict
 from collections.abc import Collection, Sequence
 
-from ebbtide.pool.occupancy import ROUNDING, Occupancy, Tenant
+from ebbtide.pool.occupancy import Occupancy, Tenant
+from ebbtide.pool.vacancies import ROUNDING
 from ebbtide.work import Work
 
 TOLERANCE = 0.015  # of its cores: a machine may be this much fuller than the mean, or just full if that is more

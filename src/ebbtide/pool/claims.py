@@ -4,7 +4,8 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 from ebbtide.pool.machines import Machine
-from ebbtide.pool.occupancy import ROUNDING, Cores, Occupancy, Tenant
+from ebbtide.pool.occupancy import Cores, Occupancy, Tenant
+from ebbtide.pool.vacancies import ROUNDING
 
 SHORT_PART = 0.9  # a job that is granted less than this part of the claim that it wants is waiting
 LEAST_CHANGE = 0.02  # of a claim: each change is a write to the record store

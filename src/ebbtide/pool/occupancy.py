@@ -17,8 +17,7 @@ from ebbtide.arithmetic.fingerprint import Fingerprint
 from ebbtide.policy.base import LEAST_SHARE, Sharing
 from ebbtide.pool.machines import Machine
 from ebbtide.pool.plan import Demand, Stage
-
-ROUNDING = 1e-6  # cores
+from ebbtide.pool.vacancies import ROUNDING, Vacancies
 
 Cores = defaultdict[str, float]  # by machine
 
@@ -85,6 +84,7 @@ class Occupancy:
         self.streaming: Cores = defaultdict(float)  # the part of `planned` that is for memory-bound jobs
         self.cores: dict[str, int] = {}  # of the machines that may take new workers
         self.open: dict[Fingerprint, list[str]] = defaultdict(list)
+        self._vacancies: dict[tuple[Fingerprint, bool], Vacancies] = {}
         tied_up = self.tied_up
         for tenant in tenants:
             self.count(tenant, 1)
@@ -99,7 +99,7 @@ class Occupancy:
 
     def offer(self, machines: Iterable[Machine]) -> None:
         """Sets the machines that may take new workers. Of equals, the first is taken."""
-        self.cores, self.open = {}, defaultdict(list)
+        self.cores, self.open, self._vacancies = {}, defaultdict(list), {}
         for machine in machines:
             self.cores[machine.id] = machine.slots
             self.open[machine.arithmetic].append(machine.id)
@@ -112,6 +112,8 @@ class Occupancy:
             granted[machine] += weight * has
         for machine, weight in tenant.weights() if tenant.sharing.memory_bound else ():
             self.streaming[machine] += weight * wants
+        for vacancies in self._vacancies.values():
+            vacancies.changed.update(dict.fromkeys(machine for machine, _ in tenant.weights()))
 
     def shift(self, tenant: Tenant, machine: str, count: int) -> None:
         """Gives a tenant more workers on a machine, or fewer if `count` is negative."""
@@ -126,6 +128,21 @@ class Occupancy:
         self.tied_up[machine] += (max(before + count, held) - max(before, held)) * tenant.least
         if tenant.sharing.memory_bound:
             self.streaming[machine] += count * tenant.wants
+        for vacancies in self._vacancies.values():
+            vacancies.changed[machine] = None
+
+    def overbook(self, machine: str, cores: float) -> None:
+        """Plans for cores that no worker can take yet, so that the machine's other workers move off."""
+        self.planned[machine] += cores
+        for vacancies in self._vacancies.values():
+            vacancies.changed[machine] = None
+
+    def vacancies(self, kind: Fingerprint, wanted: bool = True) -> Vacancies:
+        """The open machines of an arithmetic, by the cores that no job wants; or else, by those that no job has."""
+        if (kind, wanted) not in self._vacancies:
+            used = self.planned if wanted else self.granted
+            self._vacancies[kind, wanted] = Vacancies(self.open[kind], self.cores, used)
+        return self._vacancies[kind, wanted]
 
     def seats(self, tenant: Tenant, machine: str) -> int:
         """How many more of a tenant's processes the machine can hold at all."""
@@ -139,7 +156,7 @@ class Occupancy:
 
     def free(self, kind: Fingerprint) -> float:
         """The cores of this arithmetic that no job wants, less those that are wanted beyond what machines have."""
-        return sum(self.cores[machine] - self.planned[machine] for machine in self.open[kind])
+        return self.vacancies(kind).total()
 
     def limit(self, tenant: Tenant, size: int) -> int:
         """The most workers that a tenant of this size should have on one machine."""

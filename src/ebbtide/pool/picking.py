@@ -4,10 +4,13 @@ A job with whole cores is kept on as few machines as can be, where its messages 
 spread over several, a few workers on each, so that it seldom has to wait for many cores of one machine at once.
 """
 
+import heapq
 from collections.abc import Collection
+from itertools import chain, islice
 
 from ebbtide.pool.occupancy import Occupancy, Tenant
 
+CHOICE_IF_MEMORY_BOUND = 4  # such a job looks at this many times the machines that it needs, to avoid its like
 OVERBOOKING = 0.05  # of a machine's cores may be claimed beyond them, where a job's claim does not divide evenly
 
 
@@ -17,18 +20,26 @@ class Picker:
     def __init__(self, occupancy: Occupancy, last: Collection[str]) -> None:
         self._occupancy, self._last = occupancy, last
 
-    def rooms(self, tenant: Tenant, wanted: bool = True, even_barred: bool = False) -> dict[str, int]:
-        """The machines that have room for the tenant's workers, and for how many. See `Occupancy.room`."""
-        occupancy, demand = self._occupancy, tenant.demand
-        cores, used = occupancy.cores, occupancy.planned if wanted else occupancy.granted
-        least = (tenant.wants if wanted else tenant.has) / 2
-        return {
-            machine: room
-            for machine in occupancy.open[demand.arithmetic]
-            if cores[machine] - used[machine] > least
-            and (room := occupancy.room(tenant, machine, wanted))
-            and (even_barred or machine != demand.barred)
-        }
+    def rooms(self, tenant: Tenant, count: int, wanted: bool = True, even_barred: bool = False) -> dict[str, int]:
+        """Machines that have room for the tenant's workers, and for how many. See `Occupancy.room`.
+
+        They are its own and the emptiest others, as many as give a choice for `count` workers, or else all there are.
+        """
+        occupancy, demand, workers = self._occupancy, tenant.demand, tenant.workers
+        barred = None if even_barred else demand.barred
+        limit = count if tenant.whole else occupancy.limit(tenant, tenant.size + count)
+        rooms = {m: room for m in workers if m != barred and (room := occupancy.room(tenant, m, wanted))}
+        lacking = count * (CHOICE_IF_MEMORY_BOUND if tenant.sharing.memory_bound else 1)
+        for group in occupancy.vacancies(demand.arithmetic, wanted).groups(tenant.wants if wanted else tenant.has):
+            for machine in group:
+                if machine not in workers and machine != barred and (room := occupancy.room(tenant, machine, wanted)):
+                    rooms[machine] = room
+                    if machine not in self._last and (lacking := lacking - min(room, limit)) <= 0:
+                        break
+            # Whole cores are packed by best fit, so they are shown a machine of every fullness.
+            if lacking <= 0 and not tenant.whole:
+                break
+        return rooms
 
     def take(self, tenant: Tenant, count: int, rooms: dict[str, int]) -> int:
         """Adds as many of `count` workers as these rooms hold. Returns how many are left over."""
@@ -53,15 +64,16 @@ class Picker:
     def squeeze(self, tenant: Tenant, count: int) -> int:
         """Adds workers that fit in no room, one each to the machines with the least granted. Returns the rest."""
         occupancy = self._occupancy
-        usable = [m for m in occupancy.open[tenant.demand.arithmetic] if m not in self._last or m in tenant.workers]
+        vacancies = occupancy.vacancies(tenant.demand.arithmetic, wanted=False)
 
         def fits(machine: str) -> bool:
             is_within = occupancy.granted[machine] + tenant.has <= occupancy.cores[machine] * (1 + OVERBOOKING)
-            return is_within and occupancy.seats(tenant, machine) > 0
+            is_usable = machine not in self._last or machine in tenant.workers
+            return is_within and is_usable and occupancy.seats(tenant, machine) > 0
 
-        while count and (usable := list(filter(fits, usable))):
-            for machine in sorted(usable, key=lambda m: occupancy.granted[m] - occupancy.cores[m])[:count]:
-                count -= self._add(tenant, machine, 1)
+        least = tenant.has - OVERBOOKING * next(iter(occupancy.cores.values()), 0)
+        while count and (fitting := list(islice(filter(fits, chain.from_iterable(vacancies.groups(least))), count))):
+            count -= sum(self._add(tenant, machine, 1) for machine in fitting)
         return count
 
     def give_up(self, tenant: Tenant, count: int, closed: Collection[str]) -> None:
@@ -77,12 +89,16 @@ class Picker:
         occupancy, workers = self._occupancy, tenant.workers
         homes = (tenant.demand.coordinator, tenant.sharing.serial_machine)
 
-        def rank(machine: str) -> tuple[bool, bool, float]:
-            excess = occupancy.granted[machine] - occupancy.cores.get(machine, 0)
-            return machine in closed, workers[machine] > 1 or machine not in homes, excess
+        def rank(machine: str) -> tuple[bool, bool, float, str]:
+            free = occupancy.cores.get(machine, 0) - occupancy.granted[machine]
+            return machine not in closed, workers[machine] == 1 and machine in homes, free, machine
 
+        queue = sorted(map(rank, workers))
         for _ in range(count):
-            occupancy.shift(tenant, max(workers, key=rank), -1)
+            machine = heapq.heappop(queue)[-1]
+            occupancy.shift(tenant, machine, -1)
+            if machine in workers:
+                heapq.heappush(queue, rank(machine))
 
     def gather(self, tenant: Tenant) -> None:
         """Brings a tenant's stragglers to the machines where it has more workers, as far as those have room."""

@@ -7,11 +7,13 @@ A job that cannot be served keeps the free cores from those behind it, so that s
 
 import bisect
 from collections.abc import Sequence
+from itertools import chain, islice
 
-from ebbtide.pool.occupancy import ROUNDING, Occupancy, Tenant
+from ebbtide.pool.occupancy import Occupancy, Tenant
 from ebbtide.pool.picking import Picker
 from ebbtide.pool.plan import Stage, Wait
 from ebbtide.pool.supply import Supply
+from ebbtide.pool.vacancies import ROUNDING
 from ebbtide.work import Work
 
 START_LEAD_S = 8.0  # a new job counts on machines launched up to this long after its submission
@@ -77,9 +79,10 @@ class Placement:
             least = _least(tenant)
             # A barred machine that cannot be replaced is better than none.
             even_barred = tenant.demand.barred not in slow
-            if least <= sum(picker.rooms(tenant, wanted=False, even_barred=even_barred).values()):
+            if least <= sum(picker.rooms(tenant, least, wanted=False, even_barred=even_barred).values()):
                 picker.reclaim(tenant, least)
-                picker.take(tenant, least - tenant.size, picker.rooms(tenant, wanted=False, even_barred=even_barred))
+                more = least - tenant.size
+                picker.take(tenant, more, picker.rooms(tenant, more, wanted=False, even_barred=even_barred))
             else:
                 self._wait(tenant, least, keep=least, size=least)
         served = [tenant for tenant in tenants if tenant.size]
@@ -87,7 +90,7 @@ class Placement:
             picker.reclaim(tenant, tenant.allowed - tenant.size)
         for tenant in served:
             if (more := tenant.allowed - tenant.size) > 0:
-                rooms = picker.rooms(tenant, wanted=False, even_barred=tenant.demand.barred in tenant.workers)
+                rooms = picker.rooms(tenant, more, wanted=False, even_barred=tenant.demand.barred in tenant.workers)
                 picker.take(tenant, more, rooms)
             tenant.reasons.append(f"recovers on {tenant.size} of the {tenant.demand.size} workers that it wants")
 
@@ -108,7 +111,7 @@ class Placement:
         return later
 
     def _start(self, tenant: Tenant) -> bool:
-        rooms, demand = self._picker.rooms(tenant), tenant.demand
+        rooms, demand = self._picker.rooms(tenant, tenant.demand.size), tenant.demand
         if sum(rooms.values()) >= demand.size:
             self._picker.take(tenant, demand.size, rooms)
             tenant.reasons.append(f"starts with {demand.size} workers: {demand.reason}")
@@ -123,7 +126,7 @@ class Placement:
             goal = tenant.allowed
             goal = goal if goal == demand.size or (goal >= size * (1 + LEAST_STEP) and not demand.exact) else size
         if tenant.whole:
-            reach = min(goal, size + sum(self._picker.rooms(tenant).values()))
+            reach = min(goal, size + sum(self._picker.rooms(tenant, goal - size).values())) if goal > size else size
         else:
             free = self._occupancy.free(demand.arithmetic) + size * tenant.wants + ROUNDING
             reach = goal if demand.sharing or goal <= free else size
@@ -140,7 +143,7 @@ class Placement:
         if tenant.whole and size < before:
             picker.give_up(tenant, before - size, self._closed)
         elif tenant.whole:
-            picker.take(tenant, size - before, picker.rooms(tenant))
+            picker.take(tenant, size - before, picker.rooms(tenant, size - before))
         elif size < before:
             self._narrow(tenant, size)
         else:
@@ -164,8 +167,8 @@ class Placement:
         """Divides its claim among more workers: all of them, or none if they do not all find a place."""
         occupancy, picker, before, claim = self._occupancy, self._picker, dict(tenant.workers), tenant.claim
         self._divide(tenant, size, max(claim, min(tenant.least, tenant.has) * size))
-        left = picker.take(tenant, size - tenant.size, picker.rooms(tenant))
-        left = left and picker.take(tenant, left, picker.rooms(tenant, wanted=False))
+        left = picker.take(tenant, size - tenant.size, picker.rooms(tenant, size - tenant.size))
+        left = left and picker.take(tenant, left, picker.rooms(tenant, left, wanted=False))
         if left and picker.squeeze(tenant, left):
             for machine, count in list(tenant.workers.items()):
                 occupancy.shift(tenant, machine, before.get(machine, 0) - count)
@@ -180,9 +183,10 @@ class Placement:
         """Moves a tenant's workers off each of these machines for which there is room elsewhere."""
         supply, picker = self._supply, self._picker
         for machine in machines:
-            count, rooms = tenant.workers[machine], picker.rooms(tenant)
+            count = tenant.workers[machine]
+            rooms = picker.rooms(tenant, count)
             if sum(rooms.values()) < count and machine in supply.draining:
-                rooms = picker.rooms(tenant, wanted=False)
+                rooms = picker.rooms(tenant, count, wanted=False)
             lacking = count - sum(rooms.values())
             if lacking <= 0:
                 tenant.reasons.append(f"it moves {count} of its workers off {machine}: {self._closed[machine]}")
@@ -205,11 +209,12 @@ class Placement:
         self.queued += cores
         if keep > 0:
             stand_in = tenant.stand_in()
-            left = self._picker.take(stand_in, keep, self._picker.rooms(stand_in))
+            left = self._picker.take(stand_in, keep, self._picker.rooms(stand_in, keep))
             # Where the cores are there but in fractions, machines are overbooked, so that others' workers move off.
             if left and left * tenant.wants <= occupancy.free(demand.arithmetic) + ROUNDING:
-                for machine in sorted(occupancy.open[demand.arithmetic], key=occupancy.planned.__getitem__)[:left]:
-                    occupancy.planned[machine] += tenant.wants
+                emptiest = chain.from_iterable(occupancy.vacancies(demand.arithmetic).groups(0.0))
+                for machine in list(islice(emptiest, left)):
+                    occupancy.overbook(machine, tenant.wants)
 
 
 def by_slack(tenant: Tenant) -> tuple[float, float]:

@@ -6,14 +6,14 @@ So a need is never counted both as placed and as waiting, and one that is withdr
 
 import heapq
 import math
-from collections import defaultdict
 from collections.abc import Sequence, Set
+from itertools import chain, islice
 
-from ebbtide.arithmetic.fingerprint import Fingerprint
 from ebbtide.pool.matching import Match
-from ebbtide.pool.occupancy import ROUNDING, Occupancy, Tenant
+from ebbtide.pool.occupancy import Occupancy, Tenant
 from ebbtide.pool.plan import Demand, Plan
 from ebbtide.pool.supply import Supply
+from ebbtide.pool.vacancies import ROUNDING, Vacancies
 
 # Shared claims may fill this part of their cores before a machine is launched, and must fit in the second part for one
 # to be emptied. The rest is room to move workers about in. It is not idle: any job may borrow it.
@@ -181,23 +181,27 @@ def _can_be_emptied(
     for tenant in tenants:
         for machine in shares.keys() & tenant.workers.keys():
             shares[machine] += [tenant.wants] * tenant.workers[machine]
-    free: dict[Fingerprint, dict[str, float]] = defaultdict(dict)
-    for other in supply.usable():
-        if other.id not in supply.slow and (cores := other.slots - occupancy.planned[other.id]) > ROUNDING:
-            free[other.arithmetic][other.id] = cores
+    planned = occupancy.planned.copy()
+    cores = {machine.id: machine.slots for machine in supply.usable() if machine.id not in supply.slow}
+    by_kind = {
+        kind: Vacancies((m for m in cores if supply.up[m].arithmetic == kind), cores, planned)
+        for kind in {supply.up[machine].arithmetic for machine in candidates}
+    }
     leaving: list[str] = []
     for machine in candidates[: count + SPARE_CANDIDATES]:
-        rooms, workers = free[supply.up[machine].arithmetic], shares[machine]
-        largest = [(-rooms[m], m) for m in heapq.nlargest(len(workers) + 1, rooms, rooms.__getitem__) if m != machine]
-        heapq.heapify(largest)
-        for share in sorted(workers, reverse=True):
-            if not largest or -largest[0][0] < share - ROUNDING:
+        vacancies = by_kind[supply.up[machine].arithmetic]
+        workers = sorted(shares[machine], reverse=True)
+        emptiest = islice(filter(machine.__ne__, chain.from_iterable(vacancies.groups(0.0))), len(workers))
+        heap = sorted((planned[other] - cores[other], other) for other in emptiest)
+        for share in workers:
+            if not heap or heap[0][0] + share > ROUNDING:
                 break
-            heapq.heapreplace(largest, (largest[0][0] + share, largest[0][1]))
+            heapq.heapreplace(heap, (heap[0][0] + share, heap[0][1]))
         else:
             leaving.append(machine)
-            rooms.update((other, -room) for room, other in largest)
-            rooms.pop(machine, None)
+            filled = {other: cores[other] + excess for excess, other in heap} | {machine: supply.up[machine].slots}
+            planned.update(filled)
+            vacancies.changed.update(dict.fromkeys(filled))
         if len(leaving) == count:
             break
     return leaving
