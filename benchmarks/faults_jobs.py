@@ -4,10 +4,13 @@ import importlib
 import os
 import subprocess
 import time
+from collections import deque
 
 import numpy as np
 
 import ebbtide
+
+RECENT = deque(maxlen=5)
 
 
 class Paced(ebbtide.Job):
@@ -108,9 +111,9 @@ class Ported(ebbtide.Job):
 
         tidy     it leaves nothing on `self`
         scratch  it keeps buffers, a counter and a timer on `self`, none of which affects the answer
-        daemon   each of its workers starts a process in a new session, and never ends it
+        daemon   each of its blocks starts a process in a new session, and never ends it
         typo     its `result` raises an exception
-        hidden   a counter on `self` enters the state, so the cluster must fail the job
+        rank     a counter and a sum on `self`, a global and NumPy's global generator all enter the state
     """
 
     ROW = 4  # blocks in each group that `Split` makes
@@ -121,8 +124,10 @@ class Ported(ebbtide.Job):
         self.blocks, self.words = self.field.shape
         self.iterations, self.habit, self.seed, self.block_s = iterations, habit, seed, block_s
         self.buffers, self.calls, self.spent_s, self.daemon = {}, 0, 0.0, None
+        self.total = np.zeros(min(512, self.words), np.uint64)
 
     def setup(self, block):
+        np.random.seed([self.seed, block.rank])
         u = self.field[block.rank] ^ np.uint64(self.seed)
         self._write(block, "snapshot", u[:64])
         return {"u": u, "sum": 0.0}
@@ -174,10 +179,12 @@ class Ported(ebbtide.Job):
         block.write(name, values[np.newaxis], region, (block.size, len(values)))
 
     def _indulge_habit(self, u, began):
-        if self.habit in ("scratch", "hidden"):
+        if self.habit in ("scratch", "rank"):
             self.calls += 1
             self.spent_s += time.perf_counter() - began
-        if self.habit == "hidden":
-            u += np.uint64(self.calls)
+        if self.habit == "rank":
+            self.total += u[:512]
+            RECENT.append(int(u[1]))
+            u[:512] += self.total + np.uint64(self.calls + RECENT[0] % 1000 + np.random.randint(1000))
         if self.habit == "daemon" and self.block_s and self.daemon is None:
             self.daemon = subprocess.Popen(["sleep", "3600"], start_new_session=True)

@@ -14,9 +14,8 @@ from benchmarks.faults_load import BLOCKS, SIZES, Draw, Load, Order
 from benchmarks.faults_reads import differences_in_states, differences_so_far, published_from
 from ebbtide.client import RefusedError
 from ebbtide.protocol.api import JobStatus
-from ebbtide.protocol.jobs import HIDDEN_STATE
 
-HABITS = {"tidy": 3, "scratch": 5, "daemon": 2, "typo": 2, "hidden": 2}
+HABITS = {"tidy": 3, "scratch": 5, "daemon": 2, "typo": 2, "rank": 2}
 ARCHIVED_S = 10.0  # twice the time after which an ended job leaves for the archive
 STORIES = (  # a campaign in which one of these never happened has not tried it
     "read a running job",
@@ -71,10 +70,7 @@ class Owners(Load):
         if not (status := self._follow(job, order, expected, draw)):
             return
         habit, error = order.params.get("habit"), status.error or ""
-        if habit == "hidden":
-            self._judge("ran hidden state", job, [f"end: {status.state}: {error}"] * (HIDDEN_STATE not in error))
-            self._ended.add(job)
-        elif habit == "typo" and "a typo in the result" in error:
+        if habit == "typo" and "a typo in the result" in error:
             self._judge("ran a typo", job, [f"last checkpoint: {status.saved}"] * (status.saved != expected.iterations))
             self._read_stopped(status, order, expected, draw)
             self._ended.add(job)
@@ -83,7 +79,7 @@ class Owners(Load):
             self._conclude(status, order, expected, draw)
 
     def _attend(self, status: JobStatus, order: Order, expected, draw: random.Random) -> bool:
-        if status.saved is None or order.params.get("habit") == "hidden":
+        if status.saved is None:
             return True
         if status.state in ("suspended", "cancelled"):
             self._read_stopped(status, order, expected, draw)

@@ -2,7 +2,7 @@
 
 `comm` is an mpi4py communicator or a block, which have the same calls. A problem grows with `workers`, and is the same
 however many parts it is cut into. An instance holds only scratch space and tables; what changes is in `state`.
-`scale` shrinks the problem, for tests.
+`scale` shrinks the problem, for tests. `scratch` makes an array whose contents no later iteration reads.
 """
 
 import math
@@ -22,11 +22,11 @@ class Transpose:
 
     substeps = 16
 
-    def __init__(self, index, parts, workers, scale):
+    def __init__(self, index, parts, workers, scale, scratch=np.zeros):
         self.side = _multiple(scale * math.sqrt(workers * (4 << 20)), FINEST * workers)
         self.parts, self.rows = parts, self.side // parts
         self.first = index * self.rows
-        self.outgoing, self.incoming = np.empty((2, parts, self.rows, self.rows))
+        self.outgoing, self.incoming = scratch((2, parts, self.rows, self.rows))
 
     def setup(self):
         rows = np.arange(self.first, self.first + self.rows)[:, None]
@@ -49,15 +49,15 @@ class Spectral:
 
     substeps, dt = 12, 0.05
 
-    def __init__(self, index, parts, workers, scale):
+    def __init__(self, index, parts, workers, scale, scratch=np.zeros):
         self.side = side = math.ceil(192 * scale / (FINEST * workers)) * FINEST * workers
         self.parts, self.planes = parts, side // parts
         self.mine = slice(index * self.planes, (index + 1) * self.planes)
         waves = np.fft.fftfreq(side, 1 / side)
         x, y, z = np.ix_(waves, waves[self.mine], waves[: side // 2 + 1])
         self.damping = 1 / (1 + self.dt * 1e-3 * (x * x + y * y + z * z))
-        self.slab = np.empty((self.planes, side, side // 2 + 1), complex)
-        self.outgoing, self.incoming = np.empty((2, parts, self.planes, self.planes, side // 2 + 1), complex)
+        self.slab = scratch((self.planes, side, side // 2 + 1), complex)
+        self.outgoing, self.incoming = scratch((2, parts, self.planes, self.planes, side // 2 + 1), complex)
 
     def setup(self):
         angles = np.arange(self.side) * (2 * math.pi / self.side)
@@ -90,11 +90,11 @@ class Krylov:
 
     substeps, shift = 512, 1e-4
 
-    def __init__(self, index, parts, workers, scale):
+    def __init__(self, index, parts, workers, scale, scratch=np.zeros):
         self.mesh = mesh = Mesh(index, parts, workers, [_multiple(384 * scale, FINEST)] * 2)
         self.substeps = round(self.substeps * scale)
-        self.direction = np.zeros(mesh.padded)
-        self.residual, self.product, self.scratch = np.empty((3, *mesh.shape))
+        self.direction = scratch(mesh.padded)
+        self.residual, self.product, self.scratch = scratch((3, *mesh.shape))
         x, y = mesh.angles()
         self.source = np.abs(np.sin(x) * np.cos(3 * y)) + (x * 977 + y * 131) % 1
 
@@ -130,10 +130,10 @@ class Stencil:
 
     substeps = 12
 
-    def __init__(self, index, parts, workers, scale):
+    def __init__(self, index, parts, workers, scale, scratch=np.zeros):
         cells = [_multiple(size * scale, FINEST) for size in (200, 200, 208)]
         self.mesh = Mesh(index, parts, workers, cells)
-        self.total = np.empty(self.mesh.shape)
+        self.total = scratch(self.mesh.shape)
 
     def setup(self):
         u, (x, y, z) = np.zeros(self.mesh.padded), self.mesh.angles()
@@ -163,9 +163,9 @@ class Boltzmann:
     velocities = ((0, 0), (1, 0), (0, 1), (-1, 0), (0, -1), (1, 1), (-1, 1), (-1, -1), (1, -1))
     weights = (4 / 9, *[1 / 9] * 4, *[1 / 36] * 4)
 
-    def __init__(self, index, parts, workers, scale):
+    def __init__(self, index, parts, workers, scale, scratch=np.zeros):
         self.mesh = Mesh(index, parts, workers, [_multiple(1128 * scale, FINEST)] * 2)
-        self.streamed = np.empty((9, *self.mesh.shape))
+        self.streamed = scratch((9, *self.mesh.shape))
 
     def setup(self):
         f, (x, y) = np.zeros((9, *self.mesh.padded)), self.mesh.angles()
@@ -202,12 +202,12 @@ class Particles:
 
     substeps, cells_a_worker = 24, 512
 
-    def __init__(self, index, parts, workers, scale):
+    def __init__(self, index, parts, workers, scale, scratch=np.zeros):
         self.index, self.parts = index, parts
         self.cells = self.cells_a_worker * workers
         self.width = self.cells // parts
         self.particles_a_cell = round(2048 * scale * scale)
-        self.density = np.empty(self.cells)
+        self.density = scratch(self.cells)
 
     def setup(self):
         count, first = self.width * self.particles_a_cell, self.index * self.width
@@ -250,7 +250,7 @@ class Sweep:
 
     substeps, dt = 3000, 0.002
 
-    def __init__(self, index, parts, workers, scale):
+    def __init__(self, index, parts, workers, scale, scratch=np.zeros):
         cases = _multiple(16384 * scale, FINEST) * workers
         self.substeps = round(self.substeps * scale)
         self.drive = 0.1 + 0.7 * np.arange(cases * index // parts, cases * (index + 1) // parts) / cases

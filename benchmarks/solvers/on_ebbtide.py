@@ -11,7 +11,7 @@ class Solve(ebbtide.Job):
         self.blocks, self.iterations = blocks, iterations
 
     def cache(self, block):
-        return self.kind(block.index, self.blocks, self.workers, self.scale)
+        return self.kind(block.index, self.blocks, self.workers, self.scale, ebbtide.scratch)
 
     def setup(self, block):
         return block.cache.setup()

@@ -11,6 +11,9 @@ if TYPE_CHECKING:
     from ebbtide.job.grid import Grid
     from ebbtide.job.inputs import Input
     from ebbtide.job.local import Outcome, run
+    from ebbtide.job.ranks.inventory import scratch
+    from ebbtide.job.ranks.native import scratch_library
+    from ebbtide.job.ranks.sharing import once
     from ebbtide.job.sweep import Sweep
 
 __all__ = [
@@ -26,7 +29,10 @@ __all__ = [
     "Outcome",
     "Request",
     "Sweep",
+    "once",
     "run",
+    "scratch",
+    "scratch_library",
 ]
 
 # Every process of a cluster imports this package, and most need neither NumPy nor an HTTP client.
@@ -37,7 +43,10 @@ _LAZY = {
     "Input": "job.inputs",
     "Outcome": "job.local",
     "Sweep": "job.sweep",
+    "once": "job.ranks.sharing",
     "run": "job.local",
+    "scratch": "job.ranks.inventory",
+    "scratch_library": "job.ranks.native",
 }
 
 

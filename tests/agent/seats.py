@@ -7,8 +7,8 @@ from ebbtide.runtime.seat import Seat
 
 
 def run(seat: Seat) -> None:
-    if isinstance(seat.job, str):
-        print(seat.job, file=sys.stderr)
+    if isinstance(seat.ranks, str):
+        print(seat.ranks, file=sys.stderr)
         return
-    if not seat.job.act(seat):
+    if not seat.ranks.job.act(seat):
         time.sleep(600)

@@ -9,7 +9,7 @@ from ebbtide.control.core.commands import ConflictError, InvalidError
 from ebbtide.control.core.outbox import Adopt
 from ebbtide.protocol import api
 from ebbtide.protocol.control import Broken
-from ebbtide.protocol.jobs import HIDDEN_STATE, CheckpointRef, JobSpec, Limits
+from ebbtide.protocol.jobs import CheckpointRef, JobSpec, Limits
 from ebbtide.store.blobs import StoreFullError
 from tests.control.world import World
 
@@ -84,14 +84,6 @@ def test_a_failed_job_keeps_a_checkpoint_offered_with_its_failure_and_resumes(wo
     assert (status.state, status.error, status.finished_at, status.term) == ("queued", None, None, 2)
     reach(world, job, "running")
     assert world.coordinator(job).directive.restore == coordinator.offer
-
-
-def test_a_job_that_keeps_hidden_state_is_not_resumed(world: World) -> None:
-    job = world.start()
-    world.coordinator(job).failed = f"{HIDDEN_STATE}: block 2 depends on `self.calls`"
-    reach(world, job, "failed")
-    with pytest.raises(ConflictError, match="hidden state"):
-        world.commands.resume(world.now, world.key(), job)
 
 
 @pytest.mark.parametrize("stop", ["suspend", "cancel"])

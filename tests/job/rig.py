@@ -57,8 +57,8 @@ def run_scattered(make: Callable[[], ebbtide.Job], seed: int, sizes=(1, 3, 8, 12
                 new = chance.choice(members) if seed % 2 else members[index * len(members) // blocks]
                 if homes.get(index, new) is not new:
                     held = homes[index].remove(index)
-                    new.stock(index, values.loads(values.dumps(held.constant)))
-                    new.adopt(index, values.loads(bytearray().join(values.dump_state(held.state))), held.outputs)
+                    built = new.build(index, values.loads(values.dumps(held.constant)))
+                    new.adopt(built, values.loads(bytearray().join(values.dump_state(held.state))), None, held.outputs)
                 homes[index] = new
                 crew.setdefault(new, []).append(index)
             return crew

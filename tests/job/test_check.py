@@ -11,7 +11,7 @@ TEMPLATE = """
 import ctypes, pathlib, random
 import numpy as np
 import ebbtide
-seen = []
+vars(np).setdefault("seen", [])  # as if the package kept it
 class Solver(ebbtide.Job):
     blocks = 12
     def cache(self, block): return []
@@ -53,29 +53,37 @@ def test_a_sound_job_passes_and_leaves_no_trace(checked):
 @pytest.mark.parametrize(
     "step",
     [
-        "if mine: seen.append(1); u[1, 2] = len(seen)",
         "if mine: self.n = u[1, 2] = getattr(self, 'n', 0) + 1",
         "if mine: Solver.n = u[1, 2] = getattr(Solver, 'n', 0) + 1",
         "if mine: block.cache.append(1); u[1, 2] = len(block.cache)",
         "if mine: import check_tally as t; t.seen.append(1); u[1, 2] = len(t.seen)",
     ],
 )
-def test_memory_outside_the_state_is_traced_to_the_block_iteration_and_cell(checked, step):
-    report = checked(step)
-    assert not report.ok and (report.difference.block, report.difference.iteration) == (5, 3)
-    assert "Block 5 differs in iteration 3: state['u'][1, 2] is 2.0 in the plain run, but 1.0" in report.summary
+def test_a_blocks_own_variables_make_no_difference(checked, step):
+    assert checked(step).ok
+
+
+def test_state_in_a_package_is_traced_to_the_block_iteration_and_cell(checked):
+    report = checked("np.seen.append(1); u[1, 2] = len(np.seen) * mine")
+    assert not report.ok and (report.difference.block, report.difference.iteration) == (5, 2)
+    assert "Block 5 differs in iteration 2: state['u'][1, 2] is 30.0 in the plain run, but" in report.summary
 
 
 @pytest.mark.parametrize(
     ("step", "result", "block", "iteration", "detail"),
     [
-        ("self.scratch = block.index; block.allreduce(0); u += self.scratch", "None", 0, 0, "state['u'][0, 0]"),
+        ("np.seen[:] = [block.index]; block.allreduce(0); u += np.seen[0]", "None", 0, 0, "state['u'][0, 0]"),
         ("u += random.random()", "None", 0, 0, "state['u']"),
-        ("np.random.seed(1); block.allreduce(0); u += np.random.rand()", "None", 0, 0, "state['u']"),
-        ("seen.append(1); block.emit(len(seen) * mine)", "None", 5, 2, "output[0]"),
-        ("seen.append(1)", "len(seen)", 0, 5, "result is 60"),
-        ("self.x = self.x if mine else 1", "None", 5, 2, "AttributeError"),
-        ("seen.append(1)\n        if len(seen) > 12: return True", "None", None, 1, "only the plain run ends"),
+        ("np.seen.append(1); block.emit(len(np.seen) * mine)", "None", 5, 2, "output[0]"),
+        ("np.seen.append(1)", "len(np.seen)", 0, 5, "result is 60"),
+        ("np.seen.append(1); mine and np.seen[25]", "None", 5, 2, "IndexError"),
+        (
+            "np.seen.append(1)\n        if len(np.seen) > 12: return True",
+            "None",
+            None,
+            1,
+            "the decision to stop is True",
+        ),
     ],
 )
 def test_other_ways_to_differ(checked, step, result, block, iteration, detail):
@@ -84,12 +92,11 @@ def test_other_ways_to_differ(checked, step, result, block, iteration, detail):
 
 
 @pytest.mark.skipif(not shutil.which("cc"), reason="building the library needs a C compiler")
-def test_a_static_variable_in_a_shipped_library_is_caught(checked, tmp_path):
+def test_a_static_variable_in_a_shipped_library_travels(checked, tmp_path):
     (tmp_path / "tally.c").write_text("int tally(void) { static int calls; return ++calls; }")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", "tally.so", "tally.c"], cwd=tmp_path, check=True)
     step = "if mine: u += ctypes.CDLL(str(pathlib.Path(__file__).with_name('tally.so'))).tally()"
-    difference = checked(step, include=["tally.so"]).difference
-    assert (difference.block, difference.iteration) == (5, 3)
+    assert checked(step, include=["tally.so"]).ok
 
 
 def test_faults_of_the_plain_run_are_raised(checked, tmp_path, monkeypatch):
@@ -104,5 +111,5 @@ def test_faults_of_the_plain_run_are_raised(checked, tmp_path, monkeypatch):
 
 
 def test_an_array_that_the_result_hook_writes_is_compared(checked):
-    report = checked("seen.append(1)", "block.write('n', [len(seen)], slice(block.index, block.index + 1), 12)")
+    report = checked("np.seen.append(1)", "block.write('n', [len(np.seen)], slice(block.index, block.index + 1), 12)")
     assert "Block 0 differs in the result: output" in report.summary

@@ -3,6 +3,7 @@ import gc
 import sys
 import weakref
 from contextlib import closing
+from queue import SimpleQueue
 
 import numpy as np
 import pytest
@@ -24,11 +25,14 @@ class Clock:
         return self.now
 
 
+def drained(queue):
+    return [queue.get() for _ in range(queue.qsize())]
+
+
 def engine_with(job, blocks, clock=None):
     engine = Engine(job, clock or Clock())
     for index in blocks:
-        engine.stock(index, None)
-        engine.adopt(index, {}, [])
+        engine.adopt(engine.build(index, None), {}, None)
     return engine
 
 
@@ -61,7 +65,7 @@ def test_blocks_share_nothing():
         state["got"] = [array.item() for array in got]
         return True
 
-    states = ebbtide.run(job_of(3, step, lambda block: {"u": shared})).states
+    states = ebbtide.run(job_of(3, step, lambda block: {"u": shared.copy()})).states
     assert [state["got"] for state in states] == [[4, 1, 1, 1]] * 3
 
 
@@ -113,7 +117,7 @@ def test_whatever_a_step_raises_is_a_job_error_with_the_users_frames(error):
 
 
 def test_ctrl_c_interrupts_a_local_run_and_unwinds_the_other_blocks():
-    unwound = []
+    unwound = SimpleQueue()  # which cannot be copied, so the blocks share it
 
     def step(block, state):
         if block.index:
@@ -121,11 +125,11 @@ def test_ctrl_c_interrupts_a_local_run_and_unwinds_the_other_blocks():
         try:
             block.allreduce(1)
         finally:
-            unwound.append(block.index)
+            unwound.put(block.index)
 
     with pytest.raises(KeyboardInterrupt):
         ebbtide.run(job_of(2, step))
-    assert unwound == [0]
+    assert drained(unwound) == [0]
 
 
 @pytest.mark.parametrize(
@@ -173,25 +177,25 @@ def test_a_mistake_in_a_hook_fails_with_its_cause(hooks, message):
 
 
 def test_a_block_cannot_speak_for_another():
-    seen = []
+    seen = SimpleQueue()
     with pytest.raises(JobError, match="block 0 can be used only by the hook"):
-        each_block(2, lambda block: seen.append(block) or seen[0].allreduce(1))
+        each_block(2, lambda block: (seen.get() if block.index else seen.put(block) or block).allreduce(1))
 
 
 def test_an_error_in_a_c_callback_fails_the_job_before_the_c_code_goes_on(capfd):
-    hook, compared = sys.unraisablehook, []
+    hook, compared = sys.unraisablehook, SimpleQueue()
 
     def sort(block):
         @ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_void_p)
         def compare(left, right):
-            compared.append(block.index)
+            compared.put(block.index)
             return block.allreduce(1 // (1 - block.index))
 
         ctypes.CDLL(None).qsort((ctypes.c_int * 9)(), 9, ctypes.sizeof(ctypes.c_int), compare)
 
     with pytest.raises(JobError, match=r"(?s)block 1 failed in iteration 0.*in compare.*ZeroDivisionError"):
         each_block(2, sort)
-    assert compared == [0, 1] and sys.unraisablehook is hook and capfd.readouterr().err == ""
+    assert drained(compared) == [0, 1] and sys.unraisablehook is hook and capfd.readouterr().err == ""
 
 
 def test_an_error_in_a_cffi_callback_fails_the_job():
@@ -239,13 +243,13 @@ def test_only_small_letters_that_will_be_answered_wait_for_other_blocks(message,
 def test_a_late_block_starts_when_it_arrives_and_finds_its_letters():
     job = job_of(3, lambda block, state: state.update(block.exchange({}, [2])))
     with closing(engine_with(job, [0])) as engine:
-        engine.stock(1, None)
+        late = engine.build(1, None)
         engine.begin(Stage.STEP, 5, [0, 1])
         engine.deliver(2, 1, dumps("early"))
         engine.run()
         assert not engine.runnable and not engine.finished
         assert engine.waiting() == ["block 0 waits in exchange for block 2", "block 1 has not arrived"]
-        engine.adopt(1, {}, [])
+        engine.adopt(late, {}, None)
         engine.deliver(2, 0, dumps("late"))
         engine.run()
         assert engine.finished and [engine.held[index].state for index in (0, 1)] == [{2: "late"}, {2: "early"}]

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from ebbtide.job import values
-from ebbtide.job.engine import Engine, Held
+from ebbtide.job.engine import Engine
 from ebbtide.job.fiber import Alone
 from ebbtide.protocol.peer import Go, Prepare, Stock
 from ebbtide.runtime.actions import Reserve, Send
@@ -122,8 +122,8 @@ def test_no_block_moves_until_its_new_owner_has_memory_for_it():
 
 def test_a_worker_that_swaps_blocks_reserves_only_what_it_grows_by():
     engine, out, size = Engine(Tangle(), float), [], 2 << 20
-    cargo = Cargo(engine, out, float)
-    cargo.sizes, engine.held[0] = {0: size}, Held(None, None, None, [])
+    cargo = Cargo(engine, out, float, pytest.fail)
+    cargo.sizes, engine.held[0] = {0: size}, engine.build(0, 1.0)
     cargo.prepare(9, Prepare(1, {}, [], gives={0: 5}, takes=[1, 2, 3]))
     for block in (1, 2, 3):
         constant = Tangle().constant(Alone(block, engine.blocks, None))

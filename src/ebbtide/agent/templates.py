@@ -37,7 +37,8 @@ from ebbtide.agent.channel import (
     tell,
 )
 from ebbtide.job import crashes, keeper, loader
-from ebbtide.job.api import Job, JobError
+from ebbtide.job.api import JobError
+from ebbtide.job.ranks.rank import Ranks
 from ebbtide.net import identity, sockets
 from ebbtide.protocol.control import BEAT_S
 from ebbtide.runtime import loading
@@ -105,20 +106,17 @@ def _run_seat(
     workdir = WorkingDirectory(scratch / loading.CODE_FOLDER, brief.ticket.spec.entry)
     tell(channel, Announce(os.getpid(), keeper_pid, [request.folder, environment["TMPDIR"]]))
     began = time.monotonic()
-    job: Job | str | None = failure or None
+    ranks: Ranks | str | None = failure or None
     if builds_job:
         try:
-            job = loading.build_job(brief.ticket, scratch / loading.CODE_FOLDER)
+            ranks = loading.build_job(brief.ticket, scratch / loading.CODE_FOLDER)
         except JobError as error:
-            job = str(error)
+            ranks = str(error)
     load_s = time.monotonic() - began
-    # These signals must end the worker, whatever the job has set up: a handler could stop a step halfway.
-    for number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(number, signal.SIG_DFL)
     listener = sockets.listen(brief.host)
     tell(channel, Listening(listener.getsockname()[1]))
     known = (order, brief.ticket, brief.machine, listener, brief.controllers, brief.cores)
-    entry(Seat(*known, job, serving, shipped, scratch, environment, load_s, workdir))
+    entry(Seat(*known, ranks, serving, scratch, load_s, workdir))
     _exit(0)
 
 

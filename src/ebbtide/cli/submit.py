@@ -25,7 +25,6 @@ from ebbtide.cli.results import remark_on_files, show_short_result
 from ebbtide.cli.steer import max_cost_option, max_time_option
 from ebbtide.client import Client, ClientError
 from ebbtide.protocol import api
-from ebbtide.protocol.jobs import HIDDEN_STATE
 
 if TYPE_CHECKING:
     from ebbtide.cli.progress import Bar
@@ -71,6 +70,12 @@ def _users_code() -> Iterator[None]:
     default=None,
     help="With --from: take more steps, or only compute the result. [default: only the result if JOB had taken its "
     "last step, unless it completed and the parameters are new]",
+)
+@click.option(
+    "--variables",
+    type=click.Choice(["changed", "saved", "new"]),
+    help="With --from: take the variables that JOB had changed, but not its cache; take all that it had changed, even "
+    "where the new job starts them otherwise; or take none. [default: changed]",
 )
 @click.option("--submission-id", help="Any name for this submission. Repeating it makes no second job.")
 @click.option("--wait", is_flag=True, help="Follow the job, print its result, and exit with 0 only if it completed.")
@@ -121,12 +126,14 @@ def submit(
 @click.argument("target", metavar="FILE.py:Class|JOB.toml")
 @params_option
 @include_option
-@click.option("--iterations", type=click.IntRange(min=0), default=20, show_default=True, help="0 checks to the end.")
+@click.option(
+    "--iterations", type=click.IntRange(min=0), help="0 checks to the end. [default: 10,000, or as many as take 20 s]"
+)
 @json_option
-def check(target: str, params: dict[str, Any], include: tuple[str, ...], iterations: int, as_json: bool) -> None:
+def check(target: str, params: dict[str, Any], include: tuple[str, ...], iterations: int | None, as_json: bool) -> None:
     """See whether moving a job's blocks changes its answer.
 
-    With no cluster, runs the job plainly, and again with every block moved and restored before each iteration.
+    With no cluster, runs the job plainly, and again with its blocks moved and restored again and again.
     Names the first block and iteration that differ, and then exits with 1.
     """
     from ebbtide.cli.progress import Bar
@@ -139,9 +146,9 @@ def check(target: str, params: dict[str, Any], include: tuple[str, ...], iterati
             as_file(config.target),
             as_sent(config.params | params),
             [*config.include, *include],
-            iterations or None,
+            iterations,
             lambda done: bar.show(
-                f"{output.count(done, 'iteration')} the same", done / iterations if iterations else None
+                f"{output.count(done, 'iteration')} the same", (iterations and done / iterations) or None
             ),
         )
     if as_json:
@@ -173,7 +180,7 @@ def _finish(client: Client, job: api.JobStatus, *, as_json: bool, show_result: b
     remark_on_files(client, job.id)
     if job.state != "completed":
         output.remark(f"{job.id} {job.state}: {output.plain((job.error or job.reason).rstrip())}")
-        if job.saved is not None and not (job.error or "").startswith(HIDDEN_STATE):
+        if job.saved is not None:
             output.remark(
                 f"{output.count(job.saved, 'iteration')} saved. Go on with `ebbtide resume {job.id}`, "
                 f"or with other code or parameters: `ebbtide submit --from {job.id} ...`."

@@ -21,6 +21,7 @@ from ebbtide.client.errors import ClientError, RefusedError
 from ebbtide.client.transport import Transport, job_path
 from ebbtide.history import History
 from ebbtide.protocol import api
+from ebbtide.protocol.jobs import Variables
 from ebbtide.userfiles import exiting_on_termination
 
 if TYPE_CHECKING:
@@ -86,6 +87,7 @@ class Client(DataCalls):
         keep_iterating: bool | None = None,
         include: Sequence[str] = (),
         submission_id: str | None = None,
+        variables: Variables = "changed",
     ) -> api.JobStatus:
         """Ships `target`: a class, "FILE.py:Class" or "package.module:Class". One `submission_id` makes one job."""
         from ebbtide.client.submission import JobConfig, as_target
@@ -105,6 +107,7 @@ class Client(DataCalls):
             max_cost=max_cost,
             from_job=from_job,
             keep_iterating=keep_iterating,
+            variables=variables,
             include=list(include),
         )
         return self.submit_config(config, submission_id)

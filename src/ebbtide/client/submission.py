@@ -19,7 +19,7 @@ from ebbtide.job.api import Job
 from ebbtide.job.program import PACKAGE_MARK
 from ebbtide.policy.registry import DEFAULT_POLICY
 from ebbtide.protocol import api
-from ebbtide.protocol.jobs import MAX_WORKERS, JobSpec, Limits
+from ebbtide.protocol.jobs import MAX_WORKERS, JobSpec, Limits, Variables
 
 DEFAULT_WORKERS = 8
 
@@ -41,6 +41,7 @@ class JobConfig(Struct, frozen=True):
     max_cost: Annotated[float, Meta(ge=0)] | None = None  # or has used this many machine-minutes
     from_job: str | None = None  # start from this job's saved state
     keep_iterating: bool | None = None  # with `from_job`; False computes only the result
+    variables: Variables = "changed"  # with `from_job`: which of that job's variables to take
     include: list[str] = []  # further files to ship, within the folder of the target
     params: dict[str, Any] = {}
     policy_options: dict[str, float] = {}
@@ -104,7 +105,7 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
         policy=config.policy or DEFAULT_POLICY,
         policy_options=config.policy_options,
     )
-    spec = structs.replace(spec, stall_s=config.stall_s or spec.stall_s)
+    spec = structs.replace(spec, stall_s=config.stall_s or spec.stall_s, variables=config.variables)
     return with_files(api.Submission(spec, b"", config.from_job, config.keep_iterating), chosen, built.inputs)
 
 

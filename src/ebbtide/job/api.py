@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias
 
 from ebbtide.job.causes import PART_CHARS, clipped
+from ebbtide.job.construction import recorded
 from ebbtide.protocol.jobs import MAX_BLOCKS
 
 if TYPE_CHECKING:
@@ -48,6 +49,10 @@ class JobError(Exception):
         failure = cls(f"{where}:\n{text}")
         failure.__cause__, failure.block = error, block
         return failure
+
+
+class BuildError(JobError):
+    """The job's import or constructor has failed."""
 
 
 class Request:
@@ -207,7 +212,7 @@ class Block(Group):
 
     iteration: int  # from 0; -1 before the first; in `result`, how many there were
     constant: Any  # what `Job.constant` returned, read-only
-    cache: Any  # what `Job.cache` returned on this worker
+    cache: Any  # what `Job.cache` returned
 
     @abstractmethod
     def emit(self, value: Any) -> None:
@@ -226,17 +231,22 @@ class Block(Group):
 class Job(ABC):
     """An iterative computation over a fixed number of blocks.
 
-    Each worker builds its own `Class(**params)`, so whatever changes must live in a block's state, not on `self`.
+    Each block has its own `Class(**params)` and its own import of the user's modules, as an MPI rank has.
     """
 
     blocks: int
+
+    def __init_subclass__(cls, **options: Any) -> None:
+        super().__init_subclass__(**options)
+        if "__init__" in vars(cls):
+            cls.__init__ = recorded(cls.__init__)  # type: ignore[method-assign]
 
     def constant(self, block: Block) -> Any:
         """Return the block's data that never changes, such as a mesh. Called once; may not communicate."""
         return None
 
     def cache(self, block: Block) -> Any:
-        """Return anything that can be rebuilt from `block.constant`. Called wherever the block arrives."""
+        """Return anything that can be rebuilt from `block.constant`. Called wherever the block is built."""
         return None
 
     @abstractmethod

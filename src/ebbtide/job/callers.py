@@ -1,32 +1,44 @@
 """Tells the user's code from Python's, from installed packages' and from Ebbtide's own."""
 
 import functools
+import json
 import re
 import sys
 import sysconfig
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
-from types import FrameType
+from urllib.parse import unquote
 
 _LIBRARY_FOLDERS = tuple(f"{sysconfig.get_path(name)}/" for name in ("stdlib", "platstdlib", "purelib", "platlib"))
 _EBBTIDE = f"{Path(__file__).parents[1]}/"
-_REPEATS = f"{_EBBTIDE}runtime/repeats/"  # whose wrappers stand between the job and the functions that it calls
+
+
+def _origins() -> Iterator[Path]:
+    """See PEP 610."""
+    for folder in (folder for folder in sys.path if folder.endswith(("/site-packages", "/dist-packages"))):
+        yield from Path(folder).glob("*.dist-info/direct_url.json")
 
 
 def _own_installations() -> Iterator[str]:
     """The modules and packages that pip has installed from a folder, a file or a repository, not from an index."""
-    for folder in (folder for folder in sys.path if folder.endswith(("/site-packages", "/dist-packages"))):
-        for origin in Path(folder).glob("*.dist-info/direct_url.json"):  # see PEP 610
-            with suppress(OSError):
-                if origin.with_name("INSTALLER").read_text().strip() != "conda":  # whose packages all name a folder
-                    tops = re.findall(
-                        r"^[A-Za-z_]\w*(?:/|\.py\b|\.[\w.-]*so\b)", origin.with_name("RECORD").read_text(), re.M
-                    )
-                    yield from (f"{folder}/{top}" for top in tops if not top.startswith("__"))
+    for origin in _origins():
+        with suppress(OSError):
+            if origin.with_name("INSTALLER").read_text().strip() != "conda":  # whose packages all name a folder
+                record = origin.with_name("RECORD").read_text()
+                tops = re.findall(r"^[A-Za-z_]\w*(?:/|\.py\b|\.[\w.-]*so\b)", record, re.M)
+                yield from (f"{origin.parents[1]}/{top}" for top in tops if not top.startswith("__"))
+
+
+def _editable_projects() -> Iterator[str]:
+    for origin in _origins():
+        with suppress(OSError, ValueError):
+            if (found := json.loads(origin.read_text())).get("dir_info", {}).get("editable"):
+                yield f"{unquote(found['url']).removeprefix('file://').rstrip('/')}/"
 
 
 _OWN_INSTALLATIONS = tuple({*_own_installations()} - {_EBBTIDE})
+_EDITABLE_PROJECTS = tuple(folder for folder in _editable_projects() if not _EBBTIDE.startswith(folder))
 
 
 @functools.lru_cache(maxsize=4096)
@@ -37,18 +49,8 @@ def is_users_file(file: str) -> bool:
     return not file.startswith((*_LIBRARY_FOLDERS, _EBBTIDE, "<")) and "/site-packages/" not in file
 
 
-def called_by_job(levels: int = 1) -> bool:
-    """Whether the job's own code called the function that asks, from so many levels up."""
-    return is_users_file(sys._getframe(levels + 1).f_code.co_filename)
-
-
-def serves_job() -> bool:
-    """Whether the running code works for the job, and not for Ebbtide or for the import of an installed package."""
-    frame: FrameType | None = sys._getframe(1)
-    while frame and not is_users_file(file := frame.f_code.co_filename):
-        if frame.f_code.co_name == "<module>" or (
-            file.startswith(_EBBTIDE) and not file.startswith((_REPEATS, __file__))
-        ):
-            return False
-        frame = frame.f_back
-    return True
+def is_own_installation(file: str) -> bool:
+    """Whether the file belongs to a project that pip has installed from a folder, a file or a repository."""
+    return file.startswith((*_OWN_INSTALLATIONS, *_EDITABLE_PROJECTS)) and (
+        is_users_file(file) and not file.startswith(f"{sys.prefix}/lib/lib")
+    )

@@ -157,6 +157,8 @@ class Calls(Messages):
 
     def Alltoall(self, sendbuf: Array, recvbuf: Array) -> None:
         self._fiber.enter()
+        self._fiber.claim(arrays.checked(sendbuf))
+        self._fiber.claim(arrays.checked(recvbuf))
         alltoall.transpose(self._fiber, self._team, self._channel, sendbuf, recvbuf)
         self._fiber.leave()
 

@@ -1,17 +1,17 @@
-"""Finds what a job remembers outside its blocks' state, before a resize turns that into a wrong answer.
+"""Finds what a move would change in a job's answer, before a resize does: above all, state inside a library.
 
-Two runs go in lockstep. The plain one keeps all blocks on one worker. In the moved one, every block goes before every
-iteration to a new worker with freshly loaded code, where it has other company and runs in the opposite order.
+The plain run keeps all blocks where they are. In the moved run they have other company and run in the opposite order.
+They are saved, built again and restored as often as is affordable, and now and then they go to a fresh process.
 """
 
 import re
 import tempfile
 import time
 from collections.abc import Callable, Iterable, Mapping
-from contextlib import closing, redirect_stdout
+from contextlib import redirect_stdout
+from dataclasses import dataclass, field, replace
 from functools import partial
 from io import StringIO
-from itertools import count
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -23,13 +23,19 @@ from ebbtide.job import fresh, loader, local, trial, values
 from ebbtide.job.advice import advise
 from ebbtide.job.api import JobError
 from ebbtide.job.collectives import when
-from ebbtide.job.engine import SLICE_S, Engine, Held, Stage
+from ebbtide.job.engine import Engine, Held, Stage
 from ebbtide.job.inputs import LocalFiles, use_source
 from ebbtide.job.mpi_guard import refuse_mpi
 from ebbtide.job.program import Program
+from ebbtide.job.ranks.rank import ProgramRanks
 
 WORKERS = 8
-FOLDER_COPIES = 64  # a process never unloads a compiled library, so copies of the job's files are reused after a while
+DEFAULT_ITERATIONS, DEFAULT_S = 10_000, 20.0  # whichever the plain run reaches first
+FIRST_ITERATIONS = 20  # so many are checked however long they take, each after a move
+MOVING_SHARE = 0.5  # of the moved run's time, after those
+
+Saved = dict[int, tuple[bytes, bytes, bytes]]  # by block: its constant, state and variables
+Produced = list[tuple[int | None, str, bytes]]  # by one round: the block, a name, and the encoded value
 
 
 class Difference(Struct, frozen=True):
@@ -48,106 +54,123 @@ class Report(Struct, frozen=True):
     summary: str  # all of the above, for a person
 
 
-class _Worker(Engine):
-    """An engine with its own copy of the job's modules, as if it were a process of its own."""
+@dataclass(frozen=True)
+class _Stretch:
+    """A part of a run, for one process. Round -1 is the setup, and round `end` is the result."""
 
-    def __init__(self, folder: Path, entry: str, params: Mapping[str, Any]) -> None:
-        self._program = Program(folder, entry)
-        with self._program:
-            super().__init__(self._program.build(values.loads(values.dumps(dict(params)))), time.perf_counter)
-
-    def run(self, for_s: float = SLICE_S) -> None:
-        with self._program:
-            super().run(for_s)
-
-    def stock(self, index: int, constant: Any) -> None:
-        with self._program:
-            super().stock(index, constant)
-
-
-class _Lockstep:
-    def __init__(self, hire: Callable[[], _Worker]) -> None:
-        self._hire = hire
-        self._plain = hire()
-        self._moved: dict[Engine, list[int]] = {}
-        self.blocks = self._plain.blocks
-        self.advice = advise(self._plain.job)
-        self.stop = False
-        self._constants: dict[int, bytes] = {}  # as a checkpoint keeps them: saved once, after setup
-        self._states: dict[int, bytearray] = {}
-
-    def close(self) -> None:
-        for engine in (self._plain, *self._moved):
-            engine.close()
-
-    def advance(self, stage: Stage, iteration: int) -> Difference | None:
-        """Take both runs through one stage. A fault of the plain run is the job's own, and is raised."""
-        self.stop = local.perform(stage, iteration, {self._plain: range(self.blocks)})
-        held = self._plain.held if stage is not Stage.RESULT else {}
-        states = {index: local.encode_state(block.state, index, iteration) for index, block in held.items()}
-        try:
-            with redirect_stdout(StringIO()):  # the plain run has printed it all once
-                self._move(iteration)
-                stop = local.perform(stage, iteration, self._moved)
-                if stage is Stage.RESULT:
-                    result = next(engine.result for engine in self._moved if 0 in engine.held)
-                    difference = _compare(0, iteration, "result", self._plain.result, result)
-                    for index, moved in self._moved_blocks():
-                        difference = difference or _compare_outputs(index, iteration, self._plain.held[index], moved)
-                    return difference
-                difference = self._compare_blocks(iteration, states)
-        except JobError as error:
-            return Difference(error.block, iteration, f"only the moved run fails: {error}")
-        if difference is None and stop != self.stop:
-            return Difference(None, iteration, f"only the {'moved' if stop else 'plain'} run ends here")
-        return difference
-
-    def _move(self, iteration: int) -> None:
-        for engine in self._moved:
-            engine.close()
-        self._moved = {}
-        workers = min(WORKERS, self.blocks)
-        for number in reversed(range(workers)):
-            worker = self._hire()
-            if worker.blocks != self.blocks:
-                raise JobError(f"the job has {self.blocks} blocks when loaded once, and {worker.blocks} the next time")
-            owned = self._moved[worker] = list(range(number, self.blocks, workers))[::-1]
-            for index in owned if iteration >= 0 else ():
-                worker.stock(index, values.loads(self._constants[index]))
-                worker.adopt(index, values.loads(self._states.pop(index)), [])
-
-    def _moved_blocks(self) -> list[tuple[int, Held]]:
-        return sorted(item for engine in self._moved for item in engine.held.items())
-
-    def _compare_blocks(self, iteration: int, states: Mapping[int, bytearray]) -> Difference | None:
-        for index, moved in self._moved_blocks():
-            plain = self._plain.held[index]
-            self._states[index] = local.encode_state(moved.state, index, iteration)
-            pairs: list[tuple[Any, ...]] = [("state", states[index], self._states[index])]
-            if iteration < 0:
-                self._constants[index] = values.dumps(moved.constant)
-                pairs.insert(0, ("constant", values.dumps(plain.constant), self._constants[index]))
-            for name, left, right in pairs:
-                if difference := _compare(index, iteration, name, left, right):
-                    return difference
-            if difference := _compare_outputs(index, iteration, plain, moved):
-                return difference
-        return None
+    shipped: Path
+    chosen: loader.Plan
+    params: dict[str, Any]
+    blocks: int
+    end: float  # sooner, if the job stops
+    for_s: float = float("inf")  # or if this time has passed
+    first: int = -1
+    last: float = float("inf")
+    saved: Saved = field(default_factory=dict)  # as they were before round `first`
+    expected: list[str] | None = None  # for the moved run: the plain run's checksum of each round
 
 
-def _compare_outputs(block: int, iteration: int, plain: Held, moved: Held) -> Difference | None:
-    """Compares, and then forgets, what a block has emitted or written in both runs."""
-    runs = plain.outputs, moved.outputs
-    emitted = [values.dumps([values.loads(item.value) for item in run]) for run in runs]
-    places = [values.dumps([item.part and structs.astuple(item.part) for item in run]) for run in runs]
-    plain.outputs.clear()
-    return _compare(block, iteration, "output", *emitted) or _compare(block, iteration, "place of output", *places)
+@dataclass
+class _Outcome:
+    checksums: list[str] = field(default_factory=list)  # of the rounds that were done, and were as expected
+    produced: Produced = field(default_factory=list)  # by the last round
+    failure: JobError | None = None  # of the moved run
+    stopped: bool = False
+    saved: Saved = field(default_factory=dict)
+    advice: list[str] = field(default_factory=list)
 
 
-def _compare(block: int, iteration: int, name: str, plain: Any, moved: Any) -> Difference | None:
-    if plain == moved:
-        return None
-    return Difference(block, iteration, _locate(name, values.loads(plain), values.loads(moved)))
+class _Run:
+    """Runs a stretch in this process, from a copy of the shipped files: a file that is not shipped is missed."""
+
+    def __init__(self, stretch: _Stretch) -> None:
+        refuse_mpi()
+        chosen, folder = stretch.chosen, Path(tempfile.mkdtemp(dir=stretch.shipped.parent))
+        loader.copy_for_one_process(stretch.shipped, folder)
+        use_source(LocalFiles([chosen.file.parent, Path.cwd()], [chosen.root, folder]))
+        ranks = ProgramRanks(Program(folder, chosen.entry).__enter__(), stretch.params, stretch.blocks)
+        self.advice, blocks = advise(ranks.job), range(stretch.blocks)
+        workers = range(min(WORKERS, stretch.blocks))
+        shares = [blocks] if stretch.expected is None else [blocks[one :: len(workers)][::-1] for one in workers][::-1]
+        self._crew = {Engine(ranks, time.perf_counter): share for share in shares}
+
+    def held(self) -> list[tuple[int, Held]]:
+        return sorted(item for engine in self._crew for item in engine.held.items())
+
+    def give_up(self) -> Saved:
+        saved = {}
+        for index, held in self.held():
+            saved[index] = values.dumps(held.constant), values.dumps(held.state), b"".join(held.save_variables())
+            held.rank.close()
+        return saved
+
+    def take(self, saved: Saved) -> None:
+        for engine, share in self._crew.items():
+            for index in share:
+                constant, state, variables = saved.pop(index)
+                held = engine.build(index, values.loads_apart(constant))
+                engine.adopt(held, values.loads_apart(state), memoryview(variables))
+
+    def perform(self, stage: Stage, iteration: int) -> tuple[bool, Produced]:
+        stop = local.perform(stage, iteration, self._crew) and stage is Stage.STEP
+        produced: Produced = [(0, "result", engine.result) for engine in self._crew if engine.result]
+        for index, held in self.held():
+            if stage is Stage.SETUP:
+                produced.append((index, "constant", values.dumps(held.constant)))
+            if stage is not Stage.RESULT:
+                produced.append((index, "state", bytes(local.encode_state(held.state, index, iteration))))
+            places = [item.part and structs.astuple(item.part) for item in held.outputs]
+            produced.append((index, "output", values.dumps([values.loads(item.value) for item in held.outputs])))
+            produced.append((index, "place of output", values.dumps(places)))
+            held.outputs.clear()
+        return stop, [*produced, (None, "the decision to stop", values.dumps(stop))]
+
+
+def _run(stretch: _Stretch, progress: fresh.Progress) -> _Outcome:
+    """A fault of the plain run is the job's own, and is raised."""
+    outcome, expected, end, iteration = _Outcome(), stretch.expected, stretch.end, stretch.first
+    began, moving_s = time.perf_counter(), 0.0
+    try:
+        run = _Run(stretch)
+        outcome.advice = run.advice
+        if stretch.saved:
+            run.take(stretch.saved)
+        while iteration <= min(end, stretch.last):
+            now = time.perf_counter()
+            affordable = iteration < FIRST_ITERATIONS or moving_s < MOVING_SHARE * (now - began)
+            if expected is not None and iteration > stretch.first and affordable:
+                run.take(run.give_up())
+                moving_s += time.perf_counter() - now
+            stage = Stage.SETUP if iteration < 0 else Stage.RESULT if iteration == end else Stage.STEP
+            stop, outcome.produced = run.perform(stage, iteration)
+            checksum = values.checksum(value for _, _, value in outcome.produced)
+            if expected is not None and checksum != expected[iteration + 1]:
+                return outcome
+            outcome.checksums.append(checksum)
+            outcome.stopped, iteration = outcome.stopped or stop, iteration + 1
+            if stop or (iteration >= FIRST_ITERATIONS and now - began > stretch.for_s):
+                end = min(end, iteration)
+            if expected is not None and 0 < iteration <= end:
+                progress(iteration)
+        if expected is not None and iteration <= end:
+            outcome.saved, outcome.produced = run.give_up(), []
+    except JobError as error:
+        if expected is None:
+            raise
+        outcome.failure = error
+    return outcome
+
+
+def _run_quietly(stretch: _Stretch, progress: fresh.Progress) -> _Outcome:
+    with redirect_stdout(StringIO()):  # the plain run has printed it all once
+        return _run(stretch, progress)
+
+
+def _first_difference(iteration: int, plain: Produced, moved: Produced) -> Difference:
+    for (block, name, left), (_, _, right) in zip(plain, moved, strict=True):
+        if left != right:
+            return Difference(block, iteration, _locate(name, values.loads(left), values.loads(right)))
+    return Difference(None, iteration, "two plain runs differ from each other")
 
 
 def _locate(where: str, plain: Any, moved: Any) -> str:
@@ -171,66 +194,58 @@ def _locate(where: str, plain: Any, moved: Any) -> str:
     return f"{where} is {plain!r:.200} in the plain run, but {moved!r:.200} in the moved one"
 
 
-def _hiring(copies: list[Path], shipped: Path, entry: str, params: Mapping[str, Any]) -> Callable[[], _Worker]:
-    """Make workers from the shipped files, so that a file which would not be shipped is missed here too."""
-    numbers = count()
-
-    def hire() -> _Worker:
-        # Each has its own files, as on a cluster, and so its own static variables in a shipped library.
-        number = next(numbers)
-        folder = copies[1 + number % FOLDER_COPIES if number else 0]  # the first is the plain run's
-        if not folder.exists():
-            loader.copy_for_one_process(shipped, folder, copies_libraries=True)
-        return _Worker(folder, entry, params)
-
-    return hire
-
-
 def check(
     target: str,
     params: Mapping[str, Any] | None = None,
     include: Iterable[str] = (),
-    iterations: int | None = 20,
+    iterations: int | None = None,
     progress: Callable[[int], None] | None = None,
 ) -> Report:
-    """Check FILE.py:Class for at most `iterations` (None: to its end). `progress` hears how many are done.
+    """Check FILE.py:Class for at most `iterations` (0: to its end). `progress` hears how many are done.
 
-    The runs take place in a fresh process. Raises JobError if the job crashes, or fails even in the plain run.
+    The runs take place in fresh processes. Raises JobError if the job crashes, or fails even in the plain run.
     """
-    chosen, _ = trial.build(target, include, params or {})
+    chosen, built = trial.build(target, include, params or {})
     with tempfile.TemporaryDirectory(prefix="ebbtide-check-") as scratch:
         shipped = Path(scratch, "shipped")
         with tempfile.TemporaryFile(dir=scratch) as archive:
             loader.write(chosen, archive)
             loader.unpack(archive, shipped)
-        compare = partial(_compare_runs, shipped, chosen, dict(params or {}), iterations)
-        return fresh.call(compare, rf"{re.escape(scratch)}/\d+", progress)
 
+        def in_fresh_process(run: Callable[[_Stretch, fresh.Progress], _Outcome], stretch: _Stretch) -> _Outcome:
+            return fresh.call(partial(run, stretch), rf"{re.escape(scratch)}/[^/]+", progress)
 
-def _compare_runs(
-    shipped: Path, chosen: loader.Plan, params: dict[str, Any], iterations: int | None, progress: fresh.Progress
-) -> Report:
-    refuse_mpi()
-    copies = [shipped.with_name(str(number)) for number in range(FOLDER_COPIES + 1)]
-    use_source(LocalFiles([chosen.file.parent, Path.cwd()], [chosen.root, *copies]))
-    with closing(_Lockstep(_hiring(copies, shipped, chosen.entry, params))) as runs:
-        difference = runs.advance(Stage.SETUP, -1)
-        done, ended, place = 0, False, "setup"
-        while difference is None and not ended and (iterations is None or done < iterations):
-            difference, place = runs.advance(Stage.STEP, done), when(done)
-            if difference is None:
-                done, ended = done + 1, runs.stop
-                progress(done)
-        if difference is None:
-            difference, place = runs.advance(Stage.RESULT, done), "the result"
+        whole = _Stretch(
+            shipped, chosen, values.loads(values.dumps(dict(params or {}))), built.blocks, iterations or float("inf")
+        )
+        plain = in_fresh_process(
+            _run, replace(whole, end=DEFAULT_ITERATIONS, for_s=DEFAULT_S) if iterations is None else whole
+        )
+        end = len(plain.checksums) - 2
+        whole, iteration, moved, difference = replace(whole, end=end), -1, _Outcome(), None
+        while iteration <= end and not difference:
+            # Fresh processes begin at iterations 0, 1, 4, 16 and so on, and at the result.
+            last = end if iteration == end else min(max(4 * iteration - 1, iteration), end - 1)
+            stretch = replace(whole, first=iteration, last=last, saved=moved.saved, expected=plain.checksums)
+            moved = in_fresh_process(_run_quietly, stretch)
+            iteration += len(moved.checksums)
+            if moved.failure:
+                difference = Difference(moved.failure.block, iteration, f"only the moved run fails: {moved.failure}")
+            elif iteration <= last:
+                again = in_fresh_process(_run_quietly, replace(whole, last=iteration))
+                difference = _first_difference(iteration, again.produced, moved.produced)
+    done = max(0, min(iteration, end))
     if difference is None:
-        extent = f"all {done}" if ended else f"the first {done}"
-        summary = f"Same bits, plain and moved, for {runs.blocks} blocks through {extent} iterations."
+        extent = f"all {done}" if plain.stopped else f"the first {done}"
+        summary = f"Same bits, plain and moved, for {built.blocks} blocks through {extent} iterations."
     else:
         summary = (
-            f"{'The job' if difference.block is None else f'Block {difference.block}'} differs in {place}: "
-            f"{difference.detail}\nSomething outside the block's state affects it: look for a global, an attribute "
-            "set on self, a cache that changes, the clock, or random numbers that do not come from the state."
+            f"{'The job' if difference.block is None else f'Block {difference.block}'} differs in "
+            f"{'the result' if iteration == end else when(iteration)}: {difference.detail}\nSomething that does not "
+            "move with the block affects it: look for state inside an installed package, in a file or in a scratch "
+            "array, for the clock, or for random numbers that are not seeded."
         )
-    summary = "\n".join([summary, *(f"Warning: {line}" for line in runs.advice)])
-    return Report(difference is None, runs.blocks, done, ended, difference, runs.advice, summary)
+    summary = "\n".join([summary, *(f"Warning: {line}" for line in plain.advice)])
+    return Report(
+        difference is None, built.blocks, done, plain.stopped and done == end, difference, plain.advice, summary
+    )

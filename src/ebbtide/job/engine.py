@@ -18,16 +18,18 @@ from greenlet import GreenletExit, getcurrent
 from numpy.typing import NDArray
 
 from ebbtide.job import alltoall, collectives
-from ebbtide.job.api import Block, Job, JobError, count_blocks
+from ebbtide.job.api import BuildError, Job, JobError
 from ebbtide.job.collectives import WORLD, Contribution, Verdict
-from ebbtide.job.fiber import Alone, Board, Fiber, Letter
-from ebbtide.job.frozen import freeze
+from ebbtide.job.fiber import Board, Fiber, Letter
+from ebbtide.job.frozen import freeze, thawed
 from ebbtide.job.loans import Loan
 from ebbtide.job.mailbox import KIND_MASK, SOURCE_MASK, TILES
 from ebbtide.job.output import ArrayPart, Emitted
 from ebbtide.job.position import BLOCK, tracker
+from ebbtide.job.ranks.rank import Rank, Ranks
 from ebbtide.job.teams import Team
-from ebbtide.job.values import dump_parts, dump_state, dumps, reloaded
+from ebbtide.job.values import Parts, dump_parts, dump_state, dumps, reloaded
+from ebbtide.protocol.jobs import Variables
 
 __all__ = ["MAX_PHASES", "SLICE_S", "Emitted", "Engine", "Held", "Stage"]
 
@@ -49,6 +51,10 @@ class Held:
     constant: Any
     cache: Any
     outputs: list[Emitted]
+    rank: Rank
+
+    def save_variables(self) -> Parts:
+        return self.rank.save(self.state, self.cache)
 
 
 def _vote(stop: object) -> bool:
@@ -62,9 +68,9 @@ def _vote(stop: object) -> bool:
 
 
 class Engine:
-    def __init__(self, job: Job, clock: Callable[[], float]) -> None:
-        self.job = job
-        self.blocks = count_blocks(job)
+    def __init__(self, ranks: Ranks | Job, clock: Callable[[], float]) -> None:
+        self.ranks = Ranks(ranks) if isinstance(ranks, Job) else ranks
+        self.blocks = self.ranks.blocks
         self.held: dict[int, Held] = {}
         self.finished = True
         self.all_stop = False  # every owned block's step returned true; meaningful once finished
@@ -73,8 +79,6 @@ class Engine:
         # Encodes a block's output or the result. A worker replaces it, to send large values straight to the store.
         self.encode_output: Callable[[int, Any, str], bytes] = lambda _, value, name: dumps(value, name)
         self._clock = clock
-        self.call_hook: Callable[[Stage, Block, Any], Any] | None = None  # if set, it stands in for the job's hooks
-        self._stocked: dict[int, Held] = {}
         self.stage, self.iteration = Stage.SETUP, -1
         self.owned: list[int] = []
         self._slots: list[Fiber] = []
@@ -107,7 +111,7 @@ class Engine:
         self._done, self.board.urgent, self.board.in_result = [], False, stage is Stage.RESULT
         self._seconds = [[0.0] * len(self._slots)]
         self.board.seconds = self._seconds[0]
-        self._world.turn, self.board.teams = 0, {WORLD: self._world}
+        self._world.turn, self.board.teams, self.board.claims = 0, {WORLD: self._world}, {}
         for fiber in self._slots:
             fiber.reset(self._world)
             turn = -(fiber.index in first), fiber.slot
@@ -135,6 +139,8 @@ class Engine:
         board.fibers = dict(zip(owned, self._slots, strict=True))
         self._world = Team(WORLD, range(self.blocks), board.fibers)
         for fiber in former.values():
+            if fiber.context and not self.finished:  # its `finally` clauses are about to run
+                fiber.context.enter()
             fiber.greenlet.throw()  # the collector cannot free a suspended greenlet that is part of a cycle
 
     def close(self) -> None:
@@ -164,6 +170,9 @@ class Engine:
         self._outer_hook(event)
 
     def _fail(self, fiber: Fiber, error: BaseException) -> None:
+        if isinstance(error, BuildError):
+            self._failure = error
+            return
         where = "result" if self.stage is Stage.RESULT else collectives.when(self.iteration)
         self._failure = JobError.caused_by(error, f"block {fiber.index} failed in {where}", fiber.index)
 
@@ -180,27 +189,35 @@ class Engine:
             self.board.hub.switch()
 
     def _perform(self, fiber: Fiber) -> None:
-        index, block = fiber.index, fiber.block
-        fiber.leave()
+        index = fiber.index
         if self.stage is Stage.SETUP:
-            self.held[index] = self._furnish(index, self._make_constant(index))
+            rank = self.ranks.build(index, again=False)
+            fiber.leave()  # under MPI the ranks would be built side by side, so that is not counted here
+            self.held[index] = self._furnish(rank, self._make_constant(rank))
+            self.board.resumed += rank.overhead_s
         held = self.held[index]
+        rank, block = held.rank, held.rank.block
+        if fiber.block is not block:
+            block._fiber, block._team = fiber, fiber.block._team
+            fiber.block, fiber.context, fiber.greenlet.gr_context = block, rank.context, rank.contextvars
+            if rank.context:
+                rank.context.enter()
         block.constant, block.cache, block.iteration = held.constant, held.cache, self.iteration
-        returned = (self.call_hook or self.call_job)(self.stage, block, held.state)
+        if self.stage is Stage.SETUP:
+            returned = rank.job.setup(block)
+        else:
+            fiber.leave()
+            returned = (rank.job.step if self.stage is Stage.STEP else rank.job.result)(block, held.state)
+        held.cache = block.cache
         fiber.conclude()
         if self.stage is Stage.STEP:
             if returned is None or returned is False or not _vote(returned):
                 self.all_stop = False
         elif self.stage is Stage.SETUP:
-            held.state = reloaded(dump_state(returned))
+            dump_state(returned)  # which refuses what could not be saved
+            held.state = thawed(returned)
         elif index == 0:
             self.result = self.encode_output(0, returned, "result")
-
-    def call_job(self, stage: Stage, block: Block, state: Any) -> Any:
-        """Call the job's hook for this stage."""
-        if stage is Stage.STEP:
-            return self.job.step(block, state)
-        return self.job.setup(block) if stage is Stage.SETUP else self.job.result(block, state)
 
     def _emit(self, index: int, value: Any) -> None:
         placement = None
@@ -218,39 +235,51 @@ class Engine:
         fiber.count_time()
         self.board.hub.switch()
 
-    def _make_constant(self, index: int) -> Any:
-        """Constant and state pass through the codec, so that they start out as they would be after any move."""
-        return reloaded(dump_parts(self.job.constant(Alone(index, self.blocks, None)), "constant"))
+    @staticmethod
+    def _make_constant(rank: Rank) -> Any:
+        """It passes through the codec, so that it starts out as it would be after any move."""
+        return reloaded(dump_parts(rank.make_constant(), "constant"))
 
-    def new_constant(self, index: int) -> Any:
-        """For a block whose state comes from another job, and which is therefore never set up."""
-        try:
-            return self._make_constant(index)
-        except BaseException as error:
-            raise JobError.caused_by(error, f"block {index} failed in constant", index) from error
-
-    def _furnish(self, index: int, constant: Any) -> Held:
+    @staticmethod
+    def _furnish(rank: Rank, constant: Any) -> Held:
         constant = freeze(constant)
-        return Held(None, constant, self.job.cache(Alone(index, self.blocks, constant)), [])
+        return Held(None, constant, rank.make_cache(constant), [], rank)
 
-    def stock(self, index: int, constant: Any) -> None:
-        """Ahead of a move or a restore: keep the block's decoded constant, and build its cache."""
+    def build(self, index: int, constant: Any, new_constant: bool = False) -> Held:
+        """Builds a block for a move or a restore. One whose state comes from another job needs a `new_constant`."""
         tracker.enter("cache", block=index)
+        doing = "to be built again"
         try:
-            self._stocked[index] = self._furnish(index, constant)
+            rank = self.ranks.build(index, again=not new_constant)
+            doing = "in constant"
+            constant = self._make_constant(rank) if new_constant else constant
+            doing = "to rebuild its cache"
+            return self._furnish(rank, constant)
         except BaseException as error:
-            raise JobError.caused_by(error, f"block {index} failed to rebuild its cache", index) from error
+            if isinstance(error, BuildError):
+                raise
+            raise JobError.caused_by(error, f"block {index} failed {doing}", index) from error
         finally:
             tracker.leave()
 
-    def unstock(self) -> None:
-        """Forget the stocked blocks that never came."""
-        self._stocked.clear()
-
-    def adopt(self, index: int, state: Any, outputs: Iterable[Emitted]) -> None:
-        """A stocked block arrives, before or after the `begin` that first owns it."""
-        held = self.held[index] = self._stocked.pop(index)
+    def adopt(
+        self,
+        held: Held,
+        state: Any,
+        variables: memoryview | None,
+        outputs: Iterable[Emitted] = (),
+        inherits: Variables | None = None,
+    ) -> None:
+        """A block that has been built arrives, before or after the `begin` that first owns it."""
+        index = held.rank.block.index
         held.state, held.outputs = state, list(outputs)
+        if variables:
+            tracker.enter("cache", block=index)
+            try:
+                held.state, held.cache = held.rank.restore(variables, state, held.cache, inherits)
+            finally:
+                tracker.leave()
+        self.held[index] = held
         if index in self._absent:
             self._absent.remove(index)
             heappush(self.board.ready, (-1, self.board.fibers[index].slot))  # its neighbours have been waiting
@@ -305,6 +334,8 @@ class Engine:
                 calls, slot = heappop(ready)
                 fiber = slots[slot]
                 position[BLOCK] = fiber.index
+                if fiber.context:
+                    fiber.context.enter()
                 fiber.greenlet.switch()
                 if self._failure is not None:
                     raise self._failure

@@ -3,21 +3,24 @@
 A call notes on the worker's `Board` what it sends and what it waits for, and switches to the engine's greenlet.
 """
 
+import weakref
 from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from heapq import heappop, heappush
 from typing import Any, NoReturn, cast
 
+import numpy as np
 from greenlet import getcurrent, greenlet
 
 from ebbtide.job import collectives
-from ebbtide.job.api import Block, Group, JobError
+from ebbtide.job.api import Array, Block, Group, JobError
 from ebbtide.job.calls import Calls
 from ebbtide.job.collectives import Call, Verdict
 from ebbtide.job.ideal import IdealClock
 from ebbtide.job.loans import Lent, Spans
 from ebbtide.job.mailbox import CONTEXT_SHIFT, SOURCE_MASK, Lending, Mailbox, Pending, Receive, describe
+from ebbtide.job.ranks.context import Context
 from ebbtide.job.teams import Team
 from ebbtide.job.values import as_received, encoded_if_under
 
@@ -42,6 +45,7 @@ class Board:
     urgent: bool = False  # a letter of this iteration is slow to travel, or goes one way and so may feed a pipeline
     sent_s: list[float] = field(default_factory=list)  # for each letter, the ideal clock when it was sent
     borrowing: list[Mailbox] = field(default_factory=list)
+    claims: dict[int, tuple[int, "weakref.ref[Array]"]] = field(default_factory=dict)  # see `Fiber.claim`
     teams: dict[int, Team] = field(default_factory=dict)  # by the number of their group
     gathered: list[Team] = field(default_factory=list)  # those whose blocks have all entered a collective
     seconds: list[float] = field(default_factory=list)  # by slot, the job's own time in the current phase
@@ -77,6 +81,7 @@ class Fiber:
         self.greenlet = greenlet(lambda: serve(self))
         self.mailbox = Mailbox(board.borrowing)
         self.block = LiveBlock(self, index, count)
+        self.context: Context | None = None  # to enter before it runs
         self.slot = 0  # its place among the owned blocks
         self.awaited: Sequence[Pending] = ()
         self.missing = 0  # how many of those are not done
@@ -90,6 +95,7 @@ class Fiber:
         self.loans: deque[Pending] = deque()
         self.open_receives = 0  # started by `Irecv`, and not yet waited for
         self.filling: set[int] = set()  # the ids of the arrays of those receives
+        self.claimed: set[int] = set()  # the ids of the arrays, other than views, that it has claimed
         self.lendings: set[Lending] = set()  # started by `Isend`, and not yet waited for
         self.contexts = 0  # the highest number that `Split` has given to a group of this block
         self.groups: list[Subgroup] = []
@@ -143,6 +149,19 @@ class Fiber:
         if not self.missing:
             heappush(self.board.ready, (self.calls, self.slot))
 
+    def claim(self, array: Array) -> None:
+        """Notes an array that a call uses while other blocks run. No other block may use its memory in a call."""
+        claims, key = self.board.claims, id(array if array.base is None else array.base)
+        block, used = claims.get(key, (self.index, None))
+        if block != self.index and used and array.flags.writeable and np.shares_memory(array, used()):
+            raise JobError(
+                f"blocks {block} and {self.index} pass the same array to a call, so each would overwrite the other's. "
+                "Does an installed package or `ebbtide.once` hold it? Make one for each block, in the constructor"
+            )
+        claims[key] = self.index, weakref.ref(array)
+        if array.base is None:
+            self.claimed.add(key)
+
     def receive(self, key: int, target: memoryview | Spans | None = None) -> Receive:
         receive = Receive(self, False, False, key, target)
         self.mailbox.start(receive)
@@ -170,7 +189,7 @@ class Fiber:
             if board.letters or not board.send_now(key, destination, encoded):
                 self._post(key, destination, encoded, len(encoded))
         else:
-            # A value counts as copied when it is sent. Another block here might reuse its memory, as scratch space.
+            # A value counts as copied when it is sent. Another block here might reuse its memory, if a library owns it.
             lend = lend and len(board.fibers) == 1
             loan = self.lend(destination, key, Spans(encoded if lend else [b"".join(encoded)]))
             return loan if lend else None

@@ -1,5 +1,6 @@
 """Makes constant data read-only: it is saved only once, so a change to it would be lost at the next move."""
 
+import copy
 from types import SimpleNamespace
 from typing import Any, NoReturn
 
@@ -53,4 +54,20 @@ def freeze(value: Any) -> Any:
         freeze(sparse_fields(value))
     elif is_generator(value):
         raise JobError("a random generator changes with every draw, so it belongs in the state, not in the constant")
+    return value
+
+
+def thawed(value: Any) -> Any:
+    """The value itself, but with a writable copy in place of each part that is read-only, such as a constant's."""
+    if isinstance(value, FrozenDict | FrozenList | FrozenNamespace):
+        return copy.deepcopy(value)
+    if isinstance(value, np.ndarray) or is_sparse(value):
+        writable = (value if isinstance(value, np.ndarray) else value.data).flags.writeable
+        return value if writable else copy.deepcopy(value)
+    if type(value) is tuple:
+        return tuple(map(thawed, value))
+    if type(value) in (dict, list, SimpleNamespace):
+        items: Any = vars(value) if type(value) is SimpleNamespace else value
+        for key in items if type(items) is dict else range(len(items)):
+            items[key] = thawed(items[key])
     return value

@@ -80,15 +80,14 @@ def unpack(archive: IO[bytes] | bytes | memoryview, folder: str | os.PathLike[st
         raise JobError(f"the job's code is not a valid zip: {error}") from None
 
 
-def copy_for_one_process(shipped: Path, folder: Path, copies_libraries: bool = False) -> None:
+def copy_for_one_process(shipped: Path, folder: Path) -> None:
     """Makes a copy of the unpacked files, in which a process can write or compile without meeting any other.
 
-    Large files are linked. One process loads a library only once, however many links it has: see `copies_libraries`.
+    Large files are linked.
     """
 
     def copy(source: str, destination: str) -> None:
-        must_copy = os.path.getsize(source) <= SMALL_FILE_BYTES or (copies_libraries and ".so" in Path(source).suffixes)
-        (shutil.copy if must_copy else os.link)(source, destination)
+        (shutil.copy if os.path.getsize(source) <= SMALL_FILE_BYTES else os.link)(source, destination)
 
     shutil.copytree(shipped, folder, copy_function=copy, dirs_exist_ok=True)
 

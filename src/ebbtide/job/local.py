@@ -14,6 +14,7 @@ from ebbtide.job.api import Job, JobError
 from ebbtide.job.engine import Engine, Stage
 from ebbtide.job.mpi_guard import refuse_earlier_calls, refusing_mpi
 from ebbtide.job.output import Emitted, Placement
+from ebbtide.job.ranks.cloning import cloned_ranks
 from ebbtide.job.tiles import ReadBytes, TiledArray, bytes_reader, whole
 
 _WAITS_SHOWN = 12
@@ -101,9 +102,10 @@ def interruptible() -> Iterator[None]:
 def run(job: Job, max_iterations: int | None = None) -> Outcome:
     """Run the job to its end, or for `max_iterations` if that comes first."""
     # Workers run BLAS on one thread, and a dot product that is split among several rounds differently.
-    with threadpool_limits(1), interruptible(), refusing_mpi(), closing(Engine(job, time.perf_counter)) as engine:
+    with threadpool_limits(1), interruptible(), refusing_mpi():
         refuse_earlier_calls(job)
-        return _run(engine, max_iterations)
+        with cloned_ranks(job) as ranks, closing(Engine(ranks, time.perf_counter)) as engine:
+            return _run(engine, max_iterations)
 
 
 def _run(engine: Engine, max_iterations: int | None) -> Outcome:

@@ -128,7 +128,10 @@ class Messages(Group):
             buf = as_it_travels(buf)
         data = bytes_of(buf.copy() if copy else buf)
         loan = fiber.send_bytes(destination, key, data)
-        return SENT if loan is None else Lending(loan, data, dest) if returns_early else loan
+        if loan is None:
+            return SENT
+        fiber.claim(buf)
+        return Lending(loan, data, dest) if returns_early else loan
 
     def _start_receive(self, buf: "Array | None", source: Peer, tag: int) -> Request:
         fiber = self._fiber
@@ -144,6 +147,8 @@ class Messages(Group):
             buf = writable(buf)
             key, elements = key | ELEMENT_KEYS.get(buf.dtype.num, 0), to_fill(as_it_travels(buf))
             receive = Receive(fiber, False, False, key, bytes_of(elements), buf, elements)
+        if id(buf) not in fiber.claimed or buf.base is not None:
+            fiber.claim(buf)
         fiber.open_receives += 1
         fiber.mailbox.start(receive)
         return receive

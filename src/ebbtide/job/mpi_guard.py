@@ -3,22 +3,21 @@
 No worker is started by `mpiexec`, so `MPI.COMM_WORLD` holds one rank, and a leftover `comm.allreduce(x)` would return
 `x` with no error. While `refusing_mpi` is in force, such a call raises instead. Importing mpi4py, its constants,
 `MPI.Wtime`, and `MPI.COMM_SELF` with the communicators made from it mean the same at every size, and are left alone.
-So are a rank and a size that only a log can show.
+The rank and the size of `MPI.COMM_WORLD` are those of the running block.
 """
 
 import ast
 import inspect
 import sys
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from importlib.machinery import ModuleSpec
-from types import ModuleType
 from typing import Any
 
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.callers import is_users_file
 from ebbtide.job.compiled import replace_members
-from ebbtide.job.logged import is_only_logged
+from ebbtide.job.imports import after_import
+from ebbtide.job.ranks.context import process
 
 _MODULE = "mpi4py.MPI"
 _PROPERTIES = ("rank", "size")
@@ -33,22 +32,22 @@ class LeftoverMpiCall(BaseException):
 
 
 def _explain(call: str) -> str:
-    instead = {"rank": "block.index", "size": "block.count"}.get(call.removeprefix("Get_"), "the block's own calls")
     return (
         f"the job uses mpi4py's `{call}` on MPI.COMM_WORLD, or on a communicator made from it. Under Ebbtide that "
-        f"communicator holds one rank, so the answer would be wrong. Use {instead} instead (see docs/porting.md)"
+        f"communicator holds one rank, so the answer would be wrong. Use the block's own calls (see docs/porting.md)"
     )
 
 
-def _is_allowed(call: str, file: str, line: int) -> bool:
-    """Whether a call that the guard covers is harmless at this place in the source."""
-    if is_users_file(file) or file.startswith(("<string>", "<stdin>")):
-        return call in _QUESTIONS and is_only_logged(file, line, call)
-    return call in _HARMLESS_IN_LIBRARIES
+def _answer(question: str) -> int:
+    """Where no block runs, as when `submit` first builds the job, there is one rank."""
+    if process.current.index < 0:
+        return int(question.endswith("size"))
+    process.current.asked_rank = True
+    return process.current.count if question.endswith("size") else process.current.index
 
 
 class _Guard:
-    """Wraps the methods of mpi4py's communicators. It is also an import finder, since a step may import mpi4py."""
+    """Wraps the methods of mpi4py's communicators."""
 
     def __init__(self) -> None:
         self.depth = 0  # how many `refusing_mpi` blocks are open
@@ -56,25 +55,7 @@ class _Guard:
         self._private: set[int] = set()  # the handles of COMM_SELF and of the communicators made from it
 
     def install(self) -> None:
-        if module := sys.modules.get(_MODULE):
-            self._wrap_classes(module)
-        elif self not in sys.meta_path:
-            sys.meta_path.insert(0, self)
-
-    def find_spec(self, name: str, path: Sequence[str] | None, target: ModuleType | None = None) -> ModuleSpec | None:
-        if name != _MODULE:
-            return None
-        specs = (finder.find_spec(name, path, target) for finder in sys.meta_path if finder is not self)
-        spec = next(filter(None, specs), None)
-        if spec and spec.loader:
-            execute = spec.loader.exec_module
-
-            def execute_and_wrap(module: ModuleType) -> None:
-                execute(module)
-                self._wrap_classes(module)
-
-            spec.loader.exec_module = execute_and_wrap  # type: ignore[method-assign]
-        return spec
+        after_import(_MODULE, self._wrap_classes)
 
     def refuses(self, communicator: Any, call: str) -> bool:
         """Whether this attribute of this object is one that a job may not use."""
@@ -100,8 +81,11 @@ class _Guard:
     def _wrap(self, call: str, method: Callable[..., Any]) -> Callable[..., Any]:
         def guarded(communicator: Any, /, *args: Any, **kwargs: Any) -> Any:
             if self.depth and self.refuses(communicator, call):
-                caller = sys._getframe(1)
-                if not _is_allowed(call, caller.f_code.co_filename, caller.f_lineno):
+                file = sys._getframe(1).f_code.co_filename
+                by_job = is_users_file(file) or file.startswith(("<string>", "<stdin>", "<ipython"))
+                if by_job and call in _QUESTIONS:
+                    return _answer(call)
+                if by_job or call not in _HARMLESS_IN_LIBRARIES:
                     raise LeftoverMpiCall(_explain(call))
             made = method(communicator, *args, **kwargs)
             if isinstance(made, self._mpi.Comm):  # MPI reuses the handles of freed communicators
@@ -150,7 +134,7 @@ def refuse_earlier_calls(job: Job) -> None:
         for node in ast.walk(statement):
             if not isinstance(node, ast.Attribute) or not _guard.refuses(resolve(node.value), node.attr):
                 continue
-            if node.attr not in _QUESTIONS or not is_only_logged(str(module.__file__), node.lineno, node.attr):
+            if node.attr not in _QUESTIONS:
                 raise JobError(f"{module.__file__}, line {node.lineno}: {_explain(node.attr)}")
 
 

@@ -5,7 +5,8 @@ died, or while native code holds the worker's interpreter.
 """
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import NamedTuple
 
 ACTIVITIES = ("", "load", "setup", "step", "result", "cache")  # the empty one means that Ebbtide's own code runs
@@ -63,6 +64,15 @@ class Tracker:
         if not self._depth:
             self.words[_ACTIVITY] = 0
             self.on_leave()
+
+    @contextmanager
+    def paused(self) -> Iterator[None]:
+        """The job's code is left where it stands, and other code of the job may run meanwhile."""
+        depth, (block, iteration, code), self._depth = self._depth, self.words, 1
+        self.leave()
+        yield
+        self.enter(ACTIVITIES[code], iteration, block)
+        self._depth = depth
 
 
 tracker = Tracker()

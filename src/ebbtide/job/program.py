@@ -18,12 +18,13 @@ import signal
 import sys
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import ExitStack, chdir
+from functools import cached_property
 from importlib.machinery import BuiltinImporter, FrozenImporter, ModuleSpec, SourceFileLoader
 from pathlib import Path
-from types import ModuleType
+from types import CodeType, ModuleType
 from typing import Any, Self
 
-from ebbtide.job.api import Job, JobError, count_blocks
+from ebbtide.job.api import BuildError, Job, JobError, count_blocks
 from ebbtide.job.position import tracker
 
 PACKAGE_MARK = "/./"
@@ -62,15 +63,14 @@ class Program:
     """A job's code, with the modules that it has imported.
 
     While the context is entered, the process has the program's modules, `__main__`, import path, arguments, empty
-    standard input, working directory, signal handlers and start method. A worker enters once and stays. `check` keeps
-    several programs in one process, and enters each whenever its code is to run.
+    standard input, working directory, signal handlers and start method. A worker enters once and stays.
     """
 
     def __init__(self, folder: str | os.PathLike[str], entry: str, unshipped: Iterable[str] = ()) -> None:
         """`unshipped` names modules in the job's folder that a worker would not have."""
         self._source, self._class_name = split_target(entry)
-        self._folder = Path(os.path.abspath(folder))
-        self.file = self._folder / self._source
+        self.folder = Path(os.path.abspath(folder))
+        self.file = self.folder / self._source
         if not self.file.is_file():
             raise JobError(f"there is no Python file {self._source}")
         _, in_package, module_path = f"/{self._source}".partition(PACKAGE_MARK)
@@ -134,7 +134,7 @@ class Program:
         self._modules = {
             name: sys.modules[name]
             for name in sys.modules.keys() - before
-            if name in self._modules or lies_in(sys.modules[name], self._folder)
+            if name in self._modules or lies_in(sys.modules[name], self.folder)
         }
         for name in self._modules:
             del sys.modules[name]
@@ -161,7 +161,7 @@ class Program:
         try:
             module = self._import_module() if self._module_name else self._run_script()
         except BaseException as error:
-            raise JobError.caused_by(error, f"{source} failed to load") from error
+            raise BuildError.caused_by(error, f"{source} failed to load") from error
         jobs = {key: item for key, item in vars(module).items() if isinstance(item, type) and issubclass(item, Job)}
         if name not in jobs:
             others = ", ".join(key for key, item in jobs.items() if item is not Job) or "none"
@@ -171,7 +171,7 @@ class Program:
             job = jobs[name](**params)
         except BaseException as error:
             arguments = ", ".join(f"{key}={value!r:.200}" for key, value in params.items())
-            raise JobError.caused_by(error, f"{name}({arguments}) failed") from error
+            raise BuildError.caused_by(error, f"{name}({arguments}) failed") from error
         count_blocks(job)
         return job
 
@@ -185,14 +185,18 @@ class Program:
         """The file becomes `__main__`, which is how pickle, multiprocessing and joblib expect to find a script."""
         module, file = self._new_main(), str(self.file)
         module.__file__, module.__loader__ = file, SourceFileLoader("__main__", file)
-        tree = _WithoutMainBlock().visit(ast.parse(self.file.read_bytes(), file))
-        exec(compile(tree, file, "exec", dont_inherit=True), vars(module))
+        exec(self._script, vars(module))
         return module
+
+    @cached_property
+    def _script(self) -> CodeType:
+        tree = _WithoutMainBlock().visit(ast.parse(self.file.read_bytes(), str(self.file)))
+        return compile(tree, str(self.file), "exec", dont_inherit=True)
 
     def _new_main(self) -> ModuleType:
         module = ModuleType("__main__")
         self._modules |= dict.fromkeys(_MAIN_NAMES, module)
-        sys.modules.update(self._modules)
+        sys.modules.update(dict.fromkeys(_MAIN_NAMES, module))
         return module
 
 

@@ -300,7 +300,7 @@ def dump_state(state: Any) -> Parts:
 
 def reloaded(parts: Parts) -> Any:
     """Decode a copy of the parts. It lies in NumPy's memory, which unlike Python's has huge pages where it is large."""
-    return loads(np.concatenate([np.frombuffer(part, np.uint8) for part in parts]).data)
+    return loads_apart(np.concatenate([np.frombuffer(part, np.uint8) for part in parts]).data)
 
 
 def loads(buffer: Buffer) -> Any:
@@ -314,6 +314,22 @@ def loads(buffer: Buffer) -> Any:
     if form == _LONE_ARRAY:
         return _array(buffer, start, _lone_array_layout(bytes(tree)))
     return _build(_decode(tree), buffer, start)
+
+
+def loads_apart(buffer: Buffer) -> Any:
+    """As `loads`, but a view of one of its arrays has a base that spans just that array, and not the whole buffer."""
+
+    def array_apart(*where: Any) -> NDArray[Any]:
+        array = _array(*where)
+        if array.base is None or not array.size:
+            return array
+        alone = np.frombuffer(array.ravel("K").view(np.uint8).data, np.uint8)
+        return np.ndarray(array.shape, array.dtype, alone, 0, array.strides)
+
+    version, _, length = _PREFIX.unpack_from(buffer)
+    if version != VERSION:
+        return loads(buffer)  # which says what is wrong
+    return _build(_decode(buffer[_PREFIX.size : _PREFIX.size + length]), buffer, head_length(buffer), array_apart)
 
 
 def head_length(prefix: Buffer) -> int:

@@ -1,13 +1,16 @@
 """What a job is, as everyone outside its own code sees it."""
 
-from typing import Any
+from typing import Any, Literal
 
 from msgspec import Struct
 
 MAX_BLOCKS = 65_536
 MAX_WORKERS = 2048  # of one job, so that the record of its seats fits one write
-HIDDEN_STATE = "hidden state"  # begins the error of a job whose code keeps state outside its blocks
 ORIGIN_TERM = 0  # a job's own terms are numbered from 1
+
+# Which variables a job takes from the job that it starts from: those that had changed, less the cache, unless the two
+# jobs start one at different values; all that had changed; or none.
+Variables = Literal["changed", "saved", "new"]
 
 
 class Limits(Struct, frozen=True):
@@ -30,6 +33,7 @@ class JobSpec(Struct, frozen=True):
     policy: str
     policy_options: dict[str, float] = {}
     stall_s: float = 600.0  # an iteration that takes longer than this counts as hung
+    variables: Variables = "changed"  # if it starts from another job
 
 
 class CheckpointRef(Struct, frozen=True):

@@ -114,23 +114,10 @@ class Ready(_Message, frozen=True):
 
 
 class Delayed(_Message, frozen=True):
-    """`Ready` may take this much longer, since newcomers are warming up or a repeat is still to be judged."""
+    """`Ready` may take this much longer, since blocks are being built or newcomers are warming up."""
 
     plan: int
     for_s: float
-
-
-class Claim(_Message, frozen=True):
-    """Asks whether to make a repeat of this kind, or to leave that to other workers. Answered by `ClaimAnswer`."""
-
-    seat: int
-    number: int
-    kind: str
-
-
-class ClaimAnswer(_Message, frozen=True):
-    number: int
-    granted: bool
 
 
 class Done(_Message, frozen=True):
@@ -141,7 +128,7 @@ class Done(_Message, frozen=True):
     sent: int  # messages of this iteration, to other workers
     received: int
     partners: dict[int, list[int]] | None = None  # now and then
-    sizes: dict[int, int] | None = None  # bytes of state
+    sizes: dict[int, int] | None = None  # bytes of state and variables
     edge_bytes: int = 0  # with `partners`: what one block sent to one partner on another worker, on average
     queued_s: float = 0.0  # the part of `timings` in which the kernel ran other processes on the worker's core
     ideal_s: float = 0.0  # the worker's ideal clock, which restarts with each epoch
@@ -290,19 +277,19 @@ class Stock(_Message, frozen=True):
 
 
 class Move(_Message, frozen=True):
-    """Heads a parcel: a block's state, to compute `iteration` from. Its output that is not yet saved comes along."""
+    """Heads a parcel: a block's state and variables, to compute `iteration` from. Its unsaved output comes along."""
 
     iteration: int
     block: int
     outputs: list[Emitted]
+    variable_bytes: int = 0  # at the end of the parcel
 
 
 class WarmUp(_Message, frozen=True):
-    """Heads a parcel: recorded iterations, for a newcomer to play before it joins. It answers with `Warmed`."""
+    """Heads a parcel: a recorded step, for a newcomer to replay before it joins. It answers with `Warmed`."""
 
     plan: int
     slow_s: float  # what the first calls cost the sender
-    writes: bool  # the recorded steps wrote something
 
 
 class Warmed(_Message, frozen=True):
@@ -357,8 +344,6 @@ PeerMessage = (
     | Probe
     | Ready
     | Delayed
-    | Claim
-    | ClaimAnswer
     | Contribute
     | Done
     | Blocked

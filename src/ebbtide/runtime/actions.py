@@ -71,6 +71,7 @@ class Copy:
 
     originals: deque[tuple[Kind, int, object]]  # kind, block, value
     bulk: bool  # in a thread, while the blocks that are already copied compute
+    cpu_s: float = 0.0  # that saving the variables has taken already
 
 
 @dataclass(slots=True)
@@ -91,7 +92,7 @@ class StoreFiles:
 
 @dataclass(slots=True)
 class Fetch:
-    """Answered by `on_fetched` for each piece, constants first, or by `on_damaged`."""
+    """Answered by `on_fetched` for each piece, states last, or by `on_damaged`."""
 
     extents: list[Extent]
 

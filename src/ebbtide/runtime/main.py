@@ -34,12 +34,12 @@ def run(seat: Seat) -> None:
 async def _serve(seat: Seat, ended: asyncio.Future[None]) -> None:
     order = seat.order
     history = History(order.role, job=order.job, term=order.term, seat=order.seat, machine=seat.machine)
-    if order.role == "coordinator" or seat.job is None:
+    if order.role == "coordinator" or seat.ranks is None:
         mesh = CoordinatorShell(seat, history).mesh
-    elif isinstance(seat.job, str):
-        mesh = _refusing(seat, seat.job)
+    elif isinstance(seat.ranks, str):
+        mesh = _refusing(seat, seat.ranks)
     else:
-        mesh = WorkerShell(seat, seat.job, history).mesh
+        mesh = WorkerShell(seat, seat.ranks, history).mesh
     await mesh.listen()
     await ended
 

@@ -1,6 +1,6 @@
 """A job's checkpoints, as they lie in the checkpoint store.
 
-    jobs/<id>/state/<iteration>-<term>-<nonce>     blocks' states end to end, or the result, or a manifest
+    jobs/<id>/state/<iteration>-<term>-<nonce>     blocks' states and variables, or the result, or a manifest
     jobs/<id>/constant/...                         constant data: written once, and named by every later manifest
     jobs/<id>/output/...                           emitted output, and the chain of indexes that publishes it
 
@@ -9,7 +9,8 @@ which is kept by whatever points to it, and in the end by the controller's recor
 from an earlier checkpoint, and are stored once. Everything else is stored twice.
 
 Format 2 added the second copies, the `spares` of the chain of indexes, parts of arrays, and values and states that
-are stored in chunks. A checkpoint of format 1 is one of format 2 that has none of these.
+are stored in chunks. A checkpoint of format 1 is one of format 2 that has none of these. Format 3 added
+each block's variables, which lie beside its state. A block that has none saved is restored as it is built.
 """
 
 import secrets
@@ -32,16 +33,22 @@ from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, Span, in_background
 from ebbtide.store.redundancy import COPY_SUFFIX, get_checked, put_twice
 from ebbtide.store.redundancy import DamagedError as DamagedError
 
-FORMAT = 2
+FORMAT = 3
 READ_BYTES = 32 << 20  # neighbouring pieces are fetched together, up to about this much
 SPARE_LINKS = 3  # so many indexes in a row can be lost without losing the way to those before them
 
-Kind = Literal["state", "constant", "output", "result"]
-_FOLDERS: dict[Kind, str] = {"state": "state", "result": "state", "constant": "constant", "output": "output"}
+Kind = Literal["state", "variables", "constant", "output", "result"]
+_FOLDERS: dict[Kind, str] = {
+    "state": "state",
+    "variables": "state",
+    "result": "state",
+    "constant": "constant",
+    "output": "output",
+}
 
 
 class Piece(Struct, frozen=True, array_like=True):
-    """One block's state or constant data, the result, or a list of `Emitted`: copied, and not yet stored."""
+    """One block's state, variables or constant data, the result, or a list of `Emitted`: copied, and not yet stored."""
 
     kind: Kind
     block: int
@@ -78,7 +85,7 @@ class Manifest(Struct, frozen=True):
     format: int
     iteration: int
     term: int
-    extents: list[Extent]  # every block's state, the constant data of those that have any, and at the end the result
+    extents: list[Extent]  # each block's state, variables and any constant data, and at the end the result
     output: Extent | None  # the newest `OutputIndex`
     gauge: bytes  # the shadow clock, so that a rollback counts no work twice
     spares: list[Extent] = []  # the few indexes before `output`, newest first, in case that one is lost
@@ -87,6 +94,11 @@ class Manifest(Struct, frozen=True):
     def states(self) -> list[Extent]:
         """In the order of their blocks."""
         return sorted((extent for extent in self.extents if extent.kind == "state"), key=lambda extent: extent.block)
+
+    @property
+    def blocks(self) -> list[Extent]:
+        """The states and the variables."""
+        return [extent for extent in self.extents if extent.kind in ("state", "variables")]
 
     @property
     def digest(self) -> str:
@@ -225,7 +237,7 @@ class Shelf(CheckpointReader):
         return _new_key(self._root, kind, iteration, term)
 
     def store(self, iteration: int, term: int, pieces: Sequence[Piece]) -> list[Extent]:
-        """Writes one object for each kind of piece."""
+        """Writes one object for each kind of piece, but puts states and variables together."""
         with self._attempt(iteration, term) as attempt:
             return attempt.store(pieces)
 
@@ -296,7 +308,7 @@ class _Attempt:
     def store(self, pieces: Sequence[Piece]) -> list[Extent]:
         ordered = sorted(pieces, key=lambda piece: (piece.kind, piece.block))
         extents = []
-        for kind, group in groupby(ordered, key=lambda piece: piece.kind):
+        for kind, group in groupby(ordered, key=lambda piece: piece.kind.replace("variables", "state")):
             extents += self._put(list(group), self._iteration, twice=kind != "state")
         return extents
 

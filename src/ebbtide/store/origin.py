@@ -1,4 +1,4 @@
-"""Gives a new job its own copy of another job's saved states, so that either job can be deleted without the other.
+"""Gives a new job its own copy of another job's states and variables, so that either job can be deleted alone.
 
     jobs/<id>/origin/<upload>/<nonce>/     the states and their manifest, which no sweep deletes
 
@@ -24,22 +24,22 @@ def origin_folder(upload: str) -> str:
 
 def size_of_copy(blobs: Blobs, ref: CheckpointRef) -> int:
     """About how many bytes `copy_states` would store."""
-    return with_parity(sum(extent.length for extent in CheckpointReader(blobs).manifest(ref).states))
+    return with_parity(sum(extent.length for extent in CheckpointReader(blobs).manifest(ref).blocks))
 
 
 def copy_states(blobs: Blobs, ref: CheckpointRef, job: str, upload: str, stopped: bool) -> CheckpointRef:
     """Checks each state, and holds only a few chunks in memory. A copy that fails deletes what it has stored."""
     reader, shelf = CheckpointReader(blobs), Shelf(blobs, job, f"{origin_folder(upload)}{secrets.token_hex(8)}/")
-    states = reader.manifest(ref).states
-    small = {extent.block: extent for extent in states if extent.length <= CHUNK_BYTES}
+    states = reader.manifest(ref).blocks
+    small = {(extent.kind, extent.block): extent for extent in states if extent.length <= CHUNK_BYTES}
     in_order: list[Extent] = []
     try:
         with ChunkWriter(blobs, shelf.new_key("state", ref.iteration, ORIGIN_TERM)) as writer:
             for piece in reader.read(list(small.values())):  # many at a time
                 writer.write(piece.data)
-                in_order.append(small[piece.block])
+                in_order.append(small[piece.kind, piece.block])
             for extent in states:
-                if extent.block not in small:
+                if (extent.kind, extent.block) not in small:
                     reader.copy_state(extent, writer.write)
                     in_order.append(extent)
         span, offsets = writer.span, accumulate((extent.length for extent in in_order), initial=0)

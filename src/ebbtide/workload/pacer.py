@@ -1,8 +1,4 @@
-"""Sleeps out the costs of a replayed job.
-
-It is apart from the job's own file so that workers do not take its running balance for state that the job may depend
-on, and repeat every replayed job's steps to find out.
-"""
+"""Sleeps out the costs of a replayed job."""
 
 import time
 

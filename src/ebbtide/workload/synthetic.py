@@ -67,9 +67,9 @@ class Synthetic(ebbtide.Job):
         self.blocks = spec.blocks
         self._iterations, self._serial_s, self._exchanges = spec.iterations, spec.serial_s, EXCHANGES[spec.kind]
         self._spec, self._seed = spec, seed
-        self._partners = partners_of(spec, seed)
-        self._costs = Costs(spec, seed)
-        self._pacer = (Computer(speed, spec.kind) if real else Pacer(speed)) if speed else None
+        self._partners = ebbtide.once(partners_of, spec, seed)
+        self._costs = ebbtide.once(Costs, spec, seed)
+        self._pacer = speed and (ebbtide.once(Computer, speed, spec.kind) if real else ebbtide.once(Pacer, speed))
 
     def setup(self, block: ebbtide.Block) -> dict[str, Any]:
         return first_state(self._spec, self._seed, block.index)

@@ -1,10 +1,11 @@
-"""Rules that stop a job whose answer would be wrong: unlike machines, hidden state and leftover MPI calls."""
+"""Rules that keep a job's answer right: like machines, blocks that own their variables, and no leftover MPI calls."""
 
-from tests.mutation.mutant import COMMANDS, mutant
+from tests.mutation.mutant import mutant
 
-GATE, SCHEDULE, JUDGE = "runtime/repeats/gate.py", "runtime/repeats/schedule.py", "runtime/repeats/judge.py"
-LOADING, MPI_GUARD = "runtime/loading.py", "job/mpi_guard.py"
-ON_CLUSTER, PARTS = "tests/repeats/test_on_cluster.py::test_", "tests/repeats/test_parts.py::test_"
+GATE, RANK, SAVING = "runtime/warmup/gate.py", "job/ranks/rank.py", "job/ranks/saving.py"
+LOADING, MPI_GUARD, CONTEXT = "runtime/loading.py", "job/mpi_guard.py", "job/ranks/context.py"
+LIKE_A_RANK, WARM_UP = "tests/ranks/test_like_a_rank.py::test_", "tests/ranks/test_warm_up.py::test_"
+MOVED = LIKE_A_RANK + "a_job_that_is_moved_and_restored_gives_the_answer_of_one_process_for_each_block"
 
 MUTANTS = [
     mutant(
@@ -17,97 +18,85 @@ MUTANTS = [
         "shared-stream",
         "Each worker has a random stream of its own",
         "tests/job/test_like_a_script.py::test_each_worker_has_random_streams_of_its_own",
-        (LOADING, "np.random.seed()", "pass"),
+        (CONTEXT, "np.random.seed(np.frombuffer(os.urandom(16), np.uint32))", "np.random.seed(0)"),
     ),
     mutant(
-        "hidden-forgiven",
-        "A worker that finds hidden state fails its job",
-        ON_CLUSTER + "a_costly_job_is_repeated_once_its_cache_is_at_stake[restore]",
-        (GATE, "if self._examiner.failure and not self._failed:", "if False:"),
+        "variables-unmoved",
+        "A block's variables move with it",
+        MOVED + "[Counters]",
+        ("runtime/worker/cargo.py", "variables = held.save_variables()", "variables = []"),
     ),
     mutant(
-        "moved-unjudged",
-        "No block leaves its worker before the repeats are judged",
-        ON_CLUSTER + "a_costly_job_is_repeated_once_its_cache_is_at_stake[move]",
-        (GATE, "unjudged = self._examiner.busy or self._schedule.owes or", "unjudged ="),
+        "variables-unsaved",
+        "A block's variables are saved with it",
+        MOVED + "[Counters]",
+        ("runtime/worker/copies.py", "if variables := held[block].save_variables():", "if variables := []:"),
     ),
     mutant(
-        "completed-unjudged",
-        "No job completes before the repeats are judged",
-        ON_CLUSTER + "hidden_state_fails_the_job_and_is_named",
-        (GATE, "return self._failed or self._examiner.busy", "return self._failed"),
+        "generators-shared",
+        "Each block has its own global generators",
+        MOVED + "[GlobalGenerators]",
+        (CONTEXT, "if probe != unused:", "if False:"),
     ),
     mutant(
-        "exposed-unrepeated",
-        "A costly job is repeated once a move or a restore could change its answer",
-        PARTS + "residue_that_cannot_have_mattered_is_repeated_only_once_it_can",
-        (SCHEDULE, "self.cheap or self.exposed or ", "self.cheap or "),
+        "aliases-cut",
+        "A variable that shares memory with the state still does after a move",
+        MOVED + "[Views]",
+        (SAVING, "if self._shares_with_state:", "if False:"),
     ),
     mutant(
-        "shared-unrepeated",
-        "A costly job is repeated if its blocks share what they leave behind",
-        PARTS + "one_block_stands_for_the_others_only_if_it_explains_the_residue",
-        (SCHEDULE, " or self.shares_residue", ""),
+        "changed-array-left",
+        "A large array is left behind only while it has not changed",
+        MOVED + "[SwapsWithItsCache]",
+        (SAVING, "if item.mark and inventory.mark_of(root) != item.mark:", "if False:"),
     ),
     mutant(
-        "moved-by-proxy",
-        "No block of a wide job stands for another that moves or is restored",
-        ON_CLUSTER + "no_block_of_a_wide_job_stands_for_another_that_moves",
-        (SCHEDULE, "self.at_stake |= self._unchecked", "pass"),
+        "random-array-left",
+        "A large array from the constructor is left behind only if two builds agree on it",
+        LIKE_A_RANK + "each_block_draws_for_itself_and_keeps_what_it_drew",
+        ("job/ranks/inventory.py", "self.mark] > 1)", "self.mark] > 0)"),
     ),
     mutant(
-        "settled-unrepeated",
-        "Residue that a restore would not show is repeated beforehand",
-        ON_CLUSTER + "a_suspension_waits_for_residue_that_a_restore_would_not_show",
-        (SCHEDULE, "self.fleeting |= bool(residue.settled)", "pass"),
+        "statics-left",
+        "The static variables of a job's own library move with each block",
+        MOVED + "[StaticVariables]",
+        (RANK, 'self._native.restore(settings["native"])', "pass"),
     ),
     mutant(
-        "unprobed",
-        "A counter that matters only in another iteration is found",
-        ON_CLUSTER + "hidden_state_fails_the_job_and_is_named[EveryMillionthCall-named27]",
-        ("runtime/repeats/examination.py", "self._probe_numbers(repeats, run, may_try)", "pass"),
+        "address-moved",
+        "A static variable that has come to hold an address stops the job",
+        LIKE_A_RANK + "check_finds_what_cannot_travel[AllocatesOnFirstUse]",
+        ("job/ranks/native.py", "if addresses := _addresses(words):", "if addresses := []:"),
     ),
     mutant(
-        "varying-blamed",
-        "A value on which the repeats disagree is not taken for hidden state",
-        ON_CLUSTER + "a_job_that_merely_varies_is_told_so_and_goes_on",
-        (JUDGE, " if not _merely_varies(path, varying, [*repeats, *warm])]", "]"),
+        "files-left-open",
+        "A block that leaves closes its files first",
+        LIKE_A_RANK + "files_that_the_build_opens_are_written_whole",
+        ("runtime/worker/cargo.py", "held.rank.close()", "pass"),
     ),
     mutant(
-        "chance-blamed",
-        "Unseeded random numbers on which the repeats agree by chance are not taken for hidden state",
-        PARTS + "a_difference_with_another_explanation_is_only_a_doubt",
-        (JUDGE, "if _is_random(repeats):", "if False:"),
+        "build-pauses",
+        "A slow constructor does not pause the worker's other blocks",
+        LIKE_A_RANK + "a_slow_constructor_does_not_pause_a_shrink",
+        ("runtime/worker/builder.py", "if sliced and self._has_blocks():", "if False:"),
     ),
     mutant(
-        "pause-ends-surveys",
-        "A pause of the worker does not use up its time for looking for hidden state",
-        "tests/repeats/test_hostile_jobs.py::test_hidden_state_is_found_after_a_pause_in_a_survey",
-        ("runtime/repeats/inspector.py", "time.thread_time() - began_cpu_s", "time.perf_counter() - began"),
-    ),
-    mutant(
-        "repeat-unconfined",
-        "A repeat cannot change the job's files",
-        ON_CLUSTER + "a_repeat_changes_none_of_the_jobs_files",
-        ("runtime/repeats/process.py", "sandbox.confine(folder, request.ticket.blobs)", "pass"),
+        "warm-up-unconfined",
+        "Warming up changes none of the job's files",
+        WARM_UP + "warming_up_writes_and_prints_nothing",
+        ("runtime/warmup/replay.py", "if not sandbox.confine(private, seat.ticket.blobs):", "if False:"),
     ),
     mutant(
         "joins-cold",
         "A newcomer makes its slow first call before it joins",
-        ON_CLUSTER + "a_newcomer_makes_its_slow_first_call_before_it_joins",
-        (GATE, "self._cold = cold if first_calls.slow_s or not first_calls.known else {}", "self._cold = {}"),
+        WARM_UP + "a_newcomer_makes_its_slow_first_call_before_it_joins",
+        (GATE, "if first_calls.slow_s and not any(linux.children()):", "if False:"),
     ),
     mutant(
         "joins-warming",
         "No block moves to a newcomer that is still warming up",
-        ON_CLUSTER + "a_job_does_not_pause_while_a_newcomer_warms_up",
-        (GATE, " or bool(self._cold or self._warming)", ""),
-    ),
-    mutant(
-        "hidden-resumed",
-        "A job that keeps hidden state is not resumed",
-        "tests/control/test_saved_work.py::test_a_job_that_keeps_hidden_state_is_not_resumed",
-        (COMMANDS, 'if (record.error or "").startswith(HIDDEN_STATE):', "if False:"),
+        WARM_UP + "a_newcomer_makes_its_slow_first_call_before_it_joins",
+        (GATE, "peer.Ready and bool(self._cold or self._warming)", "peer.Ready and False"),
     ),
     mutant(
         "mpi-on-cluster",
@@ -119,7 +108,7 @@ MUTANTS = [
         "mpi-in-run",
         "`ebbtide.run` refuses a leftover MPI call",
         "tests/job/test_mpi_guard.py::test_a_leftover_call_is_named",
-        ("job/local.py", " refusing_mpi(),", ""),
+        ("job/local.py", ", refusing_mpi():", ":"),
     ),
     mutant(
         "mpi-swallowed",
@@ -131,7 +120,7 @@ MUTANTS = [
         "mpi-imported-late",
         "MPI is guarded even if a hook is the first to import it",
         "tests/job/test_mpi_guard.py::test_a_leftover_call_is_named",
-        (MPI_GUARD, "sys.meta_path.insert(0, self)", "pass"),
+        ("job/imports.py", "sys.meta_path.insert(0, _finder)", "pass"),
     ),
     mutant(
         "mpi-at-import",

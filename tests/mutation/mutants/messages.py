@@ -26,7 +26,7 @@ MUTANTS = [
         "output-dropped",
         "Output that is not yet saved moves with its block",
         SEEDS,
-        ("runtime/worker/cargo.py", "Move(iteration, block, held.outputs)", "Move(iteration, block, [])"),
+        ("runtime/worker/cargo.py", "Move(iteration, block, held.outputs,", "Move(iteration, block, [],"),
     ),
     mutant(
         "lost-wake-up",

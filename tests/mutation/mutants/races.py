@@ -100,7 +100,7 @@ MUTANTS = [
         "sweep-constants",
         "Constant data is never deleted",
         SEEDS,
-        (SHELF, '"constant": "constant", "output"', '"constant": "state", "output"'),
+        (SHELF, '"constant": "constant",', '"constant": "state",'),
     ),
     mutant(
         "succession-forgets",

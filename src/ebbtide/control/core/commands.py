@@ -15,7 +15,7 @@ from ebbtide.control.core.keys import CLUSTER
 from ebbtide.control.core.records import KeyRecord, SpecRecord
 from ebbtide.policy.registry import make_policy
 from ebbtide.protocol.api import MAX_SPEC_BYTES, LimitsChange, PoolChange, Resume, ScaleStatus, job_id
-from ebbtide.protocol.jobs import HIDDEN_STATE, MAX_BLOCKS, MAX_WORKERS, CheckpointRef, JobSpec, Limits
+from ebbtide.protocol.jobs import MAX_BLOCKS, MAX_WORKERS, CheckpointRef, JobSpec, Limits
 
 MAX_MACHINES = 1_000_000
 MAX_NAME_CHARS = 100
@@ -173,9 +173,6 @@ class Commands:
         record = job.record
         if record.state == "completed":
             self._refuse(now, key, action, f"job {job.id} has ended (completed); `submit --from` can start from it")
-        if (record.error or "").startswith(HIDDEN_STATE):
-            advice = "Mend its code and submit it again; a move may already have affected its saved state"
-            self._refuse(now, key, action, f"job {job.id} keeps hidden state, so it could end wrongly. {advice}")
         if job.ended:
             self._check_room_for_a_job()
         if change.new_arithmetic and job.seating.seats:

@@ -27,7 +27,6 @@ from ebbtide.runtime.coordinator.saving import Saving
 from ebbtide.runtime.coordinator.steering import Steering
 from ebbtide.runtime.coordinator.succession import Succession
 from ebbtide.runtime.coordinator.watchdog import Deadlock, Stall, Watchdog
-from ebbtide.runtime.repeats.claims import Claims
 from ebbtide.store.blobs import means_full
 from ebbtide.store.checkpoint import Manifest, Piece
 
@@ -43,7 +42,6 @@ class Coordinator(Standing):
         self.saving = Saving(order.term, speed)
         self._reporter = Reporter(order, self.steering, self.saving, self._out, now)
         self._succession = Succession(self.steering, self.saving, self._out)
-        self._claims = Claims()
         self._meter = Meter(spec, speed, None)
         self._watchdog = Watchdog(now, spec.stall_s)
         self._claim = JobClaim(speed, now)
@@ -103,9 +101,6 @@ class Coordinator(Standing):
                 return
             case peer.Delayed():
                 self.steering.delay(message.plan, now + message.for_s + 4 * self._meter.iteration_s)
-                return
-            case peer.Claim():
-                self._out.append(Send([message.seat], self._claims.answer(message)))
                 return
             case peer.Cleared():
                 self._out.append(Note("cleared", {"iteration": message.iteration, "seat": sender}))

@@ -162,7 +162,7 @@ class Saving:
         pieces, save.pieces = save.pieces, []
         if save.final:
             assert self.base
-            save.extents += self.base.states
+            save.extents += self.base.blocks
         flags = save.final, save.stopped, save.unsaved_files
         return Draft(save.iteration, self._term, pieces, save.extents, self.base, save.gauge, *flags)
 

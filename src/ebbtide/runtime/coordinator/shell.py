@@ -36,8 +36,8 @@ class CoordinatorShell(Shell):
         label = target_name(order.term, order.seat)
         self._uplink = Uplink(seat.controllers, ticket.identity, label, self._on_directive, self._on_uplink)
         self._loop.call_later(BEAT_S, self._tick)
-        if isinstance(seat.job, str):
-            self._fail(seat.job)
+        if isinstance(seat.ranks, str):
+            self._fail(seat.ranks)
 
     def _tick(self) -> None:
         self._loop.call_later(BEAT_S, self._tick)

@@ -4,6 +4,7 @@ import time
 from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from typing import cast
 
 import msgspec
 import numpy as np
@@ -40,11 +41,19 @@ def dump_block(block: int, state: object) -> Sequence[Buffer]:
 
 
 def order_copy(held: Mapping[int, Held], blocks: Sequence[int], constants: bool, state_bytes: int) -> Copy:
-    """States first, since blocks wait for those."""
-    originals: deque[tuple[Kind, int, object]] = deque(("state", block, held[block].state) for block in blocks)
+    """A block waits for its state, so that comes straight after its variables, and before any constant."""
+    originals: deque[tuple[Kind, int, object]] = deque()
+    cpu_s = 0.0
+    for block in blocks:
+        began = time.thread_time()
+        if variables := held[block].save_variables():
+            cpu_s += time.thread_time() - began
+            originals.append(("variables", block, variables))
+            state_bytes += size_of(variables)
+        originals.append(("state", block, held[block].state))
     if constants:
         originals += (("constant", block, one.constant) for block, one in held.items() if one.constant is not None)
-    return Copy(originals, bulk=state_bytes >= JOIN_BELOW_BYTES * len(blocks))
+    return Copy(originals, bulk=state_bytes >= JOIN_BELOW_BYTES * len(blocks), cpu_s=cpu_s)
 
 
 def carry_out(copy: Copy, allocate: Allocate = fresh_bytes) -> Iterator[tuple[Piece, float]]:
@@ -55,7 +64,7 @@ def carry_out(copy: Copy, allocate: Allocate = fresh_bytes) -> Iterator[tuple[Pi
         if kind == "state":
             data = _joined(dump_block(block, value), allocate)
         else:
-            data = _joined(values.dump_parts(value), fresh_bytes)
+            data = _joined(cast(values.Parts, value) if kind == "variables" else values.dump_parts(value), fresh_bytes)
         yield Piece(kind, block, data), time.thread_time() - began
 
 

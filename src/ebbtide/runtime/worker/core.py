@@ -22,7 +22,9 @@ from ebbtide.job import values
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.collectives import Contribution, Verdict
 from ebbtide.job.engine import SLICE_S, Engine, Stage
+from ebbtide.job.ranks.rank import Ranks
 from ebbtide.protocol import peer
+from ebbtide.protocol.jobs import Variables
 from ebbtide.runtime.actions import Copy, Fetch, Note, Send, Store, StoreFiles, WorkerAction
 from ebbtide.runtime.worker import copies
 from ebbtide.runtime.worker.cargo import Cargo
@@ -41,7 +43,7 @@ class State(Enum):
 
 
 class Worker:
-    def __init__(self, job: Job, seat: int, clock: Callable[[], float], load_s: float = 0.0) -> None:
+    def __init__(self, ranks: Ranks | Job, seat: int, clock: Callable[[], float], load_s: float = 0.0) -> None:
         self.seat = seat
         self.state = State.IDLE
         self.iteration = peer.SETUP  # under way, or the last one finished
@@ -50,10 +52,11 @@ class Worker:
         self.has_files: Callable[[], bool] = lambda: False  # whether the job has written in the working directory
         # Fills in what the worker has used of its machine, and says when it had a core.
         self.add_usage: Callable[[peer.Done], tuple[peer.Done, Sequence[object]]] = lambda done: (done, ())
+        self.inherits: Variables = "changed"  # if its blocks start from another job
         self._load_s = load_s  # how long the job took to import and construct, as it would have under MPI
         self._out: list[WorkerAction] = []
-        self.engine = Engine(job, clock)
-        self._cargo = Cargo(self.engine, self._out, clock)
+        self.engine = Engine(ranks, clock)
+        self._cargo = Cargo(self.engine, self._out, clock, self.fail)
         self._coordinator = -1
         self._owners: list[int] = []
         self._places: dict[int, peer.Place] = {}
@@ -62,7 +65,7 @@ class Worker:
         self._named: dict[int, peer.Go] = {}
         self._early: defaultdict[int, list[tuple[int, TrafficMessage]]] = defaultdict(list)
         self._describe_at = 0
-        self._restoring: dict[int, object] = {}  # constants that wait for their block's state
+        self._restoring: dict[tuple[str, int], memoryview] = {}  # constants and variables that wait for their state
         self._snapshot: copies.Snapshot | None = None
         self._new_constants = False  # the states that it restores come from another job
         self._final = False
@@ -175,6 +178,10 @@ class Worker:
         except JobError as error:
             self.fail(str(error))
 
+    def build_with(self, schedule: Callable[[Callable[[], None]], None]) -> None:
+        """Has the blocks that it is to take built by `schedule`, and not at once."""
+        self._cargo.schedule = schedule
+
     def state_sizes(self) -> list[int]:
         """What a checkpoint would copy."""
         return [self._cargo.size(block) for block in self._mine]
@@ -191,8 +198,8 @@ class Worker:
             self._tell(peer.Lost(seat, cause))
 
     def on_copied(self, piece: Piece, cpu_s: float) -> None:
+        self._copy_s += cpu_s * (piece.kind != "constant")
         if piece.kind == "state":
-            self._copy_s += cpu_s
             self.engine.release(piece.block)
         self._collect([piece])
 
@@ -207,13 +214,15 @@ class Worker:
 
     def on_fetched(self, piece: Piece) -> None:
         try:
-            if piece.kind == "constant":
-                self._restoring[piece.block] = values.loads(piece.data)
+            if piece.kind != "state":
+                self._restoring[piece.kind, piece.block] = piece.data
             elif self.state is not State.ENDED:
-                if self._new_constants:
-                    self._restoring[piece.block] = self.engine.new_constant(piece.block)
-                self.engine.stock(piece.block, self._restoring.pop(piece.block, None))
-                self.engine.adopt(piece.block, values.loads(piece.data), [])
+                constant, variables = (
+                    self._restoring.pop((kind, piece.block), None) for kind in ("constant", "variables")
+                )
+                held = self.engine.build(piece.block, constant and values.loads_apart(constant), self._new_constants)
+                inherits = self.inherits if self._new_constants else None
+                self.engine.adopt(held, values.loads_apart(piece.data), variables, inherits=inherits)
         except JobError as error:
             self.fail(str(error))
 
@@ -251,7 +260,7 @@ class Worker:
                 self.state = State.ASKING
             else:
                 self._begin(Stage.SETUP if go.iteration == peer.SETUP else Stage.STEP, go.iteration, bool(go.save))
-            for piece in sorted(go.pieces, key=lambda piece: piece.kind != "constant"):
+            for piece in sorted(go.pieces, key=lambda piece: piece.kind == "state"):
                 self.on_fetched(piece)
         else:
             self.state = State.IDLE
@@ -326,7 +335,7 @@ class Worker:
         blocks = sorted(self._mine, key=lambda block: (owners[block] != self.seat, block not in self.traffic.outposts))
         copy = copies.order_copy(held, blocks, order.constants, sum(self.state_sizes()))
         self._snapshot = copies.Snapshot(iteration, order, copies.take_outputs(held), len(copy.originals))
-        self._copy_s = 0.0
+        self._copy_s = copy.cpu_s
         self._out.append(Note("copied", {"iteration": iteration, "blocks": self._mine}))
         self._do(copy, after_files=order.files)  # the blocks wait for their copies, so no file changes meanwhile
 

@@ -5,18 +5,20 @@ import time
 from functools import partial
 
 from ebbtide.history import History
-from ebbtide.job.api import Job, JobError
+from ebbtide.job.api import JobError
 from ebbtide.job.position import tracker
+from ebbtide.job.ranks.rank import Ranks
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Action, Copy, Fetch, Note, Reserve, Send, Ship, Store, StoreFiles, Stream
 from ebbtide.runtime.core_table import CoreTable
 from ebbtide.runtime.errands import Errands
 from ebbtide.runtime.patience import PatientStore
-from ebbtide.runtime.repeats.gate import Gate
 from ebbtide.runtime.seat import Seat
 from ebbtide.runtime.shell import Shell
+from ebbtide.runtime.warmup.gate import Gate
 from ebbtide.runtime.worker import copies
 from ebbtide.runtime.worker.buffers import Buffers
+from ebbtide.runtime.worker.builder import Builder
 from ebbtide.runtime.worker.core import Worker
 from ebbtide.runtime.worker.driver import Driver
 from ebbtide.runtime.worker.freight import Freight
@@ -35,15 +37,18 @@ class WorkerShell(Shell):
 
     _core: Worker
 
-    def __init__(self, seat: Seat, job: Job, history: History) -> None:
+    def __init__(self, seat: Seat, ranks: Ranks, history: History) -> None:
         super().__init__(seat, history)
         self._for_copies, self._for_arrivals = Buffers(), Buffers()
         self._neighbours = Neighbours(self.mesh, seat.machine)
         self._turns = turns = Turns(CoreTable(seat.cores, history), seat.order.job, seat.ticket.speed)
-        self._core = Worker(job, seat.order.seat, turns.clock, seat.load_s)
+        self._core = Worker(ranks, seat.order.seat, turns.clock, seat.load_s)
         self._core.engine.ideal.machine_cores, queueing = seat.cores.count, Queueing(turns.clock)
         self._core.add_usage, tracker.clock = Usage(turns, queueing, seat.cores.count).complete, turns.clock
-        self._gate = Gate(seat, self._core.engine, self._core.fail, self._carry_out_for_gate, self._act)
+        self._core.inherits = seat.ticket.spec.variables
+        builder = Builder(lambda: bool(self._core.engine.held), self._act)
+        self._core.build_with(builder.run)
+        self._gate = Gate(seat, self._core.engine, builder, self._carry_out_for_gate)
         self._core.watcher = self._gate.on_round
         engine = self._core.engine
         engine.encode_output = OutputSpool(seat, engine, self._on_store_delayed, self._act).encode
@@ -189,7 +194,7 @@ class WorkerShell(Shell):
         unread = {(extent.kind, extent.block): extent for extent in extents}
 
         def fetch(shelf: Shelf) -> None:
-            for kind in ("constant", "state"):
+            for kind in ("constant", "variables", "state"):
                 for piece in shelf.read([extent for extent in unread.values() if extent.kind == kind]):
                     del unread[piece.kind, piece.block]
                     self._errands.answer(self._on_fetched, piece)

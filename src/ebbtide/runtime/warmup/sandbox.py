@@ -1,4 +1,4 @@
-"""Has the kernel keep a repeat from changing anything outside its own folder, even through compiled code.
+"""Has the kernel keep a replayed block from changing anything outside its own folder, even through compiled code.
 
 It uses Landlock, which needs no privilege. The limits bind the calling thread and whatever it starts, for good.
 """
@@ -16,8 +16,6 @@ _QUERY_VERSION, _RULE_PATH, _RULE_PORT = 1, 1, 2
 _WRITE_FILE, _REMOVE_AND_MAKE, _REFER, _TRUNCATE = 1 << 1, 0x1FF0, 1 << 13, 1 << 14
 _CONNECT_TCP, _SCOPE_SIGNALS = 1 << 1, 1 << 1
 _PR_SET_NO_NEW_PRIVS = 38
-# Process pools need /dev/shm for their locks.
-_ALWAYS_WRITABLE = (Path("/dev/shm"), Path(os.devnull))
 
 
 def confine(folder: Path, store: BlobsSpec) -> bool:
@@ -39,7 +37,7 @@ def confine(folder: Path, store: BlobsSpec) -> bool:
     handled = struct.pack("QQQ", on_folders, _CONNECT_TCP * (version >= 4), _SCOPE_SIGNALS * (version >= 6))
     ruleset = call(_CREATE_RULESET, handled, len(handled), 0)
     try:
-        for path in filter(Path.exists, (folder, *_ALWAYS_WRITABLE)):
+        for path in (folder, Path(os.devnull)):
             handle = os.open(path, os.O_PATH)
             call(
                 _ADD_RULE, ruleset, _RULE_PATH, struct.pack("=Qi", on_folders if path.is_dir() else on_files, handle), 0

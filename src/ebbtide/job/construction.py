@@ -1,0 +1,68 @@
+"""Notes how each job object was constructed, so that `ebbtide.run` can construct it again for each block."""
+
+import os
+import random
+import weakref
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+from functools import wraps
+from typing import Any, NamedTuple
+
+_MOST_TWISTS = 2000  # of 624 words each
+_unseeded = [random.getstate()]
+os.register_at_fork(after_in_child=lambda: _unseeded.append(random.getstate()))
+
+
+class Record(NamedTuple):
+    arguments: tuple[tuple[Any, ...], dict[str, Any]]
+    marks: dict[str, bytes]  # a hash of each attribute, as the constructor left it
+
+
+_records: dict[int, Record] = {}
+_recording = ContextVar("recording", default=True)
+
+
+@contextmanager
+def unrecorded() -> Iterator[None]:
+    token = _recording.set(False)
+    try:
+        yield
+    finally:
+        _recording.reset(token)
+
+
+def recorded(constructor: Callable[..., None]) -> Callable[..., None]:
+    @wraps(constructor)
+    def construct(job: Any, /, *args: Any, **kwargs: Any) -> None:
+        with unrecorded():  # the constructors of its base classes
+            constructor(job, *args, **kwargs)
+        if _recording.get():
+            _records[id(job)] = Record((args, kwargs), marks_of(job))
+            weakref.finalize(job, _records.pop, id(job), None)
+
+    return construct
+
+
+def record_of(job: Any) -> Record | None:
+    return _records.get(id(job))
+
+
+def marks_of(job: Any) -> dict[str, bytes]:
+    from ebbtide.job.ranks.objects import Fingerprint  # it imports NumPy, which `ebbtide` itself does without
+
+    def name_of(obj: Any) -> str | None:
+        return "self" if obj is job else None
+
+    return {name: Fingerprint([value], (), name_of).digest for name, value in vars(job).items()}
+
+
+def random_is_seeded() -> bool:
+    """Whether the global generator of `random` has left the sequence that it was in when Ebbtide was imported."""
+    generator, words = random.Random(), random.getstate()[1][:-1]
+    generator.setstate(_unseeded[-1])
+    for _ in range(_MOST_TWISTS):
+        if generator.getstate()[1][:-1] == words:
+            return False
+        generator.getrandbits(624 * 32)
+    return True

@@ -1,0 +1,13 @@
+"""Makes each block behave as an MPI rank: it owns its variables, and they move and are saved with it.
+
+A block's *variables* are all that it keeps outside its state: its job object, its cache, its own import of the user's
+modules, and its share of the process. To *build* a block is to run the import, the constructor and the cache hook for
+it. A block that moves is built again on its new worker, and its saved variables are written over that build.
+
+    rank        builds blocks from the job's files; `cloning` builds them from a job object, for `ebbtide.run`
+    context     what the blocks of a process take turns with: modules, global generators, environment, loggers
+    native      the static variables of the job's own compiled libraries
+    objects     sorts Python objects by how they can be saved; `resources` deals with files, pools and the like
+    variables   notes what a build has made, and saves a block's variables; `restoring` writes them over a new build
+    sharing     work and memory that the blocks of a process can share unnoticed; `memos` is their `lru_cache`
+"""

@@ -1,0 +1,330 @@
+"""Builds a job's blocks from one job object, for `ebbtide.run`.
+
+A script or a notebook cannot be imported again, and its job may have been changed after it was constructed. So each
+block gets a copy of the job, and of the user's classes, functions and globals that its code names. What would differ
+from rank to rank, such as an unseeded generator or an open file, is then made again for each block.
+"""
+
+import ast
+import functools
+import inspect
+import io
+import pickle
+import signal
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager, redirect_stdout
+from pathlib import Path
+from types import CellType, CodeType, FunctionType, MethodType, ModuleType
+from typing import Any
+
+import numpy as np
+
+from ebbtide.job import construction
+from ebbtide.job.api import BuildError, Job
+from ebbtide.job.callers import is_own_installation, is_users_file
+from ebbtide.job.ranks import inventory, memos, native, objects, resources, sharing
+from ebbtide.job.ranks.context import Context, process
+from ebbtide.job.ranks.objects import Kind
+from ebbtide.job.ranks.rank import Rank, Ranks, adapt_libraries
+
+_LRU_CACHE = type(functools.cache(id))
+_WRAPPERS = {staticmethod: ("__func__",), classmethod: ("__func__",), property: ("fget", "fset", "fdel")}
+_PER_RANK_CALLS = frozenset({"default_rng", "Random", "RandomState", "SeedSequence", "Get_rank", "Get_size"})
+
+
+def _is_users(module: Any) -> bool:
+    file = getattr(module, "__dict__", {}).get("__file__")
+    return isinstance(file, str) and is_users_file(file) and not objects.is_compiled(module)
+
+
+def _new(kind: Any, *args: Any) -> Any:
+    return kind(*args)
+
+
+def _new_class(original: type, bases: tuple[type, ...]) -> type:
+    fixed = {name: value for name, value in vars(original).items() if name[:2] == "__" == name[-2:]}
+    fixed = {
+        name: value for name, value in fixed.items() if name not in ("__dict__", "__weakref__", "__init_subclass__")
+    }
+    cls: type = type.__new__(type(original), original.__name__, bases, fixed | {"__qualname__": original.__qualname__})
+    if "_abc_impl" in vars(original):
+        type.__setattr__(cls, "_abc_impl", vars(original)["_abc_impl"])
+    return cls
+
+
+def _new_function(original: FunctionType, module: ModuleType | None, cells: Any) -> FunctionType:
+    function = FunctionType(original.__code__, vars(module) if module else original.__globals__, closure=cells)
+    for name in functools.WRAPPER_ASSIGNMENTS:
+        setattr(function, name, getattr(original, name))
+    return function
+
+
+def _new_module(original: ModuleType) -> ModuleType:
+    module = ModuleType(original.__name__)
+    vars(module).update(vars(original))  # what no code names stays shared
+    return module
+
+
+def _new_memo(function: Any, parameters: dict[str, Any]) -> Any:
+    return functools.update_wrapper(memos.memoize(function, **parameters), function)
+
+
+def _new_array(original: Any) -> Any:
+    if inventory.is_scratch(original):
+        return inventory.scratch(original.shape, original.dtype, "F" if original.flags.fnc else "C")
+    array = np.array(original, order="K")
+    array.flags.writeable = original.flags.writeable
+    return array
+
+
+def _fill(obj: Any, entries: dict[Any, Any]) -> None:
+    vars(obj).update(entries) if isinstance(obj, np.ndarray | ModuleType) else objects.assign(obj, {}, entries)
+
+
+class _Original:
+    """Stands for an object itself, rather than for its copy."""
+
+    def __init__(self, obj: Any) -> None:
+        self.obj = obj
+
+
+class _Copier(pickle.Pickler):
+    """Pickles a job once, with the user's code by value. Each load gives a copy."""
+
+    def __init__(self, job: Job, arguments: Any, handlers: dict[int, Any]) -> None:
+        self._file = io.BytesIO()
+        super().__init__(self._file, 5)
+        self.own = {name: module for name, module in sys.modules.copy().items() if _is_users(module)}
+        self.own |= {name: sys.modules[name] for name in ("__main__", type(job).__module__) if name in sys.modules}
+        self.modules: dict[str, ModuleType] = {}  # those that are copied
+        self.libraries: set[str] = set()  # the paths of those that the job has loaded itself
+        self._originals: list[Any] = []
+        self._names: set[str] = set()
+        self.dump((job, arguments, handlers))
+        copied: set[tuple[str, str]] = set()
+        while wanted := [key for key in self._named_globals() if key not in copied]:
+            copied.update(wanted)
+            self.dump([(self.modules[module], name, vars(self.modules[module])[name]) for module, name in wanted])
+        self.dump({name: module for name, module in self.own.items() if module.__name__ in self.modules})
+
+    def _named_globals(self) -> list[tuple[str, str]]:
+        for name, module in self.own.items():  # a function may import it
+            if not self._names.isdisjoint((name, name.rpartition(".")[2])) and name != "__main__":
+                self.modules.setdefault(module.__name__, module)
+        return [
+            (name, one) for name, module in self.modules.items() for one in sorted(self._names & vars(module).keys())
+        ]
+
+    def copy(self) -> tuple[Job, Any, dict[int, Any], dict[str, ModuleType]]:
+        """The job, its constructor's arguments, the signal handlers, and its modules."""
+        originals = self._originals
+
+        class Loader(pickle.Unpickler):
+            def persistent_load(self, place: int) -> Any:
+                return originals[place]
+
+        loader = Loader(io.BytesIO(self._file.getvalue()))
+        job, arguments, handlers = loader.load()
+        while type(loaded := loader.load()) is list:
+            for module, name, value in loaded:
+                vars(module)[name] = value
+        return job, arguments, handlers, loaded
+
+    def persistent_id(self, obj: Any) -> int | None:
+        cls = type(obj)
+        if cls in inventory.SCALARS or cls in (tuple, list, dict) or cls in _WRAPPERS or cls is MethodType:
+            return None
+        if cls is not _Original and not self._is_shared(obj):
+            return None
+        self._originals.append(obj.obj if cls is _Original else obj)
+        return len(self._originals) - 1
+
+    def _is_shared(self, obj: Any) -> bool:
+        cls, kind = type(obj), objects.kind_of(obj, self.own)
+        if isinstance(path := getattr(obj, "__dict__", {}).get("_name" if kind is Kind.HANDLE else "__file__"), str):
+            self.libraries.add(str(Path(path).resolve()))
+        if kind is Kind.ARRAY:
+            root = objects.root_of(obj)
+            return id(root) in objects.shared or resources.is_external(root)
+        if cls is _LRU_CACHE:
+            return kind is Kind.GLOBAL
+        if kind is Kind.MUTABLE and issubclass(cls, type):
+            return issubclass(obj, tuple | BaseException) or not objects.is_plain(obj)
+        if kind is Kind.MUTABLE and cls in (FunctionType, CellType, ModuleType):
+            return False
+        return kind in (Kind.ATOM, Kind.GLOBAL, Kind.HANDLE) or not isinstance(self._reduce(obj), tuple)
+
+    def _reduce(self, obj: Any) -> Any:
+        cls: Any = type(obj)
+        if cls.__module__ in self.own and objects.is_plain(cls):  # whatever its own `__getstate__` drops
+            return object.__new__, (type(obj),), objects.entries(obj), None, None, _fill
+        return objects.reduce(obj)
+
+    def reducer_override(self, obj: Any) -> Any:
+        cls = type(obj)
+        if cls is MethodType:
+            return _new, (MethodType, obj.__func__, obj.__self__)
+        if cls in _WRAPPERS:
+            return _new, (cls, *(getattr(obj, name) for name in _WRAPPERS[cls]))
+        if cls is _LRU_CACHE:
+            return _new_memo, (obj.__wrapped__, obj.cache_parameters())
+        if cls is ModuleType:
+            self.modules[obj.__name__] = obj
+            return _new_module, (_Original(obj),)
+        if issubclass(cls, np.ndarray):
+            return self._array(obj)
+        if cls is FunctionType:
+            module = self.own.get(obj.__globals__.get("__name__", ""))
+            module = module if module and vars(module) is obj.__globals__ else None
+            self._names |= _names_in(obj.__code__) if module else set()
+            made: Any = _new_function, (_Original(obj), module, obj.__closure__)
+        elif issubclass(cls, type):
+            made = _new_class, (_Original(obj), obj.__bases__)
+        elif cls is CellType:
+            made = _new, (CellType,)
+        else:
+            return self._reduce(obj)
+        slots = type(FunctionType.__globals__)
+        return *made, {k: v for k, v in objects.entries(obj).items() if type(v) is not slots}, None, None, _fill
+
+    def _array(self, array: Any) -> Any:
+        root = objects.root_of(array)
+        if not array.size or array.dtype.hasobject or not objects.is_flat(root) or type(root) is not np.ndarray:
+            return NotImplemented
+        if array is root:
+            return _new_array, (_Original(root),)
+        attributes = getattr(array, "__dict__", None) or None
+        return objects.view_of, (root, *objects.describe_view(array, root)), attributes, None, None, _fill
+
+
+def _names_in(code: CodeType) -> set[str]:
+    """Strings count too, for `getattr` and `globals()`."""
+    names = sharing.names_in(code) | {one for one in code.co_consts if isinstance(one, str)}
+    return {name for name in names if name[:2] != "__"}
+
+
+def _per_rank_statements(module: ModuleType) -> CodeType | None:
+    """A module's assignments that make an unseeded generator or ask MPI for the rank, and those that depend on them."""
+    try:
+        tree = ast.parse(inspect.getsource(module))
+    except (OSError, TypeError, SyntaxError):
+        return None  # typed at a prompt, so there is nothing to read
+    chosen: list[ast.stmt] = []
+    assigned: set[str] = set()
+    for statement in tree.body:
+        if not isinstance(statement, ast.Assign | ast.AnnAssign) or not statement.value:
+            continue
+        nodes = list(ast.walk(statement.value))
+        names = {node.id for node in nodes if isinstance(node, ast.Name)}
+        calls = [node.func for node in nodes if isinstance(node, ast.Call) and not node.args and not node.keywords]
+        called = {getattr(one, "attr", None) or getattr(one, "id", None) for one in calls}
+        values = [vars(module).get(name) for name in names]
+        asks = any(isinstance(node, ast.Attribute) and node.attr in ("rank", "size") for node in nodes)
+        asks &= any("mpi4py" in f"{type(one).__module__} {getattr(one, '__name__', '')}" for one in values)
+        targets = {
+            node.id for node in ast.walk(statement) if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)
+        }
+        runs_job = "ebbtide" in names or any(
+            isinstance(one, Job) or (isinstance(one, type) and issubclass(one, Job)) for one in values
+        )
+        if (asks or called & _PER_RANK_CALLS or names & assigned) and not runs_job and targets <= vars(module).keys():
+            chosen.append(statement)
+            assigned |= targets
+        else:
+            assigned -= targets
+    return compile(ast.Module(chosen, []), str(module.__file__), "exec") if chosen else None
+
+
+class ClonedRanks(Ranks):
+    """Is made by `cloned_ranks`. The job object that it is given is never changed."""
+
+    def __init__(self, job: Job, caller: Context) -> None:
+        super().__init__(job)
+        self._caller, self._record = caller, construction.record_of(job)
+        for number in signal.valid_signals():
+            handler: Any = signal.getsignal(number)
+            if hasattr(handler, "__code__") and is_users_file(handler.__code__.co_filename):
+                caller.signals[number] = handler
+        self._copier = copier = _Copier(job, self._record and self._record.arguments, caller.signals)
+        caller.modules |= {name: module for name, module in copier.own.items() if module.__name__ in copier.modules}
+        self._statements = {name: _per_rank_statements(module) for name, module in copier.modules.items()}
+        folders = {
+            Path(file).resolve().parent for one in copier.modules.values() if (file := vars(one).get("__file__"))
+        }
+        native.find_libraries(
+            lambda path: (
+                is_own_installation(path)
+                or (native.could_be_own(path) and (path in copier.libraries or Path(path).parent in folders))
+            )
+        )
+        caller.capture()
+        # A generator that the caller has not seeded is left unseeded in each block, as it is on a cluster.
+        seeded = {
+            "random": construction.random_is_seeded(),
+            "numpy.random": np.random.get_bit_generator().seed_seq is None,  # type: ignore[attr-defined]
+        }
+        self._images = {name: image for name, image in caller.images.items() if seeded.get(name, True)}
+        self._per_rank = self._attributes_that_vary()
+
+    def build(self, index: int, again: bool) -> Rank:
+        rank, arguments = self._copy(index)
+        if self._per_rank and (fresh := self._construct(rank, arguments, into=rank.job)):
+            vars(rank.job).update(fresh)
+        return rank
+
+    def _copy(self, index: int) -> tuple[Rank, Any]:
+        context = Context(self._caller, _is_users, index, self.blocks)
+        job, arguments, context.signals, context.modules = self._copier.copy()
+        context.images = dict(self._images)
+        rank = Rank(job, index, self.blocks, context)
+        with rank.entered():
+            for module in set(context.modules.values()):
+                if code := self._statements[module.__name__]:
+                    exec(code, vars(module))
+        return rank, arguments
+
+    def _construct(self, rank: Rank, arguments: Any, into: Job) -> dict[str, Any]:
+        """Runs the constructor on the copy again. Returns the attributes that the copy should have after that."""
+        copied = dict(vars(into))
+        with rank.entered(), resources.keeping_files([]), construction.unrecorded():
+            vars(into).clear()
+            try:
+                type(into).__init__(into, *arguments[0], **arguments[1])
+            except BaseException as error:
+                raise BuildError.caused_by(error, f"block {rank.block.index} failed in the constructor") from error
+        fresh = dict(vars(into))
+        vars(into).clear()
+        return copied | {name: value for name, value in fresh.items() if name in self._per_rank}
+
+    def _attributes_that_vary(self) -> set[str]:
+        """If two runs of the constructor disagree, all that it has set and that the caller has not changed since."""
+        if not self._record or self.blocks == 1:
+            return set()
+        now = construction.marks_of(self.job)
+        self._per_rank = {name for name, mark in self._record.marks.items() if now.get(name) == mark}
+        trials = []
+        for index in (0, 1):
+            rank, arguments = self._copy(index)
+            with redirect_stdout(io.StringIO()):
+                vars(rank.job).update(self._construct(rank, arguments, rank.job))
+            assert rank.context
+            trials.append((construction.marks_of(rank.job), rank.context.asked_rank and index, rank))
+        (first, _, _), (second, asked, _) = trials
+        if asked:
+            return self._per_rank
+        varying = {name for name in self._per_rank if first.get(name) != second.get(name)}
+        as_recorded = {name for name in self._per_rank if first.get(name) == self._record.marks[name]}
+        return varying and varying | as_recorded
+
+
+@contextmanager
+def cloned_ranks(job: Job) -> Iterator[ClonedRanks]:
+    """Gives the caller back its own modules, generators and settings at the end."""
+    caller = process.start(swap_all=True)
+    adapt_libraries()
+    resources.wrap_open()
+    try:
+        yield ClonedRanks(job, caller)
+    finally:
+        caller.enter()

@@ -1,0 +1,281 @@
+"""The parts of a process that each block has to itself, and that are swapped when another block is to run.
+
+A switch is on the path of every call that waits. So a global generator is swapped only once some block has used it,
+and the environment and the working directory only once some block has changed them.
+"""
+
+import ctypes
+import logging
+import os
+import random
+import secrets
+import signal
+import sys
+import threading
+from collections.abc import Callable
+from contextlib import AbstractContextManager, ExitStack, nullcontext
+from dataclasses import dataclass
+from functools import cache, partial, wraps
+from types import ModuleType
+from typing import Any
+
+import numpy as np
+
+_TWISTER_BYTES = 2500  # a Mersenne Twister's 624 words and its position
+_NUMBA_BYTES = 2520  # the same, and a spare normal deviate
+
+_libc = ctypes.CDLL(None)
+_libc.seed48.restype = ctypes.c_void_p
+_modules, _root_logger, _loggers = sys.modules, logging.root, logging.Logger.manager
+_environ: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]
+_python_generator: Any = random._inst
+_rand_table, _parked_rand_table = ctypes.create_string_buffer(128), ctypes.create_string_buffer(128)
+set_handler = signal.signal
+_interned = cache(lambda names: names)
+
+
+def memory_at(address: int, size: int) -> memoryview:
+    return memoryview((ctypes.c_char * size).from_address(address)).cast("B")
+
+
+@dataclass
+class Region:
+    """Memory of which each block has its own contents: a generator's state, or a library's static variables."""
+
+    name: str
+    parts: list[memoryview]
+    reset: Callable[[], object]  # gives it the contents that it has in a new process
+
+    def read(self) -> list[bytes]:
+        return [part.tobytes() for part in self.parts]
+
+    def write(self, image: list[bytes]) -> None:
+        for at, part in enumerate(self.parts):
+            part[:] = image[at]
+
+
+class _Rand(Region):
+    """C's `rand` keeps its position apart from its table, and stores or loads it when `setstate` changes tables."""
+
+    def read(self) -> list[bytes]:
+        _libc.setstate(_rand_table)
+        return super().read()
+
+    def write(self, image: list[bytes]) -> None:
+        _libc.setstate(_parked_rand_table)
+        super().write(image)
+        _libc.setstate(_rand_table)
+
+
+class Context:
+    """One block's share of the process. It starts with the settings of `parent`, and with unseeded generators."""
+
+    def __init__(self, parent: "Context | None", owns: Callable[[ModuleType], bool], index: int, count: int) -> None:
+        self.owns = owns  # whether a module that the block imports is the user's, and so the block's own
+        self.index, self.count = index, count  # what MPI.COMM_WORLD answers
+        self.asked_rank = False
+        self.modules: dict[str, ModuleType] = {}
+        self.images: dict[str, list[bytes]] = {}  # by region; one that is absent has not been used
+        self.spare_normal: float | None = None  # of `random.gauss`
+        self.environ: dict[bytes, bytes] = dict(parent.environ if parent else _environ)
+        self.directory: str = parent.directory if parent else ""
+        self.loggers: dict[str, Any] = dict(parent.loggers) if parent else _loggers.loggerDict
+        self.handlers: list[logging.Handler] = list(parent.handlers) if parent else _root_logger.handlers
+        self.signals: dict[int, Any] = {}  # the handlers that it has set
+        self.on_load: dict[str, Callable[[Region], None]] = {}  # for libraries that were restored before they load
+        self.while_current: Callable[[], AbstractContextManager[Any]] = nullcontext
+        self._names = object()  # contexts with the same module names, and no `while_current`, have the same one
+
+    def set_while_current(self, manager: Callable[[], AbstractContextManager[Any]]) -> None:
+        """The manager is entered whenever this context becomes the current one, and left when another does."""
+        self.while_current, self._names = manager, object()
+        if process.current is self:
+            self.capture()
+            self.install()
+
+    def own_handlers(self, parent: "Context") -> list[logging.Handler]:
+        added = [logger for name, logger in self.loggers.items() if name not in parent.loggers]
+        handlers = [*self.handlers, *(one for logger in added for one in getattr(logger, "handlers", ()))]
+        return [handler for handler in handlers if handler not in parent.handlers]
+
+    def enter(self) -> None:
+        former = process.current
+        if former is self:
+            return
+        if (
+            process.must_swap
+            or former._names is not self._names
+            or len(_modules) != process.module_count
+            or process.probes != process.unused
+        ):
+            former.capture()
+            self.install()
+            return
+        _modules.update(self.modules)
+        _root_logger.handlers, _loggers.loggerDict, process.current = self.handlers, self.loggers, self
+
+    def capture(self) -> None:
+        """Brings the fields of the current context up to date with the process."""
+        if len(_modules) != process.module_count:
+            for name in _modules.keys() - process.shared_modules - self.modules.keys():
+                if self.owns(module := _modules[name]):
+                    self.modules[name] = module
+                else:
+                    process.shared_modules.add(name)
+            process.module_count, self._names = len(_modules), object()
+        if process.probes != process.unused:
+            for name, probe, unused in list(zip(process.watched, process.probes, process.unused, strict=True)):
+                if probe != unused:
+                    process.start_swapping(name)
+        for region in process.swapped:
+            self.images[region.name] = region.read()
+        self.spare_normal, self.handlers = _python_generator.gauss_next, _root_logger.handlers
+        if process.settings_vary:
+            self.directory = os.getcwd()
+            if self.environ != _environ:
+                self.environ = dict(_environ)
+
+    def install(self) -> None:
+        """Makes this the current context, and gives the process its fields."""
+        former, process.current = process.current, self
+        if former.modules.keys() != self.modules.keys():
+            for name in former.modules:
+                _modules.pop(name, None)
+        _modules.update(self.modules)
+        process.module_count = len(_modules)
+        for region in process.swapped:
+            region.write(self.images[region.name]) if region.name in self.images else region.reset()
+        _python_generator.gauss_next = self.spare_normal
+        _root_logger.handlers, _loggers.loggerDict = self.handlers, self.loggers
+        if self.directory != former.directory:
+            os.chdir(self.directory)
+        if process.settings_vary and self.environ != _environ:
+            for key in _environ.keys() - self.environ.keys():
+                del os.environb[key]
+            os.environb.update(self.environ.items() - _environ.items())
+        for number, handler in self.signals.items():
+            if threading.current_thread() is threading.main_thread():
+                set_handler(number, handler)
+        if former.while_current is not nullcontext or self.while_current is not nullcontext or former is self:
+            process.exits.close()
+            process.exits.enter_context(self.while_current())
+        for one in (former, self):
+            one._names = _interned(frozenset(one.modules)) if one.while_current is nullcontext else object()
+
+
+class Process:
+    """What is known of the whole process. There is one, and `start` must be called before any context is made."""
+
+    def __init__(self) -> None:
+        self.current = Context(None, lambda _: False, -1, 1)
+        self.regions: dict[str, Region] = {}
+        self.swapped: list[Region] = []
+        # For each generator that no block has used: its name, bytes that any use changes, and what they hold now.
+        self.watched: list[str] = []
+        self.probes: list[memoryview] = []
+        self.unused: list[bytes] = []
+        self.settings_vary = self.must_swap = False
+        self.entropy_draws = 0  # how often NumPy has seeded a new generator from the system
+        self.shared_modules: set[str] = set()
+        self.module_count = 0
+        self.exits = ExitStack()
+
+    def start(self, swap_all: bool) -> Context:
+        """Returns the context of the caller. `swap_all` is slower, but leaves the caller's generators as they are."""
+        if not self.regions:
+            self._set_up()
+        if swap_all:
+            for name in self.watched[:]:
+                self.start_swapping(name)
+            self.settings_vary = True
+        if self.current.index < 0:  # not within a block, whose step may itself call `ebbtide.run`
+            self.current = Context(None, lambda _: False, -1, 1)
+            self.current.directory = os.getcwd()
+            self.shared_modules, self.module_count = set(_modules), len(_modules)
+        self.current.capture()
+        for at, name in enumerate(self.watched):
+            self.regions[name].reset()  # a forked process would repeat its parent's stream
+            self.unused[at] = self.probes[at].tobytes()
+        return self.current
+
+    def add(self, region: Region, probe: slice | None = None) -> None:
+        """`probe` selects bytes of its first part that any use changes. With none, it is swapped from now on."""
+        self.regions[region.name] = region
+        self.watched.append(region.name)
+        self.probes.append(region.parts[0][probe or slice(0)])
+        self.unused.append(self.probes[-1].tobytes())
+        if probe is None or self.settings_vary:
+            self.start_swapping(region.name)
+
+    def start_swapping(self, name: str) -> None:
+        if name in self.watched:
+            at = self.watched.index(name)
+            del self.watched[at], self.probes[at], self.unused[at]
+            self.swapped.append(self.regions[name])
+            self.must_swap = True
+
+    def _set_up(self) -> None:
+        _add_generators()
+        for name in ("putenv", "unsetenv", "chdir", "fchdir"):  # `os.environ` calls the first two
+            setattr(os, name, self._noting_change(getattr(os, name)))
+        vars(signal)["signal"] = self._set_handler
+        vars(np.random.bit_generator)["randbits"] = self._draw_entropy
+
+    def _noting_change(self, function: Callable[..., None]) -> Callable[..., None]:
+        @wraps(function)
+        def change(*args: Any, **kwargs: Any) -> None:
+            self.settings_vary = self.must_swap = True
+            function(*args, **kwargs)
+
+        return change
+
+    def _set_handler(self, number: int, handler: Any) -> Any:
+        former = set_handler(number, handler)
+        if self.current.index >= 0 and number not in (signal.SIGINT, signal.SIGTERM):
+            self.current.signals[number], self.must_swap = handler, True
+        return former
+
+    def _draw_entropy(self, bits: int) -> int:
+        self.entropy_draws += 1
+        return secrets.randbits(bits)
+
+
+process = Process()
+_IN_TWISTER = slice(8, 16)  # the first draw after seeding rewrites every word
+
+
+def _add_generators() -> None:
+    """Their states are copied as memory, which takes a thirtieth of the time of their public calls."""
+    python = memory_at(id(_python_generator) + object.__basicsize__, _TWISTER_BYTES)
+    process.add(Region("random", [python], random.seed), _IN_TWISTER)
+
+    legacy: Any = np.random.mtrand._rand
+    kept = legacy.get_state()
+    legacy.set_state((*kept[:3], 1, np.pi))  # marks where it keeps its spare normal deviate, after a flag
+    spare_at = memory_at(id(legacy), type(legacy).__basicsize__).tobytes().index(np.float64(np.pi).tobytes())
+    legacy.set_state(kept)
+    twister = memory_at(legacy._bit_generator.ctypes.state_address, _TWISTER_BYTES)
+    process.add(Region("numpy.random", [twister, memory_at(id(legacy) + spare_at - 8, 16)], _seed_numpy), _IN_TWISTER)
+
+    seed_rand = partial(_libc.initstate, 1, _rand_table, ctypes.c_size_t(len(_rand_table)))
+    _libc.initstate(1, _parked_rand_table, ctypes.c_size_t(len(_parked_rand_table)))
+    seed_rand()
+    process.add(_Rand("rand", [memoryview(_rand_table).cast("B")], partial(_libc.srand, 1)), slice(4, None))
+
+    # `seed48` returns the address of the second field of glibc's `struct drand48_data`.
+    drand48 = memory_at(_libc.seed48(bytes(6)) - 6, 24)
+    process.add(Region("drand48", [drand48], partial(_libc.seed48, bytes(6))), slice(6))
+
+
+def _seed_numpy() -> None:
+    np.random.seed(np.frombuffer(os.urandom(16), np.uint32))
+
+
+def add_numba_generators(helpers: Any) -> None:
+    """`helpers` is the module `numba._helperlib`."""
+    for name, address in (("py", helpers.rnd_get_py_state_ptr()), ("np", helpers.rnd_get_np_state_ptr())):
+        seed = partial(lambda at: helpers.rnd_seed(at, os.urandom(_TWISTER_BYTES)), address)
+        region = Region(f"numba.{name}", [memory_at(address, _NUMBA_BYTES)], seed)
+        process.add(region, _IN_TWISTER)
+        if image := process.current.images.get(region.name):  # the block was restored before it imported Numba
+            region.write(image)

@@ -1,0 +1,231 @@
+"""Lists the objects that a block's build has made, each under the path by which it was first reached.
+
+Two builds of a block give the same paths. So a saved block can name an object that cannot be saved, or need not be, and
+a restored block can be written into the objects of its new build, which files and compiled code may already refer to.
+"""
+
+import ctypes
+import gc
+import marshal
+import os
+import tempfile
+import weakref
+from collections import Counter, deque
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass, field
+from operator import is_
+from pathlib import PurePath
+from types import FunctionType, ModuleType
+from typing import Any
+
+import numpy as np
+from xxhash import xxh3_128_digest
+
+from ebbtide.job.ranks import native, objects, resources, sharing
+from ebbtide.job.ranks.objects import SMALL_BYTES, Array, Fingerprint, Kind
+
+CACHE, CONSTANT = "block.cache", "block.constant"
+LONG = 256  # a list, dict, set or tuple with more items is compared and saved as a whole
+SCALARS = frozenset({type(None), bool, int, float, str})
+_BULK = (list, dict, set, tuple, frozenset)
+_LEAST_UNIQUE_INT = 257  # Python has one object for each smaller one, so its identity says nothing
+
+_scratch: weakref.WeakValueDictionary[int, Array] = weakref.WeakValueDictionary()
+_builds: Counter[tuple[str, bytes]] = Counter()  # how many builds in this process gave this mark at this path
+
+
+def scratch(shape: Any, dtype: Any = float, order: Any = "C") -> Array:
+    """An array of zeros that is never saved or moved, for contents that no later iteration reads."""
+    array = np.zeros(shape, dtype, order)
+    _scratch[id(array)] = array
+    return array
+
+
+def is_scratch(root: Array) -> bool:
+    return id(root) in _scratch
+
+
+@dataclass(slots=True)
+class Item:
+    """An object that the build has made."""
+
+    obj: Any
+    path: str
+    kind: Kind
+    reproducible: bool  # the cache hook has made it, and has drawn no random numbers
+    mark: bytes | None = None  # a hash of its first contents; None once they have changed, or if it has `first`
+    first: dict[Any, Any] | None = None  # its entries that have not changed
+    kept: set[Any] = field(default_factory=set)  # labels of code and of local names, for which a new build's will do
+    changed: dict[Any, Any] = field(default_factory=dict)  # by label: the first value if that was a scalar, or `...`
+    members: list[Any] | None = None  # of a long collection, as they first were; None once they have changed
+
+    @property
+    def can_be_rebuilt(self) -> bool:
+        """Whether another build would give the same contents: by the cache hook's contract, or since two builds did."""
+        return self.mark is not None and (self.reproducible or _builds[self.path, self.mark] > 1)
+
+
+def path_of(holder: str, label: Any, place: int) -> str:
+    if type(label) is str:
+        return f"{holder}.{label}"
+    return f"{holder}[{label[0]!r:.80}]" if label and type(label[0]) in SCALARS else f"{holder}[#{place}]"
+
+
+def is_long(obj: Any) -> bool:
+    return type(obj) in _BULK and len(obj) > LONG
+
+
+def members_of(collection: Any) -> list[Any]:
+    return [*collection, *collection.values()] if type(collection) is dict else list(collection)
+
+
+def mark_of(obj: Any) -> bytes | None:
+    """A hash of an array's memory, or of a value that has only Python's own types in it."""
+    if isinstance(obj, np.ndarray):
+        return xxh3_128_digest(objects.bytes_of(obj).data)
+    with suppress(ValueError):
+        return xxh3_128_digest(marshal.dumps(obj, 2))  # later versions depend on reference counts
+    return None
+
+
+def is_unchanged(item: Item) -> bool:
+    """Of a long collection. One with only scalars in it needs no hashing."""
+    members = members_of(item.obj)
+    if item.members is None or len(members) != len(item.members):
+        return False
+    if all(map(is_, members, item.members)) and (item.mark is None or SCALARS.issuperset(map(type, members))):
+        return True
+    return item.mark is not None and mark_of(item.obj) == item.mark
+
+
+class Inventory:
+    """`own` is the block's modules, by name. `folder` holds the worker's copy of the job's files."""
+
+    def __init__(self, own: dict[str, ModuleType], folder: str) -> None:
+        self.own = own
+        self.items: dict[int, Item] = {}
+        self.by_path: dict[str, Item] = {}
+        self.descriptors: set[int] = set()  # that the build has opened
+        self.pointers: dict[str, int] = {}  # the addresses that it has left in variables, by path
+        self.folders = {"<job>": folder} | ({"<tmp>": tempfile.gettempdir()} if "TMPDIR" in os.environ else {})
+
+    def name_of(self, obj: Any) -> str | None:
+        return item.path if (item := self.items.get(id(obj))) and item.kind is not Kind.OTHER else None
+
+    def add_modules(self) -> list[Item]:
+        """Returns the items of the modules that were not listed yet."""
+        new = [(name, module) for name, module in sorted(self.own.items()) if id(module) not in self.items]
+        return self.add(new)
+
+    def add(self, roots: Iterable[tuple[str, Any]], reproducible: bool = False) -> list[Item]:
+        """Lists all that these objects lead to, nearest first. Returns the new items."""
+        queue, new = deque(roots), []
+        while queue:
+            path, obj = queue.popleft()
+            if id(obj) not in self.items and (kind := self._kind_of(obj, path)):
+                if kind is Kind.ARRAY:
+                    queue += self._numbered(path, objects.parts(obj))
+                    obj = objects.root_of(obj)
+                if kind is Kind.TUPLE and not (is_long(obj) and mark_of(obj)):
+                    queue += self._numbered(path, list(obj) if isinstance(obj, tuple) else objects.parts(obj))
+                elif id(obj) not in self.items and (kind is not Kind.ARRAY or objects.is_flat(obj)):
+                    item = self.items[id(obj)] = self.by_path[path] = Item(obj, path, kind, reproducible)
+                    queue += self._look_into(item)
+                    new.append(item)
+        for item in new:
+            if item.kind is Kind.OTHER:
+                item.mark = Fingerprint(item.obj, self.own, self.name_of).digest
+            if item.mark:
+                _builds[item.path, item.mark] += 1
+                if item.kind is Kind.ARRAY and _builds[item.path, item.mark] > 1 and not reproducible:
+                    sharing.share_pages(item.obj, item.mark)
+        return new
+
+    def snapshot(self) -> list[tuple[Item, dict[Any, Any]]]:
+        return [(item, objects.entries(item.obj)) for item in self.items.values() if item.first is not None]
+
+    def add_changes(self, snapshot: list[tuple[Item, dict[Any, Any]]]) -> None:
+        """Counts what has been assigned since the snapshot as a part of the build."""
+        for item, before in snapshot:
+            now = objects.entries(item.obj)
+            assigned = {label: value for label, value in now.items() if before.get(label, ...) is not value}
+            self.add(list(self._note_entries(item, assigned)))
+
+    def _kind_of(self, obj: Any, path: str) -> Kind | None:
+        """None for an object that needs no item."""
+        kind = objects.kind_of(obj, self.own)
+        if kind is not Kind.ATOM:
+            return None if kind is Kind.GLOBAL else kind
+        if type(obj) is resources.Descriptor:
+            return Kind.HANDLE
+        if type(obj) is int and obj >= _LEAST_UNIQUE_INT and self._is_local(obj):
+            self.pointers[path] = obj
+            return Kind.HANDLE
+        if isinstance(obj, str | PurePath) and resources.is_temporary(str(obj)):
+            if not str(obj).startswith(self.folders["<job>"]):
+                self.folders[path] = str(obj)
+        elif type(obj) in (str, bytes) and len(obj) > SMALL_BYTES:
+            return Kind.ATOM
+        return None
+
+    def _is_local(self, value: Any) -> bool:
+        """Whether it names something of this process: a descriptor, the process itself, or memory."""
+        if type(value) is tuple:
+            return any(type(one) is int and one < _LEAST_UNIQUE_INT and one in self.descriptors for one in value[:8])
+        return type(value) is int and (value in self.descriptors or value == os.getpid() or native.is_pointer(value))
+
+    def _look_into(self, item: Item) -> Iterable[tuple[str, Any]]:
+        """Notes the item's first contents, and returns the objects that it holds."""
+        obj, path = item.obj, item.path
+        if item.kind is Kind.ARRAY:
+            if path.startswith(CONSTANT) or id(obj) in objects.shared or resources.is_external(obj):
+                item.kind = Kind.HANDLE
+            elif not is_scratch(obj):
+                item.mark = mark_of(obj)
+        elif item.kind in (Kind.ATOM, Kind.TUPLE):
+            item.mark = mark_of(obj)
+        elif item.kind is Kind.OTHER or isinstance(obj, ctypes._CFuncPtr):  # type: ignore[attr-defined]
+            return self._numbered(path, self.own_things_in(obj))
+        elif item.kind is Kind.MUTABLE and is_long(obj):
+            item.members, item.mark = members_of(obj), mark_of(obj)
+            return self._numbered(path, [] if item.mark else item.members)
+        elif item.kind is Kind.MUTABLE:
+            item.first = {}
+            others = objects.parts(obj) if isinstance(obj, type | FunctionType) else [type(obj)]
+            held = [*self._note_entries(item, objects.entries(obj)), *self._numbered(path, others)]
+            if path.startswith(CONSTANT):
+                item.kind, item.first = Kind.HANDLE, None
+            return held
+        return ()
+
+    def _note_entries(self, item: Item, entries: dict[Any, Any]) -> Iterator[tuple[str, Any]]:
+        assert item.first is not None
+        item.first |= entries
+        for place, (label, value) in enumerate(entries.items()):
+            path = path_of(item.path, label, place)
+            is_code = issubclass(type(value), type | FunctionType | ModuleType)
+            is_global = type(value) not in SCALARS and objects.global_name(value, self.own)
+            if is_code or is_global or isinstance(item.obj, objects.CTYPES) or self._is_local(value):
+                item.kept.add(label)
+            yield path, value
+            if type(label) is tuple and label and type(label[0]) not in SCALARS:
+                yield f"{path}.key", label[0]
+
+    def own_things_in(self, obj: Any) -> list[Any]:
+        """The user's functions, objects and arrays that a library's object holds, up to four references away."""
+        found, level = [], [obj]
+        for _ in range(4):
+            inner = [one for holder in level[:LONG] for one in gc.get_referents(holder)[:LONG]]
+            level = []
+            for one in inner:
+                named = issubclass(type(one), type | FunctionType)
+                if type(one) is np.ndarray or (one if named else type(one)).__module__ in self.own:
+                    found.append(one)
+                elif not named and not issubclass(type(one), ModuleType) and one is not obj:
+                    level += [] if type(one) is dict and "__builtins__" in one else [one]
+        return found
+
+    @staticmethod
+    def _numbered(path: str, held: list[Any]) -> list[tuple[str, Any]]:
+        return [(f"{path}<{place}>", one) for place, one in enumerate(held)]

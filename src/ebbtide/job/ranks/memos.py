@@ -1,0 +1,116 @@
+"""`functools.lru_cache` and `functools.cache`, for the user's functions in a process that runs blocks.
+
+Python's own keep their tables out of sight. These are ordinary variables, so a value that the job changes later travels
+with its block. A value that cannot be saved is computed again instead. A slow call of a function that depends on
+nothing of the block's is made once in each process, and each block gets a copy of its value.
+"""
+
+import copy
+import functools
+import re
+import time
+from collections.abc import Callable, Container
+from typing import Any
+
+from ebbtide.job.callers import is_users_file
+from ebbtide.job.ranks import objects, sharing
+from ebbtide.job.ranks.context import process
+from ebbtide.job.ranks.objects import Fingerprint, Kind
+
+SLOW_S = 0.05
+# A function that names only these packages, and none of these names, gives the same value in every block.
+_PURE_PACKAGES = frozenset({"builtins", "cmath", "functools", "itertools", "math", "numba", "numpy", "scipy", "time"})
+_IMPURE_NAMES = re.compile(r"__import__|default_rng|eval|exec|globals|load.*|memmap|open|rand.*|rvs|save.*|.*file")
+
+_library_wrapper = functools._lru_cache_wrapper
+_quick: set[Any] = set()  # the code of functions whose calls are not worth sharing
+
+
+class Recomputable:
+    """A memoised value that cannot be saved. Unless it has changed, it is saved as None, which counts as a miss."""
+
+    __slots__ = ("mark", "value")
+
+    def __init__(self, value: Any, mark: bytes) -> None:
+        self.value, self.mark = value, mark
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Recomputable, (self.value, b"")
+
+    def is_unchanged(self, own: Container[str]) -> bool:
+        return Fingerprint(self.value, own).digest == self.mark
+
+
+class Memo:
+    """A table whose entries are a tuple of the value, or a Recomputable. Its oldest entry comes first."""
+
+    def __init__(self) -> None:
+        self.memo: dict[Any, Any] = {}
+        self.memo_hits = self.memo_misses = 0
+
+
+def _wrap(function: Any, maxsize: int | None, typed: bool, info: Any) -> Any:
+    code = getattr(function, "__code__", None)
+    if code is None or process.current.index < 0 or not is_users_file(code.co_filename):
+        return _library_wrapper(function, maxsize, typed, info)  # type: ignore[call-arg]
+    return memoize(function, maxsize, typed)
+
+
+def memoize(function: Callable[..., Any], maxsize: int | None, typed: bool) -> Any:
+    table = Memo()
+
+    def wrapper(*args: Any, **kwargs: Any) -> Any:
+        key = (args, *kwargs.items(), *(map(type, (*args, *kwargs.values())) if typed else ()))
+        entry = table.memo.get(key)
+        if entry is None:
+            table.memo_misses += 1
+            entry = table.memo[key] = _compute(function, args, kwargs)
+            if maxsize is not None and len(table.memo) > maxsize:
+                del table.memo[next(iter(table.memo))]
+        else:
+            table.memo_hits += 1
+            if maxsize is not None:
+                table.memo[key] = table.memo.pop(key)
+        return entry[0] if type(entry) is tuple else entry.value
+
+    def cache_info() -> Any:
+        return functools._CacheInfo(table.memo_hits, table.memo_misses, maxsize, len(table.memo))
+
+    vars(wrapper).update(memoized=function, cache_info=cache_info, cache_clear=lambda: Memo.__init__(table))
+    return wrapper
+
+
+def _compute(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+    own = process.current.modules
+    key = None if function.__code__ in _quick else _key_if_pure(function, (args, kwargs))
+    if key in sharing.results:
+        return (copy.deepcopy(sharing.results[key]),)
+    began = time.perf_counter()
+    value = function(*args, **kwargs)
+    slow = time.perf_counter() - began > SLOW_S
+    if objects.kind_of(value, own) not in (Kind.ATOM, Kind.ARRAY) and not (mark := Fingerprint(value, own)).savable:
+        _quick.add(function.__code__)
+        return Recomputable(value, mark.digest)
+    if key and slow and _is_data(value) and key == _key_if_pure(function, (args, kwargs)):  # it has changed no global
+        sharing.results[key] = copy.deepcopy(value)
+    else:
+        _quick.add(function.__code__)
+    return (value,)
+
+
+def _is_data(value: Any) -> bool:
+    if type(value) in (tuple, list, dict):
+        return all(map(_is_data, value.items() if type(value) is dict else value))
+    return objects.kind_of(value, ()) in (Kind.ATOM, Kind.ARRAY)
+
+
+def _key_if_pure(function: Any, arguments: Any) -> Any:
+    inputs = sharing.Inputs(function, process.current.modules)
+    pure = all(name.partition(".")[0] in _PURE_PACKAGES and "random" not in name for name in inputs.packages)
+    if not pure or not inputs.digest or any(map(_IMPURE_NAMES.fullmatch, inputs.names)) or not _is_data(arguments):
+        return None
+    return inputs.digest, Fingerprint(arguments, ()).digest
+
+
+def replace_lru_cache() -> None:
+    vars(functools)["_lru_cache_wrapper"] = _wrap

@@ -1,0 +1,235 @@
+"""The static variables of the job's own compiled libraries: C's `static`, and Fortran's `SAVE`, `COMMON` and modules.
+
+Each block has its own contents for them. The words that have changed since the block was built travel with it, and so
+do those of the heap memory that the build allocated and that static variables or the job's handles point to. A word
+that has come to hold an address cannot travel.
+"""
+
+import ctypes
+import mmap
+import os
+import re
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ebbtide.job.api import JobError
+from ebbtide.job.callers import is_users_file
+from ebbtide.job.ranks.context import Context, Region, memory_at, process
+
+Words = NDArray[np.uint64]
+Patch = tuple[NDArray[np.uint8], Words] | str  # which words have changed, as bits, and their values; or why not
+
+MOST_ALLOCATIONS = 10_000  # that are followed from one block's pointers
+_SECTION = np.dtype("u4,u4,u8,u8,u8,u8,u4,u4,u8,u8")  # Elf64_Shdr
+_SYMBOL = np.dtype("u4,u1,u1,u2,u8,u8")  # Elf64_Sym
+_SYMBOL_TABLE, _OBJECT = 2, 1
+_DATA_SECTIONS = (b".data", b".bss", b".ldata", b".lbss")
+# The bookkeeping of the C runtime and of binding generators belongs to the process. Cython's `__pyx_v_` are the user's.
+_GENERATED = re.compile(
+    r"completed\.|__dso_handle|__[pP]yx_(?!v_)|_cffi|.*(pybind11|nanobind|moduledef|f2py|PyArray_API)"
+)
+_SYSTEM_FOLDERS = ("/usr/", "/lib/", "/lib64/", f"{sys.prefix}/lib/", f"{sys.base_prefix}/lib/")
+_STDIO_MAGIC = 0xFBAD  # in the flags of a C `FILE`, which belongs to its process
+
+_mincore = ctypes.CDLL(None).mincore
+_mincore.argtypes = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_char_p
+_sbrk = ctypes.CDLL(None).sbrk
+_sbrk.argtypes, _sbrk.restype = [ctypes.c_ssize_t], ctypes.c_size_t
+_seen: set[str] = set()
+_scratch: set[str] = set()
+
+
+@dataclass
+class Library(Region):
+    symbols: list[tuple[int, str]]  # by the word at which each begins, in the parts laid end to end
+    first: bytes  # the parts as they were when it had just been loaded
+
+    def name_at(self, word: int) -> str:
+        names = [name for start, name in self.symbols if start <= word]
+        return f"the static variable {names[-1]} of {self.name}" if names else f"a static variable of {self.name}"
+
+
+def scratch_library(path: str | os.PathLike[str]) -> None:
+    """Declare that a compiled library keeps nothing that a later call depends on. Only the file's name counts."""
+    _scratch.add(name := os.path.basename(path))
+    process.swapped[:] = [region for region in process.swapped if region.name != name]
+
+
+def libraries() -> list[Library]:
+    return [region for region in process.swapped if isinstance(region, Library)]
+
+
+def is_address(value: int) -> bool:
+    """Whether this process has memory there."""
+    return 1 << 16 <= value < 1 << 56 and not _mincore(value & -mmap.PAGESIZE, 1, ctypes.create_string_buffer(1))
+
+
+def _mappings() -> Iterator[tuple[int, str]]:
+    for line in Path("/proc/self/maps").read_text().splitlines():
+        if ".so" in line:
+            yield int(line.partition("-")[0], 16), line.split(maxsplit=5)[-1]
+
+
+def could_be_own(path: str) -> bool:
+    return is_users_file(path) and (not path.startswith(_SYSTEM_FOLDERS) or "-packages/" in path)
+
+
+def find_libraries(is_own: Callable[[str], bool]) -> None:
+    """Gives each block its own static variables in those of the loaded libraries that are the job's."""
+    for start, path in _mappings():  # a library's first mapping is its base
+        name = os.path.basename(path)
+        if path not in _seen and name not in _scratch and is_own(path):
+            _seen.add(path)
+            with suppress(OSError):  # it has been deleted since it was loaded
+                _add_library(name + "'" * (name in process.regions), start, Path(path).read_bytes())
+
+
+def _add_library(name: str, base: int, elf: bytes) -> None:
+    if not elf.startswith(b"\x7fELF\x02"):
+        return
+    spans, named = _static_variables(elf)
+    parts = [memory_at(base + start, end - start) for start, end in spans]
+    symbols, words = [], 0
+    for start, end in spans:
+        symbols += [(words + (at - start) // 8, symbol) for at, symbol in named if start <= at < end]
+        words += (end - start) // 8
+    if parts:
+        first = [part.tobytes() for part in parts]
+        library: Library = Library(name, parts, lambda: library.write(first), symbols, b"".join(first))
+        process.add(library)
+        if restore := process.current.on_load.pop(name, None):
+            restore(library)
+
+
+def _static_variables(elf: bytes) -> tuple[list[tuple[int, int]], list[tuple[int, str]]]:
+    """The spans of whole words that hold them, and where each begins. A stripped library has spans but no names."""
+    count, names_at = np.frombuffer(elf, np.uint16, 2, 0x3C).tolist()
+    sections = np.frombuffer(elf, _SECTION, count, int.from_bytes(elf[0x28:0x30], sys.byteorder)).tolist()
+
+    def text(table: int, offset: int) -> bytes:
+        start = sections[table][4] + offset
+        return elf[start : elf.index(0, start)]
+
+    data = {at: (one[3], one[5], "") for at, one in enumerate(sections) if text(names_at, one[0]) in _DATA_SECTIONS}
+    variables = list(data.values())
+    for _, kind, _, _, offset, size, strings, *_ in sections:
+        if kind == _SYMBOL_TABLE:
+            symbols = np.frombuffer(elf, _SYMBOL, size // _SYMBOL.itemsize, offset).tolist()
+            variables = [
+                (address, length, text(strings, name).decode(errors="replace"))
+                for name, info, _, section, address, length in symbols
+                if info & 0xF == _OBJECT and section in data and length
+            ]
+    variables = sorted(one for one in variables if not _GENERATED.match(one[2]))
+    spans: list[tuple[int, int]] = []
+    for address, length, _ in variables:
+        start, end = address & -8, (address + length + 7) & -8
+        if spans and start <= spans[-1][1]:
+            start, end = spans[-1][0], max(end, spans.pop()[1])
+        spans.append((start, end))
+    return spans, [(address, name) for address, _, name in variables if name]
+
+
+def _words(data: bytes | memoryview) -> Words:
+    return np.frombuffer(data, np.uint64)
+
+
+def is_pointer(value: int) -> bool:
+    """Low addresses, which Python's heap has on some systems, count only if `malloc` gave them out."""
+    return is_address(value) if value >= 1 << 32 else _allocation(value) is not None
+
+
+def _addresses(words: Words) -> list[int]:
+    """The places of the words that point into this process's memory."""
+    high = (words >= 1 << 32) & (words < 1 << 48) & (words % 4 == 0)
+    low = (words >= 1 << 24) & (words < _sbrk(0)) & (words % 16 == 0) if _sbrk(0) < 1 << 32 else False
+    return [at for at in np.flatnonzero(high | low).tolist() if is_pointer(int(words[at]))]
+
+
+def _allocation(address: int) -> memoryview | None:
+    """The memory that glibc's `malloc` has handed out at this address, judging by the header before it."""
+    if address % 16 or not is_address(address - 16) or not is_address(address):
+        return None
+    before, header = _words(memory_at(address - 16, 16)).tolist()
+    size, mapped = header & -8, header & 2
+    if not 32 <= size < 1 << 40 or (size % 16 and not mapped) or not is_address(address + size - 24):
+        return None
+    if mapped:
+        in_use = (address - 16 - before) % mmap.PAGESIZE == 0 == (size + before) % mmap.PAGESIZE
+    else:
+        in_use = is_address(address + size - 8) and memory_at(address + size - 8, 1)[0] & 1
+    memory = memory_at(address, size - (16 if mapped else 8))
+    return memory if in_use and int.from_bytes(memory[2:4], sys.byteorder) != _STDIO_MAGIC else None
+
+
+class NativeVariables:
+    """One block's static variables and heap memory. Its context must be the current one in every call."""
+
+    def __init__(self, context: Context, handles: dict[str, int], arrays: set[int]) -> None:
+        """`handles` are the addresses that the job's variables hold. `arrays` are those that Python code carries."""
+        self._context = context
+        self._first = {library.name: b"".join(library.read()) for library in libraries()}
+        self._heap: dict[str, int] = {}
+        pointers = list(handles.items()) if _seen - _scratch else []
+        for library in libraries():
+            words = _words(self._first[library.name])
+            pointers += [(f"{library.name_at(at)} (word {at})", int(words[at])) for at in _addresses(words)]
+        known = set(arrays)
+        for holder, address in pointers:  # the list grows meanwhile
+            if address not in known and len(self._heap) < MOST_ALLOCATIONS and (memory := _allocation(address)):
+                known.add(address)
+                self._heap[holder], self._first[holder] = address, memory.tobytes()
+                pointers += [(f"{holder}->{at}", int(_words(memory)[at])) for at in _addresses(_words(memory))]
+
+    def save(self) -> dict[str, Patch]:
+        patches = {}
+        for library in libraries():
+            first = self._first.get(library.name, library.first)
+            patches[library.name] = _difference(first, b"".join(library.read()), library.name_at)
+        for holder, address in self._heap.items():
+            if (memory := _allocation(address)) and len(memory) == len(self._first[holder]):
+                patches[holder] = _difference(self._first[holder], memory, lambda _: f"the memory behind {holder}")  # noqa: B023
+        return {name: patch for name, patch in patches.items() if patch}
+
+    def restore(self, patches: dict[str, Patch]) -> None:
+        loaded = {library.name: library for library in libraries()}
+        for name, patch in patches.items():
+            if isinstance(patch, str):
+                raise JobError(patch)
+            if name in self._heap:
+                _apply(name, patch, [memory_at(self._heap[name], len(self._first[name]))])
+            elif name in loaded:
+                _apply(name, patch, loaded[name].parts)
+            elif name not in _scratch:
+                self._context.on_load[name] = lambda one, patch=patch: _apply(one.name, patch, one.parts)  # type: ignore[misc]
+
+
+def _difference(first: bytes, now: bytes | memoryview, name_at: Callable[[int], str]) -> Patch | None:
+    changed = _words(first) != _words(now)
+    words = _words(now)[changed]
+    if addresses := _addresses(words):
+        return (
+            f"{name_at(int(np.flatnonzero(changed)[addresses[0]]))} holds an address that was set after the block was "
+            "built, and that means nothing in another process. Allocate in the constructor or the cache hook. If no "
+            "later call depends on the library's variables, say so with `ebbtide.scratch_library(path)`"
+        )
+    return (np.packbits(changed), words) if words.size else None
+
+
+def _apply(name: str, patch: Patch, parts: list[memoryview]) -> None:
+    assert not isinstance(patch, str)
+    packed, words = patch
+    image = _words(b"".join(parts)).copy()
+    places = np.flatnonzero(np.unpackbits(packed))
+    if places[-1] >= len(image):
+        raise JobError(f"the compiled variables of {name} have another size here than where they were saved")
+    image[places], start = words, 0
+    for part in parts:
+        part[:] = image.data.cast("B")[start : start + len(part)]
+        start += len(part)

@@ -1,0 +1,344 @@
+"""Sorts the objects that a block can reach by how they are saved, and reads and writes those that change in place."""
+
+import array
+import copyreg
+import ctypes
+import enum
+import gc
+import mmap
+import pickle
+import random
+import sys
+from collections import deque
+from collections.abc import Callable, Container
+from contextlib import suppress
+from functools import lru_cache
+from pathlib import PurePath
+from types import (
+    BuiltinMethodType,
+    CellType,
+    CodeType,
+    FrameType,
+    FunctionType,
+    GeneratorType,
+    MethodType,
+    ModuleType,
+    SimpleNamespace,
+)
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from xxhash import xxh3_128, xxh3_128_digest
+
+from ebbtide.job.api import Group, Request
+from ebbtide.job.inputs import Input
+
+
+class Kind(enum.Enum):
+    ATOM = enum.auto()  # immutable, and holds no other object
+    TUPLE = enum.auto()  # immutable, but holds others: also a bound method
+    MUTABLE = enum.auto()  # has entries that can be read and written in place: a list, an instance, a user's module
+    ARRAY = enum.auto()
+    GLOBAL = enum.auto()  # belongs to a library, where it can be found by name
+    HANDLE = enum.auto()  # stands for something outside the process's data, such as a file or a pool
+    OTHER = enum.auto()  # can be saved only by its own `__reduce__`, if at all
+
+
+class LostError(BaseException):
+    """Not an Exception, or the job's own handlers would hide it."""
+
+
+class Lost:
+    """Stands in for an object that could not be saved. Any use of it stops the job."""
+
+    def __init__(self, what: str) -> None:
+        object.__setattr__(self, "what", what)
+
+    def _stop(self, *_: Any, **__: Any) -> Any:
+        raise LostError(explain_loss(object.__getattribute__(self, "what")))
+
+    def __getattribute__(self, name: str) -> Any:
+        return Lost._stop(self)
+
+    __call__ = __bool__ = __len__ = __iter__ = __next__ = __getitem__ = __setitem__ = __setattr__ = _stop
+    __contains__ = __enter__ = __eq__ = __hash__ = __float__ = __index__ = __repr__ = __fspath__ = _stop
+    __matmul__ = __mul__ = __add__ = __lt__ = __gt__ = _stop
+
+
+def explain_loss(what: str) -> str:
+    return (
+        f"{what}, which cannot be saved, and so is lost when its block is moved or restored. If a new one would do "
+        "as well, make it in the constructor, in the cache hook, or in a function under `functools.lru_cache`. "
+        "Otherwise keep the data that it is made from"
+    )
+
+
+Array = NDArray[Any]
+CTYPES: Any = ctypes.Array.__mro__[1]  # the base class of all ctypes data
+SMALL_BYTES = 4096
+_ATOMS = (type(None), int, float, complex, str, bytes, range, np.generic, np.dtype, PurePath, CodeType, enum.Enum)
+_GENERATORS = (random.Random, np.random.RandomState, np.random.BitGenerator)
+_COLLECTIONS = (dict, list, deque, set)
+_BUFFERS: Any = (bytearray, array.array)
+_HANDLE_TYPES = (Group, Request, Input, FrameType, mmap.mmap, ctypes.CDLL, ctypes._CFuncPtr)  # type: ignore[attr-defined]
+_HANDLE_PACKAGES = frozenset(
+    "_io _thread asyncio concurrent h5py joblib logging mpi4py multiprocessing netCDF4 numba socket sqlite3 "  # noqa: SIM905
+    "subprocess tempfile threading tqdm weakref cffi".split()
+)
+_HEAP_TYPE, _IMMUTABLE_TYPE = 1 << 9, 1 << 8
+_SAVING_METHODS = ("__reduce__", "__reduce_ex__", "__getstate__")
+
+shared: dict[int, Any] = {}  # by id: the values of `ebbtide.once`, which no block owns
+_globals: dict[str, tuple[int, dict[int, str]]] = {}  # by module: its size, and the names of its values by their ids
+
+
+@lru_cache(maxsize=4096)
+def is_plain(cls: Any) -> bool:
+    """Whether its instances hold nothing but their attributes."""
+    return cls is SimpleNamespace or all(
+        base.__flags__ & (_HEAP_TYPE | _IMMUTABLE_TYPE) == _HEAP_TYPE
+        and type(vars(base).get("__new__")) is not BuiltinMethodType
+        for base in cls.__mro__[:-1]
+        if base.__module__ != "typing"
+    )
+
+
+@lru_cache(maxsize=4096)
+def _kind_of_instances(cls: Any, own: bool) -> Kind:
+    packages = {str(base.__module__).partition(".")[0] for base in cls.__mro__}
+    if issubclass(cls, _ATOMS) and not (own and cls.__dictoffset__ and not issubclass(cls, enum.Enum)):
+        return Kind.ATOM
+    if issubclass(cls, tuple | frozenset | MethodType | BuiltinMethodType | np.random.Generator):
+        return Kind.TUPLE
+    if issubclass(cls, np.ndarray):
+        return Kind.ARRAY
+    if hasattr(cls, "_numba_type_") and hasattr(cls._numba_type_, "struct"):  # an instance of a `jitclass`
+        return Kind.MUTABLE
+    if issubclass(cls, _HANDLE_TYPES) or (packages & _HANDLE_PACKAGES and cls.__name__ not in ("StringIO", "BytesIO")):
+        return Kind.HANDLE
+    if cls is CellType or (issubclass(cls, _GENERATORS) and cls is not random.SystemRandom):
+        return Kind.MUTABLE
+    if issubclass(cls, (*_COLLECTIONS, *_BUFFERS, CTYPES)):
+        return Kind.MUTABLE
+    saves_itself = any(getattr(cls, name) is not getattr(object, name) for name in _SAVING_METHODS)
+    return Kind.MUTABLE if is_plain(cls) and (own or not saves_itself or cls is SimpleNamespace) else Kind.OTHER
+
+
+def kind_of(obj: Any, own: Container[str]) -> Kind:
+    """`own` has the names of the user's modules."""
+    cls: Any = type(obj)
+    if cls is Lost:
+        return Kind.HANDLE
+    if issubclass(cls, ModuleType):
+        return Kind.MUTABLE if obj.__name__ in own and not is_compiled(obj) else Kind.GLOBAL
+    if issubclass(cls, type):
+        editable = obj.__module__ in own and not obj.__flags__ & _IMMUTABLE_TYPE and not issubclass(obj, enum.Enum)
+        return Kind.MUTABLE if editable else Kind.GLOBAL if global_name(obj, own) else Kind.HANDLE
+    if cls is FunctionType:
+        return Kind.GLOBAL if global_name(obj, own) else Kind.MUTABLE
+    kind = _kind_of_instances(cls, cls.__module__ in own)
+    if kind is Kind.ATOM or cls is tuple:
+        return kind
+    return (
+        Kind.HANDLE if id(obj) in shared and kind is not Kind.ARRAY else Kind.GLOBAL if global_name(obj, own) else kind
+    )
+
+
+def is_compiled(module: ModuleType) -> bool:
+    return str(vars(module).get("__file__")).endswith(".so")
+
+
+def global_name(obj: Any, own: Container[str]) -> tuple[str, str] | None:
+    """The library module that has this very object as a global, and its name there."""
+    named = isinstance(obj, type | FunctionType | BuiltinMethodType | np.ufunc) or (callable(obj) and _has_name(obj))
+    home = getattr(obj, "__module__", None) if named else type(obj).__module__
+    for module in (str(home), "sys"):
+        if module not in own and (variables := getattr(sys.modules.get(module), "__dict__", None)):
+            if _globals.get(module, (0,))[0] != len(variables) or (
+                module == "sys" and not named and hasattr(obj, "write")
+            ):
+                _globals[module] = len(variables), {id(value): name for name, value in variables.items()}
+            if (name := _globals[module][1].get(id(obj))) and variables.get(name) is obj:
+                return module, name
+    return None
+
+
+def _has_name(obj: Any) -> bool:
+    cls: Any = type(obj)
+    return not is_plain(cls) and hasattr(obj, "__qualname__")
+
+
+def root_of(view: Array) -> Array:
+    """The array that spans all the memory of which this one is a view."""
+    base: Any = view
+    while (base := getattr(base, "base", None)) is not None:  # `as_strided` puts an object of its own in between
+        view = base if isinstance(base, np.ndarray) else view
+    return view
+
+
+def bytes_of(root: Array) -> NDArray[np.uint8]:
+    return np.asarray(root).ravel("K").view(np.uint8)
+
+
+def is_flat(root: Array) -> bool:
+    """Whether `bytes_of` is a view of its memory."""
+    return bool(root.nbytes) and not root.dtype.hasobject and np.may_share_memory(root, np.asarray(root).ravel("K"))
+
+
+def view_of(root: Array, offset: int, shape: Any, dtype: Any, strides: Any, writeable: bool, cls: Any) -> Array:
+    view: Array = np.ndarray(shape, dtype, bytes_of(root), offset, strides).view(cls)
+    view.flags.writeable &= writeable
+    return view
+
+
+def describe_view(view: Array, root: Array) -> tuple[Any, ...]:
+    """The other arguments of `view_of`."""
+    cls = np.ndarray if isinstance(view, np.memmap) and not isinstance(root, np.memmap) else type(view)
+    return view.ctypes.data - root.ctypes.data, view.shape, view.dtype, view.strides, view.flags.writeable, cls
+
+
+def entries(obj: Any) -> dict[Any, Any]:
+    """What a MUTABLE object holds. An attribute's label is its name, and an item's is its key or index in a tuple."""
+    cls = type(obj)
+    if cls is CellType:
+        with suppress(ValueError):
+            return {"cell_contents": obj.cell_contents}
+        return {}
+    if cls is FunctionType:
+        special = {name: value for name in ("__defaults__", "__kwdefaults__") if (value := getattr(obj, name))}
+        return {**vars(obj), **special}
+    if isinstance(obj, ModuleType | type):
+        return {name: value for name, value in vars(obj).items() if not _is_bookkeeping(name, value)}
+    found: dict[Any, Any] = {}
+    if isinstance(obj, dict):
+        found = {(key,): value for key, value in obj.items()}
+    elif isinstance(obj, _COLLECTIONS):
+        found = {(index,): value for index, value in enumerate(obj)}
+    elif isinstance(obj, _GENERATORS):
+        found = {(): pickle.dumps(obj.__getstate__())}
+    elif isinstance(obj, CTYPES) and ctypes.sizeof(obj) <= SMALL_BYTES:  # by word, since some may be addresses
+        data = ctypes.string_at(ctypes.addressof(obj), ctypes.sizeof(obj))
+        return {(at,): int.from_bytes(data[at : at + 8], sys.byteorder) for at in range(0, len(data), 8)}
+    elif issubclass(cls, (*_BUFFERS, CTYPES)):
+        return {(): bytes(obj)}
+    elif hasattr(cls, "_numba_type_"):
+        return {name: getattr(obj, name) for name in cls._numba_type_.struct}
+    for name in copyreg._slotnames(cls):  # type: ignore[attr-defined]
+        with suppress(AttributeError):
+            found[name] = object.__getattribute__(obj, name)
+    return found | vars(obj) if cls.__dictoffset__ else found
+
+
+def _is_bookkeeping(name: str, value: Any) -> bool:
+    dunder = name[:2] == "__" == name[-2:]
+    return name == "_abc_impl" or (dunder and type(value) not in (FunctionType, classmethod, staticmethod))
+
+
+def assign(obj: Any, old: dict[Any, Any], new: dict[Any, Any]) -> None:
+    """Changes the entries of a MUTABLE object from `old` to `new`."""
+    base: Any = type if isinstance(obj, type) else object
+    for label in old.keys() - new.keys():
+        if type(label) is str:
+            base.__delattr__(obj, label)
+    for label, value in new.items():
+        if type(label) is str and (label not in old or old[label] is not value):
+            if base is object and label in getattr(obj, "__dict__", ()):
+                vars(obj)[label] = value
+            else:
+                base.__setattr__(obj, label, value)
+    items = {label: value for label, value in new.items() if type(label) is tuple}
+    if isinstance(obj, _GENERATORS):
+        obj.__setstate__(pickle.loads(items[()]))  # type: ignore[union-attr]
+    elif isinstance(obj, CTYPES):
+        data = items.get(()) or b"".join(int(word).to_bytes(8, sys.byteorder) for word in items.values())
+        ctypes.memmove(ctypes.addressof(obj), data, min(len(data), ctypes.sizeof(obj)))
+    elif isinstance(obj, _BUFFERS):
+        obj[:] = array.array(obj.typecode, items[()]) if isinstance(obj, array.array) else items[()]
+    elif isinstance(obj, dict):
+        refill(obj, {label[0]: value for label, value in items.items()})
+    elif isinstance(obj, _COLLECTIONS):
+        refill(obj, list(items.values()))
+
+
+def refill(collection: Any, items: Any) -> None:
+    if isinstance(collection, set) and collection == set(items):
+        return  # which keeps its order
+    collection.clear()
+    if isinstance(collection, dict):
+        for key, value in items.items():
+            collection[key] = value
+    else:
+        collection.update(items) if isinstance(collection, set) else collection.extend(items)
+
+
+def parts(obj: Any) -> list[Any]:
+    """What an object holds, other than as entries."""
+    if type(obj) is FunctionType:
+        return list(obj.__closure__ or ())
+    if isinstance(obj, np.ndarray):
+        return list(obj.flat) if obj.dtype == object else list(getattr(obj, "__dict__", {}).values())
+    if isinstance(obj, np.random.Generator):
+        return [obj.bit_generator]
+    if isinstance(obj, type):
+        return list(obj.__bases__)
+    return gc.get_referents(obj)
+
+
+def reduce(obj: Any) -> Any:
+    """What `pickle` would save for an object, or None if it would refuse."""
+    with suppress(Exception):
+        reducer = copyreg.dispatch_table.get(type(obj))
+        return reducer(obj) if reducer else obj.__reduce_ex__(4)
+    return None
+
+
+class Fingerprint(pickle.Pickler):
+    """A hash of a value's contents. An object that `name_of` names counts only by that, and joins `named`."""
+
+    def __init__(self, value: Any, own: Container[str], name_of: Callable[[Any], str | None] | None = None) -> None:
+        self._hash, self._own, self._value, self._name_of = xxh3_128(), own, value, name_of
+        self.size = 0
+        self.savable = True
+        self.named: list[Any] = []
+        super().__init__(SimpleNamespace(write=self._write), 4)
+        try:
+            self.dump(value)
+        except Exception:
+            self.savable = False
+        self.digest = self._hash.digest()
+        self.clear_memo()
+        self._value = None
+
+    def _write(self, data: Any) -> None:
+        self._hash.update(data)
+        self.size += len(data)
+
+    def persistent_id(self, obj: Any) -> str | None:
+        if self._name_of and obj is not self._value and (name := self._name_of(obj)):
+            self.named.append(obj)
+            return name
+        return None
+
+    def reducer_override(self, obj: Any) -> Any:
+        if obj is slice:  # it stands for every object that is described rather than pickled
+            return NotImplemented
+        cls, kind = type(obj), kind_of(obj, self._own)
+        if kind is Kind.ARRAY and not obj.dtype.hasobject:
+            self.size += obj.nbytes
+            contents = None if isinstance(obj, np.memmap) else xxh3_128_digest(bytes_of(obj).data)
+            return slice, (str(obj.dtype), obj.shape, contents)
+        if cls is not Lost and (kind is Kind.GLOBAL or isinstance(obj, type | FunctionType | ModuleType | CodeType)):
+            return slice, (str(getattr(obj, "__qualname__", None) or getattr(obj, "__name__", cls.__name__)),)
+        if kind is not Kind.HANDLE and (reduced := reduce(obj)):
+            return reduced
+        self.savable &= id(obj) in shared
+        if kind is Kind.HANDLE:
+            return slice, (id(obj),)
+        if cls is GeneratorType:
+            inside: Any = obj.gi_frame and obj.gi_frame.f_lasti
+        elif cls.__module__ in self._own:  # the user's own compiled class, whose fields are in the instance's memory
+            inside = ctypes.string_at(id(obj) + object.__basicsize__, cls.__basicsize__ - object.__basicsize__)
+        else:
+            inside = None
+        return slice, (cls.__name__, inside), gc.get_referents(obj)

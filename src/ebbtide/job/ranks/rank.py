@@ -1,0 +1,323 @@
+"""A block as a rank, and the builder of ranks from a job's files."""
+
+import contextvars
+import copy
+import ctypes
+import decimal
+import importlib
+import multiprocessing
+import os
+import signal
+import sys
+import time
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, nullcontext
+from functools import cache
+from importlib.machinery import ExtensionFileLoader
+from types import ModuleType
+from typing import Any
+
+import numpy as np
+
+from ebbtide.job import construction
+from ebbtide.job.api import Job, JobError, count_blocks
+from ebbtide.job.callers import is_own_installation, is_users_file
+from ebbtide.job.fiber import Alone, LiveBlock
+from ebbtide.job.imports import after_import
+from ebbtide.job.program import Program, lies_in
+from ebbtide.job.ranks import memos, native, objects, resources, sharing
+from ebbtide.job.ranks.context import Context, process
+from ebbtide.job.ranks.inventory import CACHE, CONSTANT, Inventory
+from ebbtide.job.ranks.restoring import Heir, Restorer
+from ebbtide.job.ranks.saving import Saver
+from ebbtide.job.values import Parts
+from ebbtide.protocol.jobs import Variables
+
+_NAMES_LOGGED = 12
+
+
+class Rank:
+    """A block that never leaves its process, and so saves nothing. With no context, it shares its job object."""
+
+    def __init__(self, job: Job, index: int, count: int, context: Context | None = None) -> None:
+        self.job, self.context = job, context
+        self.block = LiveBlock(None, index, count)  # type: ignore[arg-type]  # the job may keep it, as `self.comm`
+        self.contextvars = contextvars.copy_context()  # where NumPy and `decimal` keep their settings
+        self.saved_bytes = 0  # of its variables, when they last travelled
+        self.overhead_s = 0.0  # the part of `make_cache` that was not the job's own code
+
+    @contextmanager
+    def entered(self) -> Iterator[None]:
+        former = process.current if self.context else None
+        try:
+            if self.context:
+                self.context.enter()
+            yield
+        finally:
+            if former:
+                former.enter()
+
+    def make_constant(self) -> Any:
+        with self.entered():
+            return self.contextvars.run(self.job.constant, Alone(self.block.index, self.block.count, None))
+
+    def make_cache(self, constant: Any) -> Any:
+        with self.entered():
+            return self.contextvars.run(self.job.cache, Alone(self.block.index, self.block.count, constant))
+
+    def save(self, state: Any, cache: Any) -> Parts:
+        """The block's variables. Large arrays are views, good only until the block next runs."""
+        return []
+
+    def restore(self, data: memoryview, state: Any, cache: Any, inherits: Variables | None) -> tuple[Any, Any]:
+        """Returns the state and the cache to go on with. `inherits` is set if another job has saved the variables."""
+        return state, cache
+
+    def close(self) -> None:
+        """The block has been saved, and is about to leave."""
+
+
+class Ranks:
+    """Gives every block the same job object, which is right only for a job that changes nothing outside its state."""
+
+    def __init__(self, job: Job) -> None:
+        self.job, self.blocks = job, count_blocks(job)
+        self.build_s = 0.0  # how long the import and the constructor last took
+
+    def build(self, index: int, again: bool) -> Rank:
+        """`again` says that the block has run before, here or elsewhere. Raises JobError."""
+        return Rank(self.job, index, self.blocks)
+
+
+class MovableRank(Rank):
+    """A block that is built from the job's files, and can be saved and restored."""
+
+    context: Context
+
+    def __init__(self, ranks: "ProgramRanks", index: int, again: bool) -> None:
+        context = self.context = Context(ranks.first_context, ranks.owns, index, ranks.blocks)
+        self.kept_files: list[str] = []
+        self.again, self._ranks = again, ranks
+        self._built = Inventory(context.modules, str(ranks.program.folder))
+        self._resources: list[Any] = []
+        variables = contextvars.copy_context()
+        with self._building():
+            job = variables.run(ranks.construct)
+        super().__init__(job, index, ranks.blocks, context)
+        self.contextvars = variables
+        with self.entered():
+            self._built.add_modules()
+            self._built.add([("self", job)])
+
+    @contextmanager
+    def _building(self) -> Iterator[None]:
+        @contextmanager
+        def while_current() -> Iterator[None]:
+            before = resources.open_descriptors()
+            with resources.reproducible_memory(), resources.keeping_files(self.kept_files if self.again else None):
+                yield
+            self._built.descriptors |= resources.open_descriptors() - before
+
+        self.context.set_while_current(while_current)
+        try:
+            with self.entered():
+                yield
+                native.find_libraries(self._ranks.owns_library)
+                self.context.capture()
+        finally:
+            self.context.set_while_current(nullcontext)
+
+    def make_cache(self, constant: Any) -> Any:
+        built, context, cache, began = self._built, self.context, None, time.perf_counter()
+        with self.entered():
+            built.add([(CONSTANT, constant)])
+            if getattr(self.job.cache, "__func__", None) is not Job.cache:
+                context.capture()
+                before, drawn = built.snapshot(), (self._generators(), process.entropy_draws)
+                with self._building():
+                    began -= time.perf_counter()
+                    cache = super().make_cache(constant)
+                    began += time.perf_counter()
+                built.add_modules()
+                built.add_changes(before)
+                built.add([(CACHE, cache)], reproducible=drawn == (self._generators(), process.entropy_draws))
+            context.capture()
+            arrays = {item.obj.ctypes.data for item in built.items.values() if isinstance(item.obj, np.ndarray)}
+            self._native = native.NativeVariables(context, built.pointers, arrays)
+            self._first_environ, self._first_generators = context.environ, self._generators()
+            self._late_modules: list[str] = []
+            self._resources = [item.obj for item in built.items.values() if item.kind is objects.Kind.HANDLE]
+        self.overhead_s = time.perf_counter() - began
+        return cache
+
+    def _generators(self) -> dict[str, list[bytes]]:
+        libraries = {library.name for library in native.libraries()}
+        return {name: image for name, image in self.context.images.items() if name not in libraries}
+
+    def save(self, state: Any, cache: Any) -> Parts:
+        context, built = self.context, self._built
+        with self.entered():
+            context.capture()
+            for item in built.add_modules():  # a hook has imported them, and may have changed them since
+                item.mark = item.members = None
+                item.changed = dict.fromkeys((item.first or {}).keys() - item.kept, ...)
+                self._late_modules += [item.path] if isinstance(item.obj, ModuleType) else []
+            first, generators = self._first_environ, self._generators()
+            settings: dict[str, Any] = {
+                "generators": generators,
+                "drawn": [name for name in generators if generators[name] != self._first_generators.get(name)],
+                "spare_normal": context.spare_normal,
+                "environ": {
+                    os.fsdecode(key): context.environ.get(key) and os.fsdecode(context.environ[key])
+                    for key in {key for key, _ in first.items() ^ context.environ.items()}
+                },
+                "signals": context.signals,
+                "directory": context.directory,
+                "native": self._native.save(),
+                "numbers": self.contextvars.run(lambda: (np.geterr(), decimal.getcontext())),
+            }
+            saver = Saver(built, state)
+            try:
+                parts = saver.save(self._late_modules, [*context.modules.values(), self.job], cache, settings)
+            except Exception as error:
+                raise JobError(f"block {self.block.index} cannot save {saver.where}: {error!r}") from error
+        self._resources, self.saved_bytes = saver.resources, sum(map(len, parts))
+        for loss in saver.lost:
+            self._ranks.warn(f"{objects.explain_loss(loss)}. The job will stop if it is used after that")
+        for patch in settings["native"].values():
+            if isinstance(patch, str):
+                self._ranks.warn(f"the job will stop at its next move or restore: {patch}")
+        return parts
+
+    def restore(self, data: memoryview, state: Any, cache: Any, inherits: Variables | None) -> tuple[Any, Any]:
+        if inherits == "new":
+            return state, cache
+        context, arguments = self.context, (self._built, data, self.block, state, cache)
+        restorer = Heir(inherits, *arguments) if inherits else Restorer(*arguments)
+        with self.entered():
+            try:
+                settings = self.contextvars.run(restorer.restore, self._import)
+            except (Exception, objects.LostError) as error:
+                where = f"block {self.block.index} could not be restored"
+                raise JobError(f"{where}: {error}") if isinstance(error, JobError) else JobError.caused_by(error, where)  # noqa: B904
+            taken = settings["drawn"] if inherits else settings["generators"]
+            for name in taken:
+                process.start_swapping(name)
+            for key, value in settings["environ"].items():
+                os.environ.pop(key, None) if value is None else os.environ.update({key: os.fsdecode(value)})
+            if not inherits:
+                if settings["directory"] != context.directory and os.path.isdir(settings["directory"]):
+                    os.chdir(settings["directory"])
+                for number, handler in settings["signals"].items():
+                    signal.signal(number, handler)
+                errors, digits = settings["numbers"]
+                self.contextvars.run(np.seterr, **errors)
+                self.contextvars.run(decimal.setcontext, digits)
+            self._native.restore(settings["native"])
+            context.capture()
+            context.images |= {name: settings["generators"][name] for name in taken}
+            context.spare_normal = settings["spare_normal"]
+            context.install()
+            self._first_generators = {
+                name: one for name, one in self._generators().items() if name not in settings["drawn"]
+            }
+        if isinstance(restorer, Heir):
+            others = [*settings["environ"], *settings["native"], *(f"the generator of {name}" for name in taken)]
+            self._ranks.report("taken from the saved job, in which they had changed", restorer.taken + others)
+            self._ranks.report("built anew, though the saved job had changed them", restorer.left)
+        self.saved_bytes = len(data)
+        return restorer.state, restorer.cache
+
+    def _import(self, names: list[str]) -> None:
+        self._late_modules = [importlib.import_module(name).__name__ for name in names]
+        self.context.capture()
+        self._built.add_modules()
+
+    def close(self) -> None:
+        with self.entered():
+            for resource in (*self._resources, *self.context.own_handlers(self._ranks.first_context)):
+                resources.close(resource)
+
+
+class ProgramRanks(Ranks):
+    """Imports the job's modules and runs its constructor for each block. The program's context must stay entered.
+
+    The first block is built at once, before its number is known. `blocks` is what the job was submitted with, if any.
+    """
+
+    def __init__(self, program: Program, params: Mapping[str, Any], blocks: int | None = None) -> None:
+        self.program, self._params, self.blocks = program, params, blocks or 1
+        self._warned: set[str] = set()
+        self.first_context = process.start(swap_all=False)
+        adapt_libraries()
+        resources.wrap_open()
+        self._spare: MovableRank | None = MovableRank(self, 0, again=True)
+        self.job, self.blocks = self._spare.job, count_blocks(self._spare.job)
+        if blocks not in (None, self.blocks):
+            raise JobError(f"the job has {self.blocks} blocks, but was submitted with {blocks}")
+
+    def build(self, index: int, again: bool) -> MovableRank:
+        spare, self._spare = self._spare, None
+        if spare and not spare.context.asked_rank and (again or not spare.kept_files):
+            spare.again, spare.block = again, LiveBlock(None, index, self.blocks)  # type: ignore[arg-type]
+            spare.context.index, spare.context.count = index, self.blocks
+            return spare
+        if spare:
+            spare.close()
+        rank = MovableRank(self, index, again)
+        if rank.job.blocks != self.blocks:
+            raise JobError(f"the job has {self.blocks} blocks when built once, and {rank.job.blocks} the next time")
+        return rank
+
+    def construct(self) -> Job:
+        began = time.perf_counter()
+        multiprocessing.set_start_method(None, force=True)  # which a program may set only once
+        with construction.unrecorded():
+            job = self.program.build(copy.deepcopy(self._params))
+        for number in (signal.SIGINT, signal.SIGTERM):  # they must end the worker: a handler could stop a step halfway
+            signal.signal(number, signal.SIG_DFL)
+        self.build_s = time.perf_counter() - began
+        return job
+
+    def owns(self, module: ModuleType) -> bool:
+        file = vars(module).get("__file__") if isinstance(module, ModuleType) else ""
+        if file is None:  # the job's `__main__`, or a package that is a mere folder
+            places = getattr(vars(module).get("__spec__"), "submodule_search_locations", None) or ()
+            return module.__name__ == "__main__" or any(map(is_users_file, places))
+        return lies_in(module, self.program.folder) or (bool(file) and is_users_file(file))
+
+    def owns_library(self, path: str) -> bool:
+        return path.startswith(f"{self.program.folder.resolve()}/") or is_own_installation(path)
+
+    def warn(self, text: str) -> None:
+        if text not in self._warned:
+            self._warned.add(text)
+            print(f"ebbtide: {text}", file=sys.stderr)
+
+    def report(self, what: str, names: list[str]) -> None:
+        if names:
+            more = f" and {len(names) - _NAMES_LOGGED} more" if len(names) > _NAMES_LOGGED else ""
+            self.warn(f"these variables are {what}: {', '.join(names[:_NAMES_LOGGED])}{more}")
+
+
+@cache
+def adapt_libraries() -> None:
+    """Called once `process` has started, in any process whose blocks have contexts."""
+    memos.replace_lru_cache()
+    after_import("numba", sharing.adapt_numba)
+    vars(ctypes)["_dlopen"] = _noting_library(vars(ctypes)["_dlopen"], lambda name, *_: name)
+    ExtensionFileLoader.exec_module = _noting_library(  # type: ignore[method-assign]
+        ExtensionFileLoader.exec_module, lambda loader, _: loader.path
+    )
+
+
+def _noting_library(load: Callable[..., Any], path_of: Callable[..., Any]) -> Callable[..., Any]:
+    """A library is noticed before the job has called it, so that every block starts from the same static variables."""
+
+    def load_and_note(*args: Any) -> Any:
+        loaded, path = load(*args), os.fspath(path_of(*args) or "")
+        if process.current.index >= 0 and "/" in path and native.could_be_own(path := os.path.realpath(path)):
+            native.find_libraries(path.__eq__)
+        return loaded
+
+    return load_and_note

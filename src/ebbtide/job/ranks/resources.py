@@ -1,0 +1,258 @@
+"""Files, pools and other things outside a block's data: how they are saved, made again and given up.
+
+A resource that the build made is made again by the next build, and only its position is restored. One that a later hook
+made is made again here if its kind allows that.
+"""
+
+import builtins
+import ctypes
+import io
+import logging
+import mmap
+import os
+import sqlite3
+import sys
+import tempfile
+import threading
+import weakref
+from collections.abc import Callable, Iterator
+from concurrent.futures import Executor, Future
+from contextlib import contextmanager, suppress
+from functools import cache, partial, update_wrapper
+from multiprocessing.pool import Pool
+from typing import Any
+
+import numpy as np
+
+from ebbtide.job.api import Request
+from ebbtide.job.imports import after_import
+
+_M_PERTURB, _M_MMAP_THRESHOLD = -6, -3
+_mallopt = ctypes.CDLL(None).mallopt
+_LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
+_FILES = (io.TextIOWrapper, io.BufferedReader, io.BufferedWriter, io.BufferedRandom, io.FileIO)
+_keeping = threading.local()
+
+
+class Descriptor(int):
+    """What `os.open` returns in a worker, so that a file descriptor among a block's variables is known for one."""
+
+
+@contextmanager
+def reproducible_memory() -> Iterator[None]:
+    """`np.empty` gives zeros meanwhile, so that a buffer that is never written is the same wherever it is built."""
+    _mallopt(_M_PERTURB, 0xFF)
+    _mallopt(_M_MMAP_THRESHOLD, 1 << 20)  # so that equal arrays lie alike in their pages, and can share them
+    try:
+        yield
+    finally:
+        _mallopt(_M_PERTURB, 0)
+        _mallopt(_M_MMAP_THRESHOLD, 32 << 20)  # as in ENVIRONMENT
+
+
+@contextmanager
+def keeping_files(kept: list[str] | None) -> Iterator[None]:
+    """For a block that is built again: opening a file to write does not empty it. Such files are added to `kept`."""
+    _keeping.kept = kept
+    try:
+        yield
+    finally:
+        _keeping.kept = None
+
+
+def _keeps(path: Any) -> bool:
+    if (kept := getattr(_keeping, "kept", None)) is not None and isinstance(path, str | os.PathLike):
+        with suppress(OSError):
+            if os.path.getsize(path) and not is_temporary(os.path.abspath(path)):
+                kept.append(os.fspath(path))
+                return True
+    return False
+
+
+@cache
+def wrap_open() -> None:
+    """Called before the job's code in a process whose blocks may move."""
+    real_open, real_os_open = io.open, os.open
+
+    def os_open(path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None = None) -> int:
+        flags &= ~os.O_TRUNC if flags & os.O_TRUNC and _keeps(path) else -1
+        return Descriptor(real_os_open(path, flags, mode, dir_fd=dir_fd))
+
+    def open(file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
+        if "w" in mode and _keeps(file):
+            options.setdefault("opener", _open_without_emptying)
+        return real_open(file, mode, *args, **options)
+
+    # A partial, like a built-in function, does not become a method when a class keeps it.
+    vars(io)["open"] = vars(builtins)["open"] = update_wrapper(partial(open), real_open)
+    vars(os)["open"] = update_wrapper(partial(os_open), real_os_open)
+    os.supports_dir_fd.add(os.open)
+    after_import("h5py", _wrap_hdf5)
+
+
+def _wrap_hdf5(h5py: Any) -> None:
+    """A file that is kept is opened to append, and the build finds the datasets and groups that it would create."""
+    initialize = h5py.File.__init__
+
+    def open_file(file: Any, name: Any, mode: str = "r", *args: Any, **options: Any) -> None:
+        initialize(file, name, "a" if mode == "w" and _keeps(name) else mode, *args, **options)
+
+    def unless_present(create: Callable[..., Any]) -> Callable[..., Any]:
+        def create_once(group: Any, name: Any, *args: Any, **options: Any) -> Any:
+            kept = getattr(_keeping, "kept", None)
+            present = kept and name and group.file.filename in kept and name in group
+            return group[name] if present else create(group, name, *args, **options)
+
+        return create_once
+
+    h5py.File.__init__ = open_file
+    for method in ("create_dataset", "create_group", "__setitem__"):
+        setattr(h5py.Group, method, unless_present(getattr(h5py.Group, method)))
+
+
+def _open_without_emptying(path: str, flags: int) -> int:
+    return os.open(path, flags & ~(os.O_TRUNC | os.O_EXCL), 0o666)
+
+
+def open_descriptors() -> set[int]:
+    return {number for name in os.listdir("/proc/self/fd") if os.path.lexists(f"/proc/self/fd/{(number := int(name))}")}
+
+
+def is_temporary(path: str) -> bool:
+    """Whether the path is in the worker's own temporary folder, and so ends with the worker."""
+    return "TMPDIR" in os.environ and path.startswith(f"{tempfile.gettempdir()}/")
+
+
+def is_external(root: Any) -> bool:
+    """Whether an array's memory is a file that outlasts the worker, and so needs no saving."""
+    if isinstance(root, np.memmap) and root.filename:
+        return root.mode == "r" or (root.mode != "c" and not is_temporary(os.fspath(root.filename)))
+    return False
+
+
+def _file_in(resource: Any) -> Any:
+    file = resource.file if isinstance(resource, tempfile._TemporaryFileWrapper) else resource
+    file = resource.stream if isinstance(resource, logging.FileHandler) else file
+    return file if isinstance(file, io.IOBase | mmap.mmap) and not file.closed else None
+
+
+def _writes_hdf5(resource: Any) -> bool:
+    h5py = sys.modules.get("h5py")
+    return h5py is not None and isinstance(resource, h5py.HLObject) and resource.id.valid and resource.file.mode != "r"
+
+
+def _tell(file: Any) -> int:
+    """Python refuses to tell the position of a text file that is being iterated over, so then its lines are counted."""
+    with suppress(OSError):
+        return int(file.tell())
+    unread = sum(1 for _ in file)
+    file.seek(0)
+    read = sum(1 for _ in file) - unread
+    file.seek(0)
+    for _ in range(read):
+        file.readline()
+    return int(file.tell())
+
+
+def position_of(resource: Any) -> Any:
+    """Flushes a resource, and returns what `set_position` needs."""
+    if type(resource) is Descriptor:
+        with suppress(OSError):  # it is closed, or is a pipe
+            return os.lseek(resource, 0, os.SEEK_CUR), None
+    elif _writes_hdf5(resource):
+        resource.file.flush()
+    elif isinstance(resource, sqlite3.Connection):
+        with suppress(sqlite3.Error):
+            if not os.path.isabs(resource.execute("pragma database_list").fetchone()[2]):
+                return None, resource.serialize()  # it is in memory
+    elif isinstance(file := _file_in(resource), mmap.mmap):
+        return file.tell(), None
+    elif file is not None:
+        if file.writable():
+            file.flush()
+        if file.seekable() and "a" not in str(getattr(file, "mode", "")):
+            name = f"/proc/self/fd/{file.fileno()}"
+            private = file.writable() and is_temporary(os.readlink(name))
+            return _tell(file), np.fromfile(name, np.uint8).tobytes() if private else None
+    return None
+
+
+def set_position(resource: Any, position: int | None, contents: bytes | None) -> None:
+    if isinstance(resource, sqlite3.Connection):
+        resource.deserialize(contents or b"")
+    elif type(resource) is Descriptor:
+        os.lseek(resource, position or 0, os.SEEK_SET)
+    elif (file := _file_in(resource)) is not None:
+        if contents is not None:
+            file.flush()
+            np.frombuffer(contents, np.uint8).tofile(f"/proc/self/fd/{file.fileno()}")
+            file.seek(0, os.SEEK_END)  # drops what it has buffered
+        file.seek(position)
+
+
+def recipe(resource: Any) -> tuple[Any, ...] | None:
+    """A call that makes again a resource that a hook has made, if its kind allows that."""
+    cls, package = type(resource), type(resource).__module__.partition(".")[0]
+    if cls in _FILES and (resource.closed or isinstance(resource.name, str)):
+        if resource.closed:
+            return _closed_file, ()
+        with suppress(OSError):
+            text = {"encoding": resource.encoding, "errors": resource.errors} if cls is io.TextIOWrapper else {}
+            buffering = 0 if cls is io.FileIO else 1 if getattr(resource, "line_buffering", False) else -1
+            path = os.readlink(f"/proc/self/fd/{resource.fileno()}")
+            return _reopen, (path, resource.mode, buffering, text, position_of(resource))
+    elif cls in _LOCKS:
+        return _LOCKS[cls], ()
+    elif isinstance(resource, Request):  # it was done when its hook returned
+        return Request, ()
+    elif cls is weakref.ref and resource() is not None:
+        return weakref.ref, (resource(),)
+    elif isinstance(resource, logging.Logger):
+        return logging.getLogger, (resource.name,)
+    elif cls is Future:  # this waits for it
+        return _finished_future, (None if resource.exception() else resource.result(), resource.exception())
+    elif package == "tqdm" and hasattr(resource, "n"):
+        return _call, (cls, {"total": resource.total, "initial": resource.n, "disable": resource.disable})
+    elif package == "numba" and hasattr(resource, "py_func"):
+        return _call, (cls, {name: getattr(resource, name) for name in ("py_func", "locals", "targetoptions")})
+    return None
+
+
+def map_again(path: str, mode: str, offset: int, shape: Any, dtype: Any, fortran: bool) -> Any:
+    return np.memmap(path, dtype, "r" if mode == "r" else "r+", offset, shape, "F" if fortran else "C")
+
+
+def _call(function: Any, options: dict[str, Any]) -> Any:
+    return function(**options)
+
+
+def _closed_file() -> Any:
+    with open(os.devnull) as file:
+        return file
+
+
+def _reopen(path: str, mode: str, buffering: int, text: dict[str, Any], position: Any) -> Any:
+    file = open(path, mode, buffering, opener=_open_without_emptying, **text)  # noqa: SIM115
+    if position:
+        set_position(file, *position)
+    return file
+
+
+def _finished_future(result: Any, error: BaseException | None) -> Future[Any]:
+    future: Future[Any] = Future()
+    future.set_exception(error) if error else future.set_result(result)
+    return future
+
+
+def close(resource: Any) -> None:
+    """Its block has left. Whatever it has written is in the file before the block's new owner goes on."""
+    with suppress(Exception):
+        if _writes_hdf5(resource):
+            resource.file.close()
+        elif isinstance(resource, sqlite3.Connection):
+            resource.commit()
+            resource.close()
+        elif isinstance(resource, Executor):
+            resource.shutdown(wait=False)
+        elif isinstance(resource, Pool) or isinstance(_file_in(resource), io.IOBase):
+            resource.close()

@@ -1,0 +1,217 @@
+"""Writes a block's saved variables over a new build of it. `saving` describes the format."""
+
+import io
+import pickle
+import time
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from ebbtide.job.api import Block, JobError
+from ebbtide.job.ranks import inventory, objects, resources
+from ebbtide.job.ranks.inventory import CACHE, SCALARS, Inventory, Item
+from ebbtide.job.ranks.objects import Array, Kind, Lost
+from ebbtide.job.ranks.saving import HEAD, VERSION, Keep, state_parts
+from ebbtide.protocol.jobs import Variables
+
+_YEAR_S = 365 * 86400
+_CHOICE = "Say which is wanted, with `submit --from JOB --variables saved` or `--variables new`"
+
+
+class Restorer(pickle.Unpickler):
+    """For a block that goes on in the job that saved it. The pickles call the methods that have no underscore."""
+
+    def __init__(self, built: Inventory, data: memoryview, block: Block, state: Any, cache: Any) -> None:
+        version, length = HEAD.unpack_from(data)
+        if version != VERSION:
+            raise JobError(f"a block's variables are in format {version}, and this Ebbtide reads only format {VERSION}")
+        super().__init__(io.BytesIO(data[HEAD.size : HEAD.size + length]))
+        self.state, self.cache = state, cache
+        self._built, self._block, self._arrays = built, block, data[HEAD.size + length :]
+        self._state_parts = list(state_parts(state))
+        self._found: dict[str, Any] = {}
+
+    def restore(self, import_modules: Callable[[list[str]], None]) -> Any:
+        """Returns the settings that were saved."""
+        import_modules(self.load())
+        while (record := self.load())[0] != "end":
+            getattr(self, record[0])(*record[1:])
+        return record[1]
+
+    def persistent_load(self, pid: Any) -> Any:
+        return getattr(self, pid[0])(*pid[1:])
+
+    def itself(self) -> "Restorer":
+        return self
+
+    def ignore(self, _: Any) -> None:
+        pass
+
+    def block(self) -> Block:
+        return self._block
+
+    def set_cache(self, cache: Any) -> None:
+        self.cache = cache
+
+    def set_state(self, state: Any) -> None:
+        """The state again, since it shares objects or memory with the variables."""
+        self.state = state
+
+    def path(self, cls: type, folder: str, rest: str) -> Any:
+        return cls(self._built.folders.get(folder, folder) + rest)
+
+    def handle(self, path: str, position: Any) -> Any:
+        if path not in self._found:
+            item = self._built.by_path.get(path)
+            self._found[path] = item.obj if item else Lost(f"{path} holds something that was not built again")
+            if item and position:
+                resources.set_position(item.obj, *position)
+        return self._found[path]
+
+    def same(self, path: str, mark: bytes) -> Any:
+        """A large value that was not saved, since it had not changed."""
+        if not (item := self._built.by_path.get(path)) or item.mark != mark:
+            raise JobError(
+                f"{path} came out differently when its block was built again. Seed whatever fills it, or make it "
+                "in `setup` or `constant`"
+            )
+        item.reproducible = True
+        return item.obj
+
+    def find(self, path: str, cls: Any) -> Any:
+        """The build's object at this path, or else an empty one of the class."""
+        if path not in self._found:
+            item = self._built.by_path.get(path)
+            if item and item.kind is Kind.MUTABLE and (cls is None or type(item.obj) is cls):
+                self._found[path] = item.obj
+            elif type(cls) is not Lost and cls and (objects.is_plain(cls) or cls in (dict, list, set)):
+                self._found[path] = cls.__new__(cls)
+            else:
+                self._found[path] = Lost(f"{path} holds something that was not built again")
+        return self._found[path]
+
+    def array(self, path: str | None, mark: bytes | None, source: Any, scratch: bool, *layout: Any) -> Array:
+        """`source` is a slice of the saved bytes, the place of an array in the state, or None for no contents."""
+        shape, dtype, strides, writeable = layout
+        item = self._built.by_path.get(path or "")
+        if item and item.kind is Kind.ARRAY and (item.obj.shape, item.obj.dtype, item.obj.strides) == layout[:3]:
+            array: Array = item.obj
+            item.reproducible, item.mark = item.reproducible and item.mark == mark, mark
+        elif type(source) is int and not scratch:
+            return np.ndarray(shape, dtype, objects.bytes_of(self._state_parts[source]).data, 0, strides)
+        elif scratch:
+            array = inventory.scratch(shape, dtype, "C" if strides[-1:] == (dtype.itemsize,) else "F")
+        else:
+            array = np.ndarray(shape, dtype, strides=strides)
+        if source is not None:
+            saved = self._arrays[source] if type(source) is slice else objects.bytes_of(self._state_parts[source]).data
+            if array.flags.writeable or array.flags.owndata or objects.bytes_of(array).data != saved:
+                array.flags.writeable = True
+                objects.bytes_of(array)[:] = np.frombuffer(saved, np.uint8)
+        array.flags.writeable = writeable
+        return array
+
+    def set_members(self, obj: Any, members: Any, changed: bool) -> None:
+        objects.refill(obj, members)
+        if item := self._built.items.get(id(obj)):
+            item.first, item.reproducible = None, False
+            item.members, item.mark = (None, None) if changed else (inventory.members_of(obj), inventory.mark_of(obj))
+
+    def set_entries(self, obj: Any, entries: dict[Any, Any], changed: dict[Any, Any]) -> None:
+        if type(obj) is Lost:
+            return
+        old, item = objects.entries(obj), self._built.items.get(id(obj))
+        new = {
+            label: old[label] if value is Keep else value
+            for label, value in entries.items()
+            if value is not Keep or label in old
+        }
+        objects.assign(obj, old, new)
+        if item:
+            item.changed, item.mark, item.members = changed, None, None
+            item.first = {label: value for label, value in new.items() if label not in changed}
+            self._list_copies(item, item.first)
+
+    def _list_copies(self, item: Item, unchanged: dict[Any, Any]) -> None:
+        """An object that came as a copy takes the place of the build's, so that a later change to it is noticed."""
+        built = self._built
+        for place, (label, value) in enumerate(unchanged.items()):
+            if id(value) not in built.items and objects.kind_of(value, built.own) is Kind.OTHER:
+                mark = objects.Fingerprint(value, built.own, built.name_of).digest
+                built.items[id(value)] = Item(
+                    value, inventory.path_of(item.path, label, place), Kind.OTHER, False, mark
+                )
+
+
+class Heir(Restorer):
+    """For a block that starts from another job, whose code and parameters may differ: `submit --from`.
+
+    Only what that job had changed since its build is taken. Its memos are left, and by default its cache too.
+    """
+
+    def __init__(self, choice: Variables, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self.taken: list[str] = []
+        self.left: list[str] = []
+        self._choice = choice
+
+    def _takes(self, holder: str, name: str, conflict: str = "") -> bool:
+        item = self._built.by_path.get(holder)
+        if ".memo" in name and "<" in name:
+            return False
+        if self._choice != "saved" and holder.startswith(CACHE):
+            self.left.append(name)
+            return False
+        if conflict and item and self._choice != "saved":
+            raise JobError(f"{name} had changed in the saved job, but {conflict}. {_CHOICE}")
+        self.taken.append(name)
+        return True
+
+    def set_cache(self, cache: Any) -> None:
+        if self._choice == "saved" and id(cache) not in self._built.items and type(cache) not in SCALARS:
+            self.cache = cache
+
+    def handle(self, path: str, position: Any) -> Any:
+        reads = position and position[1] is None and not getattr(super().handle(path, None), "writable", bool)()
+        self._found.pop(path, None)
+        return super().handle(path, position if reads else None)
+
+    def same(self, path: str, mark: bytes) -> Any:
+        return self.handle(path, None)
+
+    def array(self, path: str | None, mark: bytes | None, source: Any, scratch: bool, *layout: Any) -> Array:
+        item = self._built.by_path.get(path or "")
+        if item and path and item.kind is Kind.ARRAY and type(source) is not int:
+            fits = (item.obj.shape, item.obj.dtype, item.obj.strides) == layout[:3]
+            if mark or source is None or not self._takes(path, path, "" if fits else "has another shape in this one"):
+                return item.obj if fits else super().array(None, None, source, scratch, *layout)
+        return super().array(path, mark, source, scratch, *layout)
+
+    def set_members(self, obj: Any, members: Any, changed: bool) -> None:
+        item = self._built.items.get(id(obj))
+        if not item or (changed and self._takes(item.path, item.path)):
+            super().set_members(obj, members, changed)
+
+    def set_entries(self, obj: Any, entries: dict[Any, Any], changed: dict[Any, Any]) -> None:
+        if not (item := self._built.items.get(id(obj))):
+            super().set_entries(obj, entries, changed)
+            return
+        if not isinstance(obj, dict) and any(type(label) is tuple for label in changed):  # a sequence is one value
+            if self._takes(item.path, item.path):
+                super().set_entries(obj, entries, changed)
+            return
+        new, taken = objects.entries(obj), {}
+        for place, (label, first) in enumerate(changed.items()):
+            here = new.get(label, first)
+            differs = first is not ... and type(here) in SCALARS and here != first and not _are_times(first, here)
+            conflict = f"starts at {here!r:.60} in this one, not at {first!r:.60}" if differs else ""
+            if self._takes(item.path, inventory.path_of(item.path, label, place), conflict):
+                taken[label] = here if type(here) in SCALARS else ...
+                new[label] = entries.get(label, Keep)
+        super().set_entries(obj, {label: value for label, value in new.items() if value is not Keep}, taken)
+
+
+def _are_times(*values: Any) -> bool:
+    """Readings of the clock differ between any two builds, whatever their parameters."""
+    return all(type(value) is float and abs(value - time.time()) < _YEAR_S for value in values)

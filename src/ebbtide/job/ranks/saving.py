@@ -1,0 +1,303 @@
+"""Saves a block's variables, against the inventory of its build.
+
+The format is a head (version, length of the pickles), a series of pickles that share one memo, and the bytes of arrays.
+Each pickle is a call of a method of `restoring.Restorer`. An object of the inventory appears as a persistent id, which
+is such a call too, and its contents follow in a pickle of their own. Any other object is pickled as usual.
+"""
+
+import importlib
+import io
+import marshal
+import pickle
+import struct
+import sys
+from collections import deque
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import PurePath
+from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from typing import Any
+
+import numpy as np
+
+from ebbtide.job import numerics
+from ebbtide.job.api import Block
+from ebbtide.job.ranks import inventory, native, objects, resources
+from ebbtide.job.ranks.inventory import SCALARS, Inventory, Item
+from ebbtide.job.ranks.memos import Recomputable
+from ebbtide.job.ranks.objects import SMALL_BYTES, Array, Fingerprint, Kind, Lost
+from ebbtide.job.values import Parts
+
+VERSION = 1
+HEAD = struct.Struct("<BQ")
+RESTORER = object()  # in a pickle, it stands for the restorer that reads it
+_UNCHECKED = frozenset({type(None), bool, float})
+
+
+class Keep:
+    """Stands for an entry for which the new build's value will do."""
+
+
+def call(restorer: Any, method: str, *args: Any) -> Any:
+    return getattr(restorer, method)(*args)
+
+
+def state_parts(state: Any) -> Iterator[Any]:
+    """The arrays and other changeable objects in a state, in an order that survives its encoding."""
+    cls = type(state)
+    if cls is np.ndarray or cls is bytearray or numerics.is_generator(state) or numerics.is_sparse(state):
+        yield state
+    elif cls in (dict, list, tuple, SimpleNamespace):
+        yield from () if cls is tuple else (state,)
+        for item in vars(state).values() if cls is SimpleNamespace else state.values() if cls is dict else state:
+            if type(item) not in SCALARS:
+                yield from state_parts(item)
+
+
+def _function(code: bytes, module: ModuleType, cells: Any) -> Any:
+    return FunctionType(marshal.loads(code), vars(module), closure=cells)
+
+
+def _cell() -> Any:
+    return CellType()
+
+
+def _method(function: Any, owner: Any) -> Any:
+    return MethodType(function, owner)
+
+
+def _nothing() -> None:
+    return None
+
+
+def _fill(obj: Any, entries: dict[Any, Any]) -> None:
+    vars(obj).update(entries) if isinstance(obj, np.ndarray) else objects.assign(obj, {}, entries)
+
+
+class _Memory:
+    """Stands for the memory of which arrays are views."""
+
+    def __init__(self, root: Array) -> None:
+        self.root = root
+
+
+class Saver(pickle.Pickler):
+    """Is used once. The parts that it returns are good only until the block next runs."""
+
+    def __init__(self, built: Inventory, state: Any) -> None:
+        self._file = io.BytesIO()
+        super().__init__(self._file, 5)
+        self.where = ""  # the variable that is being saved
+        self.lost: list[str] = []
+        self.resources: list[Any] = []
+        self._built, self._items, self._state = built, built.items, state
+        self._ids: dict[int, Any] = {}  # the persistent ids of the items met so far
+        self._queue: deque[Item] = deque()
+        self._arrays: Parts = []
+        self._array_bytes = 0
+        self._memories: dict[int, _Memory] = {}
+        self._prefixes = tuple(sorted(built.folders.values(), key=len, reverse=True))
+        self._folders = {folder: name for name, folder in built.folders.items()}
+        parts = list(state_parts(state))
+        inner = [one for part in parts if numerics.is_sparse(part) for one in vars(part).values()]
+        self._in_state = {id(part): part for part in parts if type(part) is not np.ndarray}
+        self._state_roots = {id(objects.root_of(one)) for one in (*parts, *inner) if type(one) is np.ndarray}
+        self._whole_in_state = {
+            id(objects.root_of(part)): place
+            for place, part in enumerate(parts)
+            if type(part) is np.ndarray and part.nbytes == objects.root_of(part).nbytes
+        }
+        self._shares_with_state = False
+
+    def save(self, imports: list[str], roots: list[Any], cache: Any, settings: Any) -> Parts:
+        """`imports` names the modules that hooks have imported. It comes first, and `settings` last."""
+        self.dump(list(imports))
+        self.where = inventory.CACHE
+        self.dump(("set_cache", cache))
+        for root in roots:
+            self.persistent_id(root)
+        self._drain()
+        if self._shares_with_state:
+            self.where = "state"
+            self.dump(("set_state", self._state))
+            self._drain()
+        self.dump(("end", settings))
+        for key in self._items.keys() - self._ids.keys():  # the block no longer refers to it
+            if not self._items[key].path.startswith(inventory.CONSTANT):
+                self._built.by_path.pop(self._items.pop(key).path, None)
+        self.clear_memo()
+        return [HEAD.pack(VERSION, self._file.tell()) + self._file.getvalue(), *self._arrays]
+
+    def persistent_id(self, obj: Any) -> Any:
+        cls, key = type(obj), id(obj)
+        if cls in _UNCHECKED:
+            return None
+        if key in self._in_state:
+            self._shares_with_state = True
+        if item := self._items.get(key):
+            if key not in self._ids:
+                self._ids[key] = None
+                self._ids[key] = self._identify(item)
+            return self._ids[key]
+        if (cls is str or issubclass(cls, PurePath)) and (text := str(obj)).startswith(self._prefixes):
+            prefix = next(prefix for prefix in self._prefixes if text.startswith(prefix))
+            return "path", cls, self._folders[prefix], text[len(prefix) :]
+        return ("itself",) if obj is RESTORER else None
+
+    def _identify(self, item: Item) -> Any:
+        """Its persistent id, or None if it is to be pickled as any other object."""
+        obj, path = item.obj, item.path
+        if item.kind is Kind.ARRAY or type(obj) is Recomputable:
+            return None
+        if item.kind is Kind.HANDLE:
+            self.resources.append(obj)
+            self._queue += [item] if callable(obj) else []  # a callback holds a function of the user's
+            return "handle", path, resources.position_of(obj)
+        if item.kind is Kind.OTHER:
+            now = Fingerprint(obj, self._built.own, self._built.name_of)
+            item.mark = item.mark if now.digest == item.mark else None
+            if item.mark and (not now.savable or (now.size > SMALL_BYTES and item.can_be_rebuilt)):
+                self._queue.append(item)
+                return "handle", path, None
+            return None
+        if item.kind is Kind.MUTABLE and item.first is None and not inventory.is_unchanged(item):
+            item.mark = item.members = None
+        if item.can_be_rebuilt:
+            return "same", path, item.mark
+        if item.kind is not Kind.MUTABLE:
+            return None
+        self._queue.append(item)
+        return "find", path, None if issubclass(type(obj), type | FunctionType | ModuleType | CellType) else type(obj)
+
+    def _drain(self) -> None:
+        while self._queue:
+            item = self._queue.popleft()
+            obj, self.where = item.obj, item.path
+            if item.kind is not Kind.MUTABLE:
+                held = self._built.own_things_in(obj) + Fingerprint(obj, self._built.own, self._built.name_of).named
+                self.dump(("ignore", [one for one in held if self._is_listed(one)]))
+            elif item.first is None or inventory.is_long(obj):
+                item.first = None
+                self.dump(("set_members", obj, dict(obj) if type(obj) is dict else list(obj), item.members is None))
+            else:
+                self._save_entries(item, item.first)
+
+    def _is_listed(self, obj: Any) -> bool:
+        return id(objects.root_of(obj) if type(obj) is np.ndarray else obj) in self._items
+
+    def _is_stale_address(self, value: int) -> bool:
+        return value >= 1 << 40 and not value % 16 and id(value) not in self._items and native.is_address(value)
+
+    def _save_entries(self, item: Item, first: dict[Any, Any]) -> None:
+        obj, entries = item.obj, objects.entries(item.obj)
+        changed = [label for label in first if label not in entries]
+        for place, (label, value) in enumerate(entries.items()):
+            cls, old = type(value), first.get(label, Keep)
+            same = old is value or (cls is type(old) and cls in (*SCALARS, bytes) and value == old)
+            if same and label in item.kept and cls is not resources.Descriptor:
+                self.persistent_id(old)
+                entries[label] = Keep
+            elif cls not in SCALARS:
+                self.where = inventory.path_of(item.path, label, place)
+                inner = self._items.get(id(value))
+                if self.persistent_id(value) is None:
+                    self.dump(("ignore", value))  # on its own, so that `where` names whatever is lost
+                    same &= not (inner and inner.kind is Kind.OTHER and inner.mark is None)
+            elif cls is int and type(obj) is not list and self._is_stale_address(value):
+                self.where = inventory.path_of(item.path, label, place)
+                entries[label] = Lost(*self._lose("an address in the worker's memory")[1])
+            if not same:
+                changed.append(label)
+        for label in changed:
+            old = first.pop(label, ...)
+            item.changed.setdefault(label, old if type(old) in SCALARS else ...)
+        for label in [label for label in item.changed if label not in entries and type(label) is tuple][8:]:
+            del item.changed[label]  # or a dict whose keys come and go would leave a longer list at each save
+        self.where = item.path
+        if issubclass(type(obj), type | FunctionType):
+            for part in objects.parts(obj):
+                self.persistent_id(part)
+        self.persistent_id(type(obj))
+        if item.changed or any(value is not Keep for value in entries.values()):
+            self.dump(("set_entries", obj, entries, item.changed))
+
+    def reducer_override(self, obj: Any) -> Any:
+        cls = type(obj)
+        if cls is Lost:
+            return Lost, (object.__getattribute__(obj, "what"),)
+        if cls is _Memory:
+            return self._memory(obj.root)
+        if cls is resources.Descriptor:
+            return self._lose("a file descriptor")
+        if cls is Recomputable and obj.is_unchanged(self._built.own):
+            return _nothing, ()
+        if cls is MethodType:
+            return _method, (obj.__func__, obj.__self__)
+        if issubclass(cls, Block):
+            return call, (RESTORER, "block")
+        if issubclass(cls, ModuleType):
+            return importlib.import_module, (obj.__name__,)
+        kind = objects.kind_of(obj, self._built.own)
+        if kind is Kind.ARRAY:
+            return self._array(obj)
+        if kind is Kind.GLOBAL or issubclass(cls, type):
+            return self._global(obj)
+        if cls is FunctionType and (module := sys.modules.get(obj.__globals__.get("__name__", ""))):
+            made = marshal.dumps(obj.__code__), module, obj.__closure__
+            return _function, made, objects.entries(obj), None, None, _fill
+        if cls is CellType:
+            return _cell, (), objects.entries(obj), None, None, _fill
+        if kind is Kind.HANDLE and (id(obj) not in objects.shared or not objects.reduce(obj)):
+            self.resources.append(obj)
+            return resources.recipe(obj) or self._lose(f"a {cls.__module__}.{cls.__qualname__}")
+        findable = id(cls) in self._items or "<locals>" not in cls.__qualname__
+        if findable and (reduced := objects.reduce(obj)):
+            return reduced
+        return self._lose(f"a {cls.__module__}.{cls.__qualname__}")
+
+    def _global(self, obj: Any) -> Any:
+        if issubclass(type(obj), type) or type(obj) in (FunctionType, type(getattr)):
+            with suppress(Exception):
+                pickle.dumps(obj)
+                return NotImplemented
+        if name := objects.global_name(obj, self._built.own):
+            return getattr, (sys.modules[name[0]], name[1])
+        return self._lose(f"the class {obj.__name__}, made by a hook")
+
+    def _lose(self, what: str) -> tuple[Any, tuple[str]]:
+        self.lost.append(f"{self.where} holds {what}")
+        return Lost, (self.lost[-1],)
+
+    def _array(self, array: Array) -> Any:
+        root = objects.root_of(array)
+        if not array.size or array.dtype.hasobject or not objects.is_flat(root):
+            return NotImplemented
+        if array is root and type(root) is np.ndarray:
+            return self._memory(root)
+        memory = root if type(root) is np.ndarray else self._memories.setdefault(id(root), _Memory(root))
+        attributes = None if isinstance(array, np.memmap) else getattr(array, "__dict__", None)
+        return objects.view_of, (memory, *objects.describe_view(array, root)), attributes or None, None, None, _fill
+
+    def _memory(self, root: Array) -> Any:
+        key, item = id(root), self._items.get(id(root))
+        path, in_state = item and item.path, key in self._state_roots
+        self._shares_with_state |= in_state
+        if item:
+            self._ids.setdefault(key, None)
+            if item.kind is Kind.HANDLE:
+                return call, (RESTORER, "handle", path, None)
+            if item.mark and inventory.mark_of(root) != item.mark:
+                item.mark = None
+            if root.nbytes > SMALL_BYTES and item.can_be_rebuilt and not in_state:
+                return call, (RESTORER, "same", path, item.mark)
+        if isinstance(root, np.memmap) and resources.is_external(root):
+            return resources.map_again, (root.filename, root.mode, root.offset, root.shape, root.dtype, root.flags.fnc)
+        source: Any = None
+        if key in self._whole_in_state:
+            source = self._whole_in_state[key]
+        elif in_state or not inventory.is_scratch(root):
+            source = slice(self._array_bytes, self._array_bytes + root.nbytes)
+            self._arrays.append(objects.bytes_of(root).data)
+            self._array_bytes += root.nbytes
+        layout = root.shape, root.dtype, root.strides, root.flags.writeable
+        return call, (RESTORER, "array", path, item and item.mark, source, inventory.is_scratch(root), *layout)

@@ -1,0 +1,88 @@
+"""Runs a recorded step on a block that is built for the purpose and then thrown away.
+
+Only what libraries keep in the process remains, such as compiled kernels. The block is built and run on a thread that
+the kernel confines to a private folder, with its writes diverted there and what it prints dropped.
+"""
+
+import os
+import shutil
+import sys
+import tempfile
+import threading
+from contextlib import ExitStack
+from pathlib import Path
+
+from msgspec import Struct
+
+from ebbtide.job import values
+from ebbtide.job.frozen import freeze
+from ebbtide.job.position import tracker
+from ebbtide.job.ranks import sharing
+from ebbtide.job.ranks.rank import MovableRank, ProgramRanks
+from ebbtide.runtime.seat import Seat
+from ebbtide.runtime.warmup import sandbox, tape
+from ebbtide.runtime.warmup.diversion import Diversion
+
+
+class Recording(Struct):
+    """All that is needed to run one step of one block again."""
+
+    block: int
+    iteration: int
+    constant: bytes
+    state: bytes
+    variables: bytes
+    replies: tape.Replies
+
+
+def warm_up(ranks: ProgramRanks, seat: Seat, recording: Recording) -> str | None:
+    """Returns why the step stopped early, if it did."""
+    private, known, stops = Path(tempfile.mkdtemp(prefix="warm-up-", dir=seat.scratch)), dict(sharing.results), []
+
+    def confined() -> None:
+        try:
+            if not sandbox.confine(private, seat.ticket.blobs):
+                raise OSError("this kernel has no Landlock to confine it with")
+            _replay(ranks, recording, private)
+        except BaseException as error:
+            stops.append(f"{error!a:.300}")
+
+    with ExitStack() as stack:
+        stack.callback(shutil.rmtree, private, ignore_errors=True)
+        _mute(stack)
+        diversion = stack.enter_context(Diversion(private))
+        tracker.enter("step", recording.iteration, recording.block)
+        stack.callback(tracker.leave)
+        thread = threading.Thread(target=confined, name="warm-up")
+        thread.start()
+        thread.join()
+    if diversion.used:  # what `once` has computed meanwhile may stand for a file that was never really written
+        sharing.results.clear()
+        sharing.results.update(known)
+    return next(iter(stops), None)
+
+
+def _replay(ranks: ProgramRanks, recording: Recording, private: Path) -> None:
+    rank = MovableRank(ranks, recording.block, again=True)
+    try:
+        block, constant = rank.block, freeze(values.loads_apart(recording.constant))
+        state, cache = values.loads_apart(recording.state), rank.make_cache(constant)
+        state, block.cache = rank.restore(memoryview(recording.variables), state, cache, None)
+        block.constant, block.iteration = constant, recording.iteration
+        tape.attach(block, tape.Player(recording.replies))
+        with rank.entered():
+            os.environ["TMPDIR"] = str(private)  # for a compiler that the step starts
+            rank.contextvars.run(rank.job.step, block, state)
+    finally:
+        rank.close()
+
+
+def _mute(stack: ExitStack) -> None:
+    with open(os.devnull, "wb") as nowhere:
+        for descriptor, stream in ((1, sys.stdout), (2, sys.stderr)):
+            stream.flush()
+            kept = os.dup(descriptor)
+            stack.callback(os.close, kept)
+            stack.callback(os.dup2, kept, descriptor)
+            stack.callback(stream.flush)
+            os.dup2(nowhere.fileno(), descriptor)

@@ -1,0 +1,582 @@
+"""Small jobs that keep things outside their blocks' states, as MPI programs do.
+
+Their blocks only wait for each other. So `reference.py` can run each block alone, in a process of its own.
+"""
+
+import collections
+import ctypes
+import dataclasses
+import decimal
+import enum
+import functools
+import io
+import itertools
+import logging
+import os
+import random
+import sqlite3
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+import ebbtide
+
+CALLS = 0
+TOTALS = np.zeros(3)
+
+
+class Base(ebbtide.Job):
+    """It sleeps for as long as the file `brake` exists in its folder."""
+
+    blocks, iterations = 4, 400
+
+    def __init__(self, folder):
+        self.folder = Path(folder)
+        self.prepare()
+
+    def prepare(self):
+        pass
+
+    def setup(self, block):
+        return {"x": float(block.index), "u": np.arange(40.0)}
+
+    def step(self, block, state):
+        if (self.folder / "brake").exists():
+            time.sleep(0.02)
+        state["x"] = state["x"] * 0.99 + float(self.work(block, state) or 0)
+        block.Barrier()
+        return block.iteration + 1 >= self.iterations
+
+    def result(self, block, state):
+        return block.gather(state["x"] + float(state["u"].sum()))
+
+    def library(self):
+        library = ctypes.CDLL(str(self.folder / "library.so"))
+        for name in ("accumulate", "advance", "lazy_table", "draw"):
+            getattr(library, name).restype = ctypes.c_double
+        library.create.restype = ctypes.c_void_p
+        library.advance.argtypes = ctypes.c_void_p, ctypes.c_double
+        return library
+
+
+class Right(Base):
+    """Must give the answer that it gives with a process for each block."""
+
+
+def counter():
+    calls = 0
+
+    def count():
+        nonlocal calls
+        calls += 1
+        return calls
+
+    return count
+
+
+class Counters(Right):
+    on_class = 0
+
+    def prepare(self):
+        self.count, self.closure, self.ticks = 0, counter(), itertools.count()
+
+    def work(self, block, state, seen=[]):  # noqa: B006
+        global CALLS
+        CALLS, self.count, Counters.on_class = CALLS + 1, self.count + 2, Counters.on_class + 3
+        seen.append(1)
+        TOTALS[block.iteration % 3] += block.index
+        return CALLS + self.count + self.on_class + self.closure() + next(self.ticks) + len(seen) + TOTALS[1]
+
+
+class BufferHeldOverACall(Right):
+    def prepare(self):
+        self.buffer = np.empty(40)
+
+    def work(self, block, state):
+        self.buffer[:] = block.index
+        block.Barrier()
+        return self.buffer.sum()
+
+
+class Views(Right):
+    """Views, made in the constructor and in `setup`, of an array that becomes the state."""
+
+    def prepare(self):
+        self.fields = np.zeros((2, 2000))
+        self.u, self.previous = self.fields
+
+    def setup(self, block):
+        self.state = super().setup(block) | {"u": self.u, "v": np.ones((30, 30), order="F"), "log": []}
+        self.inner, self.log = self.state["v"][1:-1, ::2], self.state["log"]
+        return self.state
+
+    def work(self, block, state):
+        self.previous[:] = state["u"]
+        self.u[1:] += block.index
+        self.inner += 1
+        self.log.append(1)
+        self.state["x"] += 1
+        return self.fields.sum() % 7 + state["v"].sum() + len(state["log"])
+
+
+class SwapsWithItsCache(Right):
+    def cache(self, block):
+        return {"other": np.zeros(40), "large": np.zeros(5000)}
+
+    def work(self, block, state):
+        block.cache["other"][1:] += state["u"][1:] * 0.1
+        state["u"], block.cache["other"] = block.cache["other"] % 3, state["u"]
+        block.cache["large"][block.iteration] = block.index
+        return block.cache["large"].sum()
+
+
+class ReplacesItsCache(Right):
+    def work(self, block, state):
+        block.cache = (block.cache or 0) + 1
+        return block.cache
+
+
+class GlobalGenerators(Right):
+    def prepare(self):
+        random.seed(1)
+
+    def setup(self, block):
+        np.random.seed(block.index)
+        return super().setup(block)
+
+    def work(self, block, state):
+        first = random.gauss(0, 1) + np.random.randn()
+        block.Barrier()
+        return first + np.random.rand(624).sum() * (block.iteration % 25 == 24)
+
+
+class OwnGenerators(Right):
+    def prepare(self):
+        self.modern, self.legacy, self.plain = np.random.default_rng(1), np.random.RandomState(2), random.Random(3)
+        self.draw = self.modern.normal
+
+    def setup(self, block):
+        self.late = np.random.default_rng(block.index)
+        return super().setup(block) | {"late": self.late}
+
+    def work(self, block, state):
+        early = self.draw() + self.modern.random() + self.legacy.randn() + self.plain.random()
+        return early + self.late.random() - state["late"].random()
+
+
+class Phase(enum.Enum):
+    EARLY, LATE = 1, 2
+
+
+Point = collections.namedtuple("Point", "x y")
+
+
+@dataclasses.dataclass(slots=True)
+class Particle:
+    place: float = 0.0
+    path: list = dataclasses.field(default_factory=list)
+
+    @property
+    def length(self):
+        return len(self.path)
+
+
+class Objects(Right):
+    def prepare(self):
+        self.particles = [Particle() for _ in range(300)]
+        self.recent, self.counts = collections.deque(maxlen=5), collections.defaultdict(int)
+        self.table, self.growing = {n: n * n for n in range(5000)}, {}
+        self.phase, self.doomed, self.text, self.bytes = Phase.EARLY, 1, io.StringIO(), bytearray(4)
+        self.masked, self.number = np.ma.masked_less(np.arange(5.0), 2), ctypes.c_double()
+
+    def setup(self, block):
+        self.comm, self.lock, self.scale = block, threading.Lock(), lambda x: x * (1 + block.index)
+        self.chosen, self.born_late = self.particles[7], Particle(1.0)
+        del self.doomed
+        return super().setup(block)
+
+    def work(self, block, state):
+        self.comm.Barrier()
+        with self.lock:
+            self.chosen.place += 1
+        self.born_late.path.append(Point(1, block.iteration))
+        self.recent.append(block.iteration)
+        self.counts[block.iteration % 3] += 1
+        self.growing[block.iteration] = self.phase = Phase.LATE if block.iteration > 3 else self.phase
+        self.text.write("x")
+        self.bytes[0] ^= block.iteration % 256
+        self.masked += 1
+        self.number.value += 0.5
+        numbers = self.particles[7].place, self.born_late.length, self.born_late.path[0].x, *self.recent
+        more = self.counts[1], self.table[70], len(self.growing), self.phase is Phase.LATE, len(self.text.getvalue())
+        rest = self.bytes[0], self.masked.sum(), self.number.value, hasattr(self, "doomed"), self.scale(2)
+        return sum((*numbers, *more, *rest))
+
+
+@functools.cache
+def table(size):
+    return np.zeros(size)
+
+
+@functools.lru_cache(2)
+def factors(shift):
+    import scipy.sparse.linalg
+
+    return scipy.sparse.linalg.splu(scipy.sparse.eye(40, format="csc") * shift)
+
+
+class Memos(Right):
+    """One memoised value is changed later, and the others cannot be saved."""
+
+    def work(self, block, state):
+        table(3)[0] += block.index
+        return table(3)[0] + factors(2 + block.iteration % 3).solve(state["u"]).sum()
+
+
+class Settings(Right):
+    def prepare(self):
+        os.environ["RANKS_TEST"] = "0"
+
+    def setup(self, block):
+        decimal.getcontext().prec = 3 + block.index
+        return super().setup(block)
+
+    def work(self, block, state):
+        os.environ["RANKS_TEST"] = str(int(os.environ["RANKS_TEST"]) + block.index)
+        block.Barrier()
+        return int(os.environ["RANKS_TEST"]) + decimal.Decimal(1) / 3
+
+
+class ImportsInAStep(Right):
+    def work(self, block, state):
+        import helper
+
+        return helper.count()
+
+
+class ReadsOn(Right):
+    """Reads a line, and a record, of files that stay open."""
+
+    def prepare(self):
+        self.lines, self.late = open(self.folder / "numbers"), None  # noqa: SIM115
+        self.descriptor = os.open(self.folder / "numbers", os.O_RDONLY)
+
+    def work(self, block, state):
+        self.late = self.late or open(self.folder / "numbers", "rb")  # noqa: SIM115
+        return int(next(self.lines)) + int(self.late.read(5)) + int(os.read(self.descriptor, 5))
+
+
+class TemporaryFiles(Right):
+    def prepare(self):
+        self.temporary = tempfile.TemporaryDirectory()
+        self.paths = {"table": Path(tempfile.mkdtemp()) / "table"}
+        self.paths["table"].write_text("7")
+        self.spill = tempfile.TemporaryFile()  # noqa: SIM115
+        self.mapped = np.memmap(f"{self.temporary.name}/mapped", float, "w+", shape=3)
+
+    def setup(self, block):
+        self.again = os.path.join(self.paths["table"].parent, "table")
+        return super().setup(block)
+
+    def work(self, block, state):
+        self.spill.write(b"x")
+        self.spill.seek(0)
+        self.mapped += block.index
+        read = int(self.paths["table"].read_text()) + int(Path(self.again).read_text())
+        return read + len(self.spill.read()) + self.mapped[0] + os.path.isdir(self.temporary.name)
+
+
+class UnsavableFromTheBuild(Right):
+    def prepare(self):
+        import scipy.sparse.linalg
+
+        self.pool, self.database = ThreadPoolExecutor(1), sqlite3.connect(":memory:", isolation_level=None)
+        self.database.execute("create table steps(n)")
+        self.solve = scipy.sparse.linalg.factorized(scipy.sparse.eye(40, format="csc") * 2)
+        self.count = counter()
+        self.operator = scipy.sparse.linalg.LinearOperator((1, 1), lambda x: x * self.count(), dtype=float)
+
+    def cache(self, block):
+        import scipy.spatial
+
+        return scipy.spatial.cKDTree(np.random.default_rng(block.index).random((3000, 2)))
+
+    def work(self, block, state):
+        self.database.execute("insert into steps values (1)")
+        (rows,) = self.database.execute("select count(*) from steps").fetchone()
+        solved = self.pool.submit(self.solve, state["u"]).result().sum()
+        return rows + solved + self.operator.matvec([1.0])[0] + block.cache.query([0.5, 0.5])[0]
+
+
+class MadeByOtherHooks(Right):
+    def constant(self, block):
+        self.weights = np.full(5000, block.index + 1.0)
+        return {"mesh": np.arange(5000.0)}
+
+    def cache(self, block):
+        self.half, self.file = block.constant["mesh"][::2], open(self.folder / "numbers")  # noqa: SIM115
+
+    def setup(self, block):
+        self.mesh = block.constant
+        return super().setup(block) | {"u": block.constant["mesh"]}
+
+    def work(self, block, state):
+        state["u"] += 1
+        return self.weights[7] + self.half[3] + self.mesh["mesh"][5] + int(self.file.readline())
+
+
+class StaticVariables(Right):
+    def prepare(self):
+        self.compiled = self.library()
+        self.compiled.allocate(50)
+        self.solver = self.compiled.create()
+
+    def setup(self, block):
+        self.compiled.seed(block.index + 5)
+        return super().setup(block)
+
+    def work(self, block, state):
+        compiled, x = self.compiled, ctypes.c_double(block.index)
+        return compiled.count() + compiled.accumulate(7, x) + compiled.advance(self.solver, x) + compiled.draw()
+
+
+class DeclaredLibrary(Right):
+    def prepare(self):
+        self.compiled = self.library()
+        ebbtide.scratch_library("library.so")
+
+    def work(self, block, state):
+        return self.compiled.lazy_table(block.iteration % 100)
+
+
+class Compiled(Right):
+    """Numba's kernels, generators and classes."""
+
+    def prepare(self):
+        import numba
+
+        @numba.experimental.jitclass([("total", numba.float64), ("sums", numba.float64[:])])
+        class Sum:
+            def __init__(self):
+                self.total, self.sums = 0.0, np.zeros(3)
+
+            def add(self, x):
+                self.total += x
+                self.sums[1] += self.total
+                return self.sums[1]
+
+        self.seed, self.draw = numba.njit(lambda n: np.random.seed(n)), numba.njit(lambda: np.random.random())
+        self.sum = Sum()
+
+    def setup(self, block):
+        import numba
+
+        index = block.index
+        self.seed(index)
+        self.shift = numba.njit(lambda x: x + index)
+        return super().setup(block)
+
+    def work(self, block, state):
+        return self.sum.add(self.shift(self.draw())) % 7
+
+
+# Jobs that must stop, and name what could not travel.
+
+
+class Refused(Base):
+    named = ""
+
+
+class FactorisesOnFirstUse(Refused):
+    named, factors = "self.factors holds a", None
+
+    def work(self, block, state):
+        self.factors = self.factors or factors.__wrapped__(2.0)
+        return self.factors.solve(state["u"]).sum()
+
+
+class AdvancesAGenerator(Refused):
+    named = "self.rates holds a builtins.generator"
+
+    def prepare(self):
+        self.rates = (0.5**n for n in itertools.count())
+
+    def work(self, block, state):
+        return next(self.rates)
+
+
+class OpensADescriptorInSetup(Refused):
+    named = "self.descriptor holds a file descriptor"
+
+    def setup(self, block):
+        self.descriptor = os.open(self.folder / "numbers", os.O_RDONLY)
+        return super().setup(block)
+
+    def work(self, block, state):
+        return int(os.read(self.descriptor, 5))
+
+
+class AllocatesOnFirstUse(Refused):
+    named = "the static variable late of library.so"
+
+    def prepare(self):
+        self.compiled = self.library()
+
+    def work(self, block, state):
+        return self.compiled.lazy_table(3)
+
+
+# Jobs for tests of their own.
+
+
+class StateInAPackage(Base):
+    """It first matters in iteration 150."""
+
+    def setup(self, block):
+        logging.addLevelName(99, "set")
+        return super().setup(block)
+
+    def work(self, block, state):
+        return block.iteration == 150 and logging.getLevelName(99) == "set"
+
+
+class Unseeded(Base):
+    """Its result says, for each block, whether what its constructor drew has stayed the same."""
+
+    def prepare(self):
+        self.began, self.seed = time.time(), random.getrandbits(32)
+        self.noise = np.random.default_rng().random(5000)
+
+    def setup(self, block):
+        return super().setup(block) | {"drawn": self.drawn()}
+
+    def drawn(self):
+        return [self.began, self.seed, float(self.noise.sum())]
+
+    def work(self, block, state):
+        pass
+
+    def result(self, block, state):
+        return block.gather((state["drawn"] == self.drawn(), self.seed, state["drawn"][2]))
+
+
+class WritesFiles(Base):
+    """Each block writes a row for each iteration, to files that its cache hook has emptied and keeps open."""
+
+    def cache(self, block):
+        import h5py
+
+        text, file = open(self.folder / f"{block.index}.txt", "w"), h5py.File(self.folder / f"{block.index}.h5", "w")  # noqa: SIM115
+        print("header", file=text)
+        return text, file.create_dataset("rows", self.iterations, int)
+
+    def work(self, block, state):
+        text, rows = block.cache
+        print(block.iteration, file=text, flush=block.iteration + 1 == self.iterations)
+        rows[block.iteration] = block.iteration + 1
+
+    def result(self, block, state):
+        block.cache[1].file.close()
+
+
+class Tables(Base):
+    """Has 8 MB in each of a table that never changes, a cache that never changes, scratch space and a shared value."""
+
+    def prepare(self):
+        self.table, self.work_space = np.arange(1e6), ebbtide.scratch(10**6)
+        self.shared, self.names = ebbtide.once(np.ones, 10**6), {n: str(n) for n in range(50_000)}
+
+    def cache(self, block):
+        return {"table": self.table * block.index, "unused": np.empty(10**6)}
+
+    def work(self, block, state):
+        self.work_space[:100] = block.cache["table"][:100] + self.shared[:100]
+        return self.work_space[:100].sum() + len(self.names[77])
+
+
+class SlowToBuild(Base):
+    """Notes when each iteration began. Its constructor sleeps once the file `slow` exists."""
+
+    iterations = 10**6
+
+    def prepare(self):
+        if (self.folder / "slow").exists():
+            time.sleep(float((self.folder / "slow").read_text()))
+
+    def step(self, block, state):
+        state.setdefault("times", []).append(time.time())
+        time.sleep(0.01)
+        return block.allreduce((self.folder / "stop").exists(), "any")
+
+    def result(self, block, state):
+        return float(np.diff(state["times"]).max())
+
+
+class Cooling(ebbtide.Job):
+    """For `submit --from`."""
+
+    blocks = 2
+
+    def __init__(self, iterations, rate=1.0, gain=1.0):
+        self.iterations, self.rate, self.time, self.began = iterations, rate, 0.0, time.time()
+        self.solver = Particle(gain)
+
+    def cache(self, block):
+        return {}
+
+    def setup(self, block):
+        return {}
+
+    def step(self, block, state):
+        block.cache.setdefault("gain", self.solver.place)
+        self.time, self.rate, self.began = self.time + 1, self.rate / 2, time.time()
+        self.solver.path.append(block.iteration)
+        return block.iteration + 1 >= self.iterations
+
+    def result(self, block, state):
+        return [self.time, self.rate, self.solver.place, self.solver.length, block.cache["gain"]]
+
+
+class SlowFirstCall(Base):
+    """Notes when each iteration ran, and where. Its first step in a process takes as long as a compiler might."""
+
+    iterations, first_call_s = 10**6, 3.0
+
+    def work(self, block, state):
+        received = np.zeros(1)
+        block.Sendrecv(np.ones(1), block.index ^ 1, recvbuf=received, source=block.index ^ 1)
+        if received[0] and block.Split(block.index % 2).allreduce(1) == 2:
+            ebbtide.once(time.sleep, self.first_call_s)
+        state.setdefault("pids", []).append(os.getpid())
+
+    def step(self, block, state):
+        began = time.perf_counter()
+        super().step(block, state)
+        state.setdefault("seconds", []).append(time.perf_counter() - began)
+        return block.allreduce(len(set(state["pids"])) > 1, "any")
+
+    def result(self, block, state):
+        return block.gather(state)
+
+
+class SlowFirstCallThatWrites(SlowFirstCall):
+    """Counts its steps in a file of each kind, through what its constructor has opened or by name."""
+
+    def prepare(self):
+        self.mapped = np.memmap(self.folder / "mapped", np.int64, "r+")
+        self.descriptor = os.open(self.folder / "descriptor", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+        self.database = sqlite3.connect(self.folder / "database", isolation_level=None)
+        self.database.executescript("pragma synchronous=off; create table if not exists steps(line)")
+
+    def work(self, block, state):
+        line = f"{block.index} {block.iteration}"
+        self.mapped[block.index] += 1
+        os.write(self.descriptor, f"{line}\n".encode())
+        self.database.execute("insert into steps values (?)", (line,))
+        print("printed", line)
+        os.system(f"echo {line} >> '{self.folder}/by a program'")
+        super().work(block, state)

@@ -1,0 +1,153 @@
+"""Each block owns its variables, and they move and are saved with it."""
+
+import json
+import subprocess
+import sys
+
+import h5py
+import numpy as np
+import pytest
+
+import ebbtide
+from ebbtide.job.check import check
+from tests.conftest import eventually
+from tests.job.rig import each_block
+from tests.ranks import jobs
+from tests.ranks.rig import JOBS, log_of, submit
+
+RIGHT = [kind.__name__ for kind in jobs.Right.__subclasses__()]
+REFUSED = [kind.__name__ for kind in jobs.Refused.__subclasses__()]
+
+
+def result_of(name, folder, *how):
+    done = subprocess.run([sys.executable, JOBS.with_name("reference.py"), name, folder, *how], capture_output=True)
+    assert not done.returncode, done.stderr.decode()
+    return json.loads(done.stdout)
+
+
+def disturbed(client, name, folder, restore=True):
+    """The job's last status, after it has shrunk, been restored from a checkpoint, and grown."""
+    (folder / "brake").touch()
+    job = submit(client, name, folder)
+
+    def reaches(test):
+        return eventually(lambda: (status := client.job(job)).has_stopped or test(status)) and client.job(job)
+
+    status = reaches(lambda status: status.iteration > 5)
+    for workers in (1, 4):
+        if not status.has_stopped:
+            client.scale(job, workers)
+            status = reaches(lambda status, workers=workers: status.workers == workers and status.state == "running")
+            status = reaches(lambda now, before=status: now.iteration > before.iteration + 3)
+        if restore and workers == 1 and not status.has_stopped:
+            client.suspend(job)
+            assert reaches(lambda status: status.state == "suspended").state == "suspended"
+            client.resume(job)
+            status = reaches(lambda now, before=status: now.state == "running" and now.iteration > before.iteration)
+    assert status.state != "completed", "it ended before it had been disturbed"
+    (folder / "brake").unlink()
+    return client.wait(job, timeout_s=100)
+
+
+@pytest.mark.parametrize("name", RIGHT)
+def test_a_job_that_is_moved_and_restored_gives_the_answer_of_one_process_for_each_block(client, folder, name):
+    right = result_of(name, folder)
+    job = disturbed(client, name, folder)
+    assert job.state == "completed", job.error
+    assert client.result(job.id) == right
+    assert "ebbtide:" not in log_of(client, job.id)
+
+
+@pytest.mark.parametrize("name", RIGHT)
+def test_so_does_a_run_in_one_process(folder, name):
+    assert result_of(name, folder, "run") == result_of(name, folder)
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_what_cannot_travel_stops_the_job_with_its_name_and_the_fix(client, folder, name):
+    job = disturbed(client, name, folder)
+    assert job.state == "failed" and getattr(jobs, name).named in job.error and "constructor" in job.error
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_check_finds_what_cannot_travel(folder, name):
+    report = check(f"{JOBS}:{name}", {"folder": str(folder)})
+    assert not report.ok and getattr(jobs, name).named in report.summary
+
+
+def test_check_finds_state_in_a_package_that_matters_only_late(folder):
+    report = check(f"{JOBS}:StateInAPackage", {"folder": str(folder)})
+    assert not report.ok and report.difference.iteration == 150
+
+
+def test_each_block_draws_for_itself_and_keeps_what_it_drew(client, folder):
+    job = disturbed(client, "Unseeded", folder)
+    assert job.state == "completed", job.error
+    for result in (client.result(job.id), result_of("Unseeded", folder, "run")):
+        kept, seeds, sums = zip(*result, strict=True)
+        assert all(kept) and len(set(seeds)) == len(set(sums)) == 4
+
+
+def test_files_that_the_build_opens_are_written_whole(client, folder):
+    job = disturbed(client, "WritesFiles", folder)
+    assert job.state == "completed", job.error
+    for block in range(4):
+        assert (folder / f"{block}.txt").read_text().split() == ["header", *map(str, range(400))]
+        with h5py.File(folder / f"{block}.h5", locking=False) as file:
+            assert (file["rows"][:] == np.arange(400) + 1).all()
+
+
+def test_tables_and_scratch_space_are_not_saved(client, shared_cluster, folder):
+    job = client.wait(submit(client, "Tables", folder), timeout_s=100)
+    assert job.state == "completed", job.error
+    stored = [file.stat().st_size for file in shared_cluster.directory.rglob(f"{job.id}/state/*")]
+    assert stored and max(stored) < 50_000
+
+
+def test_a_slow_constructor_does_not_pause_a_shrink(client, folder):
+    job = submit(client, "SlowToBuild", folder)
+    eventually(lambda: client.job(job).iteration > 5)
+    (folder / "slow").write_text("4")
+    client.scale(job, 1)
+    eventually(lambda: client.job(job).workers == 1)
+    (folder / "stop").touch()
+    assert client.wait(job, timeout_s=100).state == "completed"
+    assert client.result(job) < 2
+
+
+def test_a_new_job_takes_the_variables_that_had_changed_and_its_own_parameters(client):
+    def run(params, **options):
+        return client.wait(client.submit(f"{JOBS}:Cooling", params, workers=1, **options).id, timeout_s=100)
+
+    first = run({"iterations": 2}).id
+    job = run({"iterations": 3, "gain": 5.0}, from_job=first)
+    assert client.result(job.id) == [3.0, 1 / 8, 5.0, 3, 5.0]
+    eventually(lambda: all(name in log_of(client, job.id) for name in ("self.time", "block.cache['gain']")))
+
+    torn = {"iterations": 3, "rate": 64.0, "gain": 5.0}
+    job = run(torn, from_job=first)
+    assert job.state == "failed" and "self.rate" in job.error and "--variables" in job.error
+    assert client.result(run(torn, from_job=first, variables="saved").id) == [3.0, 1 / 8, 5.0, 3, 1.0]
+    assert client.result(run(torn, from_job=first, variables="new").id) == [1.0, 32.0, 5.0, 1, 5.0]
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda block, shared: block.Sendrecv(np.ones(4), block.index ^ 1, recvbuf=shared[:4], source=block.index ^ 1),
+        lambda block, shared: block.Sendrecv(shared, block.index ^ 1, recvbuf=shared + 1, source=block.index ^ 1),
+        lambda block, shared: block.Alltoall(shared, shared + 1),
+    ],
+)
+def test_a_buffer_that_blocks_still_share_fails_the_job(monkeypatch, call):
+    monkeypatch.setattr(np, "kept_by_the_package", np.zeros(10_000), raising=False)
+    with pytest.raises(ebbtide.JobError, match="blocks 0 and 1 pass the same array"):
+        each_block(2, lambda block: call(block, np.kept_by_the_package))
+
+
+def test_a_run_copies_a_job_as_it_stands_and_leaves_it_so(tmp_path):
+    job = jobs.Counters(tmp_path)
+    job.iterations, job.count = 3, 100
+    first, second = ebbtide.run(job), ebbtide.run(job)
+    assert first.iterations == 3 and first.digest == second.digest and first.result[0] > 300
+    assert (job.count, jobs.CALLS, jobs.Counters.on_class) == (100, 0, 0)
