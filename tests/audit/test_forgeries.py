@@ -297,6 +297,16 @@ def the_clouds_books_are_missing(h):
     h.drop_file(h.first("cloud", "open"))
 
 
+@caught_by("keeps-claim")
+def a_resize_cuts_a_claim(h):
+    h.first("controller", "assignment", request="grow")["claim"] = 0.5
+
+
+@caught_by("keeps-claim")
+def a_claim_is_cut_while_the_workers_stay(h):
+    h.first("controller", "assignment", request="grow").update(e="claim", claim=0.5)
+
+
 @caught_by("keeps-size")
 def a_shortage_shrinks_a_job(h):
     assignment = h.first("controller", "assignment", request="grow")

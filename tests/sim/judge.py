@@ -198,11 +198,9 @@ class Judge:
         demand(fits, "%s %s %d workers with whole cores and %d that share", machine, verb, shares[False], shares[True])
 
     def _check_claim(self, facts):
-        """A claim is cut only as far as the job asks, or to a core for each worker after a growth was declined."""
+        """A claim is cut only as far as the job asks."""
         if facts["claim"] is not None:
-            job = self.jobs[facts["job"]]
-            workers = sum(job.seats[number].role == "worker" for number in job.held)
-            owed = min(facts["before"] or workers, facts["wanted"], workers)
+            owed = min(facts["had_cores"], facts["wanted_cores"])
             demand(facts["claim"] >= owed - 1e-3, "the claim of %s is cut: %s", facts["job"], facts)
 
     def _serves(self, agent):

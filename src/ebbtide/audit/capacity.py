@@ -1,4 +1,4 @@
-"""Promise 5: when capacity runs out, a job keeps running at its current size."""
+"""Promise 5: when capacity runs out, a job keeps running at its current size, and with the cores that it has."""
 
 from bisect import bisect_left, bisect_right
 from statistics import median
@@ -10,6 +10,7 @@ from .verdict import Checks
 
 STALL_S = 30.0  # the shortest boot: a job that waited for a machine would stand still for longer
 STALL_ITERATIONS = 20
+ROUNDING = 1e-3  # cores
 
 
 def judge_sizes(checks: Checks, records: list[Event]) -> None:
@@ -31,7 +32,20 @@ def judge_sizes(checks: Checks, records: list[Event]) -> None:
                     "job %s wanted %d workers, and was cut from %d to %d",
                     *(job, event["wanted"], before, size),
                 )
+                _judge_claim(checks, event, event.get("claim") or size)
             homes.setdefault(job, set()).update(event["workers"].values())
+        elif kind == "claim" and event["claim"] is not None:  # None is a whole core for each worker
+            _judge_claim(checks, event, event["claim"])
+
+
+def _judge_claim(checks: Checks, event: Event, claim: float) -> None:
+    if "had_cores" in event:  # a history from 0.3.0 has no claims
+        had, wanted = event["had_cores"], event["wanted_cores"]
+        checks["keeps-claim"].expect(
+            claim >= min(had, wanted) - ROUNDING,
+            "job %s wanted %.2f cores, and its claim was cut from %.2f to %.2f",
+            *(event["job"], wanted, had, claim),
+        )
 
 
 def refusals(clouds: list[Event]) -> list[float]:

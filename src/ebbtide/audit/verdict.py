@@ -32,6 +32,7 @@ CHECKS = {
     "launch-once": (4, "A launch token is on record, and buys one set of machines"),
     "no-leak": (4, "No machine is billed for 120 s with no leader's care and no job to serve"),
     "keeps-size": (5, "A job that wants no fewer workers is not made smaller"),
+    "keeps-claim": (5, "A job that wants no fewer cores is not guaranteed fewer"),
     "keeps-running": (5, "Running jobs iterate on when the cloud refuses machines"),
     "on-a-core": (5, "A worker's blocks compute only while it has a core"),
     "cores-fit": (5, "No more workers have a core at once than their machine has cores"),

@@ -224,6 +224,7 @@ class Sample(Struct, frozen=True):
     serial_s: float | None  # the seconds of an iteration that one block has to itself
     saved: int | None
     rollbacks: int  # so far
+    claim: float | None = None  # as in `JobSummary`
 
 
 class Series(Struct, frozen=True):
@@ -281,13 +282,14 @@ class MachineView(Struct, frozen=True):
     id: str
     state: str
     host: str | None
-    slots: int
-    used: int
+    slots: int  # its cores
+    used: int  # its workers, which can be more than `slots` where jobs share cores
     jobs: dict[str, int]  # workers of each job; 0 where it has only a coordinator
     launched_at: float
     draining: bool
     reason: str
     arithmetic: dict[str, str] = {}  # its fingerprint
+    claimed: float = 0.0  # the cores that its workers are guaranteed, with each job's claim divided evenly
 
 
 class PoolLimits(Struct, frozen=True):
@@ -317,7 +319,7 @@ class FleetSample(Struct, frozen=True, kw_only=True):
     machines: int  # held, booting ones included
     booting: int
     spare: int  # up and empty
-    slots_used: int
+    slots_used: int  # the cores that jobs are guaranteed
     machine_minutes: float  # billed so far
     fixed_machine_minutes: float  # the same work at fixed size, each job on machines of its own
 

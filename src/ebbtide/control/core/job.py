@@ -173,7 +173,7 @@ class Job:
         return demand
 
     def grant(self, now: float, grant: Grant) -> None:
-        founding, before = not self.seating.seats, self.size
+        founding, before, owed = not self.seating.seats, self.size, self._claim_facts(now)
         assignment = self.seating.assign(now, self.record.term, grant)
         self.diary.listen_to(self.seating.machines())
         self._outbox.note(
@@ -189,6 +189,7 @@ class Job:
             before=before,
             wanted=self.wanted,
             claim=grant.claim,
+            **owed,
         )
         if self.record.arithmetic != grant.arithmetic:
             self.record.arithmetic = grant.arithmetic
@@ -209,12 +210,17 @@ class Job:
 
     def set_claim(self, now: float, claim: float | None) -> None:
         """Changes the cores that the job is guaranteed, and leaves its workers where they are."""
-        wish, before, demand = self.sizing.wish, self.seating.record.claim, self.demand(now)
-        wanted = demand.cores if demand else 0.0
+        wish, owed = self.sizing.wish, self._claim_facts(now)
         self.seating.set_claim(now, claim)
-        self._outbox.note("claim", job=self.id, term=self.record.term, claim=claim, before=before, wanted=wanted)
+        self._outbox.note("claim", job=self.id, term=self.record.term, claim=claim, **owed)
         what = "a whole core for each worker" if claim is None else f"{claim:.1f} cores, shared by {self.size} workers"
         self.diary.decide(now, "claim", f"it now has {what}" + (f": {wish.reason}" if wish else ""))
+
+    def _claim_facts(self, now: float) -> dict[str, float]:
+        """For the audit, which checks that no claim is cut below both of these."""
+        if (demand := self.demand(now)) is None:
+            return {}
+        return {"had_cores": min(demand.granted, sum(demand.members.values())), "wanted_cores": demand.cores}
 
     def directive(self) -> Directive:
         record, seats = self.record, self.seating.record
@@ -356,7 +362,8 @@ class Job:
         record, wish, load = self.record, self.sizing.wish, self.sizing.load
         if wish and load:
             gauges = (wish.load, wish.upper, wish.lower, wish.slack_s, load.work_s, load.serial_s)
-            self.diary.sample(Sample(now, record.iteration, self.size, *gauges, record.saved, record.rollbacks))
+            claim = self.seating.record.claim
+            self.diary.sample(Sample(now, record.iteration, self.size, *gauges, record.saved, record.rollbacks, claim))
 
     def stop(self, now: float, cause: str) -> None:
         """Takes the seats of a job that is being stopped. See `ebbtide.control.core.stopping`."""
