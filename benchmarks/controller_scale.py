@@ -2,6 +2,9 @@
 
 One real controller process, on SQLite, serves stand-ins for agents and coordinators over real TLS sockets. 400 jobs
 start at 40 workers, all ask for 120 in the same moment, and then run on: 48,000 workers on 1,000 machines.
+
+With `--share`, the jobs start at 120 workers and are left to their policy. They all begin to share cores at once, and
+spread over ten machines or more each.
 """
 
 import argparse
@@ -39,6 +42,7 @@ JOBS, MACHINES, SLOTS, USUAL, MOST = 400, 1000, 48, 40, 120
 BOOT_S = (3.0, 9.0)  # a tenth of real boots, so machines arrive ten times as fast
 SAVE_EVERY = 15
 PATIENCE_S = 300.0
+SPREADING_S = 60.0  # a billing period, in which the machines that sharing frees are emptied
 VERDICTS_S = 20.0  # by then a new leader has blamed whoever it is going to
 
 T = TypeVar("T")
@@ -92,22 +96,27 @@ class Driver:
         families = text_string_to_metric_families((await self.ask("/metrics")).decode())
         return {sample.name: sample.value for family in families for sample in family.samples}
 
-    async def start(self, jobs: int) -> list[str]:
+    async def start(self, jobs: int, size: int) -> list[str]:
         async def submit(name: str) -> str:
-            spec = JobSpec(name, "job.py:Job", {}, 960, Limits(USUAL, USUAL, MOST), "adaptive")
+            spec = JobSpec(name, "job.py:Job", {}, 960, Limits(size, size, MOST), "adaptive")
             job = json.loads(await self.ask("/v1/jobs", api.Submission(spec, b"zip"), name))["id"]
-            await self.ask(f"/v1/jobs/{job}/scale", api.Scale(USUAL), f"pin-{name}")
+            await self.ask(f"/v1/jobs/{job}/scale", api.Scale(size), f"pin-{name}")
             return str(job)
 
         while await self._leader() is None:
             await asyncio.sleep(0.1)
         ids = await asyncio.gather(*(submit(f"job-{n}") for n in range(jobs)))
-        await self.all_at(USUAL)
+        await self.all_at(size)
         return ids
 
     async def stampede(self, ids: list[str]) -> None:
         await asyncio.gather(*(self.ask(f"/v1/jobs/{job}/scale", api.Scale(MOST), f"grow-{job}") for job in ids))
         await self.all_at(MOST)
+
+    async def share(self, ids: list[str]) -> None:
+        await asyncio.gather(*(self.ask(f"/v1/jobs/{job}/unpin", {}, f"unpin-{job}") for job in ids))
+        await self.all_at(MOST, lambda job: job.claim is not None)
+        await asyncio.sleep(SPREADING_S)
 
     async def all_at(self, workers: int, also: Callable[[api.JobSummary], bool] = lambda job: True) -> None:
         async with asyncio.timeout(PATIENCE_S):
@@ -156,12 +165,15 @@ async def measure(name: str, driver: Driver, ids: list[str], phase: Callable[[],
             await asyncio.sleep(0.05)
         await work
     after, took_s = await driver.metrics(), time.monotonic() - began
+    spread = [len(json.loads(await driver.ask(f"/v1/jobs/{job}"))["machines"]) for job in ids[::20]]
     rise = {name: value - before[name] for name, value in after.items()}
     figures = {
         "phase": name,
         "seconds": round(took_s, 1),
-        "workers": int(after["ebbtide_slots_used"]),
+        "workers": int(after["ebbtide_workers"]),
+        "claimed": int(after["ebbtide_slots_used"]),
         "machines": int(after["ebbtide_slots"]) // SLOTS,
+        "machines_a_job": round(statistics.mean(spread), 1),
         "cores": round(rise["process_cpu_seconds_total"] / took_s, 3),
         "memory_mib": round(after["process_resident_memory_bytes"] / 2**20),
         "reports_per_s": round(rise["ebbtide_reports_total"] / took_s),
@@ -191,13 +203,14 @@ def run_users(settings: Settings, act: Callable[..., Awaitable[T]], *arguments: 
     return uvloop.run(users())
 
 
-async def drive(settings: Settings, jobs: int, steady_s: float, to_replace: int | None) -> None:
+async def drive(settings: Settings, jobs: int, share: bool, steady_s: float, to_replace: int | None) -> None:
     # The users have a process of their own, so that the watcher never waits behind them on the clients' side.
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as users:
         apart = functools.partial(asyncio.get_running_loop().run_in_executor, users, run_users, settings)
         async with driving(settings, 0) as watcher:
-            ids = await apart(Driver.start, jobs)
-            await measure("stampede", watcher, ids, lambda: apart(Driver.stampede, ids))
+            ids = await apart(Driver.start, jobs, MOST if share else USUAL)
+            change = Driver.share if share else Driver.stampede
+            await measure(change.__name__, watcher, ids, lambda: apart(change, ids))
             await measure("steady", watcher, ids, lambda: asyncio.sleep(steady_s))
             if to_replace is not None:
                 await watcher.take_over(to_replace)
@@ -208,6 +221,7 @@ def main() -> None:
     parser.add_argument("--times", type=float, default=1.0, help="multiplies the jobs and the machines")
     parser.add_argument("--steady", type=float, default=20.0, help="seconds")
     parser.add_argument("--takeover", action="store_true", help="at the end, a new leader starts from the records")
+    parser.add_argument("--share", action="store_true", help="jobs share cores, instead of growing")
     arguments = parser.parse_args()
     raise_file_limit()
     context = multiprocessing.get_context("fork")
@@ -222,7 +236,7 @@ def main() -> None:
             process.start()
         try:
             to_replace = processes[0].pid if arguments.takeover else None
-            uvloop.run(drive(settings, round(JOBS * arguments.times), arguments.steady, to_replace))
+            uvloop.run(drive(settings, round(JOBS * arguments.times), arguments.share, arguments.steady, to_replace))
         finally:
             for process in processes:
                 process.kill()

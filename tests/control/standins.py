@@ -199,6 +199,7 @@ class StandInCoordinator:
             shadow_s=self.iteration,
             wall_s=count,
             busy_s=self._load.busy_s + self.busy,
+            used_s=self._load.used_s + size * self.busy,
             iteration_s=1.0,
             work_s=size * self.busy,
             share=1 / size,
