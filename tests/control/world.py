@@ -16,6 +16,7 @@ from ebbtide.control.core.controller import Controller, Setup
 from ebbtide.control.core.outbox import Batch, Chore, Peer
 from ebbtide.control.settings import PoolSettings, Tuning
 from ebbtide.net.identity import Identity
+from ebbtide.policy.base import LEAST_SHARE
 from ebbtide.pool.machines import MACHINES
 from ebbtide.protocol import api
 from ebbtide.protocol.control import BEAT_S, Blame, Directive, Orders, SeatOrder
@@ -249,13 +250,16 @@ class World:
                 self._stored(f"seats/{peer[0]}", records.SeatsRecord),
             )
             assert (message.term, message.assignment) == (job.term, seats.assignment)
+            assert message.claim == seats.claim
             assert message.saved == (job.checkpoints[-1] if job.checkpoints else None)
             return
         if message.released:
             assert b'"releasing"' in self.store[f"{MACHINES}{peer}"] and not message.seats
             return
         assert message.incarnation == self._stored(f"agents/{peer}", records.AgentRecord).incarnation
-        assert sum(order.role == "worker" for order in message.seats) <= SLOTS
+        workers = [order.job for order in message.seats if order.role == "worker"]
+        claims = [self._stored(f"seats/{job}", records.SeatsRecord).claim for job in workers]
+        assert sum(1 if claim is None else LEAST_SHARE for claim in claims) <= SLOTS
         for order in message.seats:
             assert self._stored(f"seats/{order.job}", records.SeatsRecord).seats[order.seat].machine == peer
             assert self._stored(f"jobs/{order.job}", records.JobRecord).term == order.term

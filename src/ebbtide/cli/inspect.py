@@ -74,6 +74,7 @@ def _print_jobs(jobs: list[api.JobSummary]) -> None:
             "NAME",
             "STATE",
             ">WORKERS",
+            ">CORES",
             ">FIXED",
             ">ITERATION",
             ">TIME",
@@ -89,6 +90,7 @@ def _print_jobs(jobs: list[api.JobSummary]) -> None:
                 job.name,
                 job.state,
                 size(job),
+                job.workers if job.claim is None else output.number(job.claim, 1),
                 job.limits.workers,
                 job.iteration,
                 output.duration(elapsed_s(job)),
@@ -101,6 +103,12 @@ def _print_jobs(jobs: list[api.JobSummary]) -> None:
             for job in jobs
         ),
     )
+
+
+def _cores(job: api.JobSummary) -> str | None:
+    if job.claim is not None:
+        return f"{job.claim:.1f} guaranteed, shared by its workers; it may borrow idle ones"
+    return f"{job.workers}, one for each worker" if job.workers else None
 
 
 def _print_status(job: api.JobStatus) -> None:
@@ -121,6 +129,7 @@ def _print_status(job: api.JobStatus) -> None:
                 "Workers",
                 f"{size(job)} (fixed size {limits.workers}, limits {limits.min_workers}-{limits.max_workers}{pinned})",
             ),
+            ("Cores", _cores(job)),
             ("Machines", ", ".join(f"{machine} ({workers})" for machine, workers in job.machines.items())),
             ("Request", f"{request.workers} workers, {request.state}: {request.reason}" if request else None),
             ("Iterations", f"{job.iteration} done, {job.saved or 0} saved"),

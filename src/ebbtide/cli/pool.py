@@ -28,13 +28,14 @@ def machines(client: Client, as_json: bool) -> None:
     if as_json:
         return output.print_json(held)
     output.print_table(
-        ["ID", "STATE", "HOST", ">SLOTS", ">AGE", "JOBS", "REASON"],
+        ["ID", "STATE", "HOST", ">WORKERS", ">CLAIMED", ">AGE", "JOBS", "REASON"],
         (
             [
                 machine.id,
                 "draining" if machine.draining else machine.state,
                 machine.host,
-                f"{machine.used}/{machine.slots}",
+                machine.used,
+                f"{machine.claimed:.1f}/{machine.slots}",
                 output.age(machine.launched_at),
                 ",".join(f"{job}({workers})" for job, workers in machine.jobs.items()) or None,
                 machine.reason,
@@ -92,7 +93,7 @@ def pool(client: Client, max_machines: int | None, spare_machines: int | None, a
             ("Machines", f"{fleet.machines} ({fleet.booting} booting, {fleet.spare} spare, {fleet.draining} draining)"),
             ("Cap", output.count(fleet.limits.max_machines, "machine")),
             ("Floor", f"as many free slots as {output.count(fleet.limits.spare_machines, 'warm spare')}"),
-            ("Slots", f"{fleet.slots_used} of {fleet.slots} in use"),
+            ("Slots", f"{fleet.slots_used} of {fleet.slots} cores are claimed"),
             ("Jobs", f"{len(fleet.jobs)} unfinished, {len(fleet.queue)} waiting to start or grow"),
             ("Boot", output.duration(fleet.boot_s)),
             ("Trouble", fleet.trouble),

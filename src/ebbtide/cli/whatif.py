@@ -125,6 +125,7 @@ def _show(workload: workloads.Workload, found: Sequence[Report], page: Path | No
 @click.option("--trace", is_flag=True, help="Print each decision and its reason.")
 def simulate(policy_options: dict[str, float], processes: int | None, trace: bool, **common: Any) -> None:
     """Run a workload in virtual time, through the real policies."""
+    from ebbtide.simulate.cores import NoCompilerError
     from ebbtide.simulate.run import simulate as run_simulation
 
     def run(workload: workloads.Workload, policy: str, bar: "Bar") -> Report:
@@ -139,7 +140,10 @@ def simulate(policy_options: dict[str, float], processes: int | None, trace: boo
             workload, policy, policy_options, processes=processes, trace=tell if trace else None, on_progress=show
         )
 
-    _run_all(run, options=policy_options, **common)
+    try:
+        _run_all(run, options=policy_options, **common)
+    except NoCompilerError as error:
+        raise click.ClickException(f"{error}. Install gcc or clang; `ebbtide replay` needs neither.") from None
 
 
 @click.command()

@@ -1,4 +1,4 @@
-"""Who spent the bill. A job pays for the slots that it holds, for as long as it holds them; the rest is spare.
+"""Who spent the bill. A job pays for the cores that it claims, or that it uses if that is more; the rest is spare.
 
 Spare is the ledger's bill less the jobs' parts, so the lines always add up to the bill.
 """

@@ -36,6 +36,11 @@ class Seating:
         """Also true after a takeover, until the coordinator has said where it stands."""
         return bool(self.seats and self.record.assignment and self.record.assignment.number > self.settled)
 
+    @property
+    def share(self) -> float:
+        """The part of a core that each of its workers is guaranteed."""
+        return min(self.slots / max(self.held.total(), 1), 1.0)
+
     def machines(self) -> list[str]:
         return list(dict.fromkeys(seat.machine for seat in self.seats.values()))
 

@@ -102,6 +102,7 @@ def machine(core: Controller, known: Machine) -> api.MachineView:
         draining=known.state is State.DRAINING,
         reason=known.reason,
         arithmetic=parts(known.arithmetic),
+        claimed=sum(workers * core.jobs[job].seating.share for job, workers in jobs.items()),
     )
 
 
@@ -138,7 +139,9 @@ def _why_this_size(job: Job) -> str:
     limits, assignment = job.record.limits, job.seating.record.assignment
     bounds = f"fixed size {limits.workers}, limits {limits.min_workers} to {limits.max_workers}"
     granted = len(assignment.workers) if assignment else 0
-    return f"{job.size} workers ({bounds}); it was last granted {granted}: {job.seating.record.reason}"
+    claim = job.seating.record.claim
+    cores = "" if claim is None else f" on a claim of {claim:.1f} cores"
+    return f"{job.size} workers{cores} ({bounds}); it was last granted {granted}: {job.seating.record.reason}"
 
 
 def _why_not(job: Job, grow: bool) -> str:

@@ -47,8 +47,10 @@ class _State(Collector):
         gauges = {
             "machines_spare": ("Machines that are up and empty", fleet.spare),
             "machines_max": ("The cap on machines", fleet.limits.max_machines),
-            "slots": ("Slots on machines that are up", fleet.slots),
-            "slots_used": ("Slots that jobs hold", fleet.slots_used),
+            "slots": ("Cores of the machines that are up", fleet.slots),
+            "slots_used": ("Cores that jobs are guaranteed", fleet.slots_used),
+            "workers": ("Workers that own blocks", sum(job.workers for job in fleet.jobs)),
+            "jobs_sharing": ("Jobs that share cores", sum(job.claim is not None for job in fleet.jobs)),
             "jobs_waiting": ("Jobs that wait to start or to grow", len(fleet.queue)),
             "jobs_behind": ("Jobs with no slack left", sum(slack < 0 for slack in slacks)),
             "jobs_late": ("Unfinished jobs that are late, or will be", sum(bool(job.late) for job in fleet.jobs)),

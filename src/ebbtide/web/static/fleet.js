@@ -25,7 +25,7 @@ class FleetView {
     this.cells = h("div", { class: "machines" });
     this.noCells = h("p", { class: "empty" }, "No machine is held, so nothing is being billed.");
     this.queue = jobTable(["job", "state", "workers", "fixed", "reason"], "");
-    this.running = jobTable(["job", "state", "workers", "fixed", "iteration", "load", "slack", "cost", "stored", "reason"], "No job to show. Start one with ebbtide submit.");
+    this.running = jobTable(["job", "state", "workers", "cores", "fixed", "iteration", "load", "slack", "cost", "stored", "reason"], "No job to show. Start one with ebbtide submit.");
     this.ended = jobTable(["job", "state", "fixed", "iteration", "time", "resizes", "cost", "stored", "reason"], "");
     this.filter = h("input", { type: "search", placeholder: "Filter by name, id or state", "aria-label": "Filter jobs", input: () => this.showJobs() });
     this.more = h("button", { hidden: "", click: () => { this.rows *= 10; this.showJobs(); } });
@@ -71,7 +71,7 @@ class FleetView {
     const saving = fleet.fixed_machine_minutes >= 1 ? 1 - fleet.machine_minutes / fleet.fixed_machine_minutes : null;
     const tiles = [
       ["Machines held", number(fleet.machines), `${number(fleet.booting)} booting, ${number(fleet.spare)} spare, cap ${number(fleet.limits.max_machines)}`],
-      ["Workers", number(fleet.slots_used), fleet.slots ? `${number((100 * fleet.slots_used) / fleet.slots)}% of ${count(fleet.slots, "slot")}` : "no slots are up"],
+      ["Cores claimed", number(fleet.slots_used), fleet.slots ? `${number((100 * fleet.slots_used) / fleet.slots)}% of ${count(fleet.slots, "core")}` : "no machines are up"],
       ["Jobs running", number(running), `${number(fleet.queue.length)} waiting to start or grow`],
       ["Billed", number(fleet.machine_minutes), "machine-minutes" + (fleet.speed === 1 ? "" : `, at ${fleet.speed}× speed`)],
       [
@@ -104,10 +104,10 @@ class FleetView {
     machines.forEach((machine, index) => {
       const cell = this.cells.children[index] ?? this.cells.appendChild(h("i"));
       const jobs = Object.entries(machine.jobs).map(([job, workers]) => `${job}: ${count(workers, "worker")}`);
-      const title = [`${machine.id}: ${machine.state}, ${machine.used} of ${machine.slots} slots`, ...jobs, machine.reason].join("\n").trim();
+      const title = [`${machine.id}: ${machine.state}, ${count(machine.used, "worker")} on ${number(machine.claimed, 1)} of ${machine.slots} cores`, ...jobs, machine.reason].join("\n").trim();
       const kind = `machine ${machineKind(machine)}`;
       if (cell.title !== title || cell.className !== kind) {
-        fill(cell, { title, class: kind, style: { "--used": `${(100 * machine.used) / (machine.slots || 1)}%` } }, []);
+        fill(cell, { title, class: kind, style: { "--used": `${Math.min((100 * machine.claimed) / (machine.slots || 1), 100)}%` } }, []);
       }
     });
   }

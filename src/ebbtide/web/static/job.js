@@ -14,7 +14,7 @@ class JobView {
     this.tiles = h("div", { class: "tiles" });
     this.why = h("dl", { class: "why" });
     this.load = new Plot({ label: "Load and thresholds over time", digits: 2 });
-    this.size = new Plot({ label: "Workers over time" });
+    this.size = new Plot({ label: "Workers and cores over time" });
     this.slack = new Plot({ label: "Slack over time", height: 150, digits: 1, unit: " s" });
     this.saves = new Plot({ label: "Iterations done and saved over time", height: 150 });
     this.events = new Table(
@@ -35,7 +35,7 @@ class JobView {
       h(
         "div", { class: "pair" },
         card("Load", "it grows above the upper threshold, and shrinks below the lower", this.load.node),
-        card("Size", "workers", this.size.node),
+        card("Size", "workers, and the cores that they are guaranteed", this.size.node),
         card("Slack", "seconds in hand against the promised time", this.slack.node),
         card("Saves and rollbacks", "iterations; a red line marks a rollback", this.saves.node),
       ),
@@ -67,6 +67,7 @@ class JobView {
     const pinned = job.pinned === null ? "" : `, pinned at ${job.pinned}`;
     const tiles = [
       ["Workers", sizeText(job), `fixed size ${limits.workers}, limits ${limits.min_workers}–${limits.max_workers}${pinned}`],
+      ["Cores", coresText(job), job.claim === null ? "one for each worker" : "guaranteed; it may borrow idle ones"],
       ["Iteration", number(job.iteration), `${number(job.saved ?? 0)} saved, after ${duration(elapsed(job, now))}`],
       ["Slack", duration(job.slack_s), `may take ${number(limits.stretch, 2)}× its fixed-size time`, job.slack_s < 0 ? "bad" : ""],
       ["Resizes and moves", number(job.resizes), count(job.rollbacks, "rollback")],
@@ -86,7 +87,8 @@ class JobView {
     this.load.show([line("load", measured("load"), "var(--sea)"), upper, lower], { band: [upper, lower] });
     this.size.show(
       [
-        line("workers", (sample) => sample.workers, "var(--sea)", { step: true, area: true }),
+        line("workers", (sample) => sample.workers, "var(--sea)", { step: true }),
+        line("cores", coresOf, "var(--iris)", { step: true, area: true }),
         line("fixed size", () => job.limits.workers, "var(--muted)", { dashed: true }),
       ],
       { marks },

@@ -9,6 +9,8 @@ const clipped = (text) => h("span", { class: "clip", title: text }, text);
 const jobLink = (job) => h("a", { class: "clip", href: `#job=${encodeURIComponent(job.id)}`, title: `${job.name} (${job.id})` }, job.name, h("small", {}, job.id));
 const isResizing = (job) => job.wanted && job.wanted !== job.workers && !ENDED.has(job.state);
 const sizeText = (job) => (isResizing(job) ? `${job.workers} → ${job.wanted}` : number(job.workers));
+const coresOf = (job) => job.claim ?? job.workers;
+const coresText = (job) => number(coresOf(job), Number.isInteger(coresOf(job)) ? 0 : 1);
 const elapsed = (job, now) => (job.started_at === null ? null : (job.finished_at ?? now) - job.started_at);
 
 // The load as a needle, over the stretch between its two thresholds.
@@ -28,6 +30,7 @@ const JOB_COLUMNS = {
   job: ["Job", "name", jobLink],
   state: ["State", "state", statePill],
   workers: ["Workers", "number", sizeText],
+  cores: ["Cores", "number", coresText],
   fixed: ["Fixed size", "number", (job) => number(job.limits.workers)],
   iteration: ["Iteration", "number", (job) => number(job.iteration)],
   load: ["Load", "load", loadGauge],

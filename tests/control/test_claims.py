@@ -1,0 +1,115 @@
+"""How the controller records, announces, shows and charges claims on cores. A test stands in for the policy."""
+
+import msgspec
+import pytest
+
+from ebbtide.control.core import views
+from ebbtide.policy.adaptive import FIRST_SAMPLES
+from ebbtide.policy.base import Sharing, Situation, Wish
+from ebbtide.policy.load import Load
+from ebbtide.protocol import api
+from ebbtide.work import finish
+from tests.control.world import SLOTS, World
+
+
+class Told:
+    rebalances = True
+
+    def __init__(self, workers: int, claim: float | None) -> None:
+        self._wish = Wish(workers, "as told", sharing=Sharing(claim) if claim else None)
+
+    def decide(self, load: Load, situation: Situation) -> Wish:
+        return self._wish
+
+
+def ask(world: World, job: str, workers: int, claim: float | None) -> None:
+    world.core.jobs[job].sizing.policy = Told(workers, claim)
+    world.until(lambda: (world.status(job).workers, world.status(job).claim) == (workers, pytest.approx(claim)))
+
+
+def cores_charged(world: World, job: str, seconds: float = 20.0) -> float:
+    before = world.status(job).machine_minutes
+    world.run(seconds)
+    return (world.status(job).machine_minutes - before) * 60 * SLOTS / seconds
+
+
+def test_a_new_claim_reaches_the_coordinator_and_moves_no_worker(world: World) -> None:
+    job = world.start(4, policy="adaptive")
+    seats = world.seats(job)
+    ask(world, job, 4, 2.5)
+    world.run(1)
+    assert world.coordinator(job).directive.claim == 2.5
+    assert world.seats(job) == seats
+    assert [(note["claim"], note["had_cores"], note["wanted_cores"]) for note in world.noted("claim")] == [
+        (2.5, 4, 2.5)
+    ]
+
+
+def test_a_machine_holds_more_workers_than_cores_and_shows_both(world: World) -> None:
+    job = world.start(4, policy="adaptive")
+    ask(world, job, 10, 3.0)
+    (machine,) = finish(views.machines(world.core))
+    assert (machine.used, machine.claimed, machine.slots) == (10, pytest.approx(3.0), SLOTS)
+    assert finish(views.fleet(world.core, world.now)).slots_used == 3
+    assert (
+        "10 workers on a claim of 3.0 cores" in views.explanation(world.core, world.now, world.core.jobs[job], []).size
+    )
+
+
+def test_a_new_leader_keeps_a_claim_and_its_workers(world: World) -> None:
+    job = world.start(4, policy="adaptive")
+    ask(world, job, 10, 3.0)
+    world.run(FIRST_SAMPLES + 2)
+    seats = world.seats(job)
+    world.take_over()
+    world.run(1.5)
+    assert (world.status(job).claim, world.seats(job)) == (pytest.approx(3.0), seats)
+    assert len(world.cloud.ever) == 1
+
+
+def test_a_job_recovers_with_its_claim(world: World) -> None:
+    job = world.start(4, policy="adaptive")
+    ask(world, job, 10, 3.0)
+    world.kill_seat(job, world.seats(job)[0])
+    world.until(lambda: world.status(job).rollbacks and world.status(job).state == "running")
+    assert (world.status(job).workers, world.status(job).claim) == (10, pytest.approx(3.0))
+    assert len(world.cloud.ever) == 1
+
+
+def test_a_pinned_job_gets_a_whole_core_for_each_worker(world: World) -> None:
+    job = world.start(4, policy="adaptive")
+    ask(world, job, 10, 3.0)
+    world.scale(job, 10)
+    world.until(lambda: world.status(job).claim is None, within_s=60)
+    assert max(world.status(job).machines.values()) <= SLOTS
+
+
+def test_a_job_pays_for_its_claim_and_not_for_its_workers(world: World) -> None:
+    job = world.start(4, policy="adaptive")
+    world.coordinator(job).busy = 0.1
+    assert cores_charged(world, job, 3.0) == pytest.approx(4, rel=0.02)
+    ask(world, job, 10, 3.0)
+    assert cores_charged(world, job) == pytest.approx(3, rel=0.02)
+
+
+def test_a_job_that_uses_more_than_it_claims_pays_for_what_it_borrows_and_only_once(world: World) -> None:
+    job = world.start(4, policy="adaptive")
+    world.coordinator(job).busy = 0.9
+    ask(world, job, 4, 1.0)
+    world.run(10)
+    assert cores_charged(world, job) == pytest.approx(3.6, rel=0.06)
+    world.take_over()
+    world.core.jobs[job].sizing.policy = Told(4, 1.0)
+    world.run(20)
+    status = world.status(job)
+    assert status.machine_minutes * 60 * SLOTS == pytest.approx(3.6 * status.iteration, rel=0.05)
+
+
+def test_the_series_has_the_claim_and_a_sample_from_before_claims_is_read(world: World) -> None:
+    job = world.start(4, policy="adaptive")
+    ask(world, job, 4, 2.5)
+    world.run(20)
+    sample = world.core.jobs[job].diary.archive().samples[-1]
+    assert sample.claim == 2.5
+    old = {field: value for field, value in msgspec.structs.asdict(sample).items() if field != "claim"}
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(old), type=api.Sample).claim is None
