@@ -91,7 +91,7 @@ class Krylov:
     substeps, shift = 512, 1e-4
 
     def __init__(self, index, parts, workers, scale, scratch=np.zeros):
-        self.mesh = mesh = Mesh(index, parts, workers, [_multiple(384 * scale, FINEST)] * 2)
+        self.mesh = mesh = Mesh(index, parts, workers, [_multiple(384 * scale, FINEST)] * 2, scratch)
         self.substeps = round(self.substeps * scale)
         self.direction = scratch(mesh.padded)
         self.residual, self.product, self.scratch = scratch((3, *mesh.shape))
@@ -132,7 +132,7 @@ class Stencil:
 
     def __init__(self, index, parts, workers, scale, scratch=np.zeros):
         cells = [_multiple(size * scale, FINEST) for size in (200, 200, 208)]
-        self.mesh = Mesh(index, parts, workers, cells)
+        self.mesh = Mesh(index, parts, workers, cells, scratch)
         self.total = scratch(self.mesh.shape)
 
     def setup(self):
@@ -164,7 +164,7 @@ class Boltzmann:
     weights = (4 / 9, *[1 / 9] * 4, *[1 / 36] * 4)
 
     def __init__(self, index, parts, workers, scale, scratch=np.zeros):
-        self.mesh = Mesh(index, parts, workers, [_multiple(1128 * scale, FINEST)] * 2)
+        self.mesh = Mesh(index, parts, workers, [_multiple(1128 * scale, FINEST)] * 2, scratch)
         self.streamed = scratch((9, *self.mesh.shape))
 
     def setup(self):

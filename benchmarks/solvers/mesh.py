@@ -23,7 +23,7 @@ def balanced_factors(number, axes):
 class Mesh:
     """One part of the grid. The whole grid depends only on `workers`, so every number of parts solves one problem."""
 
-    def __init__(self, index, parts, workers, cells_a_worker):
+    def __init__(self, index, parts, workers, cells_a_worker, scratch):
         axes = len(cells_a_worker)
         worker_dims, splits = balanced_factors(workers, axes), balanced_factors(parts // workers, axes)
         dims = [a * b for a, b in zip(worker_dims, splits, strict=True)]
@@ -37,7 +37,7 @@ class Mesh:
             [int(np.ravel_multi_index(place + side * step, dims, mode="wrap")) for side in (-1, 1)]
             for step in np.eye(axes, dtype=int)
         ]
-        self._buffers = {}
+        self._buffers, self._scratch = {}, scratch
 
     def angles(self):
         """Each interior cell's position on each axis, from 0 to 2 pi, as arrays that broadcast."""
@@ -52,7 +52,7 @@ class Mesh:
             for side, (edge, ghost) in enumerate(((1, 0), (-2, -1))):
                 face, neighbour = array[..., edge, *after], self._neighbours[axis][side]
                 if (axis, side) not in self._buffers:
-                    self._buffers[axis, side] = np.empty(face.shape), np.empty(face.shape)
+                    self._buffers[axis, side] = self._scratch(face.shape), self._scratch(face.shape)
                 outgoing, incoming = self._buffers[axis, side]
                 outgoing[...] = face
                 requests.append(comm.Irecv(incoming, neighbour, 2 * axis + 1 - side))

@@ -57,7 +57,9 @@ def wait_for(condition):
 
 
 def count_archived(cluster):
-    return len(list(cluster.directory.glob("checkpoints/jobs/*/diary-*")))
+    """0.2.0 archived only a job's log, and later releases archive the whole job."""
+    names = ("diary-*", "ended-*")
+    return len({path.parent for name in names for path in cluster.directory.glob(f"checkpoints/jobs/*/{name}")})
 
 
 def run_jobs(cluster, client):

@@ -1,4 +1,4 @@
-"""A cluster's directory that release 0.2.0 stored, and was killed in, opens whole. `make_stored_cluster.py` made it."""
+"""A cluster's directory that an earlier release stored, and was killed in, opens whole. See `make_stored_cluster`."""
 
 import json
 import re
@@ -13,29 +13,40 @@ import ebbtide
 from ebbtide.client import RefusedError
 from ebbtide.cluster import attach, deployment
 from ebbtide.net.authority import Authority
+from ebbtide.protocol.api import ENDED
 from tests.conftest import eventually, run_command
 from tests.upgrade.jobs import Chain
 from tests.upgrade.make_stored_cluster import plain
 
-STORED = Path(__file__).with_name("cluster-0.2.0.tar.gz")
-with tarfile.open(STORED) as _archive:
-    EXPECTED = json.load(_archive.extractfile("expected.json"))
-JOBS = EXPECTED["jobs"]
-ENDED = [name for name, job in JOBS.items() if job["status"]["state"] in ("completed", "failed", "cancelled")]
+
+class Stored:
+    """What one release stored, and what it said of that."""
+
+    def __init__(self, release):
+        self.path = Path(__file__).with_name(f"cluster-{release}.tar.gz")
+        with tarfile.open(self.path) as archive:
+            expected = json.load(archive.extractfile("expected.json"))
+        self.jobs, self.cost = expected["jobs"], expected["cost"]
+        self.ended = [name for name, job in self.jobs.items() if job["status"]["state"] in ENDED]
 
 
-def unpack(folder):
+@pytest.fixture(scope="module", params=["0.2.0", "0.3.0"])
+def stored(request):
+    return Stored(request.param)
+
+
+def unpack(stored, folder):
     """The stored cluster in `folder`, with a name, ports and credentials of its own."""
-    with tarfile.open(STORED) as archive:
+    with tarfile.open(stored.path) as archive:
         archive.extractall(folder, filter="data")
     directory, authority = folder / "cluster", Authority.create()
     authority.save(folder / "authority.json")
-    stored = json.loads((folder / "authority.json").read_text())
+    saved = json.loads((folder / "authority.json").read_text())
     values = {
         "DIRECTORY": directory,
         "NAME": f"ebbtide-{secrets.token_hex(6)}",
-        "MASTER": stored["master"],
-        "CREATED": stored["created"],
+        "MASTER": saved["master"],
+        "CREATED": saved["created"],
         "CA_PEM": json.dumps(authority.ca_pem)[1:-1],
         "OPERATOR_TOKEN": authority.secret_for("operator"),
         "CLOUD_TOKEN": authority.secret_for("cloud-token"),
@@ -47,9 +58,9 @@ def unpack(folder):
 
 
 @pytest.fixture(scope="module", params=["up", "serve"])
-def upgraded(request, tmp_path_factory):
+def upgraded(request, stored, tmp_path_factory):
     """A client of the stored cluster. `up` writes the services' settings anew, and `serve` runs them as they were."""
-    with unpack(tmp_path_factory.mktemp("stored")) as cluster:
+    with unpack(stored, tmp_path_factory.mktemp("stored")) as cluster:
         if request.param == "up":
             run_command("up", "-C", cluster.directory, cwd=cluster.directory)
         else:
@@ -58,8 +69,8 @@ def upgraded(request, tmp_path_factory):
             yield client
 
 
-def assert_whole_answer(client, name):
-    whole = JOBS[name]["whole"]
+def assert_whole_answer(stored, client, name):
+    whole = stored.jobs[name]["whole"]
     assert client.wait(name, 120).state == "completed"
     assert plain(client.result(name)) == whole["result"]
     assert client.answer(name).digest == whole["digest"]
@@ -76,65 +87,67 @@ def assert_holds(now, before, where):
         assert now == (pytest.approx(before, rel=1e-9) if isinstance(before, float) else before), where
 
 
-def assert_all_is_there(client):
-    assert [(job.name, job.id) for job in client.jobs()] == [(name, job["status"]["id"]) for name, job in JOBS.items()]
+def assert_all_is_there(stored, client):
+    assert [(job.name, job.id) for job in client.jobs()] == [
+        (name, job["status"]["id"]) for name, job in stored.jobs.items()
+    ]
     cost = {line.name: line.machine_minutes for line in client.cost().lines}
-    for name in ENDED:
-        before = JOBS[name]["status"]
+    for name in stored.ended:
+        before = stored.jobs[name]["status"]
         kept = ("state", "spec", "limits", "iteration", "saved", "term", "error", "submitted_at", "finished_at")
         assert_holds(msgspec.to_builtins(client.job(name)), {key: before[key] for key in kept}, name)
-        assert [line.text for line in client.logs(name)][: len(JOBS[name]["logs"])] == JOBS[name]["logs"]
-        assert cost[name] == pytest.approx(EXPECTED["cost"][name], rel=0.05)
+        assert [line.text for line in client.logs(name)][: len(stored.jobs[name]["logs"])] == stored.jobs[name]["logs"]
+        assert cost[name] == pytest.approx(stored.cost[name], rel=0.05)
         if before["state"] == "completed":
-            assert_whole_answer(client, name)
+            assert_whole_answer(stored, client, name)
 
 
-def test_ended_jobs_keep_their_status_results_logs_and_cost(upgraded):
-    assert len(ENDED) == 7
-    assert_all_is_there(upgraded)
+def test_ended_jobs_keep_their_status_results_logs_and_cost(stored, upgraded):
+    assert len(stored.ended) == 7
+    assert_all_is_there(stored, upgraded)
     assert upgraded.pool().max_machines == 9
 
 
-def test_a_job_that_was_killed_goes_on_from_its_checkpoint_at_its_pinned_size(upgraded):
-    assert_whole_answer(upgraded, "killed")
+def test_a_job_that_was_killed_goes_on_from_its_checkpoint_at_its_pinned_size(stored, upgraded):
+    assert_whole_answer(stored, upgraded, "killed")
     assert upgraded.job("killed").pinned == 3
     assert sum("the chain has begun" in line.text for line in upgraded.logs("killed")) <= 1
 
 
 @pytest.mark.parametrize("name", ["suspended", "plate-suspended"])
-def test_a_suspended_job_resumes_from_its_checkpoint(upgraded, name):
+def test_a_suspended_job_resumes_from_its_checkpoint(stored, upgraded, name):
     before = upgraded.job(name)
-    assert (before.state, before.saved) == ("suspended", JOBS[name]["status"]["saved"])
+    assert (before.state, before.saved) == ("suspended", stored.jobs[name]["status"]["saved"])
     upgraded.resume(name)
-    assert_whole_answer(upgraded, name)
+    assert_whole_answer(stored, upgraded, name)
     assert any(f"from iteration {before.saved} " in line.text for line in upgraded.logs(name))
 
 
 @pytest.mark.parametrize("name", ["failed-archived", "failed", "cancelled-archived", "cancelled"])
-def test_a_job_that_was_cut_short_shows_what_it_had_saved(upgraded, name):
-    saved = JOBS[name]["status"]["saved"]
+def test_a_job_that_was_cut_short_shows_what_it_had_saved(stored, upgraded, name):
+    saved = stored.jobs[name]["status"]["saved"]
     assert plain(list(upgraded.outputs(name))) == [
-        output for output in JOBS[name]["whole"]["outputs"] if output[0] < saved
+        output for output in stored.jobs[name]["whole"]["outputs"] if output[0] < saved
     ]
     assert plain(upgraded.state(name, 1)) == plain(ebbtide.run(Chain(saved)).states[1])
 
 
 @pytest.mark.parametrize("name", ["completed-archived", "completed", "killed"])
-def test_a_submission_id_still_counts(upgraded, name):
-    with pytest.raises(RefusedError, match=JOBS[name]["status"]["id"]):
+def test_a_submission_id_still_counts(stored, upgraded, name):
+    with pytest.raises(RefusedError, match=stored.jobs[name]["status"]["id"]):
         upgraded.submit("ebbtide.examples.heat:Heat", {"size": 8, "blocks": 1}, submission_id=f"id-{name}")
 
 
-def test_all_is_still_there_after_this_version_has_run_and_restarted(tmp_path):
-    with unpack(tmp_path) as cluster:
+def test_all_is_still_there_after_this_version_has_run_and_restarted(stored, tmp_path):
+    with unpack(stored, tmp_path) as cluster:
         run_command("up", "-C", cluster.directory, cwd=tmp_path)
         with cluster.client() as client:
-            assert_whole_answer(client, "killed")
+            assert_whole_answer(stored, client, "killed")
             # Every ended job moves to the archive, so the next leader has to read them from there.
-            eventually(lambda: len(list(cluster.directory.glob("checkpoints/jobs/*/ended-*[0-9]"))) > len(ENDED))
+            eventually(lambda: len(list(cluster.directory.glob("checkpoints/jobs/*/ended-*[0-9]"))) > len(stored.ended))
             cluster.restart(cluster.services("controller"))
-            assert_all_is_there(client)
+            assert_all_is_there(stored, client)
             for name in "cancelled", "cancelled-archived":
                 client.resume(name)
             for name in "cancelled", "cancelled-archived":
-                assert_whole_answer(client, name)
+                assert_whole_answer(stored, client, name)

@@ -46,7 +46,11 @@ def is_users_file(file: str) -> bool:
     """A solver that the user has installed is theirs too."""
     if file.startswith(_OWN_INSTALLATIONS):
         return True
-    return not file.startswith((*_LIBRARY_FOLDERS, _EBBTIDE, "<")) and "/site-packages/" not in file
+    return (
+        not file.startswith((*_LIBRARY_FOLDERS, _EBBTIDE, "<"))
+        and "/site-packages/" not in file
+        and "/dist-packages/" not in file
+    )
 
 
 def is_own_installation(file: str) -> bool:

@@ -12,6 +12,7 @@ import io
 import pickle
 import signal
 import sys
+import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, redirect_stdout
 from pathlib import Path
@@ -28,6 +29,7 @@ from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.objects import Kind
 from ebbtide.job.ranks.rank import Rank, Ranks, adapt_libraries
 
+_ONE_AT_A_TIME = threading.RLock()  # a process has one current context
 _LRU_CACHE = type(functools.cache(id))
 _WRAPPERS = {staticmethod: ("__func__",), classmethod: ("__func__",), property: ("fget", "fset", "fdel")}
 _PER_RANK_CALLS = frozenset({"default_rng", "Random", "RandomState", "SeedSequence", "Get_rank", "Get_size"})
@@ -258,6 +260,9 @@ class ClonedRanks(Ranks):
                 or (native.could_be_own(path) and (path in copier.libraries or Path(path).parent in folders))
             )
         )
+        for module in sys.modules.copy().values():
+            if objects.is_compiled(module) and native.could_be_own(str(module.__file__)):
+                native.watch_module(module, afresh=True)
         caller.capture()
         # A generator that the caller has not seeded is left unseeded in each block, as it is on a cluster.
         seeded = {
@@ -269,8 +274,8 @@ class ClonedRanks(Ranks):
 
     def build(self, index: int, again: bool) -> Rank:
         rank, arguments = self._copy(index)
-        if self._per_rank and (fresh := self._construct(rank, arguments, into=rank.job)):
-            vars(rank.job).update(fresh)
+        if self._per_rank:
+            self._construct(rank, arguments)
         return rank
 
     def _copy(self, index: int) -> tuple[Rank, Any]:
@@ -284,47 +289,49 @@ class ClonedRanks(Ranks):
                     exec(code, vars(module))
         return rank, arguments
 
-    def _construct(self, rank: Rank, arguments: Any, into: Job) -> dict[str, Any]:
-        """Runs the constructor on the copy again. Returns the attributes that the copy should have after that."""
-        copied = dict(vars(into))
+    def _construct(self, rank: Rank, arguments: Any) -> None:
+        """Runs the constructor on the copy again, and keeps from that the attributes in `_per_rank`."""
+        attributes = vars(rank.job)
+        copied = dict(attributes)
+        attributes.clear()
         with rank.entered(), resources.keeping_files([]), construction.unrecorded():
-            vars(into).clear()
             try:
-                type(into).__init__(into, *arguments[0], **arguments[1])
+                type(rank.job).__init__(rank.job, *arguments[0], **arguments[1])
             except BaseException as error:
                 raise BuildError.caused_by(error, f"block {rank.block.index} failed in the constructor") from error
-        fresh = dict(vars(into))
-        vars(into).clear()
-        return copied | {name: value for name, value in fresh.items() if name in self._per_rank}
+        for name in attributes.keys() - self._per_rank:
+            del attributes[name]
+        attributes |= copied | attributes
 
     def _attributes_that_vary(self) -> set[str]:
-        """If two runs of the constructor disagree, all that it has set and that the caller has not changed since."""
+        """If two more runs of the constructor disagree: what it has set, unless the caller has had a say in it."""
         if not self._record or self.blocks == 1:
             return set()
-        now = construction.marks_of(self.job)
-        self._per_rank = {name for name, mark in self._record.marks.items() if now.get(name) == mark}
-        trials = []
-        for index in (0, 1):
-            rank, arguments = self._copy(index)
+        marks, now = self._record.marks, construction.marks_of(self.job)
+        self._per_rank = {name for name in marks if now.get(name) == marks[name]}
+        trials = [self._copy(0), self._copy(1)]
+        try:
             with redirect_stdout(io.StringIO()):
-                vars(rank.job).update(self._construct(rank, arguments, rank.job))
-            assert rank.context
-            trials.append((construction.marks_of(rank.job), rank.context.asked_rank and index, rank))
-        (first, _, _), (second, asked, _) = trials
-        if asked:
+                for rank, arguments in trials:
+                    self._construct(rank, arguments)
+        except BuildError:  # it can run only once, as when it uses up an iterator that it is given
+            return set()
+        if any(rank.context and rank.context.asked_rank for rank, _ in trials):
             return self._per_rank
+        first, second = (construction.marks_of(rank.job) for rank, _ in trials)
         varying = {name for name in self._per_rank if first.get(name) != second.get(name)}
-        as_recorded = {name for name in self._per_rank if first.get(name) == self._record.marks[name]}
-        return varying and varying | as_recorded
+        return varying and varying | {name for name in self._per_rank if first.get(name) == marks[name]}
 
 
 @contextmanager
 def cloned_ranks(job: Job) -> Iterator[ClonedRanks]:
     """Gives the caller back its own modules, generators and settings at the end."""
-    caller = process.start(swap_all=True)
-    adapt_libraries()
-    resources.wrap_open()
-    try:
-        yield ClonedRanks(job, caller)
-    finally:
-        caller.enter()
+    with _ONE_AT_A_TIME:
+        caller = process.start(swap_all=True)
+        adapt_libraries()
+        resources.wrap_open()
+        try:
+            yield ClonedRanks(job, caller)
+            native.refuse_changed_modules()
+        finally:
+            caller.enter()

@@ -106,7 +106,7 @@ class Context:
             process.must_swap
             or former._names is not self._names
             or len(_modules) != process.module_count
-            or process.probes != process.unused
+            or process.unused != process.probes
         ):
             former.capture()
             self.install()
@@ -122,8 +122,9 @@ class Context:
                     self.modules[name] = module
                 else:
                     process.shared_modules.add(name)
+            add_numba_generators()  # if another thread has imported it
             process.module_count, self._names = len(_modules), object()
-        if process.probes != process.unused:
+        if process.unused != process.probes:
             for name, probe, unused in list(zip(process.watched, process.probes, process.unused, strict=True)):
                 if probe != unused:
                     process.start_swapping(name)
@@ -173,17 +174,19 @@ class Process:
         # For each generator that no block has used: its name, bytes that any use changes, and what they hold now.
         self.watched: list[str] = []
         self.probes: list[memoryview] = []
-        self.unused: list[bytes] = []
+        self.unused: list[bytearray] = []  # which, unlike bytes, compare with a view by `memcmp`
         self.settings_vary = self.must_swap = False
         self.entropy_draws = 0  # how often NumPy has seeded a new generator from the system
         self.shared_modules: set[str] = set()
-        self.module_count = 0
+        self.module_count = self.thread = 0
         self.exits = ExitStack()
 
     def start(self, swap_all: bool) -> Context:
         """Returns the context of the caller. `swap_all` is slower, but leaves the caller's generators as they are."""
         if not self.regions:
             self._set_up()
+        self.thread = threading.get_ident()
+        add_numba_generators()
         if swap_all:
             for name in self.watched[:]:
                 self.start_swapping(name)
@@ -195,7 +198,7 @@ class Process:
         self.current.capture()
         for at, name in enumerate(self.watched):
             self.regions[name].reset()  # a forked process would repeat its parent's stream
-            self.unused[at] = self.probes[at].tobytes()
+            self.unused[at] = bytearray(self.probes[at])
         return self.current
 
     def add(self, region: Region, probe: slice | None = None) -> None:
@@ -203,7 +206,7 @@ class Process:
         self.regions[region.name] = region
         self.watched.append(region.name)
         self.probes.append(region.parts[0][probe or slice(0)])
-        self.unused.append(self.probes[-1].tobytes())
+        self.unused.append(bytearray(self.probes[-1]))
         if probe is None or self.settings_vary:
             self.start_swapping(region.name)
 
@@ -271,11 +274,16 @@ def _seed_numpy() -> None:
     np.random.seed(np.frombuffer(os.urandom(16), np.uint32))
 
 
-def add_numba_generators(helpers: Any) -> None:
-    """`helpers` is the module `numba._helperlib`."""
+def add_numba_generators() -> None:
+    """Numba keeps them for each thread, so this is called on the thread that runs blocks."""
+    if not (helpers := sys.modules.get("numba._helperlib")) or threading.get_ident() != process.thread:
+        return
     for name, address in (("py", helpers.rnd_get_py_state_ptr()), ("np", helpers.rnd_get_np_state_ptr())):
         seed = partial(lambda at: helpers.rnd_seed(at, os.urandom(_TWISTER_BYTES)), address)
         region = Region(f"numba.{name}", [memory_at(address, _NUMBA_BYTES)], seed)
+        if known := process.regions.get(region.name):
+            known.parts, known.reset = region.parts, seed
+            continue
         process.add(region, _IN_TWISTER)
         if image := process.current.images.get(region.name):  # the block was restored before it imported Numba
             region.write(image)

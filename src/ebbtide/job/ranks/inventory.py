@@ -4,10 +4,11 @@ Two builds of a block give the same paths. So a saved block can name an object t
 a restored block can be written into the objects of its new build, which files and compiled code may already refer to.
 """
 
-import ctypes
 import gc
+import io
 import marshal
 import os
+import sys
 import tempfile
 import weakref
 from collections import Counter, deque
@@ -28,6 +29,7 @@ from ebbtide.job.ranks.objects import SMALL_BYTES, Array, Fingerprint, Kind
 CACHE, CONSTANT = "block.cache", "block.constant"
 LONG = 256  # a list, dict, set or tuple with more items is compared and saved as a whole
 SCALARS = frozenset({type(None), bool, int, float, str})
+_FOLLOWED = (np.ndarray, bytearray, io.TextIOWrapper, io.BufferedReader, io.BufferedWriter)
 _BULK = (list, dict, set, tuple, frozenset)
 _LEAST_UNIQUE_INT = 257  # Python has one object for each smaller one, so its identity says nothing
 
@@ -113,6 +115,9 @@ class Inventory:
     def name_of(self, obj: Any) -> str | None:
         return item.path if (item := self.items.get(id(obj))) and item.kind is not Kind.OTHER else None
 
+    def arrays(self) -> list[Array]:
+        return [item.obj for item in self.items.values() if isinstance(item.obj, np.ndarray)]
+
     def add_modules(self) -> list[Item]:
         """Returns the items of the modules that were not listed yet."""
         new = [(name, module) for name, module in sorted(self.own.items()) if id(module) not in self.items]
@@ -185,7 +190,9 @@ class Inventory:
                 item.mark = mark_of(obj)
         elif item.kind in (Kind.ATOM, Kind.TUPLE):
             item.mark = mark_of(obj)
-        elif item.kind is Kind.OTHER or isinstance(obj, ctypes._CFuncPtr):  # type: ignore[attr-defined]
+        elif item.kind is Kind.OTHER or objects.wraps_others(obj):
+            if type(obj).__name__ == "_CDataBase":  # a pointer or a number, from cffi
+                self.pointers[path] = int(sys.modules["_cffi_backend"].FFI().cast("uintptr_t", obj))
             return self._numbered(path, self.own_things_in(obj))
         elif item.kind is Kind.MUTABLE and is_long(obj):
             item.members, item.mark = members_of(obj), mark_of(obj)
@@ -202,25 +209,26 @@ class Inventory:
     def _note_entries(self, item: Item, entries: dict[Any, Any]) -> Iterator[tuple[str, Any]]:
         assert item.first is not None
         item.first |= entries
+        is_c_data = objects.is_c_data(item.obj)
         for place, (label, value) in enumerate(entries.items()):
             path = path_of(item.path, label, place)
             is_code = issubclass(type(value), type | FunctionType | ModuleType)
             is_global = type(value) not in SCALARS and objects.global_name(value, self.own)
-            if is_code or is_global or isinstance(item.obj, objects.CTYPES) or self._is_local(value):
+            if is_code or is_global or is_c_data or self._is_local(value):
                 item.kept.add(label)
             yield path, value
             if type(label) is tuple and label and type(label[0]) not in SCALARS:
                 yield f"{path}.key", label[0]
 
     def own_things_in(self, obj: Any) -> list[Any]:
-        """The user's functions, objects and arrays that a library's object holds, up to four references away."""
+        """The user's functions, objects, arrays and files that a library's object holds, up to four references away."""
         found, level = [], [obj]
         for _ in range(4):
             inner = [one for holder in level[:LONG] for one in gc.get_referents(holder)[:LONG]]
             level = []
             for one in inner:
                 named = issubclass(type(one), type | FunctionType)
-                if type(one) is np.ndarray or (one if named else type(one)).__module__ in self.own:
+                if type(one) in _FOLLOWED or (one if named else type(one)).__module__ in self.own:
                     found.append(one)
                 elif not named and not issubclass(type(one), ModuleType) and one is not obj:
                     level += [] if type(one) is dict and "__builtins__" in one else [one]

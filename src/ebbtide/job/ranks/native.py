@@ -10,10 +10,11 @@ import mmap
 import os
 import re
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from types import ModuleType
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,6 +22,7 @@ from numpy.typing import NDArray
 from ebbtide.job.api import JobError
 from ebbtide.job.callers import is_users_file
 from ebbtide.job.ranks.context import Context, Region, memory_at, process
+from ebbtide.job.ranks.objects import Fingerprint
 
 Words = NDArray[np.uint64]
 Patch = tuple[NDArray[np.uint8], Words] | str  # which words have changed, as bits, and their values; or why not
@@ -43,6 +45,7 @@ _sbrk = ctypes.CDLL(None).sbrk
 _sbrk.argtypes, _sbrk.restype = [ctypes.c_ssize_t], ctypes.c_size_t
 _seen: set[str] = set()
 _scratch: set[str] = set()
+_module_marks: dict[str, tuple[ModuleType, dict[str, bytes]]] = {}
 
 
 @dataclass
@@ -70,30 +73,27 @@ def is_address(value: int) -> bool:
     return 1 << 16 <= value < 1 << 56 and not _mincore(value & -mmap.PAGESIZE, 1, ctypes.create_string_buffer(1))
 
 
-def _mappings() -> Iterator[tuple[int, str]]:
-    for line in Path("/proc/self/maps").read_text().splitlines():
-        if ".so" in line:
-            yield int(line.partition("-")[0], 16), line.split(maxsplit=5)[-1]
-
-
 def could_be_own(path: str) -> bool:
     return is_users_file(path) and (not path.startswith(_SYSTEM_FOLDERS) or "-packages/" in path)
 
 
 def find_libraries(is_own: Callable[[str], bool]) -> None:
     """Gives each block its own static variables in those of the loaded libraries that are the job's."""
-    for start, path in _mappings():  # a library's first mapping is its base
+    mappings = [line.split(maxsplit=5) for line in Path("/proc/self/maps").read_text().splitlines() if ".so" in line]
+    for path, span in {one[-1]: one[0] for one in reversed(mappings)}.items():  # its first mapping is its base
         name = os.path.basename(path)
         if path not in _seen and name not in _scratch and is_own(path):
             _seen.add(path)
             with suppress(OSError):  # it has been deleted since it was loaded
-                _add_library(name + "'" * (name in process.regions), start, Path(path).read_bytes())
+                _add_library(
+                    name + "'" * (name in process.regions), int(span.partition("-")[0], 16), Path(path).read_bytes()
+                )
 
 
 def _add_library(name: str, base: int, elf: bytes) -> None:
     if not elf.startswith(b"\x7fELF\x02"):
         return
-    spans, named = _static_variables(elf)
+    spans, named = _static_variables(elf, base)
     parts = [memory_at(base + start, end - start) for start, end in spans]
     symbols, words = [], 0
     for start, end in spans:
@@ -107,7 +107,7 @@ def _add_library(name: str, base: int, elf: bytes) -> None:
             restore(library)
 
 
-def _static_variables(elf: bytes) -> tuple[list[tuple[int, int]], list[tuple[int, str]]]:
+def _static_variables(elf: bytes, base: int) -> tuple[list[tuple[int, int]], list[tuple[int, str]]]:
     """The spans of whole words that hold them, and where each begins. A stripped library has spans but no names."""
     count, names_at = np.frombuffer(elf, np.uint16, 2, 0x3C).tolist()
     sections = np.frombuffer(elf, _SECTION, count, int.from_bytes(elf[0x28:0x30], sys.byteorder)).tolist()
@@ -127,6 +127,8 @@ def _static_variables(elf: bytes) -> tuple[list[tuple[int, int]], list[tuple[int
                 if info & 0xF == _OBJECT and section in data and length
             ]
     variables = sorted(one for one in variables if not _GENERATED.match(one[2]))
+    if b"cython_runtime" in elf:  # it counts its references to Python's objects, so none may be duplicated
+        variables = [one for one in variables if one[2] and not _addresses(_words(memory_at((base + one[0]) & -8, 8)))]
     spans: list[tuple[int, int]] = []
     for address, length, _ in variables:
         start, end = address & -8, (address + length + 7) & -8
@@ -188,6 +190,7 @@ class NativeVariables:
                 pointers += [(f"{holder}->{at}", int(_words(memory)[at])) for at in _addresses(_words(memory))]
 
     def save(self) -> dict[str, Patch]:
+        refuse_changed_modules()
         patches = {}
         for library in libraries():
             first = self._first.get(library.name, library.first)
@@ -233,3 +236,25 @@ def _apply(name: str, patch: Patch, parts: list[memoryview]) -> None:
     for part in parts:
         part[:] = image.data.cast("B")[start : start + len(part)]
         start += len(part)
+
+
+def watch_module(module: ModuleType, afresh: bool = False) -> None:
+    """Python loads a compiled module only once, so the blocks share its globals."""
+    if afresh or module.__name__ not in _module_marks:
+        _module_marks[module.__name__] = module, _marks_of(module)
+
+
+def refuse_changed_modules() -> None:
+    for module, first in _module_marks.values():
+        if (name := os.path.basename(str(module.__file__))) not in _scratch:
+            for variable, _ in _marks_of(module).items() - first.items():
+                raise JobError(
+                    f"the global {variable} of the compiled module {module.__name__} has changed, but the blocks of a "
+                    "worker share it. Keep it on an object, or in a C variable. If no later call depends on it, say "
+                    f'so with `ebbtide.scratch_library("{name}")`'
+                )
+
+
+def _marks_of(module: ModuleType) -> dict[str, bytes]:
+    data = {name: value for name, value in vars(module).items() if name[:2] != "__" and not callable(value)}
+    return {name: Fingerprint([value], ()).digest for name, value in data.items()}

@@ -33,6 +33,7 @@ from xxhash import xxh3_128, xxh3_128_digest
 
 from ebbtide.job.api import Group, Request
 from ebbtide.job.inputs import Input
+from ebbtide.job.ranks.context import memory_at
 
 
 class Kind(enum.Enum):
@@ -76,6 +77,7 @@ def explain_loss(what: str) -> str:
 
 Array = NDArray[Any]
 CTYPES: Any = ctypes.Array.__mro__[1]  # the base class of all ctypes data
+_CFFI_DATA = "__CDataOwn"
 SMALL_BYTES = 4096
 _ATOMS = (type(None), int, float, complex, str, bytes, range, np.generic, np.dtype, PurePath, CodeType, enum.Enum)
 _GENERATORS = (random.Random, np.random.RandomState, np.random.BitGenerator)
@@ -83,7 +85,7 @@ _COLLECTIONS = (dict, list, deque, set)
 _BUFFERS: Any = (bytearray, array.array)
 _HANDLE_TYPES = (Group, Request, Input, FrameType, mmap.mmap, ctypes.CDLL, ctypes._CFuncPtr)  # type: ignore[attr-defined]
 _HANDLE_PACKAGES = frozenset(
-    "_io _thread asyncio concurrent h5py joblib logging mpi4py multiprocessing netCDF4 numba socket sqlite3 "  # noqa: SIM905
+    "_csv _io _thread asyncio concurrent h5py joblib logging mpi4py multiprocessing netCDF4 numba socket sqlite3 "  # noqa: SIM905
     "subprocess tempfile threading tqdm weakref cffi".split()
 )
 _HEAP_TYPE, _IMMUTABLE_TYPE = 1 << 9, 1 << 8
@@ -119,7 +121,7 @@ def _kind_of_instances(cls: Any, own: bool) -> Kind:
         return Kind.HANDLE
     if cls is CellType or (issubclass(cls, _GENERATORS) and cls is not random.SystemRandom):
         return Kind.MUTABLE
-    if issubclass(cls, (*_COLLECTIONS, *_BUFFERS, CTYPES)):
+    if issubclass(cls, (*_COLLECTIONS, *_BUFFERS, CTYPES)) or cls.__name__ == _CFFI_DATA:
         return Kind.MUTABLE
     saves_itself = any(getattr(cls, name) is not getattr(object, name) for name in _SAVING_METHODS)
     return Kind.MUTABLE if is_plain(cls) and (own or not saves_itself or cls is SimpleNamespace) else Kind.OTHER
@@ -146,7 +148,7 @@ def kind_of(obj: Any, own: Container[str]) -> Kind:
 
 
 def is_compiled(module: ModuleType) -> bool:
-    return str(vars(module).get("__file__")).endswith(".so")
+    return str(getattr(module, "__dict__", {}).get("__file__")).endswith(".so")
 
 
 def global_name(obj: Any, own: Container[str]) -> tuple[str, str] | None:
@@ -167,6 +169,11 @@ def global_name(obj: Any, own: Container[str]) -> tuple[str, str] | None:
 def _has_name(obj: Any) -> bool:
     cls: Any = type(obj)
     return not is_plain(cls) and hasattr(obj, "__qualname__")
+
+
+def wraps_others(handle: Any) -> bool:
+    """Whether a HANDLE holds objects that must be saved: a callback's function, or the file of a CSV reader."""
+    return isinstance(handle, ctypes._CFuncPtr) or type(handle).__module__ == "_csv"  # type: ignore[attr-defined]
 
 
 def root_of(view: Array) -> Array:
@@ -217,17 +224,32 @@ def entries(obj: Any) -> dict[Any, Any]:
         found = {(index,): value for index, value in enumerate(obj)}
     elif isinstance(obj, _GENERATORS):
         found = {(): pickle.dumps(obj.__getstate__())}
-    elif isinstance(obj, CTYPES) and ctypes.sizeof(obj) <= SMALL_BYTES:  # by word, since some may be addresses
-        data = ctypes.string_at(ctypes.addressof(obj), ctypes.sizeof(obj))
+    elif (data := _c_memory(obj)) is not None and len(data) <= SMALL_BYTES:  # by word, since some may be addresses
         return {(at,): int.from_bytes(data[at : at + 8], sys.byteorder) for at in range(0, len(data), 8)}
-    elif issubclass(cls, (*_BUFFERS, CTYPES)):
-        return {(): bytes(obj)}
+    elif data is not None or issubclass(cls, _BUFFERS):
+        return {(): bytes(data or obj)}
     elif hasattr(cls, "_numba_type_"):
         return {name: getattr(obj, name) for name in cls._numba_type_.struct}
     for name in copyreg._slotnames(cls):  # type: ignore[attr-defined]
         with suppress(AttributeError):
             found[name] = object.__getattribute__(obj, name)
-    return found | vars(obj) if cls.__dictoffset__ else found
+    return found | _attributes(obj)
+
+
+def _attributes(obj: Any) -> dict[str, Any]:
+    """Whatever its `__getattribute__` says."""
+    return object.__getattribute__(obj, "__dict__") if type(obj).__dictoffset__ else {}
+
+
+def _c_memory(obj: Any) -> memoryview | None:
+    """That of C data which ctypes or cffi has allocated."""
+    if issubclass(type(obj), CTYPES):
+        return memory_at(ctypes.addressof(obj), ctypes.sizeof(obj))
+    return memoryview(sys.modules["_cffi_backend"].buffer(obj)) if type(obj).__name__ == _CFFI_DATA else None
+
+
+def is_c_data(obj: Any) -> bool:
+    return _c_memory(obj) is not None
 
 
 def _is_bookkeeping(name: str, value: Any) -> bool:
@@ -243,16 +265,16 @@ def assign(obj: Any, old: dict[Any, Any], new: dict[Any, Any]) -> None:
             base.__delattr__(obj, label)
     for label, value in new.items():
         if type(label) is str and (label not in old or old[label] is not value):
-            if base is object and label in getattr(obj, "__dict__", ()):
-                vars(obj)[label] = value
+            if base is object and label in _attributes(obj):
+                _attributes(obj)[label] = value
             else:
                 base.__setattr__(obj, label, value)
     items = {label: value for label, value in new.items() if type(label) is tuple}
     if isinstance(obj, _GENERATORS):
         obj.__setstate__(pickle.loads(items[()]))  # type: ignore[union-attr]
-    elif isinstance(obj, CTYPES):
+    elif (memory := _c_memory(obj)) is not None:
         data = items.get(()) or b"".join(int(word).to_bytes(8, sys.byteorder) for word in items.values())
-        ctypes.memmove(ctypes.addressof(obj), data, min(len(data), ctypes.sizeof(obj)))
+        memory[:] = data[: len(memory)]
     elif isinstance(obj, _BUFFERS):
         obj[:] = array.array(obj.typecode, items[()]) if isinstance(obj, array.array) else items[()]
     elif isinstance(obj, dict):

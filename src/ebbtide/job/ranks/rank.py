@@ -2,8 +2,8 @@
 
 import contextvars
 import copy
-import ctypes
 import decimal
+import gc
 import importlib
 import multiprocessing
 import os
@@ -12,8 +12,9 @@ import sys
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, nullcontext
-from functools import cache
-from importlib.machinery import ExtensionFileLoader
+from functools import cache, lru_cache, partial
+from importlib.machinery import ExtensionFileLoader, SourceFileLoader
+from pathlib import Path
 from types import ModuleType
 from typing import Any
 
@@ -34,6 +35,7 @@ from ebbtide.job.values import Parts
 from ebbtide.protocol.jobs import Variables
 
 _NAMES_LOGGED = 12
+_COLLECT_BYTES = 64 << 20
 
 
 class Rank:
@@ -142,7 +144,7 @@ class MovableRank(Rank):
                 built.add_changes(before)
                 built.add([(CACHE, cache)], reproducible=drawn == (self._generators(), process.entropy_draws))
             context.capture()
-            arrays = {item.obj.ctypes.data for item in built.items.values() if isinstance(item.obj, np.ndarray)}
+            arrays = {array.ctypes.data for array in built.arrays()}
             self._native = native.NativeVariables(context, built.pointers, arrays)
             self._first_environ, self._first_generators = context.environ, self._generators()
             self._late_modules: list[str] = []
@@ -234,6 +236,7 @@ class MovableRank(Rank):
         self._built.add_modules()
 
     def close(self) -> None:
+        self._ranks.left_bytes += sum(array.nbytes for array in self._built.arrays())
         with self.entered():
             for resource in (*self._resources, *self.context.own_handlers(self._ranks.first_context)):
                 resources.close(resource)
@@ -247,6 +250,8 @@ class ProgramRanks(Ranks):
 
     def __init__(self, program: Program, params: Mapping[str, Any], blocks: int | None = None) -> None:
         self.program, self._params, self.blocks = program, params, blocks or 1
+        self._folder = f"{program.folder.resolve()}/"
+        self.left_bytes = 0  # in the arrays of blocks that have left since the last garbage collection
         self._warned: set[str] = set()
         self.first_context = process.start(swap_all=False)
         adapt_libraries()
@@ -264,6 +269,9 @@ class ProgramRanks(Ranks):
             return spare
         if spare:
             spare.close()
+        if self.left_bytes > _COLLECT_BYTES:  # a module and its functions refer to each other
+            self.left_bytes = 0
+            gc.collect()
         rank = MovableRank(self, index, again)
         if rank.job.blocks != self.blocks:
             raise JobError(f"the job has {self.blocks} blocks when built once, and {rank.job.blocks} the next time")
@@ -287,7 +295,7 @@ class ProgramRanks(Ranks):
         return lies_in(module, self.program.folder) or (bool(file) and is_users_file(file))
 
     def owns_library(self, path: str) -> bool:
-        return path.startswith(f"{self.program.folder.resolve()}/") or is_own_installation(path)
+        return path.startswith(self._folder) or is_own_installation(path)
 
     def warn(self, text: str) -> None:
         if text not in self._warned:
@@ -304,11 +312,17 @@ class ProgramRanks(Ranks):
 def adapt_libraries() -> None:
     """Called once `process` has started, in any process whose blocks have contexts."""
     memos.replace_lru_cache()
+    SourceFileLoader.source_to_code = _compiling_once(SourceFileLoader.source_to_code)  # type: ignore[method-assign]
     after_import("numba", sharing.adapt_numba)
-    vars(ctypes)["_dlopen"] = _noting_library(vars(ctypes)["_dlopen"], lambda name, *_: name)
+    for name, opener in (("ctypes", "_dlopen"), ("_cffi_backend", "load_library")):
+        after_import(name, partial(_note_libraries_of, opener))
     ExtensionFileLoader.exec_module = _noting_library(  # type: ignore[method-assign]
         ExtensionFileLoader.exec_module, lambda loader, _: loader.path
     )
+
+
+def _note_libraries_of(opener: str, module: ModuleType) -> None:
+    vars(module)[opener] = _noting_library(vars(module)[opener], lambda name, *_: isinstance(name, str | Path) and name)
 
 
 def _noting_library(load: Callable[..., Any], path_of: Callable[..., Any]) -> Callable[..., Any]:
@@ -318,6 +332,19 @@ def _noting_library(load: Callable[..., Any], path_of: Callable[..., Any]) -> Ca
         loaded, path = load(*args), os.fspath(path_of(*args) or "")
         if process.current.index >= 0 and "/" in path and native.could_be_own(path := os.path.realpath(path)):
             native.find_libraries(path.__eq__)
+            if isinstance(args[-1], ModuleType):
+                native.watch_module(args[-1])
         return loaded
 
     return load_and_note
+
+
+def _compiling_once(compile_source: Callable[..., Any]) -> Callable[..., Any]:
+    """Where Python writes no bytecode files, it would compile the user's modules for each block."""
+    compiled = lru_cache(maxsize=1024)(lambda data, path: compile_source(None, data, path))
+
+    def source_to_code(loader: Any, data: Any, path: Any, *args: Any, **options: Any) -> Any:
+        plain = type(data) is bytes and type(path) is str and not args and not options and is_users_file(path)
+        return compiled(data, path) if plain else compile_source(loader, data, path, *args, **options)
+
+    return source_to_code

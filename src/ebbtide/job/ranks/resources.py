@@ -80,6 +80,8 @@ def wrap_open() -> None:
 
     def open(file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
         if "w" in mode and _keeps(file):
+            # A compressed stream cannot be written over, but another may follow it.
+            mode = mode.replace("w", "a") if os.fspath(file).endswith((".gz", ".bz2", ".xz")) else mode
             options.setdefault("opener", _open_without_emptying)
         return real_open(file, mode, *args, **options)
 
@@ -170,9 +172,10 @@ def position_of(resource: Any) -> Any:
     elif file is not None:
         if file.writable():
             file.flush()
-        if file.seekable() and "a" not in str(getattr(file, "mode", "")):
-            name = f"/proc/self/fd/{file.fileno()}"
-            private = file.writable() and is_temporary(os.readlink(name))
+        compresses = file.writable() and type(getattr(file, "buffer", file)) not in _FILES
+        if file.seekable() and "a" not in str(getattr(file, "mode", "")) and not compresses:
+            name = f"/proc/self/fd/{file.fileno()}" if file.writable() else ""
+            private = name and is_temporary(os.readlink(name))
             return _tell(file), np.fromfile(name, np.uint8).tobytes() if private else None
     return None
 

@@ -37,6 +37,7 @@ class Restorer(pickle.Unpickler):
         import_modules(self.load())
         while (record := self.load())[0] != "end":
             getattr(self, record[0])(*record[1:])
+        self.memo.clear()  # it refers to this restorer, and would keep the block's memory until a collection
         return record[1]
 
     def persistent_load(self, pid: Any) -> Any:

@@ -21,7 +21,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job import numerics
-from ebbtide.job.api import Block
+from ebbtide.job.api import Block, Group
 from ebbtide.job.ranks import inventory, native, objects, resources
 from ebbtide.job.ranks.inventory import SCALARS, Inventory, Item
 from ebbtide.job.ranks.memos import Recomputable
@@ -151,8 +151,9 @@ class Saver(pickle.Pickler):
             return None
         if item.kind is Kind.HANDLE:
             self.resources.append(obj)
-            self._queue += [item] if callable(obj) else []  # a callback holds a function of the user's
-            return "handle", path, resources.position_of(obj)
+            self._queue += [item] * objects.wraps_others(obj)
+            closed = type(obj) is resources.Descriptor and obj not in self._built.descriptors
+            return "handle", path, None if closed else resources.position_of(obj)
         if item.kind is Kind.OTHER:
             now = Fingerprint(obj, self._built.own, self._built.name_of)
             item.mark = item.mark if now.digest == item.mark else None
@@ -235,6 +236,8 @@ class Saver(pickle.Pickler):
             return _method, (obj.__func__, obj.__self__)
         if issubclass(cls, Block):
             return call, (RESTORER, "block")
+        if issubclass(cls, Group):  # it has expired anyway
+            return Lost, (f"{self.where} holds a group from an earlier hook",)
         if issubclass(cls, ModuleType):
             return importlib.import_module, (obj.__name__,)
         kind = objects.kind_of(obj, self._built.own)

@@ -119,7 +119,7 @@ class Inputs:
 
 def adapt_numba(numba: Any) -> None:
     """A kernel is compiled once in each process, unless its code or a global that Numba would freeze differs."""
-    add_numba_generators(numba._helperlib)
+    add_numba_generators()
     dispatcher = numba.core.dispatcher.Dispatcher
     compile_afresh = dispatcher.compile
 

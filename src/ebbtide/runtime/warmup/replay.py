@@ -18,6 +18,7 @@ from ebbtide.job import values
 from ebbtide.job.frozen import freeze
 from ebbtide.job.position import tracker
 from ebbtide.job.ranks import sharing
+from ebbtide.job.ranks.context import add_numba_generators
 from ebbtide.job.ranks.rank import MovableRank, ProgramRanks
 from ebbtide.runtime.seat import Seat
 from ebbtide.runtime.warmup import sandbox, tape
@@ -56,6 +57,7 @@ def warm_up(ranks: ProgramRanks, seat: Seat, recording: Recording) -> str | None
         thread = threading.Thread(target=confined, name="warm-up")
         thread.start()
         thread.join()
+    add_numba_generators()  # the step may have been the first to import it
     if diversion.used:  # what `once` has computed meanwhile may stand for a file that was never really written
         sharing.results.clear()
         sharing.results.update(known)
