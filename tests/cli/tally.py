@@ -1,6 +1,7 @@
 """A small job for the tests of the commands. It runs until `iterations` are done, or until the file `until` exists."""
 
 import os
+import sys
 import time
 
 import numpy as np
@@ -37,11 +38,9 @@ class Tally(ebbtide.Job):
 
 
 class Forgetful(Tally):
-    """Keeps a count outside its blocks' state."""
-
-    calls = 0
+    """Keeps a count in an installed module."""
 
     def step(self, block, state):
-        self.calls += 1
-        state["sum"] += self.calls
+        sys.calls = getattr(sys, "calls", 0) + 1
+        state["sum"] += sys.calls
         return False

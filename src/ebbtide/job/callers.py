@@ -55,6 +55,5 @@ def is_users_file(file: str) -> bool:
 
 def is_own_installation(file: str) -> bool:
     """Whether the file belongs to a project that pip has installed from a folder, a file or a repository."""
-    return file.startswith((*_OWN_INSTALLATIONS, *_EDITABLE_PROJECTS)) and (
-        is_users_file(file) and not file.startswith(f"{sys.prefix}/lib/lib")
-    )
+    in_project = file.startswith(_EDITABLE_PROJECTS) and not file.startswith(f"{sys.prefix}/")  # which it may hold
+    return file.startswith(_OWN_INSTALLATIONS) or (in_project and is_users_file(file))

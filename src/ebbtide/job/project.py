@@ -65,17 +65,16 @@ def plan(target: str, include: Iterable[str | os.PathLike[str]] = (), seen: Seen
     return Plan(root, main, f"{entry}:{name}", sorted(files), sum(file.stat().st_size for file in files))
 
 
-def _parse(file: Path) -> ast.Module:
+def parse(source: str | bytes, name: str) -> ast.Module:
     """Parses with the garbage collector off, since a collection is what lets another thread run in mid-parse.
 
     Before Python 3.11.8 the parse fails if that thread parses anything too, as `numpy.load` does (CPython's gh-106905).
     """
-    source = file.read_bytes()
     with _PARSING:
         was_enabled = gc.isenabled()
         gc.disable()
         try:
-            return ast.parse(source, str(file))
+            return ast.parse(source, name)
         finally:
             if was_enabled:
                 gc.enable()
@@ -83,7 +82,7 @@ def _parse(file: Path) -> ast.Module:
 
 def _read_needs(file: Path) -> _Needs:
     needs = _Needs()
-    for node in ast.walk(_parse(file)):
+    for node in ast.walk(parse(file.read_bytes(), str(file))):
         match node:
             case ast.Import(names=aliases):
                 needs.modules += [alias.name for alias in aliases]

@@ -24,6 +24,7 @@ import numpy as np
 from ebbtide.job import construction
 from ebbtide.job.api import BuildError, Job
 from ebbtide.job.callers import is_own_installation, is_users_file
+from ebbtide.job.project import parse
 from ebbtide.job.ranks import inventory, memos, native, objects, resources, sharing
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.objects import Kind
@@ -78,10 +79,6 @@ def _new_array(original: Any) -> Any:
     array = np.array(original, order="K")
     array.flags.writeable = original.flags.writeable
     return array
-
-
-def _fill(obj: Any, entries: dict[Any, Any]) -> None:
-    vars(obj).update(entries) if isinstance(obj, np.ndarray | ModuleType) else objects.assign(obj, {}, entries)
 
 
 class _Original:
@@ -160,7 +157,7 @@ class _Copier(pickle.Pickler):
     def _reduce(self, obj: Any) -> Any:
         cls: Any = type(obj)
         if cls.__module__ in self.own and objects.is_plain(cls):  # whatever its own `__getstate__` drops
-            return object.__new__, (type(obj),), objects.entries(obj), None, None, _fill
+            return object.__new__, (type(obj),), objects.entries(obj), None, None, objects.fill
         return objects.reduce(obj)
 
     def reducer_override(self, obj: Any) -> Any:
@@ -188,7 +185,7 @@ class _Copier(pickle.Pickler):
         else:
             return self._reduce(obj)
         slots = type(FunctionType.__globals__)
-        return *made, {k: v for k, v in objects.entries(obj).items() if type(v) is not slots}, None, None, _fill
+        return *made, {k: v for k, v in objects.entries(obj).items() if type(v) is not slots}, None, None, objects.fill
 
     def _array(self, array: Any) -> Any:
         root = objects.root_of(array)
@@ -197,7 +194,7 @@ class _Copier(pickle.Pickler):
         if array is root:
             return _new_array, (_Original(root),)
         attributes = getattr(array, "__dict__", None) or None
-        return objects.view_of, (root, *objects.describe_view(array, root)), attributes, None, None, _fill
+        return objects.view_of, (root, *objects.describe_view(array, root)), attributes, None, None, objects.fill
 
 
 def _names_in(code: CodeType) -> set[str]:
@@ -209,7 +206,7 @@ def _names_in(code: CodeType) -> set[str]:
 def _per_rank_statements(module: ModuleType) -> CodeType | None:
     """A module's assignments that make an unseeded generator or ask MPI for the rank, and those that depend on them."""
     try:
-        tree = ast.parse(inspect.getsource(module))
+        tree = parse(inspect.getsource(module), module.__name__)
     except (OSError, TypeError, SyntaxError):
         return None  # typed at a prompt, so there is nothing to read
     chosen: list[ast.stmt] = []

@@ -283,6 +283,11 @@ def assign(obj: Any, old: dict[Any, Any], new: dict[Any, Any]) -> None:
         refill(obj, list(items.values()))
 
 
+def fill(obj: Any, new: dict[Any, Any]) -> None:
+    """Gives a new object its entries."""
+    vars(obj).update(new) if issubclass(type(obj), np.ndarray | ModuleType) else assign(obj, {}, new)
+
+
 def refill(collection: Any, items: Any) -> None:
     if isinstance(collection, set) and collection == set(items):
         return  # which keeps its order
@@ -309,6 +314,9 @@ def parts(obj: Any) -> list[Any]:
 
 def reduce(obj: Any) -> Any:
     """What `pickle` would save for an object, or None if it would refuse."""
+    cls: Any = type(obj)
+    if cls is not SimpleNamespace and is_plain(cls) and _kind_of_instances(cls, False) is Kind.MUTABLE:
+        return object.__new__, (cls,), entries(obj), None, None, fill  # pickle's own way trips over `__getattr__`
     with suppress(Exception):
         reducer = copyreg.dispatch_table.get(type(obj))
         return reducer(obj) if reducer else obj.__reduce_ex__(4)

@@ -70,10 +70,6 @@ def _nothing() -> None:
     return None
 
 
-def _fill(obj: Any, entries: dict[Any, Any]) -> None:
-    vars(obj).update(entries) if isinstance(obj, np.ndarray) else objects.assign(obj, {}, entries)
-
-
 class _Memory:
     """Stands for the memory of which arrays are views."""
 
@@ -247,9 +243,9 @@ class Saver(pickle.Pickler):
             return self._global(obj)
         if cls is FunctionType and (module := sys.modules.get(obj.__globals__.get("__name__", ""))):
             made = marshal.dumps(obj.__code__), module, obj.__closure__
-            return _function, made, objects.entries(obj), None, None, _fill
+            return _function, made, objects.entries(obj), None, None, objects.fill
         if cls is CellType:
-            return _cell, (), objects.entries(obj), None, None, _fill
+            return _cell, (), objects.entries(obj), None, None, objects.fill
         if kind is Kind.HANDLE and (id(obj) not in objects.shared or not objects.reduce(obj)):
             self.resources.append(obj)
             return resources.recipe(obj) or self._lose(f"a {cls.__module__}.{cls.__qualname__}")
@@ -279,7 +275,14 @@ class Saver(pickle.Pickler):
             return self._memory(root)
         memory = root if type(root) is np.ndarray else self._memories.setdefault(id(root), _Memory(root))
         attributes = None if isinstance(array, np.memmap) else getattr(array, "__dict__", None)
-        return objects.view_of, (memory, *objects.describe_view(array, root)), attributes or None, None, None, _fill
+        return (
+            objects.view_of,
+            (memory, *objects.describe_view(array, root)),
+            attributes or None,
+            None,
+            None,
+            objects.fill,
+        )
 
     def _memory(self, root: Array) -> Any:
         key, item = id(root), self._items.get(id(root))
