@@ -72,7 +72,9 @@ class Solver:
         if self.slow:
             timings *= [self.slow.get(self.workers[seat], 1.0) for seat in self.owners.tolist()]
         if self.computes:
-            self.gauge.probed({seat: 1e-4 * self.slow.get(name, 1.0) for seat, name in self.workers.items()}, 8)
+            self.gauge.probed(
+                {seat: 1e-4 * self.slow.get(name, 1.0) for seat, name in self.workers.items()}, self.per_machine
+            )
         if spoil:
             spoil(timings)
         self.last_s = np.bincount(self.owners, timings[0]).max() + timings[1, 0] + self.overhead_s(self.size) + extra_s

@@ -42,7 +42,7 @@ def spread(fixed=8, **settings):
 SLOWNESS = {"m00": 0.8, "m01": 1 / 1.1, "m02": 1.1, "m03": 1.25}
 
 
-def test_a_spread_job_is_held_to_its_mean_machine_and_deals_its_blocks_by_speed():
+def test_a_spread_job_is_held_to_its_median_machine_and_deals_its_blocks_by_speed():
     solver = spread(noise=0.03)
     solver.slow = SLOWNESS
     load = solver.run(100)
@@ -80,6 +80,35 @@ def test_widening_does_not_hide_the_slowest_core_that_a_fixed_size_run_would_wai
         solver.step(spoil=lambda timings, by=slowness: np.multiply(timings, by[solver.owners], out=timings))
     slowest = random.lognormal(0, core_noise, (1000, 8)).max(axis=1).mean()
     assert solver.gauge.load().shadow_s == pytest.approx(slowest * solver.fixed_s, rel=0.02)
+
+
+def test_one_machine_that_slows_down_earns_no_slack():
+    solver = spread(noise=0.03)
+    solver.run(20)
+    solver.slow = {"m01": 2.0}
+    load = solver.run(200)
+    assert load.shadow_s == pytest.approx(solver.fixed_s, rel=0.01)
+    assert load.slow_machines == ["m01"]
+
+
+def test_a_slowdown_that_both_the_probe_and_the_serial_phase_show_is_taken_out_once():
+    solver = Solver(96, Limits(8, 1, 96), lambda _: 8.0, computes=True)
+    solver.run(20)
+    solver.slow = {"m00": 2.0}
+    assert solver.run(200).shadow_s == pytest.approx(solver.fixed_s, rel=0.01)
+
+
+def test_speeds_are_forgotten_once_the_blocks_sleep():
+    solver = spread()
+    solver.gauge.probed({seat: 1e-4 * SLOWNESS[name] for seat, name in solver.workers.items()}, 8)
+    solver.gauge.slept()
+    solver.computes = False
+    assert solver.run(30).shadow_s == pytest.approx(solver.fixed_s, rel=1e-4)
+
+
+def test_a_memory_bound_job_that_is_spread_is_not_doubted_for_its_width():
+    load = spread(noise=0.03, jitter=0.05, block_bytes=32 << 20).run(100)
+    assert load.memory_bound and load.doubt_s < 0.01 * load.shadow_s
 
 
 def test_a_job_asks_for_its_fixed_size_only_at_its_start():

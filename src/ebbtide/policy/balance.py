@@ -85,7 +85,7 @@ class Balancer:
         machines = [layout.machines[seat] for seat in layout.seats]
         slowness = self._slowness(machines)
         now = self._slowest(layout.ranks, slowness)
-        if now < best_share * (1 + LEAST_GAIN):
+        if now < best_share * slowness.min() * (1 + LEAST_GAIN):
             return None
         dealt = self._deal(layout, layout.ranks, machines, prices)
         gain = self._saved_s(layout, layout.ranks, dealt, machines, prices) / (now * prices.work_s)

@@ -94,8 +94,9 @@ class Books:
         return books
 
     def slowness(self, names: Sequence[str]) -> NDArray[np.float64]:
-        """Of these machines: what the probe shows, times what the blocks' timings show beyond that."""
-        return self.speeds.relative(names) * self.machines.factors(names)
+        """Of these machines: what the probe shows, unless the blocks' timings have shown worse."""
+        probed, timed = self.speeds.relative(names) * self.speeds.slowdown, self.machines.factors(names)
+        return np.where(timed > 1, np.maximum(timed, probed), probed)
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self, enc_hook=lambda array: array.astype("<f8").tobytes())

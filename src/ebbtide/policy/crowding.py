@@ -34,6 +34,7 @@ class Crowding:
     errors: tuple[float, float] = (0.0, 0.0)
     usual: float = 0.0
     memory_bound: bool = False
+    crowds_bus: bool = False  # it has been memory-bound and denser than at fixed size
     precision: tuple[float, float, float] = (0.0, 0.0, 0.0)  # of the evidence: below, across, above
     evidence: tuple[float, float] = (0.0, 0.0)
     wander: float = 0.0  # the variance of the same jump where there is no resize
@@ -53,12 +54,16 @@ class Crowding:
         below, above = _sides(size, fixed)
         return self.errors[0] * below + self.errors[1] * above
 
-    def expect(self, bytes_a_worker: float, bytes_per_s: float) -> bool:
-        """Takes a worker's state at fixed size, and how fast it goes through it. True if that changed the fit."""
+    def expect(self, bytes_a_worker: float, bytes_per_s: float, denser: bool) -> bool:
+        """Takes a worker's state at fixed size, and how fast it goes through it. True if that changed the fit.
+
+        The job is `denser` if more of its workers can run at once on one machine than at fixed size.
+        """
         usual = USUAL_EXPONENT * min(bytes_a_worker / CACHE_BYTES, 1.0) ** 2
         bound = bytes_a_worker > CACHE_BYTES and bytes_per_s > STREAMING_BYTES_PER_S / (2 if self.memory_bound else 1)
-        if changed := bound != self.memory_bound or abs(usual - self.usual) > self.usual / 25:
-            self.usual, self.memory_bound = usual, bound
+        self.memory_bound, crowds_bus = bound, self.crowds_bus or (bound and denser)
+        if changed := crowds_bus != self.crowds_bus or abs(usual - self.usual) > self.usual / 25:
+            self.usual, self.crowds_bus = usual, crowds_bus
             self._fit()
         return changed
 
@@ -110,9 +115,7 @@ class Crowding:
             return (covariance @ self.evidence).tolist(), np.sqrt(covariance.diagonal()).tolist()
 
         proven = [abs(mean) > PROOF_SIGMAS * error for mean, error in zip(*posterior([1.0, 1.0]), strict=True)]
-        (below, above), errors = posterior(
-            np.where(proven, 1.0, [self.usual, BUS_EXPONENT * self.memory_bound]).tolist()
-        )
+        (below, above), errors = posterior(np.where(proven, 1.0, [self.usual, BUS_EXPONENT * self.crowds_bus]).tolist())
         # So wide an expectation would let a lucky dip pass for blocks that growth has sped up.
         # Such a dip only narrows the doubt.
         dip = 0.0 if proven[1] else min(above, 0.0)

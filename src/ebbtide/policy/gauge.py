@@ -33,6 +33,7 @@ STALL = 3.0  # times the usual share of the slowest fixed-size worker
 STEADY = 0.1  # serial time that varies less than this can vouch for a machine,
 SUBSTANTIAL = 0.01  # if it is this much of an iteration: a few microseconds after a reduction say nothing
 CALIBRATION = 8  # samples under the fixed-size run's own conditions, at the start
+WORTH_LEAVING = 1.5  # a machine's slowness
 TINY_S = 1e-9
 
 
@@ -62,10 +63,11 @@ class Gauge:
         self._state_bytes = 0
         self._layout: Layout | None = None
         self._before: Layout | None = None  # the map before a move, until the blocks that moved have been timed
-        # Factors that take the machines' speeds out of each block's time: wholly, and as far as a fixed-size run would
-        # not feel them. None if all machines are alike.
-        self._speeds: tuple[NDArray[np.float32], NDArray[np.float32]] | None = None
+        # Two rows of factors that take the machines' speeds out of each block's time: wholly, and as far as a
+        # fixed-size run would not feel them. None if all machines are alike.
+        self._speeds: NDArray[np.float32] | None = None
         self._machine_cores = 1
+        self._slow_machines: list[str] = []
         self._window: list[NDArray[np.float32]] = []
         self._share = Average(24)
         self._last_fixed_share = self._last_overhead_s = self._best_share = 0.0
@@ -89,10 +91,9 @@ class Gauge:
             self._limits = limits
             self._fixed = min(limits.workers, self._blocks)
             self._first_blocks = first_blocks(self._blocks, self._fixed)
+            # For each block, the middle block of the fixed-size run's worker that would hold it.
             counts = np.diff(self._first_blocks, append=self._blocks)
-            self._middle_blocks = np.repeat(
-                self._first_blocks + counts // 2, counts
-            )  # of each block's fixed-size worker
+            self._middle_blocks = np.repeat(self._first_blocks + counts // 2, counts)
             self._recalibrate()
 
     def place(self, owners: NDArray[np.int32], machines: Mapping[int, str]) -> None:
@@ -119,6 +120,12 @@ class Gauge:
         self._books.speeds.add(probes_s, self._layout.machines)
         self._machine_cores = machine_cores
         self._find_speeds(self._layout)
+
+    def slept(self) -> None:
+        """Most workers' blocks slept instead of computing, so the machines' speeds no longer tell."""
+        if self._books.speeds.machines:
+            self._books.speeds.forget()
+            self._recalibrate()
 
     def moved(self, pause_s: float, blocks: int) -> None:
         """Takes the measured cost of a finished change."""
@@ -246,7 +253,7 @@ class Gauge:
             sent_bytes=float(usage.sent_bytes),
             worker_bytes=int(self._worker_bytes),
             memory_bound=books.crowding.memory_bound,
-            slow_machines=books.machines.worth_leaving(layout.names) if layout else [],
+            slow_machines=self._slow_machines,
             calibrating=books.samples < CALIBRATION,
         )
 
@@ -360,7 +367,9 @@ class Gauge:
         weights.learn(window)
         # A worker is taken to go through its state once between two waits. One that sleeps has timed no probe.
         passes = max(self._usage.turns / layout.size, 1.0) if books.speeds.machines else 0.0
-        refitted = books.crowding.expect(self._state_bytes / self._fixed, passes * self._state_bytes / self._work_s())
+        denser = min(int(np.bincount(layout.seat_hosts).max()), self._machine_cores) > self._fixed
+        bytes_per_s = passes * self._state_bytes / self._work_s()
+        refitted = books.crowding.expect(self._state_bytes / self._fixed, bytes_per_s, denser)
         if refitted or self._forecast.is_stale(weights):
             self._recalibrate()
         self._look |= not self.even and self._balancer.worth_a_look(layout)
@@ -379,19 +388,18 @@ class Gauge:
             self._best_share = self._forecast.share(layout.size)
 
     def _find_speeds(self, layout: Layout) -> None:
-        """A fixed-size run waits for the slowest of its machines, which is the mean one if it needs only one.
+        """A fixed-size run waits for the slowest of its machines, which is a typical one if it needs only one.
 
-        The slowest of n machines is slower than the mean by an amount that grows about as log(n). So the job's machines
+        The slowest of n machines is slower than a typical one by about log(n) times their spread. So the job's machines
         keep that part of their differences which makes the slowest of them stand for the fixed-size run's slowest.
         """
         books, names = self._books, layout.names
-        speeds = 1 / (books.slowness(names) * books.speeds.slowdown)
+        speeds = 1 / books.slowness(names)
+        self._slow_machines = [names[at] for at in np.flatnonzero(speeds * books.speeds.slowdown <= 1 / WORTH_LEAVING)]
         needed = math.ceil(self._fixed / self._machine_cores)
         kept = math.log(needed) / math.log(len(names)) if needed < len(names) else 1.0
         factors, felt = speeds[layout.hosts], (books.speeds.relative(names) ** kept)[layout.hosts[self._middle_blocks]]
-        self._speeds = (
-            None if np.allclose(speeds, 1) else (factors.astype(np.float32), (factors * felt).astype(np.float32))
-        )
+        self._speeds = np.array([factors, factors * felt], np.float32) if abs(speeds - 1).max() > 1e-6 else None
 
     def _is_home(self, owners: NDArray[np.int32]) -> bool:
         return np.array_equal(np.flatnonzero(np.diff(owners)) + 1, self._first_blocks[1:])

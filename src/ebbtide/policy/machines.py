@@ -20,7 +20,6 @@ LEAST_SHIFT = math.log(1.12)
 SHIFT_SIGMAS = 5.0
 LEAST_BLOCKS = 3
 CANARY_SHIFT = math.log(1.3)
-WORTH_LEAVING = 1.5
 
 
 @dataclass
@@ -29,9 +28,6 @@ class Machines:
 
     def factors(self, names: Sequence[str]) -> NDArray[np.float64]:
         return np.array([self.slowness.get(name, 1.0) for name in names])
-
-    def worth_leaving(self, names: Sequence[str]) -> list[str]:
-        return [name for name, factor in self.slowness.items() if factor >= WORTH_LEAVING and name in names]
 
     def compare(self, times: Floats, samples: int, weights: Weights, hosts: Indices, names: Sequence[str]) -> bool:
         """Holds each machine's blocks against the other machines'. True if it has changed its mind about one.

@@ -8,7 +8,7 @@ import math
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from statistics import fmean
+from statistics import fmean, median
 
 import numpy as np
 from numpy.typing import NDArray
@@ -31,7 +31,7 @@ class Speed:
 class Speeds:
     machines: dict[str, Speed] = field(default_factory=dict)  # empty if the job sleeps instead of computing
     level_s: float = 1.0  # the probe's time on the machine for which the baseline is estimated
-    slowdown: float = 1.0  # how much slower than that the job's mean machine is
+    slowdown: float = 1.0  # how much slower than that the job's median machine is
 
     def add(self, probes_s: Mapping[int, float], machines: Mapping[int, str]) -> None:
         """Takes the probe's times on some seats, and the machine of each of the job's seats."""
@@ -45,14 +45,18 @@ class Speeds:
             if speed.readings <= FIRST_READINGS:
                 speed.usual = speed.now
         self.machines = {name: self.machines[name] for name in machines.values() if name in self.machines}
-        now, usual = np.mean([(speed.now, speed.usual) for speed in self.machines.values()], axis=0).tolist()
+        now = median(speed.now for speed in self.machines.values())
+        usual = now - median(speed.now - speed.usual for speed in self.machines.values())
         self.level_s = min(math.exp(now), WANDER * math.exp(usual))
         self.slowdown = math.exp(now) / self.level_s
 
+    def forget(self) -> None:
+        self.machines, self.slowdown = {}, 1.0
+
     def relative(self, names: Sequence[str]) -> NDArray[np.float64]:
-        """Each machine's slowness beside the job's mean machine. It is 1 for one that has not been timed."""
-        mean = math.log(self.level_s * self.slowdown)
-        return np.exp([self.machines[name].now - mean if name in self.machines else 0.0 for name in names])
+        """Each machine's slowness beside the job's median machine. It is 1 for one that has not been timed."""
+        middle = math.log(self.level_s * self.slowdown)
+        return np.exp([self.machines[name].now - middle if name in self.machines else 0.0 for name in names])
 
 
 def on_one_core_each(

@@ -58,7 +58,9 @@ class Meter:
         ideal_s = self._read_ideal_clocks(current) or timed_s
         dones = current.dones.values()
         core_wait_s = self._core_wait_s(wall_s - ideal_s, sum(done.core_wait_s for done in dones), current.disturbed)
-        if probes_s := {seat: done.probe_s for seat, done in current.dones.items() if done.probe_s}:
+        if 2 * sum(not done.machine_cores for done in dones) >= len(dones):
+            self.gauge.slept()
+        elif probes_s := {seat: done.probe_s for seat, done in current.dones.items() if done.probe_s}:
             self.gauge.probed(probes_s, max(done.machine_cores for done in dones))
         usage = Usage(
             sum(done.used_s for done in dones) * speed,
