@@ -2,6 +2,7 @@
 
 import re
 import secrets
+import sys
 import time
 from pathlib import Path
 
@@ -21,19 +22,19 @@ def memory_bytes(field):
 class Watched(ebbtide.Job):
     """Emits a block's worker whenever that changes, and a few workers' own clocks at the end of every iteration."""
 
-    worker = None
-
     def cache(self, block):
-        if not self.worker:
-            self.worker, self.empty_bytes = secrets.token_hex(6), memory_bytes("VmRSS")
+        # A worker's blocks share nothing but its process, so that is where they keep what they have in common.
+        vars(sys).setdefault(
+            "benchmark", {"name": secrets.token_hex(6), "empty": memory_bytes("VmRSS"), "pacer": Pacer()}
+        )
         return {"new": True}
 
     def step(self, block, state):
         stop = self.advance(block, state)
         if block.cache.pop("new", False):
-            block.emit(self.worker)
+            block.emit(sys.benchmark["name"])
         if block.index % max(1, self.blocks // WITNESSES) == 0:
-            block.emit((self.worker, now(), time.time(), time.process_time()))
+            block.emit((sys.benchmark["name"], now(), time.time(), time.process_time()))
         return stop
 
 
@@ -46,7 +47,7 @@ class Stencil(Watched):
         self.rows, self.cols = SHAPES[size]
         self.blocks, self.iterations, self.cost_s = blocks, iterations, cost_s
         self.sweeps, self.reductions = sweeps, reductions
-        self.pacer, self.spare = Pacer(), {}
+        self.spare = {}
 
     def setup(self, block):
         return {"strip": initial(*span(self.rows, self.blocks, block.index), self.cols)}
@@ -67,7 +68,7 @@ class Stencil(Watched):
         return block.iteration + 1 == self.iterations
 
     def fill(self, iteration, cost_s, since):
-        self.pacer.fill(iteration, cost_s, since)
+        sys.benchmark["pacer"].fill(iteration, cost_s, since)
 
     def exchange(self, block, strip):
         up, down = block.index - 1, block.index + 1
@@ -75,7 +76,7 @@ class Stencil(Watched):
         strip[0], strip[-1] = edges.get(up, 0.0), edges.get(down, 0.0)
 
     def result(self, block, state):
-        parts = block.gather((row_hashes(state["strip"][1:-1]), memory_bytes("VmHWM") - self.empty_bytes))
+        parts = block.gather((row_hashes(state["strip"][1:-1]), memory_bytes("VmHWM") - sys.benchmark["empty"]))
         return parts and {"answer": digest(part for part, _ in parts), "peak_bytes": max(peak for _, peak in parts)}
 
 
