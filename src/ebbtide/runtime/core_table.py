@@ -5,12 +5,11 @@ that `policy.priority` defines. A holder normally gives way between two blocks. 
 `TURN_S` while a better worker waits is suspended with SIGSTOP, and continued when it is the best waiter again.
 See journal/core-scheduler.md.
 
-The lock is a byte of the table's file, so the kernel frees it if its owner dies. If its owner is stopped, the others
-move on to the next byte. No result depends on the table: at worst, two workers share a core until their blocks end.
+No result depends on the table. If a process is killed or stopped in the middle of a change, at worst two workers share
+a core until their blocks end.
 """
 
 import contextlib
-import fcntl
 import mmap
 import os
 import signal
@@ -23,11 +22,12 @@ from msgspec import Struct
 
 from ebbtide import linux
 from ebbtide.history import History
+from ebbtide.runtime.shared_lock import LOCK_BYTES, SharedLock
 
 WORKERS_PER_CORE = 32  # the most that a machine runs
 TURN_S = 0.05
 MARGIN_S = 0.01  # a core is taken from its holder only for a deadline that is this much nearer
-LOCK_TRIES, LOCK_PAUSE_S = 5000, 1e-4  # counted, not timed, so that a pause of the whole machine breaks no lock
+REVIEW_GAP_S = 0.005  # however many workers wait, the table is reviewed no more often
 NOBODY = 0  # places are numbered from 1
 WHOLE = -1e12  # the deadline of a worker that keeps a whole core
 _INELIGIBLE_S = 1e9  # is added to the deadline of a worker that has used up its job's claim
@@ -45,7 +45,8 @@ class Cores(Struct, frozen=True):
     def create(cls, count: int, cpus: list[int] | None) -> "Cores":
         """The table lasts as long as this process."""
         file = linux.memfd_create("ebbtide-cores")
-        os.ftruncate(file, 8 * _COLUMNS * (count * WORKERS_PER_CORE + 1))
+        os.ftruncate(file, LOCK_BYTES + 8 * _COLUMNS * (count * WORKERS_PER_CORE + 1))
+        SharedLock(memoryview(mmap.mmap(file, 0))).initialise()
         return cls(f"/proc/{os.getpid()}/fd/{file}", count, cpus if cpus and len(cpus) >= count else None)
 
 
@@ -58,8 +59,9 @@ class CoreTable:
 
     def __init__(self, cores: Cores, history: History) -> None:
         self.cpus, self._history = cores.cpus, history
-        self._file = os.open(cores.path, os.O_RDWR)
-        words = np.frombuffer(mmap.mmap(self._file, 0), np.float64).reshape(_COLUMNS, -1)
+        with open(cores.path, "r+b", buffering=0) as file:
+            memory = memoryview(mmap.mmap(file.fileno(), 0))
+        self._lock, words = SharedLock(memory), np.frombuffer(memory[LOCK_BYTES:], np.float64).reshape(_COLUMNS, -1)
         columns: list[memoryview[float]] = [column.data.cast("B").cast("d") for column in words]
         # The worker writes these without the lock.
         self.due_at, self.eligible_at = columns[:2]  # its job's priority
@@ -69,7 +71,7 @@ class CoreTable:
         # These change only under the lock.
         self.waiting, self.pid, self.job, self.bell, self.suspended_at, self.suspended_s = columns[7:13]
         self.holder = columns[13][: cores.count]  # by core
-        self.best_waiter, self.crowded, self._lock_byte = (columns[14][word : word + 1] for word in range(3))
+        self.best_waiter, self.crowded, self._reviewed_at = (columns[14][word : word + 1] for word in range(3))
         self._arrays = [*words[:3], words[6], words[7], words[9]]  # the columns that order the waiters
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._to_wake: list[int] = []
@@ -127,41 +129,31 @@ class CoreTable:
 
     def review(self) -> None:
         """Acts on what time alone has changed: who is eligible, and whose turn is over."""
-        with self.changing():
-            pass
+        if time.perf_counter() - self._reviewed_at[0] > REVIEW_GAP_S:
+            with self.changing():
+                pass
 
     @contextlib.contextmanager
     def changing(self) -> Iterator[None]:
         """Locks the table for a change, and then hands out the cores."""
-        byte = self._lock()
-        try:
+        with self._lock:
             yield
-            self._hand_out(time.perf_counter())
-        finally:
-            fcntl.lockf(self._file, fcntl.LOCK_UN, 1, byte)
+            self._reviewed_at[0] = now = time.perf_counter()
+            self._hand_out(now)
         while self._to_wake:  # after unlocking, since a worker that wakes may take our CPU
             with contextlib.suppress(OSError):  # it has ended, or has not yet read earlier wake-ups
                 self.socket.sendto(b"!", b"\0%05x" % int(self.bell[self._to_wake.pop()]))
-
-    def _lock(self) -> int:
-        while True:
-            byte = int(self._lock_byte[0])
-            for _ in range(LOCK_TRIES):
-                try:
-                    fcntl.lockf(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, byte)
-                except BlockingIOError:
-                    time.sleep(LOCK_PAUSE_S)
-                    continue
-                if byte == self._lock_byte[0]:
-                    return byte
-                fcntl.lockf(self._file, fcntl.LOCK_UN, 1, byte)
-                break
-            self._lock_byte[0] = max(self._lock_byte[0], byte + 1)
 
     def _hand_out(self, now: float) -> None:
         holder, best = self.holder, self._find_best_waiter(now)
         while best and (core := self._free_core_for(best, now)) is not None:
             self._grant(core, best, now)
+            best = self._find_best_waiter(now)
+        # A job never suspends its own workers, so its waiters must not stand in the way of another job's.
+        while best and (rival := self._find_best_waiter(now, self.job[best])):
+            if (core := self._free_core_for(rival, now)) is None:
+                break
+            self._grant(core, rival, now)
             best = self._find_best_waiter(now)
         # If whole cores leave none for a waiter, their holders must lend too, or two jobs could wait for each other.
         crowded = bool(best) and all(self.due_at[int(place)] == WHOLE for place in holder)
@@ -169,9 +161,11 @@ class CoreTable:
             self._to_wake += map(int, holder)
         self.best_waiter[0], self.crowded[0] = best, crowded
 
-    def _find_best_waiter(self, now: float) -> int:
+    def _find_best_waiter(self, now: float, but_job: float | None = None) -> int:
         due_at, eligible_at, charged_until, progress, waiting, job = self._arrays
         places = waiting.nonzero()[0]
+        if but_job is not None:
+            places = places[job[places] != but_job]
         if len(places) <= 1:
             return int(places[0]) if len(places) else NOBODY
         ineligible = np.maximum(eligible_at[places], charged_until[places]) > now
@@ -180,39 +174,40 @@ class CoreTable:
         return int(siblings[progress[siblings].argmin()])
 
     def _free_core_for(self, waiter: int, now: float) -> int | None:
-        """A core that is free, or else that of the worst holder whose turn is over and whom the waiter outranks."""
-        holders = [int(place) for place in self.holder]
+        """A core that is free, or else that of the worst outranked holder of another job whose turn is over."""
+        holders = self.holder.tolist()
         if NOBODY in holders:
             usual = waiter % len(holders)
             return usual if holders[usual] == NOBODY else holders.index(NOBODY)
-        overdue = [place for place in holders if now > self.turn_ends_at[place] and self.due_at[place] != WHOLE]
+        others = (place for place in map(int, holders) if self.job[place] != self.job[waiter])
+        overdue = [place for place in others if now > self.turn_ends_at[place] and self.due_at[place] != WHOLE]
         for place in overdue:
             self.charge(place, now)
         worst = max(overdue, key=lambda place: self.rank(place, now), default=NOBODY)
         if not worst or not self.outranks(waiter, worst, now):
             return None
-        pid = int(self.pid[worst])
+        pid, core = int(self.pid[worst]), holders.index(worst)
+        self.holder[core] = NOBODY
         self._history.note("core_taken", pid=pid, at=now)
         if linux.is_running(pid):  # a process that someone else has stopped is not ours to continue
             self.suspended_at[worst], self.waiting[worst] = now, 1.0
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGSTOP)
-        return holders.index(worst)
+        return core
 
     def _grant(self, core: int, place: int, now: float) -> None:
         pid, since = int(self.pid[place]), self.suspended_at[place]
         with contextlib.suppress(ProcessLookupError):  # the agent will remove it
+            if self.cpus:
+                os.sched_setaffinity(pid, [self.cpus[core]])  # for its wake-up only; `Turns` undoes it
             if since:
                 self._history.note("core_returned", pid=pid, at=now)
                 self.suspended_s[place] += now - since
-            elif self.cpus:
-                os.sched_setaffinity(pid, [self.cpus[core]])  # the worker undoes this once it runs there
+                os.kill(pid, signal.SIGCONT)  # while it is still a waiter, in case we are killed here
+                if self.cpus:
+                    os.sched_setaffinity(pid, self.cpus)
+            elif pid != os.getpid():
+                self._to_wake.append(place)
         # A block that is continued has had its turn, so a better worker need not wait for it again.
         self.charged_at[place], self.turn_ends_at[place] = now, now if since else now + TURN_S
-        self.holder[core], self.waiting[place] = place, 0.0
-        if since:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGCONT)
-            self.suspended_at[place] = 0.0
-        elif pid != os.getpid():
-            self._to_wake.append(place)
+        self.holder[core], self.waiting[place], self.suspended_at[place] = place, 0.0, 0.0

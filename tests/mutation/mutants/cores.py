@@ -42,7 +42,7 @@ MUTANTS = [
         "stopped-in-lock",
         "The table's lock is taken from a process that is stopped",
         UNIT + "a_holder_that_fails_inside_the_lock_loses_the_lock_and_its_core",
-        (TABLE, "max(self._lock_byte[0], byte + 1)", "byte"),
+        ("runtime/shared_lock.py", "max(self._given_up[0], number + 1)", "number"),
     ),
     mutant(
         "suspended-is-stopped",

@@ -147,7 +147,8 @@ class Turns:
         def review() -> None:
             self._review_after(min(2 * nap_s, LONGEST_NAP_S))
             self._table.review()
-            self.wake()
+            if not self._table.waiting[self._place]:
+                self.wake()
 
         self._review = self._loop.call_later(nap_s, review)
 
