@@ -40,6 +40,7 @@ SITUATIONS: dict[str, Callable[[Demand], Demand]] = {
     "all want to triple": lambda d: scaled(d, 3, 3),
     "all claims triple": lambda d: replace(d, claim=d.claim and d.claim / 3),
     "all claims want to double": lambda d: scaled(d, 1, 2),
+    "all begin to share": lambda d: replace(d, size=3 * d.size // 2, sharing=Sharing(0.7 * d.size, spread=0.25)),
     "all halve": lambda d: scaled(d, 0.5, 0.5),
     "all recover": lambda d: replace(d, stage=Stage.RECOVERING, held={}),
 }
@@ -77,7 +78,7 @@ def main() -> None:
         spread = statistics.mean(len(demand.members) for demand in running)
         print(f"{'shared' if share else 'whole'} cores, {spread:.1f} machines a job")
         for name, change in SITUATIONS.items():
-            if "claims" in name and not share:
+            if ("begin" if share else "claims") in name:
                 continue
             demands, times_ms = [change(demand) for demand in running], []
             for _ in range(REPEATS):

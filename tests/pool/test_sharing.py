@@ -1,10 +1,167 @@
 """The allocator with jobs that share cores. The rig checks claims and memory at every step of each test."""
 
-import pytest
+import math
 
+import pytest
+from msgspec.structs import replace
+
+from ebbtide.policy.base import Sharing
+from ebbtide.pool.allocator import Allocator
+from ebbtide.pool.claims import SHORT_PART
+from ebbtide.pool.ledger import Ledger
+from ebbtide.pool.machines import Sighting
+from ebbtide.pool.plan import Cause, Demand, Plan, Stage
+from ebbtide.pool.settings import PoolSettings
+from ebbtide.protocol.jobs import Limits
+from tests.pool.rig import ROUNDING, SLOTS, Pool
 from tests.pool.storm import Storm
 
 
 @pytest.mark.parametrize("seed", range(24))
 def test_after_any_storm_every_job_is_served_and_nothing_moves(seed: int) -> None:
     Storm(seed).play()
+
+
+def settled(pool: Pool) -> None:
+    pool.run(200)
+    assert not pool.plan.waits
+
+
+def test_jobs_are_packed_by_their_claims_and_not_by_their_workers() -> None:
+    pool = Pool()
+    jobs = [pool.lend(f"j{n}", 12, 3.7, fixed=SLOTS) for n in range(8)]
+    settled(pool)
+    assert len(pool.cloud.running) == 4
+    assert all(job.size == 12 and job.claim == pytest.approx(3.7) for job in jobs)
+
+
+def test_a_job_that_begins_to_share_is_spread_over_its_neighbours_machines() -> None:
+    pool = Pool()
+    jobs = [pool.lend(f"j{n}", 12, 7.0, fixed=SLOTS) for n in range(8)]
+    settled(pool)
+    assert all(max(job.members.values()) <= 3 for job in jobs)
+
+
+def test_a_claim_changes_with_no_move_where_its_machines_have_room() -> None:
+    pool = Pool()
+    job = pool.lend("a", SLOTS, 6.0, fixed=SLOTS)
+    for claim in (3.0, 7.5):
+        job.share(claim)
+        pool.tick()
+        assert job.claim == pytest.approx(claim)
+    assert len(job.grants) == 1
+
+
+def test_a_claim_rises_only_into_free_cores_until_machines_come_and_then_machines_are_levelled() -> None:
+    pool = Pool()
+    greedy, *others = jobs = [pool.lend(f"j{n}", 24, 7.5, fixed=SLOTS) for n in range(4)]
+    settled(pool)
+    greedy.limits = Limits(24, 1, 1000)
+    greedy.share(22.0)
+    pool.run(20)
+    assert greedy.cores <= 4 * SLOTS - 3 * 7.5 + ROUNDING
+    assert pool.wait_of(greedy).cause is Cause.BOOTING
+    settled(pool)
+    assert greedy.cores >= SHORT_PART * 22 and all(job.cores == pytest.approx(7.5) for job in others)
+    assert len(pool.cloud.running) == 6
+    assert min(pool.granted().values()) > 0.75 * sum(job.cores for job in jobs) / 6
+
+
+def test_in_a_drought_nobody_loses_a_claim_to_a_job_with_less_slack() -> None:
+    pool = Pool()
+    calm, hopeless = (pool.lend(name, 16, 7.0, fixed=16) for name in ("calm", "hopeless"))
+    settled(pool)
+    pool.books.set_capacity(pool.now, len(pool.cloud.running))
+    hopeless.extra["slack_s"] = -1000.0
+    hopeless.share(16.0)
+    pool.run(200)
+    assert calm.claim == pytest.approx(7.0)
+    assert 7.0 < hopeless.cores <= 9.0 + ROUNDING
+    assert pool.wait_of(hopeless).cause is Cause.CAPACITY
+
+
+def test_a_narrowed_job_keeps_its_claim_though_its_neighbour_wants_more() -> None:
+    pool = Pool()
+    job, neighbour = pool.lend("a", 16, 7.6, fixed=SLOTS), pool.lend("b", 16, 7.6, fixed=16)
+    settled(pool)
+    assert list(job.members.values()) == [SLOTS, SLOTS]
+    job.wants = 8
+    neighbour.share(16.0)
+    pool.tick()
+    assert (job.target, job.claim) == (dict.fromkeys(job.members, 4), pytest.approx(7.6))
+
+
+def test_workers_that_need_much_memory_are_not_packed_beyond_it() -> None:
+    pool = Pool()
+    job = pool.start("a", SLOTS)
+    job.wants = 4 * SLOTS
+    job.share(2.0 * SLOTS, least_share=0.5)
+    pool.until(lambda: job.size == 4 * SLOTS)
+    assert max(job.members.values()) <= 2 * SLOTS
+
+
+def test_a_job_gets_whole_cores_again_once_they_are_free_and_not_before() -> None:
+    pool = Pool()
+    job, neighbour = (pool.lend(name, SLOTS, 3.5, fixed=SLOTS) for name in "ab")
+    settled(pool)
+    assert len(pool.cloud.running) == 1
+    job.sharing = None
+    pool.run(20)
+    assert job.claim is not None and pool.wait_of(job).cause is Cause.BOOTING
+    settled(pool)
+    assert job.claim is None and neighbour.claim == pytest.approx(3.5)
+
+
+def test_a_job_that_one_machine_holds_back_leaves_it_even_for_a_machine_where_it_has_its_fill() -> None:
+    ledger, (full, roomy) = machines_up(2, slots=32)
+    whole = running("whole", {full: 31})
+    neighbour = replace(running("neighbour", {full: 1, roomy: 28}, claim=29 * 0.8), busy=True)
+    job = running("job", {full: 1, roomy: 8}, claim=9 * 0.2, wants=9 * 0.8, spread=0.25)
+    allocator = Allocator()
+    grants = [grant for now in range(5) for grant in allocator.plan(now, ledger, [whole, neighbour, job]).grants]
+    assert any(grant.job == "job" and grant.workers == {roomy: 9} and grant.claim > 7 for grant in grants)
+
+
+def test_a_machine_is_added_where_the_free_cores_are_in_pieces_too_small_for_a_claim() -> None:
+    pool = Pool(slots=1)
+    job = pool.lend("a", 8, 3.6, fixed=4)
+    job.share(5.6)
+    pool.run(500)
+    assert job.claim == pytest.approx(5.6)
+    assert len(pool.cloud.running) == len(pool.books.machines) == 8
+
+
+def test_no_worker_leaves_a_machine_that_cannot_be_emptied() -> None:
+    """On each machine, the small job's worker would fit elsewhere, and the large job's would not."""
+    ledger, names = machines_up(12, slots=1)
+    jobs = [running(name, dict.fromkeys(names, 1), claim=12 * share) for name, share in (("a", 0.6), ("b", 0.1))]
+    allocator = Allocator()
+    assert not any(allocator.plan(now, ledger, jobs).grants for now in range(130))
+
+
+def test_a_memory_bound_job_is_placed_beside_jobs_that_are_not() -> None:
+    ledger, names = machines_up(4)
+    streams = running("streams", dict.fromkeys(names[:2], 4), claim=6.0, memory_bound=True)
+    computes = running("computes", dict.fromkeys(names[2:], 4), claim=8.0)
+    for memory_bound, expected in ((True, names[2:]), (False, names[:2])):
+        sharing = Sharing(2.0, spread=0.25, memory_bound=memory_bound)
+        job = Demand("job", Limits(4, 1, 8), Stage.RECOVERING, 0.0, 4, sharing=sharing, claim=2.0)
+        grants = Allocator().plan(1.0, ledger, [streams, computes, job]).grants
+        assert [sorted(grant.workers) for grant in grants if grant.job == "job"] == [expected]
+
+
+def machines_up(count: int, slots: int = SLOTS) -> tuple[Ledger, list[str]]:
+    ledger, names = Ledger(PoolSettings(slots, 2 * count), 0.0, "s"), [f"m{n}" for n in range(count)]
+    ledger.carry_out(0.0, Plan(launch=count))
+    (launch,) = ledger.step(0.0).launch
+    ledger.launched(0.0, launch.token, [Sighting(name, launch.token, 0.0) for name in names])
+    for name in names:
+        ledger.heard(0.0, name, launch.token, slots)
+    return ledger, names
+
+
+def running(name: str, workers: dict[str, int], claim: float | None = None, wants: float = 0.0, **more) -> Demand:
+    size, coordinator = sum(workers.values()), max(workers, key=workers.__getitem__)
+    sharing = Sharing(wants or claim, **more) if claim else None
+    limits = Limits(math.ceil(claim or size), 1, 1000)
+    return Demand(name, limits, Stage.RUNNING, 0.0, size, workers, workers, coordinator, sharing=sharing, claim=claim)

@@ -7,6 +7,7 @@ job's size, and lower no claim.
 import functools
 from collections import defaultdict
 from collections.abc import Collection, Sequence
+from itertools import chain, islice
 
 from ebbtide.pool.occupancy import Occupancy, Tenant
 from ebbtide.pool.vacancies import ROUNDING
@@ -15,6 +16,7 @@ from ebbtide.work import Work
 TOLERANCE = 0.015  # of its cores: a machine may be this much fuller than the mean, or just full if that is more
 UNDERFULL = 0.2  # a machine that is this much emptier than the mean draws workers from the others
 SWAP_TRIES = 12  # machines that are tried, for each that a job must spread to
+MOST_SPREAD_A_PASS = 1000  # workers, to bound a pass when very many jobs begin to share at once
 
 
 class Balancer:
@@ -25,10 +27,10 @@ class Balancer:
         self._occupancy, self._movable = occupancy, movable
         cores, planned = occupancy.cores, occupancy.planned
         # Machines that are full of whole-core workers take no part.
-        self._machines = [m for m in machines if m in shared or planned[m] < cores[m] - ROUNDING]
-        self._level = sum(planned[m] for m in self._machines) / max(sum(cores[m] for m in self._machines), 1)
+        machines = [m for m in machines if m in shared or planned[m] < cores[m] - ROUNDING]
+        self._level = sum(planned[m] for m in machines) / max(sum(cores[m] for m in machines), 1)
         self._high = max(self._level + TOLERANCE, 1.0) + ROUNDING
-        self._fills = {m: planned[m] / cores[m] for m in self._machines}
+        self._fills = {m: planned[m] / cores[m] for m in machines}
 
     def run(self, held_back: Collection[str]) -> Work[None]:
         """`held_back` are the jobs whose claims have found no room."""
@@ -37,12 +39,16 @@ class Balancer:
         yield from self._free_all([tenant for tenant in self._movable if tenant.demand.job in held_back])
 
     def _spread_all(self) -> Work[None]:
+        moves_left = MOST_SPREAD_A_PASS
         for tenant in self._movable:
+            if moves_left <= 0:
+                return
             limit = self._occupancy.limit(tenant, tenant.size)
             crowded = [m for m, count in tenant.workers.items() if count > limit and m in self._fills]
             # A move of its own needs more cause than one that joins a move that is being made anyway.
             if crowded and (tenant.reasons or max(tenant.workers[m] for m in crowded) > 1.5 * limit):
-                if sum(self._spread(tenant, machine, limit) for machine in crowded):
+                if moved := sum(self._spread(tenant, machine, limit) for machine in crowded):
+                    moves_left -= moved
                     tenant.reasons.append("it is spread over more machines")
                 yield
 
@@ -109,9 +115,11 @@ class Balancer:
     def _spread(self, tenant: Tenant, source: str, limit: int) -> int:
         """Moves the workers beyond the limit to other machines, whose jobs make room by moving the other way."""
         occupancy, workers, before = self._occupancy, tenant.workers, tenant.workers[source]
-        targets = [m for m in self._machines if workers.get(m, 0) < limit]
-        targets.sort(key=lambda m: (m not in workers, occupancy.crowding(tenant, m)))
-        for target in targets[: len(workers) + SWAP_TRIES * -(-before // limit)]:
+        emptiest = chain.from_iterable(occupancy.vacancies(tenant.demand.arithmetic).groups(-occupancy.cores[source]))
+        others = (m for m in emptiest if m in self._fills and m not in workers)
+        own = (m for m, count in workers.items() if m in self._fills and count < limit)
+        targets = [*own, *islice(others, SWAP_TRIES * -(-before // limit))]
+        for target in sorted(targets, key=lambda m: (m not in workers, occupancy.crowding(tenant, m))):
             while workers.get(source, 0) > limit > workers.get(target, 0) and self._swap(tenant, source, target):
                 pass
             if workers.get(source, 0) <= limit:

@@ -10,7 +10,7 @@ from itertools import chain, islice
 
 from ebbtide.pool.occupancy import Occupancy, Tenant
 
-CHOICE_IF_MEMORY_BOUND = 4  # such a job looks at this many times the machines that it needs, to avoid its like
+CHOICE_IF_MEMORY_BOUND = 24  # such a job looks at this many more machines than it needs, to avoid its like
 OVERBOOKING = 0.05  # of a machine's cores may be claimed beyond them, where a job's claim does not divide evenly
 
 
@@ -29,7 +29,7 @@ class Picker:
         barred = None if even_barred else demand.barred
         limit = count if tenant.whole else occupancy.limit(tenant, tenant.size + count)
         rooms = {m: room for m in workers if m != barred and (room := occupancy.room(tenant, m, wanted))}
-        lacking = count * (CHOICE_IF_MEMORY_BOUND if tenant.sharing.memory_bound else 1)
+        lacking = count + limit * CHOICE_IF_MEMORY_BOUND * tenant.sharing.memory_bound
         for group in occupancy.vacancies(demand.arithmetic, wanted).groups(tenant.wants if wanted else tenant.has):
             for machine in group:
                 if machine not in workers and machine != barred and (room := occupancy.room(tenant, machine, wanted)):

@@ -149,7 +149,7 @@ class Provisioner:
                 plan.release[machine] = f"empty, with {paid_s:.0f} s paid for: {empty[machine]}"
         surplus = -missing - slots * len(self.leaving)
         # While a job waits, any of the machines on their way may be the first to come.
-        for booting in supply.booting if not queued else ():
+        for booting in supply.booting if not (queued or self._served) else ():
             if surplus >= slots and ledger.paid_s(now, booting) <= margin_s:
                 plan.release[booting.id] = f"still booting, and no longer needed: {surplus:.0f} slots would be idle"
                 surplus -= slots
