@@ -89,7 +89,6 @@ async def test_striking_a_machine(start_cluster):
     assert await names["freeze"](cluster, machine) is True
 
 
-@pytest.mark.xfail(reason="under `adaptive`, the example job is late: 1.12 times its fixed-size time")
 def test_simulating_the_example_workload(checkout):
     (checkout / "workloads" / "desk.json").write_text(*listings("docs/workloads.md", "json"))
     simulate, judge = listings("docs/workloads.md", "sh")[0].splitlines()

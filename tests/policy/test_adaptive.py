@@ -1,0 +1,176 @@
+"""What `adaptive` promises: through the simulator on small workloads, and on the loads of a made-up solver."""
+
+import math
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from benchmarks import yardstick
+from ebbtide.policy.base import PEAK_MEMORY, Situation, Wish
+from ebbtide.policy.registry import make_policy
+from ebbtide.protocol.jobs import Limits
+from ebbtide.simulate.run import simulate
+from ebbtide.workload.format import Cloud, Fault, Job, Noise, Workload
+from tests.policy.rig import BOOT_S, Solver, Steered
+
+
+def job(name, work_s=((0, 12.0),), serial_s=0.4, iterations=600, most=32):
+    """Of 16 workers. Unless told otherwise, it keeps about two thirds of its cores busy."""
+    return Job(
+        name, "stencil", 0, 16, 4, most, iterations, 192, 1024, list(work_s), serial_s, noise=Noise(0.03, 0, 0.05)
+    )
+
+
+def fleet(*jobs, faults=(), capacity=((0, 60),), boot_s=(30, 90)):
+    return Workload("fleet", 1, Cloud(8, boot_s, list(capacity)), list(jobs), list(faults))
+
+
+def stretches(workload, report):
+    """Each job's time, over its time at fixed size."""
+    specs, rng = msgspec.to_builtins(workload.jobs), np.random.default_rng(0)
+    fixed_s = {spec["name"]: yardstick.fixed_size_time(spec, workload.seed, rng) for spec in specs}
+    return {one.name: (one.finished_s - one.started_s) / fixed_s[one.name] for one in report.jobs}
+
+
+def run(workload, policy="adaptive", **options):
+    report = simulate(workload, policy, options, processes=1)
+    assert max(stretches(workload, report).values()) <= 1.10
+    return report
+
+
+def test_jobs_that_wait_cost_less_if_they_lend_their_cores_and_lending_can_be_turned_off():
+    workload = fleet(*(job(f"j{n}", iterations=900) for n in range(6)))
+    lending, whole, fixed = run(workload), run(workload, lend=0), run(workload, "fixed")
+    assert lending.machine_minutes < 0.85 * fixed.machine_minutes
+    assert lending.machine_minutes < whole.machine_minutes
+    assert lending.details["claim_changes"] > 0 == whole.details["claim_changes"] == fixed.details["claim_changes"]
+
+
+@pytest.mark.parametrize("most", [16, 48])
+@pytest.mark.parametrize("cliff", [60, 300, 900])
+def test_no_job_is_late_though_all_end_soon_after_one_cliff_and_every_boot_is_the_longest(cliff, most):
+    work_s = [(0, 2.0), (cliff, 2.0), (cliff + 1, 60.0)]
+    run(fleet(*(job(f"j{n}", work_s, 0.5, cliff + 10 + 10 * n, most) for n in range(4)), boot_s=(90, 90)))
+
+
+@pytest.mark.xfail(reason="the two bills are within 2% of each other, and either can be the higher")
+def test_perfectly_parallel_jobs_cost_no_more_than_at_fixed_size():
+    workload = fleet(*(job(f"j{n}", [(0, 16.0 + n)], 0.0, 900) for n in range(6)))
+    assert run(workload).machine_minutes <= run(workload, "fixed").machine_minutes
+
+
+def test_in_a_drought_a_hopelessly_late_job_takes_from_its_neighbours_only_what_they_had_borrowed():
+    def beside(first):
+        workload = fleet(first, *(job(f"j{n}", iterations=1500) for n in range(4)), capacity=[(0, 60), (150, 0)])
+        return stretches(workload, simulate(workload, processes=1))
+
+    calm = beside(job("first", [(0, 1.0)], 0.6, 3000))
+    pressed = beside(job("first", [(0, 1.0), (700, 1.0), (701, 100.0)], 0.6, 850))
+    assert pressed.pop("first") > 1.10
+    assert all(stretch < 1.03 * calm[name] for name, stretch in pressed.items())
+
+
+def test_a_new_controller_carries_on_at_the_same_cost():
+    jobs = [job(f"j{n}", iterations=900) for n in range(4)]
+    restarts = [Fault(at_s, "kill_controller", for_s=10) for at_s in (300, 500, 700)]
+    assert run(fleet(*jobs, faults=restarts)).machine_minutes <= 1.05 * run(fleet(*jobs)).machine_minutes
+
+
+def test_a_steady_noisy_load_settles_at_one_size():
+    noisy = [replace(job(f"j{n}", [(0, 4.0 * 2**n)], iterations=1500), noise=Noise(0.2, 0, 0.2)) for n in range(3)]
+    for one in run(fleet(*noisy)).jobs:
+        late = [resize for resize in one.resizes if resize.iteration > 900]
+        assert sum(resize.from_workers != resize.to_workers for resize in late) <= 1
+
+
+class Advised:
+    """A solver of 32 workers, half idle, that is given at once whatever its policy asks for."""
+
+    def __init__(self, slot_memory_bytes=0, **load):
+        self.solver, self.policy = Solver(work_s=lambda _: 16.0, serial_s=0.5), make_policy("adaptive")
+        self.claim, self._load, self._memory = None, load, slot_memory_bytes
+
+    def step(self, **trouble) -> Wish:
+        solver = self.solver
+        solver.step(**trouble)
+        facts = (solver.limits, solver.size, solver.size, BOOT_S, self._memory, self.claim)
+        wish = self.policy.decide(replace(solver.gauge.load(), **self._load), Situation(solver.now, solver.now, *facts))
+        msgspec.msgpack.encode(wish)  # fails on a stray NumPy scalar
+        self.claim = wish.sharing and wish.sharing.claim
+        if wish.size != solver.size:
+            solver.resize(wish.size)
+        return wish
+
+    def run(self, iterations) -> list[Wish]:
+        return [self.step() for _ in range(iterations)]
+
+
+def test_a_job_starts_on_whole_cores_and_then_claims_far_fewer_and_says_so():
+    first, *_, last = Advised().run(900)
+    assert (first.size, first.sharing) == (32, None)
+    assert 8 < last.sharing.claim < 20
+    assert f"claims {last.sharing.claim:.1f} cores" in last.reason
+
+
+def test_a_job_with_very_frequent_reductions_keeps_whole_cores():
+    assert not any(wish.sharing for wish in Advised(turn_s=0.0005).run(600))
+
+
+def test_a_job_that_falls_behind_claims_more():
+    advised = Advised()
+    before = advised.run(900)[-1]
+    advised.step(extra_s=before.slack_s + 50)
+    after = advised.run(20)[-1]
+    assert (after.sharing.claim if after.sharing else after.size) > 1.1 * before.sharing.claim
+
+
+def test_a_claim_covers_the_memory_of_the_workers():
+    wishes = Advised(slot_memory_bytes=100 << 20).run(900)  # each worker takes 64 MiB
+    assert all(wish.sharing.claim >= 0.6 * wish.size for wish in wishes if wish.sharing)
+    assert any(wish.sharing for wish in wishes)
+
+
+def test_a_restarted_policy_keeps_the_size_and_about_the_claim():
+    advised = Advised()
+    before = advised.run(900)[-1]
+    advised.policy = make_policy("adaptive")
+    for wish in advised.run(10):
+        assert wish.sharing.claim == pytest.approx(before.sharing.claim, rel=0.15)
+        assert wish.size == pytest.approx(before.size, rel=0.25)
+
+
+def test_a_spike_caused_by_a_handoff_triggers_no_resize():
+    advised = Advised()
+    size = advised.run(900)[-1].size
+    for _ in range(3):
+        advised.step(extra_s=1.0, disturbed=True, spoil=lambda timings: np.multiply(timings[0], 4, out=timings[0]))
+    assert {wish.size for wish in advised.run(60)} == {size}
+
+
+def test_new_limits_take_effect_within_a_few_seconds():
+    advised = Advised()
+    advised.run(600)
+    advised.solver.limits = Limits(32, 32, 32)
+    assert advised.run(5)[-1].size == 32
+
+
+@pytest.mark.parametrize("size", [1, 2, 3, 10, 31])
+@pytest.mark.parametrize("policy", ["adaptive", "static", "live-thresholds", "hpa"])
+def test_sustained_overload_asks_for_more_at_every_size(policy, size):
+    """Rounding in a sizing rule can keep a small, fully busy pool from ever growing."""
+    solver = Solver(limits=Limits(64, 1, 96), work_s=lambda k: 0.9 * size * (1 + k / 100), serial_s=0.3)
+    solver.run(10)
+    solver.resize(size)
+    solver.serial_s = 0.3 if policy == "live-thresholds" else 0.01
+    assert max(Steered(solver, policy).run(1500).sizes(), default=0) > size
+
+
+def test_no_size_is_chosen_whose_state_would_not_fit():
+    solvers = (Solver(work_s=lambda _: 0.3, serial_s=0.5) for _ in range(2))
+    roomy, tight = (
+        Steered(s, options={"lend": 0}, slot_memory_bytes=m) for s, m in zip(solvers, (1 << 30, 160 << 10), strict=True)
+    )
+    least = math.ceil(PEAK_MEMORY * 384 * 4096 / (160 << 10))
+    assert min(roomy.run(2000).sizes()) < least == min(tight.run(2000).sizes())
