@@ -2,6 +2,7 @@
 
 from tests.mutation.mutants import (
     answers,
+    claims,
     cores,
     handoffs,
     leaks,
@@ -12,5 +13,5 @@ from tests.mutation.mutants import (
     stores,
 )
 
-AREAS = races, leaks, handoffs, repeated_requests, saved_work, stores, messages, cores, answers
+AREAS = races, leaks, handoffs, repeated_requests, saved_work, stores, messages, cores, claims, answers
 MUTANTS = [mutant for area in AREAS for mutant in area.MUTANTS]

@@ -1,0 +1,76 @@
+"""The allocator and the controller: claims fit their machines, are never cut for another job, and are charged."""
+
+from tests.mutation.mutant import OCCUPANCY, PLACEMENT, SEATING, mutant
+
+CLAIMS, PROVISION = "pool/claims.py", "pool/provision.py"
+SHARING, CONTROL = "tests/pool/test_sharing.py::test_", "tests/control/test_claims.py::test_"
+STORM = SHARING + "after_any_storm_every_job_is_served_and_nothing_moves"
+
+MUTANTS = [
+    mutant(
+        "claims-overbook",
+        "A claim rises only into cores that are granted to nobody",
+        SHARING + "in_a_drought_nobody_loses_a_claim_to_a_job_with_less_slack",
+        (CLAIMS, "machines[m].slots - occupancy.granted[m] + ROUNDING", "machines[m].slots"),
+        ("pool/allocator.py", "if supply.short:", "if False:"),
+    ),
+    mutant(
+        "narrowing-loses-claim",
+        "The workers that stay take over the claim of those that go",
+        SHARING + "a_narrowed_job_keeps_its_claim_though_its_neighbour_wants_more",
+        (PLACEMENT, "self._picker.thin_out(", "self._picker.give_up("),
+    ),
+    mutant(
+        "widening-overbooks",
+        "A job is widened only where its claim fits",
+        STORM,
+        ("pool/picking.py", "return is_within and is_usable", "return is_usable"),
+    ),
+    mutant(
+        "memory-ignored",
+        "No machine holds more workers than its memory allows",
+        STORM,
+        (OCCUPANCY, "min(self.sharing.least_share, 1.0)", "LEAST_SHARE"),
+    ),
+    mutant(
+        "whole-too-soon",
+        "A job gets whole cores only once each of its workers has one granted",
+        SHARING + "a_job_gets_whole_cores_again_once_they_are_free_and_not_before",
+        (CLAIMS, " and tenant.has > 1 - ROUNDING:", ":"),
+        (CLAIMS, "if all(cores <=", "if any(0 <="),
+    ),
+    mutant(
+        "held-back-stays",
+        "A job leaves a machine that holds its claim back",
+        SHARING + "a_job_that_one_machine_holds_back_leaves_it_even_for_a_machine_where_it_has_its_fill",
+        ("pool/allocator.py", "balancer.run(self._held_back)", "balancer.run(())"),
+    ),
+    mutant(
+        "held-back-unserved",
+        "A machine is added for a claim that fits nowhere",
+        SHARING + "a_machine_is_added_where_the_free_cores_are_in_pieces_too_small_for_a_claim",
+        (PROVISION, "[*held_back, *[None]", "[*[None]"),
+    ),
+    mutant(
+        "half-emptied",
+        "Workers leave a machine to save money only if it can be emptied",
+        SHARING + "no_worker_leaves_a_machine_that_cannot_be_emptied",
+        (PROVISION, "if not heap or heap[0][0] + share > ROUNDING:", "if not heap:"),
+    ),
+    mutant(
+        "borrowing-is-free",
+        "A job pays for the cores that it borrows",
+        CONTROL + "a_job_that_uses_more_than_it_claims_pays_for_what_it_borrows_and_only_once",
+        (SEATING, "sum(self.record.slot_s.values())) > 0:", "sum(self.record.slot_s.values())) > math.inf:"),
+    ),
+    mutant(
+        "claim-unrecorded",
+        "A claim is recorded before the coordinator hears of it",
+        CONTROL + "a_new_claim_reaches_the_coordinator_and_moves_no_worker",
+        (
+            SEATING,
+            "self.record.claim = claim\n        self._changed()",
+            "self.record.claim = claim\n        self._outbox.stale_jobs[self._job] = None",
+        ),
+    ),
+]
