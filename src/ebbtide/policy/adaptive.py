@@ -16,7 +16,7 @@ from msgspec import structs
 
 from ebbtide.policy.base import Sharing, Situation, Wish
 from ebbtide.policy.load import Load
-from ebbtide.policy.shapes import Shape, Shapes, least_share
+from ebbtide.policy.shapes import Overheads, Shape, Shapes, least_share
 
 FIRST_SAMPLES = 8  # at fixed size, before anything is decided
 DECIDE_EVERY_S = 3.0
@@ -66,6 +66,7 @@ class Adaptive:
     _trend: Rates = field(default_factory=lambda: Rates(SMOOTH_S), init=False)
     _recent: Rates = field(default_factory=lambda: Rates(QUICK_S), init=False)
     _covered: Rates = field(default_factory=lambda: Rates(SMOOTH_S), init=False)  # while its claim covers its use
+    _overheads: Overheads = field(default_factory=Overheads, init=False)
     _seen: Load | None = field(default=None, init=False)
     _wish: Wish | None = field(default=None, init=False)
     _decided_at: float = field(default=0.0, init=False)
@@ -104,7 +105,8 @@ class Adaptive:
             return max(min(needed * pace, max(safe, needed * catching_up)), SAFE_PART * least_workers(slack_s), 1e-3)
 
         may_share, used = self._may_share(situation, slack_s), self._trend.used
-        shapes = Shapes(load, situation, self._trend.work_s, used, may_share)
+        self._overheads.measure(load, situation)
+        shapes = Shapes(load, situation, self._overheads, self._trend.work_s, used, may_share)
         shape = Shape(situation.asked, self._claim is not None)
         cores = self._claim or shape.workers
         needed = used if shape.shared or shapes.possible[1].any() else float(shapes.costs[shapes.at(shape)])

@@ -25,9 +25,11 @@ WORKER_WASTE = 0.015  # each worker adds a process, messages and memory
 QUEUE_WASTE = 0.01
 FILLER_GAIN = 0.06  # a job that shares also fills cores that others leave idle
 LEAST_WAIT = 0.05  # of its allowed time, which even the most urgent job spends waiting for shared cores
-SHORTEST_TURN_S = 0.01  # workers that wait for each other more often than this must all hold their cores at once
+SHORTEST_TURN_S = 0.01  # at fixed size: workers that wait for each other more often must all hold cores at once
 NETWORK_BYTES_PER_S = 3e8  # what one core can encrypt and send, and receive and decrypt
 LATENESS_PRICE = 4.0  # to a job that is behind, 1% of time is worth this many percent of its fixed size
+SETTLED = 8  # samples at a size, before its overhead is believed
+RETRY_S = 1200.0  # a kind of shape that proved slow is tried again after this long
 MOST_CORES = 1.25  # times its fixed size
 
 
@@ -36,28 +38,52 @@ class Shape(NamedTuple):
     shared: bool
 
 
+class Overheads:
+    """An iteration's overhead, as last measured in each kind of shape.
+
+    The kinds are whole cores up to the fixed size, more whole cores than that, and shared cores. The last two may put a
+    job on more machines, and only trying them shows what that costs.
+    """
+
+    def __init__(self) -> None:
+        self._seen: dict[str, tuple[float, int, float]] = {}  # when, at what size, and the overhead
+
+    def measure(self, load: Load, situation: Situation) -> None:
+        now, is_grown = situation.now, load.size > situation.limits.workers
+        self._seen = {kind: seen for kind, seen in self._seen.items() if kind == "whole" or now - seen[0] < RETRY_S}
+        if load.settled >= SETTLED and load.size == situation.size:
+            kind = "shared" if situation.claim else "grown" if is_grown else "whole"
+            self._seen[kind] = now, load.size, load.overhead_s
+
+    def predict_s(self, kind: str, workers: Floats, load: Load) -> Floats:
+        """More workers are assumed to communicate more, but fewer are not trusted to communicate less."""
+        _, size, overhead_s = self._seen.get(kind) or self._seen.get("whole") or (0.0, load.size, load.overhead_s)
+        predicted_s: Floats = overhead_s * np.sqrt(np.maximum(workers / size, 1))
+        return predicted_s
+
+
 class Shapes:
     """Arrays with a column for each size on the job's curve. Row 0 is for whole cores, and row 1 for shared ones."""
 
-    def __init__(self, load: Load, situation: Situation, work_s: float, used: float, lend: bool) -> None:
+    def __init__(self, load: Load, situation: Situation, overheads: Overheads, work_s: float, used: float, lend: bool):
         """`work_s` is an iteration's smoothed parallel work, and `used` the cores that the job uses at its pace."""
         limits = self._limits = situation.limits
         self.workers = workers = np.frombuffer(load.curve.sizes, "<u2").astype(np.float64)
         shares = np.frombuffer(load.curve.shares, "<f4") * load.miss
         allowed_s = limits.stretch * max(load.serial_s + load.credit_s + work_s * load.fixed_share, 1e-9)
-        # More workers are assumed to communicate more, but fewer are not trusted to communicate less.
-        overheads_s = load.overhead_s * np.sqrt(np.maximum(workers / load.size, 1))
-        whole = (load.serial_s + overheads_s + work_s * shares) / allowed_s
+        computing = (load.serial_s + work_s * shares) / allowed_s
+        home_s, grown_s, shared_s = (overheads.predict_s(kind, workers, load) for kind in ("whole", "grown", "shared"))
+        whole = computing + np.where(workers > limits.workers, grown_s, home_s) / allowed_s
         # A job that shares is spread over machines. If it is not yet, its messages will cost more than they do now.
         network = load.sent_bytes / NETWORK_BYTES_PER_S / allowed_s if situation.claim is None else 0.0
-        shared = whole + network / workers
+        shared = computing + shared_s / allowed_s + network / workers
         waste = WORKER_WASTE * workers / limits.workers + QUEUE_WASTE / np.maximum(1 - shared, QUEUE_WASTE)
         waste -= FILLER_GAIN
         tied_up = workers * least_share(load, situation, workers)
         self.loads: Floats = np.stack([whole, shared + LEAST_WAIT])
         self.costs: Floats = np.stack([workers * whole, np.maximum((used + network) * (1 + waste), tied_up)])
         fits = (workers >= situation.memory_floor(load)) & (workers <= limits.max_workers)
-        can_share = lend and not 0 < load.turn_s < SHORTEST_TURN_S
+        can_share = lend and not 0 < load.turn_s * load.size / limits.workers < SHORTEST_TURN_S
         most = max(MOST_CORES * limits.workers, limits.workers + 1, situation.memory_floor(load))
         self.possible = np.stack([fits & (workers <= most), fits & (shared < 1) & can_share])
 
