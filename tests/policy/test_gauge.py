@@ -55,6 +55,16 @@ def test_what_mpi_would_spend_on_messages_counts_at_any_size():
     assert solver.run(30).shadow_s == pytest.approx(solver.fixed_s + 50 * 0.3, rel=1e-3)
 
 
+@pytest.mark.parametrize("early", [0, 2])
+def test_one_iteration_that_seemed_short_does_not_lower_the_baseline_for_good(early):
+    solver = Solver()
+    for iteration in range(5):
+        solver.messages_s = -0.2 if iteration == early == 0 else 0.0
+        solver.step(extra_s=-0.3 if iteration == early else 0.0)
+    solver.resize(48)
+    assert solver.run(100).shadow_s == pytest.approx(solver.fixed_s - 0.3, rel=1e-3)
+
+
 def test_waits_that_were_measured_under_heavy_work_shrink_with_the_work():
     solver = Solver(overhead_s=lambda size: 0.5, messages_s=0.4, serial_s=0.0, work_s=lambda k: 32 if k < 20 else 8)
     solver.run(20)

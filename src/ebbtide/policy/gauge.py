@@ -202,12 +202,16 @@ class Gauge:
         fixed_s, serial_s = self._believe(seen, cold, stalled)
         books.last_compute_s = compute_s = fixed_s / self._crowded + serial_s
         busiest_s = seen.busiest_s + seen.alone_s
-        messages_s = min(float(messages_s), wall_s - busiest_s)
         doubted_s = busiest_s * (1 - (fixed_s + serial_s + TINY_S) / (seen.fixed_s + seen.serial_s + TINY_S))
-        books.lost_s += wall_s - busiest_s - messages_s + doubted_s
+        books.lost_s += max(wall_s - busiest_s - float(messages_s), 0.0) + doubted_s
         if self._at_home and not (cold or stalled):
-            messages_s *= min(compute_s / (busiest_s + TINY_S), 1.0)  # a slow machine lengthens the waits for it too
-            books.shadow.measure_messages(compute_s, messages_s)
+            # A slow machine lengthens the waits for it, too.
+            messages_s = float(messages_s) * min(compute_s / (busiest_s + TINY_S), 1.0)
+            # The first iteration overlaps the setup, and a late report makes the next one seem short.
+            if usable and books.shadow.iterations:
+                most_s = max(wall_s - busiest_s, books.overhead_s.mean)
+                books.shadow.measure_messages(compute_s, min(messages_s, most_s))
+            messages_s = min(messages_s, wall_s - busiest_s)
         else:
             messages_s = books.shadow.messages_s(compute_s)
         if usable:
