@@ -16,11 +16,60 @@ The fleet (`benchmarks/fleet`) was committed in e450008, before any policy ran o
 | The answer adds up a figure from every iteration. | A dissipative solver forgets an early error, so its last state proves little. | Comparing bits with MPI: the sums are taken in another order. After three iterations the answers differed by at most 3e-15. |
 | A short run is the beginning of the long one, and the references hold every minute. | A rehearsal of any length is judged with no new MPI run. | Squeezing the swings into the short run, which gives a policy a different problem. |
 | The busy share is the MPI runs' computing over the billed cores. | It is the same work under every policy, so a neighbour that slows a job does not count as useful. | A timer in the job's state, which would make its checkpoints differ from run to run. |
-| Ten jobs of 30 minutes, and two of 15 that arrive at minutes 4 and 12. | Ten machines are busy throughout, and a policy must also admit jobs to a full pool. | |
+| Ten jobs of 30 minutes, and two of 15 that arrive at minutes 4 and 12. | Ten or more jobs run for most of the half hour, and a policy must also admit jobs to a full pool. | |
 
 The serial phases and hot spots were sized on three machines, under MPI alone. The first draft kept 55% of the cores busy before
 boots, which would have been a gift to lending, so they were cut until that was 66%. A wrong guess: I expected the balanced
 stencils to keep 92% busy. On rented machines they kept 61 to 75%, since at every step all ranks wait for the slowest.
+
+## The references, and `fixed`
+
+All 36 MPI runs and one `fixed` run of e450008's fleet on 399e98c's source went side by side, each job on a VM of its own. All 49 VMs had
+one processor model and one arithmetic fingerprint. Their speed was not alike: on the MPI machines a probe gave 60 to 97 sines a
+microsecond and 6 to 21 GB/s for each core. The cloud had a quota of 16 and 13 hosts, and `fixed` never asked for the thirteenth.
+Checkpoints were taken every 60 s. At the default of 10 s, three jobs put 3 GB on each store node in about a minute, and Garage keeps
+deleted data for ten minutes, which a disk of 24 GB cannot hold.
+
+`fixed` billed **359 machine-minutes**, of which 12.1 were booting and 5.5 had no worker. **59.4%** of the billed cores were busy.
+Every answer was within 3e-16 of MPI's.
+
+| job | MPI, s: median (range) | `fixed`, s | stretch | computing over MPI's | time over its own baseline |
+| --- | --- | --- | --- | --- | --- |
+| seismic | 1441 (1227 to 2459) | 1269 | 0.88 | 0.86 | 1.149 |
+| antenna | 1554 (1205 to 1822) | 2043 | **1.31** | 1.24 | 1.111 |
+| groundwater | 1854 (1829 to 1979) | 2069 | **1.12** | 1.02 | 1.154 |
+| pendulums | 1867 (1622 to 2061) | 1826 | 0.98 | 1.00 | 1.039 |
+| burner | 1591 (1570 to 1741) | 1811 | **1.14** | 1.18 | 1.035 |
+| wildfire | 1944 (1380 to 2172) | 1827 | 0.94 | 0.95 | 1.045 |
+| tokamak | 1792 (1756 to 2282) | 1815 | 1.01 | 1.00 | 1.039 |
+| thruster | 1845 (1806 to 1932) | 1998 | 1.08 | 1.11 | 1.038 |
+| oilfield | 2054 (1893 to 2099) | 2274 | **1.11** | 1.14 | 1.045 |
+| shield | 1887 (1617 to 2012) | 1874 | 0.99 | 1.04 | 1.039 |
+| aquifer | 742 (712 to 815) | 771 | 1.04 | 0.98 | 1.049 |
+| dosimetry | 796 (716 to 829) | 876 | **1.100** | 1.06 | 1.035 |
+
+**Five jobs are late under `fixed`.** For four of them, most of the excess is in the solver's own computing, which points to a slower
+VM. MPI fails a like test against itself: 8 of its 36 runs took over 1.10 times the mean of the other two. Dividing the stretch by
+the computing would take the VM out, but under lending it would also excuse what neighbours cost, so the verdict does not do that.
+
+### Overhead at fixed size
+
+**The three solvers that exchange 50 to 100 times an iteration lose 11 to 15% against their baselines.** Most of that is the
+engine's cost of a call. Each tile's step empties the caches, so the engine runs cold. In one process on a busy host, by CPU time, twice each:
+
+| solver | a block's exchange or reduction | overhead with 8 blocks | with 1 block of 8 tiles |
+| --- | --- | --- | --- |
+| groundwater | 30 and 60 µs | 9 and 12% | 3% |
+| seismic | 160 and 170 µs | 7 and 8% | 1% |
+| antenna | 80 and 100 µs | 7 and 8% | 1% |
+
+Runs of ten iterations, in turn on one noisy VM, mostly agree. With eight blocks a worker, and with one, groundwater took 1.13 to 1.26
+and 0.97 to 1.13 times MPI's time, and antenna 1.11 to 1.23 and 1.02 to 1.03. Seismic was lost in the noise: 0.95 to 1.15, and 1.04 to 1.26.
+
+**The other nine lose 3.5 to 5% against their baselines,** even with one reduction in two seconds. The VMs' own daemons use about
+6% of a core. Over 30 s on seven VMs, the worker that waited longest for a core in each 1.8 s waited 3.1 to 5.8% of the time. The
+baseline leaves such waits out, yet on six VMs MPI's worst rank waited too, for 0.8 to 1.8%. The sizes match, but no run without
+the daemons has confirmed the cause.
 
 ## `replay --compute real`
 
