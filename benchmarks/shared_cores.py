@@ -6,7 +6,6 @@ own baseline estimate, both over the time that the job takes at its fixed size w
 
 import argparse
 import asyncio
-import json
 import os
 import tempfile
 from pathlib import Path
@@ -60,22 +59,17 @@ async def main():
     parser.add_argument("mixes", nargs="*", metavar="MIX", default=list(MIXES))
     parser.add_argument("--seconds", type=float, default=10)
     parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--ways", nargs="+", default=["placed"])
     options = parser.parse_args()
     names = sorted({name for mix in options.mixes for name in MIXES[mix]} - {"hog"})
     ratios = {}
     for _ in range(options.rounds):
-        os.environ["EBBTIDE_WAY"], control = "placed", {}
+        control = {}
         for start in range(0, len(names), CORES // FIXED_SIZE):
             together = names[start : start + CORES // FIXED_SIZE]
             control |= await measure(dict.fromkeys(together, (FIXED_SIZE, None)), options.seconds)
-        print("control", json.dumps(control), flush=True)
         for mix in options.mixes:
-            for way in options.ways:
-                os.environ["EBBTIDE_WAY"] = way
-                for name, times in (await measure(MIXES[mix], options.seconds)).items():
-                    ratios.setdefault((mix, way, name), []).append([each / control[name][0] for each in times])
-                    print(mix, way, name, *(f"{ratio:.2f}" for ratio in ratios[mix, way, name][-1]), flush=True)
+            for name, times in (await measure(MIXES[mix], options.seconds)).items():
+                ratios.setdefault((mix, name), []).append([each / control[name][0] for each in times])
     print("medians: iteration, estimate")
     for key, runs in ratios.items():
         print(*key, *(f"{median(column):.2f}" for column in zip(*runs, strict=True)))

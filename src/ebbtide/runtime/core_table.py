@@ -24,8 +24,6 @@ from ebbtide import linux
 from ebbtide.history import History
 from ebbtide.runtime.shared_lock import LOCK_BYTES, SharedLock
 
-# A trial of rival designs: "placed", "pinned", "unplaced", "unsuspended" or "fair". See journal/core-scheduler.md.
-WAY = os.environ.get("EBBTIDE_WAY", "placed")
 WORKERS_PER_CORE = 32  # the most that a machine runs
 TURN_S = 0.05
 MARGIN_S = 0.01  # a core is taken from its holder only for a deadline that is this much nearer
@@ -191,7 +189,7 @@ class CoreTable:
         pid, core = int(self.pid[worst]), holders.index(worst)
         self.holder[core] = NOBODY
         self._history.note("core_taken", pid=pid, at=now)
-        if linux.is_running(pid) and WAY != "unsuspended":  # one that someone else has stopped is not ours to continue
+        if linux.is_running(pid):  # a process that someone else has stopped is not ours to continue
             self.suspended_at[worst], self.waiting[worst] = now, 1.0
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGSTOP)
@@ -200,13 +198,13 @@ class CoreTable:
     def _grant(self, core: int, place: int, now: float) -> None:
         pid, since = int(self.pid[place]), self.suspended_at[place]
         with contextlib.suppress(ProcessLookupError):  # the agent will remove it
-            if self.cpus and WAY != "unplaced":
+            if self.cpus:
                 os.sched_setaffinity(pid, [self.cpus[core]])  # for its wake-up only; `Turns` undoes it
             if since:
                 self._history.note("core_returned", pid=pid, at=now)
                 self.suspended_s[place] += now - since
                 os.kill(pid, signal.SIGCONT)  # while it is still a waiter, in case we are killed here
-                if self.cpus and WAY != "pinned":
+                if self.cpus:
                     os.sched_setaffinity(pid, self.cpus)
             elif pid != os.getpid():
                 self._to_wake.append(place)

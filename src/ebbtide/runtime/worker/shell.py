@@ -10,7 +10,7 @@ from ebbtide.job.position import tracker
 from ebbtide.job.ranks.rank import Ranks
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Action, Copy, Fetch, Note, Reserve, Send, Ship, Store, StoreFiles, Stream
-from ebbtide.runtime.core_table import WAY, CoreTable
+from ebbtide.runtime.core_table import CoreTable
 from ebbtide.runtime.errands import Errands
 from ebbtide.runtime.patience import PatientStore
 from ebbtide.runtime.seat import Seat
@@ -26,7 +26,7 @@ from ebbtide.runtime.worker.neighbours import Neighbours
 from ebbtide.runtime.worker.queueing import Queueing
 from ebbtide.runtime.worker.rehearsal import rehearse
 from ebbtide.runtime.worker.spool import OutputSpool
-from ebbtide.runtime.worker.turns import FairShare, Turns
+from ebbtide.runtime.worker.turns import Turns
 from ebbtide.runtime.worker.usage import Usage
 from ebbtide.runtime.worker.vouching import Vouching
 from ebbtide.store.checkpoint import Extent, Piece, Shelf
@@ -41,9 +41,7 @@ class WorkerShell(Shell):
         super().__init__(seat, history)
         self._for_copies, self._for_arrivals = Buffers(), Buffers()
         self._neighbours = Neighbours(self.mesh, seat.machine)
-        self._turns = turns = (FairShare if WAY == "fair" else Turns)(
-            CoreTable(seat.cores, history), seat.order.job, seat.ticket.speed
-        )
+        self._turns = turns = Turns(CoreTable(seat.cores, history), seat.order.job, seat.ticket.speed)
         self._core = Worker(ranks, seat.order.seat, turns.clock, seat.load_s)
         self._core.engine.ideal.machine_cores, queueing = seat.cores.count, Queueing(turns.clock)
         self._core.add_usage, tracker.clock = Usage(turns, queueing, seat.cores.count).complete, turns.clock

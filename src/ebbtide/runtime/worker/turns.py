@@ -8,7 +8,7 @@ from collections.abc import Callable
 from time import perf_counter
 
 from ebbtide.policy.priority import BURST_S, Priority
-from ebbtide.runtime.core_table import TURN_S, WAY, WHOLE, CoreTable
+from ebbtide.runtime.core_table import TURN_S, WHOLE, CoreTable
 
 GRACE_S = 0.003  # for this long into a wait, a polling worker keeps its core from jobs with a worse priority
 SLICES, SHORTEST_SLICE_S = 4, 0.01  # of a stretch of computing, when a job has more ready workers than cores
@@ -114,8 +114,6 @@ class Turns:
             with self._table.changing():
                 self._table.release(self._place)
             self._core = None
-            if WAY == "pinned" and self._table.cpus:
-                os.sched_setaffinity(0, self._table.cpus)
             self._leave_queue()
 
     def account(self, iteration: int) -> tuple[float, float, int, list[tuple[float, float]]]:
@@ -140,7 +138,7 @@ class Turns:
     def _leave_queue(self) -> None:
         if self._review:
             self._review.cancel()
-        if self.queued_since and self._table.cpus and (WAY != "pinned" or self._core is None):
+        if self.queued_since and self._table.cpus:
             os.sched_setaffinity(0, self._table.cpus)  # threads and children must not inherit a single CPU
         self._waited_s += self.queued_since and perf_counter() - self.queued_since
         self.queued_since, self._review = 0.0, None
@@ -158,16 +156,3 @@ class Turns:
         with contextlib.suppress(BlockingIOError):
             self._table.socket.recv(1)
         self.wake()
-
-
-class FairShare(Turns):
-    """The rival: every worker computes whenever it can, sleeps in every wait, and leaves the rest to the kernel."""
-
-    def take(self, now: float) -> bool:
-        self._busy_since = self._busy_since or now
-        return True
-
-    goes_on = take
-
-    def keeps(self, now: float) -> bool:
-        return False
