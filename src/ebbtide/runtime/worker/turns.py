@@ -17,7 +17,7 @@ LONGEST_NAP_S = 1.0  # between a waiter's reviews of the table
 
 
 class Turns:
-    """Nothing here blocks. `wake` is called when a core may have come, or when another worker needs this one's."""
+    """It never blocks for a core. `wake` is called when one may have come, or when another worker needs this one's."""
 
     def __init__(self, table: CoreTable, job: str, speed: float) -> None:
         self.wake: Callable[[], None] = lambda: None
@@ -100,7 +100,8 @@ class Turns:
         table, place = self._table, self._place
         if self._busy_since and not self._idle_since:
             self._idle_since, self._turns = now, self._turns + 1
-            table.charge(place, now)
+            if not self.whole:
+                table.charge(place, now)
         if self._core is None or self.whole:
             return self._core is not None and not table.crowded[0]
         table.charged_at[place], table.turn_ends_at[place], best = now, now + TURN_S, int(table.best_waiter[0])
