@@ -188,7 +188,7 @@ class CoreTable:
             return None
         pid, core = int(self.pid[worst]), holders.index(worst)
         self.holder[core] = NOBODY
-        self._history.note("core_taken", pid=pid, at=now)
+        self._history.note("core_taken", pid=pid, at=round(now, 6))
         if linux.is_running(pid):  # a process that someone else has stopped is not ours to continue
             self.suspended_at[worst], self.waiting[worst] = now, 1.0
             with contextlib.suppress(ProcessLookupError):
@@ -201,7 +201,7 @@ class CoreTable:
             if self.cpus:
                 os.sched_setaffinity(pid, [self.cpus[core]])  # for its wake-up only; `Turns` undoes it
             if since:
-                self._history.note("core_returned", pid=pid, at=now)
+                self._history.note("core_returned", pid=pid, at=round(now, 6))
                 self.suspended_s[place] += now - since
                 os.kill(pid, signal.SIGCONT)  # while it is still a waiter, in case we are killed here
                 if self.cpus:

@@ -71,8 +71,8 @@ class Turns:
                 self._review_after(TURN_S)
             return False
         self._leave_queue()
-        self._busy_since = now = perf_counter()
-        table.turn_ends_at[place] = now + TURN_S
+        self._busy_since = table.charged_at[place]  # since the grant, no other job could have had the core
+        table.turn_ends_at[place] = perf_counter() + TURN_S
         return True
 
     def goes_on(self, now: float) -> bool:
