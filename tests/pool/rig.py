@@ -129,11 +129,15 @@ class Pool:
         return job
 
     def granted(self) -> Counter[str]:
-        """The cores that are guaranteed on each machine, if each claim is divided evenly among its workers."""
+        """The cores that are guaranteed on each machine, with the serial part of each claim on its own machine."""
         cores: Counter[str] = Counter()
         for job in self.jobs.values():
+            sharing, spread = job.sharing, job.cores
+            if job.claim and sharing and sharing.serial_machine in job.target:
+                cores[sharing.serial_machine] += sharing.serial_part * job.cores
+                spread -= sharing.serial_part * job.cores
             for machine, count in job.target.items():
-                cores[machine] += count * job.cores / sum(job.target.values())
+                cores[machine] += count * spread / sum(job.target.values())
         return cores
 
     def kill(self, machine: str, noticed: bool = True) -> None:
@@ -183,10 +187,8 @@ class Pool:
             self._apply(grant)
         for name, claim in self.plan.claims.items():
             self._set_claim(self.jobs[name], claim)
-        for machine, cores in self.granted().items() if self.plan.grants or self.plan.claims else ():
-            assert cores <= max(before[machine], self.slots * (1 + OVERBOOKING)) + ROUNDING, (
-                f"{cores} cores of {machine} are claimed"
-            )
+        if self.plan.grants or self.plan.claims:
+            self._check_claims(before)
         self.ledger.carry_out(now, self.plan)
         actions = self.ledger.step(now)
         for key, value in actions.writes.items():
@@ -225,6 +227,14 @@ class Pool:
         assert job.stage is Stage.RUNNING and claim != job.claim and (claim is None or claim > 0)
         had, job.claim = job.cores, claim
         assert job.cores >= min(had, job.demand().cores) - ROUNDING, f"{job.name}'s claim was cut from {had} to {claim}"
+
+    def _check_claims(self, before: Counter[str]) -> None:
+        """It is not known where the serial phases of a job that it changes will run. They take under a core."""
+        moved = [self.jobs[name] for name in (*self.plan.claims, *(grant.job for grant in self.plan.grants))]
+        unknown = sum(job.sharing.serial_part * job.cores for job in moved if job.sharing)
+        for machine, cores in self.granted().items():
+            most = max(before[machine], self.slots * (1 + OVERBOOKING)) + unknown
+            assert cores <= most + ROUNDING, f"{cores} cores of {machine} are claimed"
 
     def _check(self, actions: Actions) -> None:
         used: Counter[str] = Counter()

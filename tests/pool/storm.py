@@ -5,7 +5,7 @@ import random
 import sys
 
 from ebbtide.pool.claims import SHORT_PART
-from ebbtide.pool.plan import Cause
+from ebbtide.pool.plan import Cause, Stage
 from ebbtide.pool.provision import RELEASE_FILL
 from tests.pool.rig import Job, Pool
 
@@ -35,7 +35,7 @@ class Storm:
         pool.books.set_capacity(pool.now, self.quota)
         pool.cloud.account.boots_to_fail = 0
         for job in pool.jobs.values():
-            job.extra["avoid"] = []
+            job.extra |= {"avoid": [], "suspects": [], "barred": None}
         pool.run(CALM_S)
         if not self.mixed:  # a search for machines of one arithmetic may go on for hours
             self._check_service()
@@ -50,6 +50,7 @@ class Storm:
                 workers = draw.randint(1, self.largest)
                 job = pool.submit(f"j{pool.now:.0f}", workers, draw.randint(1, workers), slack_s=draw.uniform(-9, 99))
                 job.handoff_s, job.least_share = draw.randrange(9), draw.choice((1 / 16, 1 / 16, 0.1, 0.5))
+                job.extra |= {"anchored": draw.random() < 0.1, "pause_s": draw.choice((0.0, 0.01, 0.5))}
             case 4 if job:
                 del pool.jobs[job.name]
             case 5 if machine:
@@ -71,22 +72,32 @@ class Storm:
                 job.extra["avoid"] = list(job.members)[:1]
             case 12 if job and job.size and not job.pending:
                 job.declines += 1
-            case number if 13 <= number < 26 and job and job.size:
+            case 26 if job and job.size:
+                job.stage, job.pending = Stage.RECOVERING, None
+            case 27 if job and job.size and not job.extra["anchored"]:
+                job.wants, job.sharing, job.extra["exact"] = job.limits.workers, None, True
+            case 28 if job and machine:
+                job.extra |= {"suspects": [machine], "barred": draw.choice((None, machine))}
+            case number if 13 <= number < 26 and job and job.size and not job.extra["anchored"]:
                 self._change_wish(job, resize=number < 20)
 
     def _change_wish(self, job: Job, resize: bool) -> None:
         draw = self.draw
         if resize:
             job.wants = draw.randint(job.limits.min_workers, 2 * job.limits.workers)
-        job.sharing = None
+        job.sharing, job.extra["exact"] = None, False
         if draw.random() < self.sharing_part:
             claim = job.wants * draw.uniform(job.least_share, 1.0)
-            job.share(claim, job.least_share, memory_bound=draw.random() < 0.3)
+            serial = {
+                "serial_part": draw.choice((0.0, 0.0, 0.1, 0.6)) / max(claim, 1),
+                "serial_machine": job.coordinator,
+            }
+            job.share(claim, job.least_share, memory_bound=draw.random() < 0.3, **serial)
 
     def _check_service(self) -> None:
         """Only the quota keeps a job from what it wants, and no machine is held that the jobs could do without."""
         pool, jobs = self.pool, self.pool.jobs.values()
-        running = [job for job in jobs if job.size]
+        admitted = [job for job in jobs if job.size or pool.wait_of(job).cause is Cause.QUOTA]
         for job in jobs:
             wait, wanted = pool.wait_of(job), job.demand().cores
             if wait is None:
@@ -96,7 +107,7 @@ class Storm:
                 assert wait.cause in (Cause.QUOTA, Cause.ADMISSION, Cause.TOO_LARGE), f"still waits: {wait}"
                 promised = sum(max(other.limits.workers, other.demand().cores) for other in jobs)
                 assert promised > 0.8 * self.quota * pool.slots, f"waits though the quota has room: {wait}"
-        enough = math.ceil(sum(job.demand().cores for job in running) / RELEASE_FILL / pool.slots)
+        enough = math.ceil(sum(job.demand().cores for job in admitted) / RELEASE_FILL / pool.slots)
         assert len(pool.cloud.running) <= 1.25 * enough + 1, f"{len(pool.cloud.running)} machines, for {enough}"
 
     def _check_quiet(self) -> None:

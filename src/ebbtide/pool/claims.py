@@ -18,7 +18,8 @@ def raise_claims(tenants: Sequence[Tenant], occupancy: Occupancy, machines: Mapp
     for tenant in short:
         for machine, weight in tenant.weights():
             lacking[machine] += weight * (tenant.wants - tenant.has)
-    free = {m: machines[m].slots - occupancy.granted[m] + ROUNDING if m in machines else 0.0 for m in lacking}
+    # Well within the rounding that placement allows, so that a job which recovers fits where it was.
+    free = {m: machines[m].slots - occupancy.granted[m] + ROUNDING / 8 if m in machines else 0.0 for m in lacking}
     for tenant in short:
         part = min(1.0, *(free[machine] / lacking[machine] for machine, _ in tenant.weights()))
         if (more := part * (tenant.wants - tenant.has)) > LEAST_CHANGE * tenant.has or part == 1:

@@ -26,7 +26,7 @@ class Vacancies:
     def groups(self, least: float) -> Iterator[Iterable[str]]:
         """Equal machines, emptiest first, down to those that may have `least` cores free."""
         self._catch_up()
-        steps = [step for step, machines in self._by_step.items() if machines and step >= _step(least)]
+        steps = [step for step, machines in self._by_step.items() if machines and step >= _step(least - ROUNDING)]
         return (self._by_step[step] for step in sorted(steps, reverse=True))
 
     def _catch_up(self) -> None:

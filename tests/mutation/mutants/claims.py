@@ -11,7 +11,7 @@ MUTANTS = [
         "claims-overbook",
         "A claim rises only into cores that are granted to nobody",
         SHARING + "in_a_drought_nobody_loses_a_claim_to_a_job_with_less_slack",
-        (CLAIMS, "machines[m].slots - occupancy.granted[m] + ROUNDING", "machines[m].slots"),
+        (CLAIMS, "machines[m].slots - occupancy.granted[m] + ROUNDING / 8", "machines[m].slots"),
         ("pool/allocator.py", "if supply.short:", "if False:"),
     ),
     mutant(
