@@ -1,0 +1,72 @@
+# Allocating by claims
+
+With shared cores, the allocator counts three things on each machine: the cores that jobs want, the cores that they are
+guaranteed, and the cores that their memory ties up. The first version of that passed the old tests, which have only
+whole cores. This is what a fuzzer then found, and what it cost to make the passes quick.
+
+## The fuzzer
+
+`python -m tests.pool.storm FIRST COUNT` runs the real ledger and allocator for 300 s of random trouble, 500 s of calm
+and 130 s in which nothing may move. Its machines have 1, 2, 8 or 16 cores. Every second it checks that no claim is cut,
+and that neither cores nor memory are overbooked. At the end, only the quota may keep a job waiting.
+
+The first version failed 47 of the first 60 seeds. Several faults had one root: **cores were counted as a fluid, and
+workers come in lumps.** Small machines only show that sooner; most of the faults also struck at 8 or 16 cores.
+
+| fault | cause | remedy |
+| --- | --- | --- |
+| A job that was narrowed lost claim to its neighbours | Its claim was divided among the old workers at the start of the pass, and the room went to others. It then gave up whole machines, as a job with whole cores does. | Each worker keeps what it will need. Workers go one at a time, from the fullest machine. |
+| A job that was widened lost claim, or overbooked a machine by up to a third | Workers that found no room were squeezed in anywhere, or dropped with their part of the claim. | Squeezing stops at 5% of a machine. If a worker is left over, the whole change waits. |
+| Memory was overbooked | A job on its way back to whole cores was counted at 1/16 of a core a worker. | A claim always covers its workers' memory, so the claim stands in for it. |
+| A claim stayed at 62% for ever, with the cause "booting" | One machine was 6% overfull, all of which fell on two workers. The job was at its limit on every other machine. | Such a job moves to any room. If there is none for 20 s, a machine is added. |
+| That machine was released before it was used | By the totals it was idle. | Nothing is released while a job waits for which a machine was bought. |
+| Workers moved for ever | A machine was half emptied, found too full for the rest, and reopened; then the next. | A machine is chosen only if a trial placement of all its workers fits. |
+| Two jobs swapped places for ever | A swap could carry a job's whole crowd to the other machine. | A swap keeps to the job's limit on the target. |
+| A job recovered below `min_workers` | Raised claims used up the rounding allowance that placement relies on. | They use an eighth of it. |
+
+We feared that these remedies would cost money, since each gives up some packing. They did not. Simulated, with one
+policy on both sides, in machine-minutes, and with no late job:
+
+| workload | before | after | resizes and moves, before and after |
+| --- | --- | --- | --- |
+| `desk` | 264 | 259 | 173, 189 |
+| `thrash` | 8,331 | 8,235 | 746, 807 |
+| the first 60 jobs of `stampede` | 3,146 | 3,136 | 2,611, 2,724 |
+| the first 60 jobs of `swings` | 5,726 | 5,704 | 3,076, 3,294 |
+
+The remedies were measured together, not one by one.
+
+### What is left
+
+- One seed in the last 300 (1147, on two-core machines) still moves a few workers every minute. The trial placement fills
+  the emptiest machines, and the real one prefers a job's own, so the two can disagree.
+- At the quota, an admitted job with whole cores can wait although enough cores are free, because they are in fractions.
+- Claims on a machine can exceed its cores after a declined handoff, since the cores that the job was leaving may have
+  been granted to others. They can also do so by under a core for each job whose serial phases change machine. Cutting a
+  claim would break the stronger rule, so the balancer mends both by moving workers.
+
+## Speed
+
+Placing one job looked at every machine, so a pass was quadratic. `pool/vacancies.py` now keeps the machines in buckets
+of an eighth of a free core, and a job looks at the few that it needs. We did not try arrays: they would still read every
+machine for every job. Spreading is bounded to 1,000 workers a pass.
+
+Median CPU milliseconds for 400 jobs on 1,000 machines, on a host so busy that runs differ by up to twice:
+
+| situation | 0.3.0 | claims, first version | with buckets |
+| --- | --- | --- | --- |
+| nothing changes | 3 | 5 | 6 to 9 |
+| all start | 10 | 204 | 15 to 28 |
+| all want to triple, whole cores | 8 to 12 | 129 | 14 to 28 |
+| all want to triple, shared cores | | 1,004 | 118 to 196 |
+| all halve, shared cores | | 386 | 66 to 106 |
+| all begin to share | | 350, with buckets only for placing | 57 to 107 |
+
+The controller's load, on the same busy cores, one run each, with stand-ins for agents and coordinators:
+
+| | 0.3.0 | with claims |
+| --- | --- | --- |
+| `controller_scale`, stampede: seconds, cores, `status` p99 | 10.7, 0.46, 76 ms | 11.2, 0.48, 74 ms |
+| the same, steady: cores, `status` p99 | 0.28, 14 ms | 0.29, 23 ms |
+| `controller_scale --share`, steady on 639 machines, 12.7 a job | | 0.26, 45 ms |
+| `stampede`, both at once: all served, slowest pass, cores, `status` p99 | 140 s, 128 ms, 0.26, 73 ms | 143 s, 174 ms, 0.29, 59 ms |
