@@ -116,7 +116,6 @@ class Crowding:
 
         proven = [abs(mean) > PROOF_SIGMAS * error for mean, error in zip(*posterior([1.0, 1.0]), strict=True)]
         (below, above), errors = posterior(np.where(proven, 1.0, [self.usual, BUS_EXPONENT * self.crowds_bus]).tolist())
-        # So wide an expectation would let a lucky dip pass for blocks that growth has sped up.
-        # Such a dip only narrows the doubt.
+        # A lucky dip must not pass for blocks that growth has sped up, so until it is proven it only narrows the doubt.
         dip = 0.0 if proven[1] else min(above, 0.0)
         self.exponents, self.errors = (below, above - dip), (errors[0], max(errors[1] + dip / 3, 0.0))

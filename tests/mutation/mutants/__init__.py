@@ -2,6 +2,7 @@
 
 from tests.mutation.mutants import (
     answers,
+    baseline,
     claims,
     cores,
     handoffs,
@@ -13,5 +14,5 @@ from tests.mutation.mutants import (
     stores,
 )
 
-AREAS = races, leaks, handoffs, repeated_requests, saved_work, stores, messages, cores, claims, answers
+AREAS = races, leaks, handoffs, repeated_requests, saved_work, stores, messages, cores, claims, baseline, answers
 MUTANTS = [mutant for area in AREAS for mutant in area.MUTANTS]

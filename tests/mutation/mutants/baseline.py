@@ -1,0 +1,26 @@
+"""Rules that keep a job's baseline from rising, which would let it be late unseen."""
+
+from tests.mutation.mutant import mutant
+
+SHARED = "tests/policy/test_shared_cores.py::test_"
+
+MUTANTS = [
+    mutant(
+        "slowest-machine-believed",
+        "A spread job is held to its median machine",
+        SHARED + "a_spread_job_is_held_to_its_median_machine_and_deals_its_blocks_by_speed",
+        ("policy/gauge.py", "if needed < len(names) else 1.0", "if False else 1.0"),
+    ),
+    mutant(
+        "neighbours-believed",
+        "Neighbours that slow every machine earn little slack",
+        SHARED + "neighbours_that_slow_every_machine_earn_no_more_than_machines_wander",
+        ("policy/speeds.py", "min(math.exp(now), WANDER * math.exp(usual))", "math.exp(now)"),
+    ),
+    mutant(
+        "preemption-believed",
+        "Another process's time on the core is not work",
+        "tests/runtime/test_meter.py::test_time_in_which_another_process_had_the_core_is_lost_and_earns_no_slack",
+        ("runtime/coordinator/rounds.py", "by_seat * kept.repeat(self._counts, axis=0)", "by_seat"),
+    ),
+]
