@@ -1,5 +1,7 @@
 # Catching hidden state with `ebbtide check`
 
+This is the check up to 0.3.0. [Blocks as ranks](blocks-as-ranks.md#check) says what changed.
+
 ## The problem
 
 Ported MPI code keeps things in globals, because each rank had its own. Here blocks share them and move away from them. The

@@ -1,5 +1,7 @@
 # Catching hidden state on the cluster, and warming newcomers up
 
+The detector described here was replaced in 0.4.0: see [blocks as ranks](blocks-as-ranks.md). Its last commit is 4697f7e.
+
 **Problem.** A counter on `self` gave a wrong sum after a growth, and a leftover `COMM_WORLD.allreduce` summed one rank. Only
 `check` saw the first. A newcomer's lazy compilation stalled the whole job. The aim was no wrong answer, no false alarm, and
 under 1% of the job's time. All figures below were taken on a machine that was busy with other work, unless marked quiet.

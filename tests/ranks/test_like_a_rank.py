@@ -1,5 +1,6 @@
 """Each block owns its variables, and they move and are saved with it."""
 
+import ast
 import json
 import subprocess
 import sys
@@ -151,3 +152,54 @@ def test_a_run_copies_a_job_as_it_stands_and_leaves_it_so(tmp_path):
     first, second = ebbtide.run(job), ebbtide.run(job)
     assert first.iterations == 3 and first.digest == second.digest and first.result[0] > 300
     assert (job.count, jobs.CALLS, jobs.Counters.on_class) == (100, 0, 0)
+
+
+UNGUARDED = """
+import numpy as np, ebbtide, solver
+noise = np.random.default_rng()
+class Script(ebbtide.Job):
+    blocks = 3
+    def setup(self, block): return {}
+    def step(self, block, state):
+        state["seen"] = solver.count(self.by), noise.random()
+        return block.iteration == 1
+    def result(self, block, state): return block.gather(state["seen"])
+job = Script()
+job.by = 10
+if not __name__.startswith("__mp"): print(ebbtide.run(job).result)
+"""
+
+
+def test_an_unguarded_script_and_a_package_outside_its_folder_are_each_blocks_own(tmp_path, monkeypatch):
+    """The package is on the import path, as it is after `pip install --editable`."""
+    for name in ("project", "package"):
+        (tmp_path / name).mkdir()
+    solver = "total = 0\ndef count(by):\n    global total\n    total += by\n    return total"
+    (tmp_path / "package" / "solver.py").write_text(solver)
+    (script := tmp_path / "project" / "script.py").write_text(UNGUARDED)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "package"), prepend=":")
+    totals, draws = zip(*ast.literal_eval(subprocess.check_output([sys.executable, script], text=True)), strict=True)
+    assert totals == (20, 20, 20) and len(set(draws)) == 3
+    script.write_text(UNGUARDED.replace("self.by", "10").replace("noise.random()", "0"))
+    assert check(f"{script}:Script").ok
+
+
+def test_a_block_that_has_left_frees_its_memory_at_once(folder):
+    code = f"""
+import gc, time, weakref
+from ebbtide.job.engine import Engine
+from ebbtide.job.program import Program
+from ebbtide.job.ranks.rank import ProgramRanks
+gc.disable()
+program = Program({str(JOBS.parent)!r}, "jobs.py:Tables").__enter__()
+engine = Engine(ProgramRanks(program, {{"folder": {str(folder)!r}}}), time.time)
+engine.build(0, None)
+saved = memoryview(b"".join(engine.build(1, None).save_variables()))
+engine.adopt(held := engine.build(1, None), {{}}, saved)
+held.save_variables()
+arrays = weakref.ref(held.cache["table"]), weakref.ref(held.rank.job.table)
+engine.remove(1).rank.close()
+del held
+assert all(array() is None for array in arrays)
+"""
+    subprocess.run([sys.executable, "-c", code], check=True)

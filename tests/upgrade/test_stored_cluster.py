@@ -1,5 +1,6 @@
 """A cluster's directory that an earlier release stored, and was killed in, opens whole. See `make_stored_cluster`."""
 
+import contextlib
 import json
 import re
 import secrets
@@ -69,6 +70,21 @@ def upgraded(request, stored, tmp_path_factory):
             yield client
 
 
+def resume(client, name):
+    """From 0.3.0 on a job is kept on the arithmetic that it began with, which was that of another computer."""
+    client.resume(name, new_arithmetic=True)
+
+
+def let_the_killed_job_go_on(client):
+    def goes_on():
+        with contextlib.suppress(RefusedError):  # it has workers: new ones, or those that were killed
+            resume(client, "killed")
+            return True
+        return client.job("killed").state in ("running", "completed")
+
+    eventually(goes_on)
+
+
 def assert_whole_answer(stored, client, name):
     whole = stored.jobs[name]["whole"]
     assert client.wait(name, 120).state == "completed"
@@ -109,6 +125,7 @@ def test_ended_jobs_keep_their_status_results_logs_and_cost(stored, upgraded):
 
 
 def test_a_job_that_was_killed_goes_on_from_its_checkpoint_at_its_pinned_size(stored, upgraded):
+    let_the_killed_job_go_on(upgraded)
     assert_whole_answer(stored, upgraded, "killed")
     assert upgraded.job("killed").pinned == 3
     assert sum("the chain has begun" in line.text for line in upgraded.logs("killed")) <= 1
@@ -118,7 +135,7 @@ def test_a_job_that_was_killed_goes_on_from_its_checkpoint_at_its_pinned_size(st
 def test_a_suspended_job_resumes_from_its_checkpoint(stored, upgraded, name):
     before = upgraded.job(name)
     assert (before.state, before.saved) == ("suspended", stored.jobs[name]["status"]["saved"])
-    upgraded.resume(name)
+    resume(upgraded, name)
     assert_whole_answer(stored, upgraded, name)
     assert any(f"from iteration {before.saved} " in line.text for line in upgraded.logs(name))
 
@@ -142,12 +159,13 @@ def test_all_is_still_there_after_this_version_has_run_and_restarted(stored, tmp
     with unpack(stored, tmp_path) as cluster:
         run_command("up", "-C", cluster.directory, cwd=tmp_path)
         with cluster.client() as client:
+            let_the_killed_job_go_on(client)
             assert_whole_answer(stored, client, "killed")
             # Every ended job moves to the archive, so the next leader has to read them from there.
             eventually(lambda: len(list(cluster.directory.glob("checkpoints/jobs/*/ended-*[0-9]"))) > len(stored.ended))
             cluster.restart(cluster.services("controller"))
             assert_all_is_there(stored, client)
             for name in "cancelled", "cancelled-archived":
-                client.resume(name)
+                resume(client, name)
             for name in "cancelled", "cancelled-archived":
                 assert_whole_answer(stored, client, name)

@@ -60,7 +60,7 @@ def is_within(path: Path, folder: Path) -> bool:
 
 
 class Program:
-    """A job's code, with the modules that it has imported.
+    """A job's code.
 
     While the context is entered, the process has the program's modules, `__main__`, import path, arguments, empty
     standard input, working directory, signal handlers and start method. A worker enters once and stays.
@@ -87,10 +87,6 @@ class Program:
         self._hiding = {
             name for name in local if not (BuiltinImporter.find_spec(name) or FrozenImporter.find_spec(name))
         }
-        self._modules: dict[str, ModuleType] = {}
-        self._directory = self.file.parent
-        self._handlers: dict[int, Any] = {}  # by signal: those that the import or the constructor set
-        self._start_method: str | None = None  # of multiprocessing, which lets a program set it only once
         self._exits = ExitStack()
 
     def find_spec(self, name: str, *_: object) -> ModuleSpec | None:
@@ -98,13 +94,11 @@ class Program:
         return self._installed.get(name)
 
     def __enter__(self) -> Self:
-        self._exits.enter_context(chdir(self._directory))
-        for number, handler in self._handlers.items():
-            self._exits.callback(signal.signal, number, signal.signal(number, handler))
-        self._exits.callback(
-            multiprocessing.set_start_method, multiprocessing.get_start_method(allow_none=True), force=True
-        )
-        multiprocessing.set_start_method(self._start_method, force=True)
+        self._exits.enter_context(chdir(self.file.parent))
+        for number in signal.Signals:
+            self._exits.callback(_restore_handler, number, signal.getsignal(number))
+        start_method = multiprocessing.get_start_method(allow_none=True)
+        self._exits.callback(multiprocessing.set_start_method, start_method, force=True)
         sys.meta_path.insert(0, self)
         self._exits.callback(sys.meta_path.remove, self)
         arguments = [str(self.file)]
@@ -117,26 +111,19 @@ class Program:
         for name, value in replacements.items():
             self._exits.callback(setattr, sys, name, getattr(sys, name))
             setattr(sys, name, value)
-        hidden = {*_MAIN_NAMES, *self._modules}
+        hidden = set(_MAIN_NAMES)
         if self._hiding & sys.modules.keys():
             hidden.update(name for name in sys.modules.copy() if name.partition(".")[0] in self._hiding)
         outer = {name: sys.modules.pop(name) for name in hidden if name in sys.modules}
         self._exits.callback(self._put_modules_away, set(sys.modules), outer)
-        sys.modules.update(self._modules)
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._path, self._directory = sys.path, Path.cwd()
-        self._start_method = multiprocessing.get_start_method(allow_none=True)
         self._exits.close()
 
     def _put_modules_away(self, before: set[str], outer: dict[str, ModuleType]) -> None:
-        self._modules = {
-            name: sys.modules[name]
-            for name in sys.modules.keys() - before
-            if name in self._modules or lies_in(sys.modules[name], self.folder)
-        }
-        for name in self._modules:
+        new = sys.modules.keys() - before
+        for name in [name for name in new if name in _MAIN_NAMES or lies_in(sys.modules[name], self.folder)]:
             del sys.modules[name]
         sys.modules.update(outer)
 
@@ -145,16 +132,12 @@ class Program:
 
         A parameter that is named in `optional` is left out if the class does not take it. `self.params` holds the rest.
         """
-        outer_handlers = {number: signal.getsignal(number) for number in signal.Signals}
+        multiprocessing.set_start_method(None, force=True)  # which a program may set only once
         tracker.enter("load")
         try:
             return self._build(params, optional)
         finally:
             tracker.leave()
-            for number, outer in outer_handlers.items():
-                if outer is not None and (handler := signal.getsignal(number)) is not outer:
-                    self._handlers[number] = handler
-                    self._exits.callback(signal.signal, number, outer)
 
     def _build(self, params: Mapping[str, Any], optional: Collection[str]) -> Job:
         source, name = os.path.normpath(self._source), self._class_name
@@ -195,7 +178,6 @@ class Program:
 
     def _new_main(self) -> ModuleType:
         module = ModuleType("__main__")
-        self._modules |= dict.fromkeys(_MAIN_NAMES, module)
         sys.modules.update(dict.fromkeys(_MAIN_NAMES, module))
         return module
 
@@ -210,6 +192,11 @@ class _WithoutMainBlock(ast.NodeTransformer):
         if node.id == "__name__" and isinstance(node.ctx, ast.Load):
             return ast.copy_location(ast.Constant(_MAIN_NAMES[1]), node)
         return node
+
+
+def _restore_handler(number: int, handler: Any) -> None:
+    if handler is not None and signal.getsignal(number) is not handler:
+        signal.signal(number, handler)
 
 
 def _public(module: ModuleType, name: str) -> object:

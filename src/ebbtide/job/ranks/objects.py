@@ -323,26 +323,29 @@ def reduce(obj: Any) -> Any:
     return None
 
 
+class _HashingFile:
+    def __init__(self) -> None:
+        self.hash, self.size = xxh3_128(), 0
+
+    def write(self, data: Any) -> None:
+        self.hash.update(data)
+        self.size += len(data)
+
+
 class Fingerprint(pickle.Pickler):
     """A hash of a value's contents. An object that `name_of` names counts only by that, and joins `named`."""
 
     def __init__(self, value: Any, own: Container[str], name_of: Callable[[Any], str | None] | None = None) -> None:
-        self._hash, self._own, self._value, self._name_of = xxh3_128(), own, value, name_of
+        self._own, self._value, self._name_of = own, value, name_of
         self.size = 0
         self.savable = True
         self.named: list[Any] = []
-        super().__init__(SimpleNamespace(write=self._write), 4)
+        super().__init__(file := _HashingFile(), 4)
         try:
             self.dump(value)
         except Exception:
             self.savable = False
-        self.digest = self._hash.digest()
-        self.clear_memo()
-        self._value = None
-
-    def _write(self, data: Any) -> None:
-        self._hash.update(data)
-        self.size += len(data)
+        self.digest, self.size = file.hash.digest(), self.size + file.size
 
     def persistent_id(self, obj: Any) -> str | None:
         if self._name_of and obj is not self._value and (name := self._name_of(obj)):

@@ -5,7 +5,6 @@ import copy
 import decimal
 import gc
 import importlib
-import multiprocessing
 import os
 import signal
 import sys
@@ -279,7 +278,6 @@ class ProgramRanks(Ranks):
 
     def construct(self) -> Job:
         began = time.perf_counter()
-        multiprocessing.set_start_method(None, force=True)  # which a program may set only once
         with construction.unrecorded():
             job = self.program.build(copy.deepcopy(self._params))
         for number in (signal.SIGINT, signal.SIGTERM):  # they must end the worker: a handler could stop a step halfway

@@ -1,0 +1,83 @@
+# Each block as its own rank
+
+**Problem.** In 0.3.0 a worker's blocks shared one job object, and a [detector](hidden-state.md) repeated sampled steps to find
+what a job kept outside its state. Tried on 64 habits of people who port MPI programs, it let 9 of 18 slips end with a wrong
+answer, and failed 6 of 46 correct idioms. A buffer made in the constructor was overwritten by the next block. No sample can
+decide the question, so the question was removed: a block owns its variables, and they travel.
+
+A prototype of 750 lines gave 63 of the 64 the right answer. It left raw descriptors, C handles, temporary paths, static variables,
+changed memos and the environment silently wrong, turned warming up off, and paused a shrink for 10 s with a constructor of 4 s.
+
+## What travels
+
+| option | verdict |
+| --- | --- |
+| A process for each block | Cures even state inside packages, but each block then costs an interpreter, and every message a system call. Not built. |
+| Only what has changed since the build | Smallest, and handles are the new worker's for free. But constructors read clocks and draw seeds, so the first build's values would have to be stored too, and a patch needs both builds to have one shape. Not built. |
+| One pickle that replaces the new build's objects (the prototype) | An object that owns a C handle is replaced by a copy, and its `__del__` frees the handle. A library that holds the original keeps a stale one. |
+| **All travels, written into the new build's objects** | Chosen. A build lists its objects by path; the path is also the name in an error. |
+
+Three kinds of entry stay behind: code; a name of something in the process (a descriptor that the build opened, a mapped
+address, a temporary path); and a large value that has not changed. The prototype failed a job whose large array was random.
+Now a constructor's array stays behind only once two builds in the process have agreed on it, and a cache's only if the hook drew no
+random numbers. The price is that a worker with one block saves its constructor's tables.
+
+`lru_cache` hides its table, so the user's functions get one written in Python, which travels like any dict. A hit is slower.
+That alone would have run a slow memo once for each block: 48 s instead of 6 s for eight. So a slow call is shared if the function
+names only pure packages, and the globals that it names are equal and unchanged by the call. The same fingerprint shares Numba's kernels.
+
+**Static variables** are swapped and carried, and not just watched, since scratch in `.bss` is what gfortran makes of any large local
+array. A private copy of the library for each block was rejected: a process never unloads one, and pybind11 refuses to register a type twice.
+Only the words that changed since the build travel, so the build's pointers stay the new worker's. Heap memory behind those pointers is
+found by glibc's chunk headers, which covers Fortran's allocatable arrays and a C solver's context. A changed word that is an address
+stops the job. Cython counts references in its statics, so those that hold Python objects are left shared, and its module's globals are watched.
+
+The state is no longer copied after `setup`, since that would part it from `self.u` and its views. A job that returns an array and also
+reads it later as the first values now sees it change, as under MPI. No rule can tell the two apart; the changelog has the step.
+
+## Costs, for a block of the Krylov solver
+
+| change | before | after |
+| --- | --- | --- |
+| Swap a generator only once a probe of a few bytes shows that it was used (the prototype swapped all, at 2 µs) | 2 µs | 0.50 µs a switch |
+| Compare the probes as `bytearray == memoryview`, which is `memcmp`; the other way round unpacks each byte | 0.50 µs | 0.35 µs |
+| Stop resolving the job's folder for each line of `/proc/self/maps`, and compile each module once. Measured together; the first took most in the profile | 25 ms | 5.5 ms a build |
+| Declare the mesh's halo buffers as scratch | 13.7 kB | 4.2 kB of variables |
+
+[Performance](../docs/performance.md#what-a-blocks-variables-cost) has the solvers' figures. Whole runs on a shared host varied by more than the 2% that was to be
+shown. Alternating short steps in one process resolved it: six solvers lose 1.3% or less, and Krylov, which switches three times in 120 µs of
+computing, loses 3.0%. On 8 workers its steps took nearly three times as long for the same switches, which would make that about 1%; that was not measured.
+
+A test with the collector off found that a block which had left kept all its arrays: a pickler referred to itself through its file, and to the inventory.
+
+## Building without a pause
+
+A thread was the first idea. But a SQLite connection, a signal handler and Numba's generators belong to the thread that made them, and a thread
+would run while another block's modules and generators are installed. So a build runs on a greenlet of the main thread, and a signal every
+millisecond lets it give way. `time.sleep` resumes with its deadline kept, so a constructor that waits costs the job almost nothing.
+It gives way only where every frame is the user's or NumPy's, since other libraries may hold locks. A constructor that computes still
+takes its time from the worker's core, in slices of 50 ms.
+
+A build that is repeated must not empty the file that its block is still writing, so it opens `"w"` without truncation, rewrites the same header,
+and is then given the saved position. If the build fails with an `OSError`, as when HDF5 finds its file locked, it is made again on arrival.
+
+## `ebbtide.run`
+
+A notebook cannot be imported again, and its job may have been changed since it was built. Forking a process for each block would lose threads and
+share file positions. So the job, its classes and the globals that its code names are copied. Copies alone would give every block the same
+unseeded generator, so the constructor is run twice more, and again for each block if those two disagree. A first version took any change in
+`random`'s state for a seeding, and gave all blocks one stream after a single draw; it now looks for the state in the unseeded sequence.
+
+## Check
+
+In one process, state inside a package survives every pretended move. The moved run now starts a fresh process at iterations 0, 1, 4, 16 and so on,
+and at the result, and moves within the process for up to half of its time. Checking a job of 260 short iterations takes 9 s on a busy machine.
+
+## What is left
+
+- State inside a package from an index, which only `check` finds.
+- A set that has changed may iterate in another order after a move.
+- In a Cython module, a `cdef` global that holds a Python object is shared, and so are all statics if the module is stripped.
+- Heap memory that a handle comes to point to after the build is seen only through the changed pointer, which stops the job.
+- At the start and after a crash, a worker's blocks are built one after another.
+- The source did not shrink. The detector and its helpers were 3,100 lines, and closing the prototype's gaps took more than that.
