@@ -80,7 +80,7 @@ def let_the_killed_job_go_on(client):
         with contextlib.suppress(RefusedError):  # it has workers: new ones, or those that were killed
             resume(client, "killed")
             return True
-        return client.job("killed").state in ("running", "completed")
+        return (job := client.job("killed")).term > 1 and job.state in ("running", "completed")
 
     eventually(goes_on)
 
