@@ -39,7 +39,7 @@ async def cores_had(machine, name, seconds):
 @pytest.mark.parametrize("claims", [(0.6, 0.6, 0.6), (None, 0.5, 0.5), (None, None, None)], ids=str)
 async def test_jobs_share_cores_and_never_deadlock_even_if_whole_cores_do_not_fit(machine, claims):
     for number, claim in enumerate(claims):
-        machine.submit(f"j{number}", 4 if claim else 2, claim, {"iterations": 60})
+        machine.submit(f"j{number}", 4 if claim else 1 if any(claims) else 3, claim, {"iterations": 60})
     assert [await machine.result(name) for name in machine.jobs] == [right(60)] * 3
     machine.audit_cores()
 
@@ -83,11 +83,12 @@ async def test_a_suspended_replay_sleeps_its_whole_cost_on_a_core_and_is_no_stal
     urgent = machine.submit("urgent", 2, 1.8, {"helper": "sleep", "block_s": 0.01})
     await machine.advance(urgent, 1)
     params = {"job": spec, "seed": 1, "speed": 1}
-    machine.submit("replay", 2, 0.2, params, RELAXED, f"{synthetic.__file__}:Synthetic", stall_s=1, blocks=2)
+    job = machine.submit("replay", 2, 0.2, params, RELAXED, f"{synthetic.__file__}:Synthetic", stall_s=1, blocks=2)
     await machine.result("replay")
     assert machine.events("core_taken")
     steps = [event["work_s"] for event in machine.events("computed", "replay") if event["iteration"] >= 0]
     assert sum(steps) == pytest.approx(1.2, rel=0.1)
+    assert job.load.used_s >= 1.19
     machine.audit_cores()
 
 
