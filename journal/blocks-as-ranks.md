@@ -56,7 +56,9 @@ A thread was the first idea. But a SQLite connection, a signal handler and Numba
 would run while another block's modules and generators are installed. So a build runs on a greenlet of the main thread, and a signal every
 millisecond lets it give way. `time.sleep` resumes with its deadline kept, so a constructor that waits costs the job almost nothing.
 It gives way only where every frame is the user's or NumPy's, since other libraries may hold locks. A constructor that computes still
-takes its time from the worker's core, in slices of 50 ms.
+takes its time from the worker's core, in slices of 50 ms. With six blocks to build and steps that sleep, the longest time between two
+iterations was 0.07 s in a shrink and 0.09 s in a growth with a constructor that sleeps 4 s, and 0.12 s in a shrink with one that computes.
+Each handoff came 9 to 25 s later, and none was declined.
 
 A build that is repeated must not empty the file that its block is still writing, so it opens `"w"` without truncation, rewrites the same header,
 and is then given the saved position. If the build fails with an `OSError`, as when HDF5 finds its file locked, it is made again on arrival.

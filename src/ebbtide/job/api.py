@@ -51,10 +51,6 @@ class JobError(Exception):
         return failure
 
 
-class BuildError(JobError):
-    """The job's import or constructor has failed."""
-
-
 class Request:
     """A send or a receive that is under way. Its buffer belongs to Ebbtide until `Wait` returns."""
 

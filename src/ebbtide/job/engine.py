@@ -18,7 +18,7 @@ from greenlet import GreenletExit, getcurrent
 from numpy.typing import NDArray
 
 from ebbtide.job import alltoall, collectives
-from ebbtide.job.api import BuildError, Job, JobError
+from ebbtide.job.api import Job, JobError
 from ebbtide.job.collectives import WORLD, Contribution, Verdict
 from ebbtide.job.fiber import Board, Fiber, Letter
 from ebbtide.job.frozen import freeze, thawed
@@ -170,8 +170,8 @@ class Engine:
         self._outer_hook(event)
 
     def _fail(self, fiber: Fiber, error: BaseException) -> None:
-        if isinstance(error, BuildError):
-            self._failure = error
+        if isinstance(error, JobError) and error.__cause__ and fiber.index not in self.held:
+            self._failure = error  # the import or the constructor has failed, as its text says
             return
         where = "result" if self.stage is Stage.RESULT else collectives.when(self.iteration)
         self._failure = JobError.caused_by(error, f"block {fiber.index} failed in {where}", fiber.index)
@@ -248,7 +248,7 @@ class Engine:
     def build(self, index: int, constant: Any, new_constant: bool = False) -> Held:
         """Builds a block for a move or a restore. One whose state comes from another job needs a `new_constant`."""
         tracker.enter("cache", block=index)
-        doing = "to be built again"
+        doing = ""
         try:
             rank = self.ranks.build(index, again=not new_constant)
             doing = "in constant"
@@ -256,9 +256,9 @@ class Engine:
             doing = "to rebuild its cache"
             return self._furnish(rank, constant)
         except BaseException as error:
-            if isinstance(error, BuildError):
-                raise
-            raise JobError.caused_by(error, f"block {index} failed {doing}", index) from error
+            if isinstance(error, JobError) and not doing:
+                raise  # the import or the constructor has failed, as its text says
+            raise JobError.caused_by(error, f"block {index} failed {doing or 'to be built'}", index) from error
         finally:
             tracker.leave()
 

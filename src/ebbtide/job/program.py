@@ -24,7 +24,7 @@ from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any, Self
 
-from ebbtide.job.api import BuildError, Job, JobError, count_blocks
+from ebbtide.job.api import Job, JobError, count_blocks
 from ebbtide.job.position import tracker
 
 PACKAGE_MARK = "/./"
@@ -144,7 +144,7 @@ class Program:
         try:
             module = self._import_module() if self._module_name else self._run_script()
         except BaseException as error:
-            raise BuildError.caused_by(error, f"{source} failed to load") from error
+            raise JobError.caused_by(error, f"{source} failed to load") from error
         jobs = {key: item for key, item in vars(module).items() if isinstance(item, type) and issubclass(item, Job)}
         if name not in jobs:
             others = ", ".join(key for key, item in jobs.items() if item is not Job) or "none"
@@ -154,7 +154,7 @@ class Program:
             job = jobs[name](**params)
         except BaseException as error:
             arguments = ", ".join(f"{key}={value!r:.200}" for key, value in params.items())
-            raise BuildError.caused_by(error, f"{name}({arguments}) failed") from error
+            raise JobError.caused_by(error, f"{name}({arguments}) failed") from error
         count_blocks(job)
         return job
 

@@ -22,7 +22,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job import construction
-from ebbtide.job.api import BuildError, Job
+from ebbtide.job.api import Job, JobError
 from ebbtide.job.callers import is_own_installation, is_users_file
 from ebbtide.job.project import parse
 from ebbtide.job.ranks import inventory, memos, native, objects, resources, sharing
@@ -295,7 +295,7 @@ class ClonedRanks(Ranks):
             try:
                 type(rank.job).__init__(rank.job, *arguments[0], **arguments[1])
             except BaseException as error:
-                raise BuildError.caused_by(error, f"block {rank.block.index} failed in the constructor") from error
+                raise JobError.caused_by(error, f"block {rank.block.index} failed in the constructor") from error
         for name in attributes.keys() - self._per_rank:
             del attributes[name]
         attributes |= copied | attributes
@@ -311,7 +311,7 @@ class ClonedRanks(Ranks):
             with redirect_stdout(io.StringIO()):
                 for rank, arguments in trials:
                     self._construct(rank, arguments)
-        except BuildError:  # it can run only once, as when it uses up an iterator that it is given
+        except JobError:  # it can run only once, as when it uses up an iterator that it is given
             return set()
         if any(rank.context and rank.context.asked_rank for rank, _ in trials):
             return self._per_rank
