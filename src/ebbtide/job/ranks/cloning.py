@@ -9,6 +9,7 @@ import ast
 import functools
 import inspect
 import io
+import os
 import pickle
 import signal
 import sys
@@ -289,12 +290,14 @@ class ClonedRanks(Ranks):
     def _construct(self, rank: Rank, arguments: Any) -> None:
         """Runs the constructor on the copy again, and keeps from that the attributes in `_per_rank`."""
         attributes = vars(rank.job)
-        copied = dict(attributes)
+        copied, pid = dict(attributes), os.getpid()
         attributes.clear()
         with rank.entered(), resources.keeping_files([]), construction.unrecorded():
             try:
                 type(rank.job).__init__(rank.job, *arguments[0], **arguments[1])
             except BaseException as error:
+                if os.getpid() != pid:  # a child that the constructor has forked must not go on with the run
+                    os._exit(error.code if isinstance(error, SystemExit) and isinstance(error.code, int) else 1)
                 raise JobError.caused_by(error, f"block {rank.block.index} failed in the constructor") from error
         for name in attributes.keys() - self._per_rank:
             del attributes[name]
