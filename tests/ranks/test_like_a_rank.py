@@ -2,6 +2,7 @@
 
 import ast
 import json
+import random
 import subprocess
 import sys
 
@@ -203,3 +204,17 @@ del held
 assert all(array() is None for array in arrays)
 """
     subprocess.run([sys.executable, "-c", code], check=True)
+
+
+SCALE = 1
+
+
+def scaled_draw():
+    return SCALE, random.random()
+
+
+def test_once_is_shared_by_the_blocks_of_one_run_and_by_no_other(monkeypatch):
+    for scale in (2, 3):
+        monkeypatch.setitem(globals(), "SCALE", scale)
+        (seen,) = set(each_block(3, lambda block: ebbtide.once(scaled_draw)))
+        assert seen[0] == ebbtide.once(scaled_draw)[0] == scale

@@ -335,3 +335,5 @@ def cloned_ranks(job: Job) -> Iterator[ClonedRanks]:
             native.refuse_changed_modules()
         finally:
             caller.enter()
+            if caller.index < 0:
+                sharing.results.clear()

@@ -32,6 +32,8 @@ _kernels: dict[Any, Any] = {}
 
 def once(function: Callable[..., T], *args: Any) -> T:
     """`function(*args)`, computed once in each process and shared by its blocks, which must not change it."""
+    if process.current.index < 0:  # in the user's own process, whose globals may change from one job to the next
+        return _share(freeze(function(*args)))  # type: ignore[no-any-return]
     inner: Any = function.__func__ if isinstance(function, MethodType) else function
     given = [args, getattr(function, "__self__", None), inner]
     if isinstance(inner, FunctionType):
