@@ -46,7 +46,8 @@ reads it later as the first values now sees it change, as under MPI. No rule can
 
 [Performance](../docs/performance.md#what-a-blocks-variables-cost) has the solvers' figures. Whole runs on a shared host varied by more than the 2% that was to be
 shown. Alternating short steps in one process resolved it: six solvers lose 1.3% or less, and Krylov, which switches three times in 120 µs of
-computing, loses 3.0%. On 8 workers its steps took nearly three times as long for the same switches, which would make that about 1%; that was not measured.
+computing, loses 3.0%. So Krylov misses the target. Six pairs of whole runs on 4 workers, side by side with 0.3.0 on a busy machine, gave it
+0.99 to 1.40 times the time, with a median of 1.07. That also holds the core scheduler and the checks of arrays' layouts, which were not measured apart.
 
 A test with the collector off found that a block which had left kept all its arrays: a pickler referred to itself through its file, and to the inventory.
 
