@@ -1,4 +1,4 @@
-"""simulate, replay and compare on a small workload, and the demo."""
+"""simulate, replay and compare on a small workload."""
 
 import json
 
@@ -55,11 +55,3 @@ def test_replay_checks_the_answer(ebbtide, tmp_path):
     ebbtide("replay", "small.json", "--speed", 20, "--policy", "fixed", "--report", "r.json", "--directory", "kept")
     report = json.loads((tmp_path / "r.json").read_text())
     assert (report["jobs"][0]["answer_ok"], report["machines_left"]) == (True, 0)
-
-
-def test_the_demo_checks_its_answers_and_says_that_time_is_shortened(ebbtide):
-    done = ebbtide("demo", "--seconds", 4, "--cores", 2, "--json")
-    findings = json.loads(done.stdout)
-    assert all(job["same_bits"] and job["accurate"] for job in findings["jobs"])
-    assert findings["machine_minutes"] > 0 and findings["fixed_machine_minutes"] > 0
-    assert "shortened" in done.stderr

@@ -16,16 +16,16 @@ from ebbtide.cli import output
 from ebbtide.cli.options import Number, json_option
 
 if TYPE_CHECKING:
-    from ebbtide.cli.demo_run import Findings, Plan, Run, Trial
+    from ebbtide.cli.demo_run import Findings, Run, Trial
 
 POLL_S = 0.25
 
 
 @click.command()
 @click.option(
-    "--seconds", type=Number(min=2, max=3600), default=84, show_default=True, help="About how long to compute."
+    "--seconds", type=Number(min=2, max=3600), default=90, show_default=True, help="About how long to compute."
 )
-@click.option("--cores", type=click.IntRange(min=2), help="How many to use. [default: three in four, from 2 to 24]")
+@click.option("--cores", type=click.IntRange(min=2), help="How many to use. [default: three in four, from 4 to 24]")
 @json_option
 def demo(seconds: float, cores: int | None, as_json: bool) -> None:
     """Watch real solvers grow and shrink, in about two minutes."""
@@ -33,7 +33,8 @@ def demo(seconds: float, cores: int | None, as_json: bool) -> None:
     for number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, signal.default_int_handler)
     began = time.monotonic()
-    findings = _measure(cores or max(2, min(len(os.sched_getaffinity(0)) * 3 // 4, 24)), seconds)
+    available = len(os.sched_getaffinity(0))
+    findings = _measure(cores or min(max(available * 3 // 4, 4), max(available, 2), 24), seconds)
     if as_json:
         output.print_json(findings)
     else:
@@ -55,40 +56,35 @@ def _measure(cores: int, seconds: float) -> "Findings":
     output.remark(pilot.introduction())
     if (load := os.getloadavg()[0]) > (os.cpu_count() or 1) / 2:
         output.remark(f"This host is busy (load average {load:.0f}), which will blur the times and the bills.")
-    rounds = [["adaptive", "fixed"]] if pilot.together else [["adaptive"], ["fixed"]]
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="ebbtide-demo-")))
-
-        def begin(plan: "Plan", policies: list[str]) -> "list[Trial]":
-            return [demo_run.Trial(*site, plan, policy) for site, policy in zip(sites, policies, strict=True)]
-
         with Bar("Starting") as bar:
-            clusters = [stack.enter_context(up(pilot.cluster(folder / name), bar.show)) for name in rounds[0]]
-            sites = [(cluster, stack.enter_context(cluster.client())) for cluster in clusters]
-            bar.say(f"Live page: {sites[0][1].dashboard_url()}")
-            timed = _follow(begin(pilot, ["fixed"] * len(sites)), lambda: bar.show("timing the solvers on this host"))
-        plan = demo_run.make_plan(cores, demo_run.iterations_for(timed[0], seconds / len(rounds)))
+            cluster = stack.enter_context(up(pilot.cluster(folder / "cluster"), bar.show))
+            client = stack.enter_context(cluster.client())
+            bar.say(f"Live page: {client.dashboard_url()}")
+            trial = demo_run.Trial(cluster, client, pilot, "fixed")
+            timed = _follow(trial, lambda: bar.show("timing the solvers on this host"))
+        plan = demo_run.make_plan(cores, demo_run.iterations_for(timed, seconds / 2))
         runs = []
-        for policies in rounds:
-            trials = begin(plan, policies)
-            with View(plan, trials) as view:
-                runs += _follow(trials, view.show)
+        for policy in ("adaptive", "fixed"):
+            trial = demo_run.Trial(cluster, client, plan, policy)
+            with View(plan, trial) as view:
+                runs.append(_follow(trial, view.show))
     return demo_run.judge(*runs)
 
 
-def _follow(trials: "list[Trial]", show: Callable[[], None]) -> "list[Run]":
-    while not all(trial.over for trial in trials):
+def _follow(trial: "Trial", show: Callable[[], None]) -> "Run":
+    while not trial.over:
         time.sleep(POLL_S)
-        for trial in trials:
-            trial.look()
+        trial.look()
         show()
-    return [trial.finish() for trial in trials]
+    return trial.finish()
 
 
 def _print(findings: "Findings") -> None:
     click.echo()
     output.print_table(
-        ["JOB", "WORKERS", ">GREW", ">SHRANK", ">TIME", ">FIXED-SIZE", ">RATIO", ">WORKER TIME", "ANSWER"],
+        ["JOB", "WORKERS", ">GREW", ">SHRANK", ">TIME", ">FIXED-SIZE", ">RATIO", ">CORE TIME", "ANSWER"],
         (
             [
                 job.name,

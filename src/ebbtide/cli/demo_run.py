@@ -8,6 +8,7 @@ from typing import Any
 
 from msgspec import Struct
 
+from ebbtide.cli import output
 from ebbtide.client import Client, ClientError
 from ebbtide.cloud.simulated.client import SimulatedProvider
 from ebbtide.cloud.spec import SimulatedSpec
@@ -16,41 +17,47 @@ from ebbtide.cluster.config import CloudConfig, ClusterConfig
 from ebbtide.protocol import api
 from ebbtide.replay.findings import bill
 
-SPEED = 100.0
+TARGET = "ebbtide.examples.integrate:Integrate"
+SPEED = 30.0
 BLOCKS_PER_WORKER = 4
-BLOCK_SIDE = 300  # cells: enough that arithmetic, not messages, takes most of an iteration
-SWEEPS = 20  # few enough that a boot lasts for many iterations, as it would at real speed
-CASES_PER_BLOCK = 6
-SHARPNESS = 60  # one brief swell between two long lulls
+LEAST_WORKERS = 4  # for each job, if there is more than one
+# Of each job: the part of its run from one lull to the next. They differ, so that one job can use what another leaves.
+PERIODS = {"sweep-a": 0.45, "sweep-b": 0.8, "sweep-c": 1.0}
+SWEEP = {"frequency": 2, "swing": 10_000, "hot": 0.125}
+CASES_PER_BLOCK = 8  # enough that a worker computes for tens of milliseconds between two waits
 PILOT_ITERATIONS = 20
-TOLERANCE = 1e-4
-SIDE_BY_SIDE_CORES = 10
+TOLERANCE = 1e-6
 
 
 class Solver(Struct, frozen=True):
     name: str
-    about: str
-    target: str
     params: dict[str, Any]
     workers: int
-    iterations: int  # about
-    error_key: str  # the part of its result that says how far it is from the true answer
+    iterations: int
 
 
 class Plan(Struct, frozen=True):
     solvers: list[Solver]
     slots_per_machine: int
-    together: bool  # the two runs go side by side, so that whatever else this host does slows both alike
+    machines: int
 
     def cluster(self, folder: Path) -> ClusterConfig:
-        return ClusterConfig(str(folder), speed=SPEED, cloud=CloudConfig(slots_per_machine=self.slots_per_machine))
+        """The cloud has only as many machines as the fixed sizes fill, so they never use more cores than were given."""
+        cloud = CloudConfig(slots_per_machine=self.slots_per_machine, capacity=[(0, self.machines)])
+        return ClusterConfig(str(folder), speed=SPEED, cloud=cloud)
 
     def introduction(self) -> str:
         shortest, longest = CloudConfig().boot_s
         return "\n".join(
             [
-                "Real numerical work, in real processes, on machines of a simulated cloud on this host:",
-                *(f"  {solver.name:<10} {solver.about}" for solver in self.solvers),
+                f"Real numerical work, in real processes, on a simulated cloud on this host: up to {self.machines} "
+                f"machines, with {output.count(self.slots_per_machine, 'core')} each.",
+                *(
+                    f"  {job.name}  {job.params['cases']} adaptive integrals an iteration, on {job.workers} workers "
+                    "at fixed size"
+                    for job in self.solvers
+                ),
+                "A few integrals are always hard. The rest swing from easy to hard, so a hot spot comes and goes.",
                 f"The cloud's time is shortened {SPEED:g}-fold: a boot takes {shortest / SPEED:.1f} to "
                 f"{longest / SPEED:.1f} s, not {shortest:g} to {longest:g}, and a billed minute {60 / SPEED:g} s.",
             ]
@@ -84,7 +91,7 @@ class JobFinding(Struct, frozen=True):
     shrank: int
     time_s: float
     fixed_time_s: float
-    worker_time: float  # the slots that it held, times how long, over the same at fixed size
+    worker_time: float  # the cores that it was charged for, times how long, over the same at fixed size
     same_bits: bool  # its final state, in the two runs
     accurate: bool
     check: str
@@ -97,14 +104,15 @@ class Findings(Struct, frozen=True):
 
 
 def make_plan(cores: int, iterations: Mapping[str, int]) -> Plan:
-    """Never more workers than cores, or the timings would be those of the scheduler."""
-    together = cores >= SIDE_BY_SIDE_CORES
-    workers = cores // 2 if together else cores
-    for_sweep = workers // 6 if workers >= 12 else 0
-    solvers = [_relaxation(workers - for_sweep, iterations.get("relax", PILOT_ITERATIONS))]
-    if for_sweep:
-        solvers.append(_sweep(for_sweep, iterations.get("integrate", PILOT_ITERATIONS)))
-    return Plan(solvers, max(1, workers // 6), together)
+    slots = math.isqrt(cores)
+    machines = cores // slots
+    workers = machines * slots
+    names = list(PERIODS)[: max(1, workers // LEAST_WORKERS)]
+    solvers = [
+        _sweep(name, (workers + number) // len(names), iterations.get(name, PILOT_ITERATIONS))
+        for number, name in enumerate(names)
+    ]
+    return Plan(solvers, slots, machines)
 
 
 def iterations_for(pilot: Run, seconds: float) -> dict[str, int]:
@@ -115,25 +123,14 @@ def iterations_for(pilot: Run, seconds: float) -> dict[str, int]:
     }
 
 
-def _relaxation(workers: int, moves: int) -> Solver:
+def _sweep(name: str, workers: int, iterations: int) -> Solver:
     blocks = workers * BLOCKS_PER_WORKER
-    size = round(BLOCK_SIDE * math.sqrt(blocks))
-    shape = {"moves": moves, "sharpness": SHARPNESS, "sweeps": SWEEPS, "tolerance": TOLERANCE}
-    about = f"red-black relaxation on {size} x {size} cells; its active region moves, swells and shrinks"
-    params = {"size": size, "blocks": blocks, **shape}
-    return Solver("relax", about, "ebbtide.examples.relax:Relax", params, workers, moves, "residual")
-
-
-def _sweep(workers: int, iterations: int) -> Solver:
-    blocks = workers * BLOCKS_PER_WORKER
-    cases = CASES_PER_BLOCK * blocks
-    params = {"cases": cases, "blocks": blocks, "iterations": iterations, "period": iterations // 2, "swing": 60}
-    about = f"{cases} adaptive integrals an iteration; always evenly spread, so it has little to gain"
-    return Solver("integrate", about, "ebbtide.examples.integrate:Integrate", params, workers, iterations, "error")
+    params = {"cases": CASES_PER_BLOCK * blocks, "blocks": blocks, "iterations": iterations}
+    return Solver(name, {**params, **SWEEP, "period": round(iterations * PERIODS[name])}, workers, iterations)
 
 
 class Trial:
-    """The plan's solvers under one policy, with a cluster to themselves. It runs from no machine to no machine, so that
+    """The plan's solvers under one policy, alone on the cluster. It runs from no machine to no machine, so that
     boots and started minutes are in its bill."""
 
     def __init__(self, cluster: Cluster, client: Client, plan: Plan, policy: str) -> None:
@@ -142,14 +139,7 @@ class Trial:
         self._billed_before = _bill(cluster)
         self._reckoned_before = client.fleet().machine_minutes
         self.jobs = [
-            client.submit(
-                solver.target,
-                solver.params,
-                name=solver.name,
-                workers=solver.workers,
-                max_workers=solver.workers,
-                policy=policy,
-            )
+            client.submit(TARGET, solver.params, name=solver.name, workers=solver.workers, policy=policy)
             for solver in plan.solvers
         ]
         self.fleet = client.fleet()
@@ -171,7 +161,7 @@ class Trial:
     def finish(self) -> Run:
         client, outcomes = self._client, []
         for solver, job in zip(self._plan.solvers, self.jobs, strict=True):
-            error = client.result(job.id)[solver.error_key]
+            error = client.result(job.id)["error"]
             outcomes.append(Outcome(solver, job, client.answer(job.id).digest, error, client.resizes(job.id)))
         return Run(outcomes, _bill(self._cluster) - self._billed_before)
 
@@ -208,7 +198,7 @@ def judge(elastic: Run, fixed: Run) -> Findings:
             worker_time=ours.status.machine_minutes / theirs.status.machine_minutes,
             same_bits=ours.digest == theirs.digest,
             accurate=ours.error <= TOLERANCE,
-            check=f"{solver.error_key} {ours.error:.0e}",
+            check=f"error {ours.error:.0e}",
         )
         jobs.append(finding)
     return Findings(jobs, elastic.machine_minutes, fixed.machine_minutes)

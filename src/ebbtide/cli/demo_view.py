@@ -1,5 +1,6 @@
-"""The demo's live display: a row for each job on a terminal, and a line for each change of size in a log."""
+"""The demo's live display: a row for each job on a terminal, and a line for each resize in a log."""
 
+import math
 import time
 from collections import defaultdict
 from typing import Self
@@ -12,18 +13,19 @@ from rich.text import Text
 
 from ebbtide.cli import output
 from ebbtide.cli.demo_run import Plan, Trial
+from ebbtide.protocol import api
 
 TITLES = {"adaptive": "With Ebbtide", "fixed": "At fixed size"}
 BARS = " ▁▂▃▄▅▆▇█"
-TRACE_CELLS = 28
-LOG_EVERY_S = 10.0
+TRACE_CELLS = 20
+LOG_EVERY_S = 5.0
 
 
 class View:
-    def __init__(self, plan: Plan, trials: list[Trial]) -> None:
-        self._solvers, self._trials = plan.solvers, trials
+    def __init__(self, plan: Plan, trial: Trial) -> None:
+        self._solvers, self._trial = plan.solvers, trial
         self._live = Live(console=Console(stderr=True), auto_refresh=False) if output.interactive() else None
-        self._traces: dict[str, list[int]] = defaultdict(list)  # by job: its workers, along its progress
+        self._traces: dict[str, list[float]] = defaultdict(list)  # by job: its cores, along its progress
         self._sizes: dict[str, int] = defaultdict(int)
         self._began = self._logged = time.monotonic()
 
@@ -38,13 +40,18 @@ class View:
 
     def show(self) -> None:
         if self._live:
-            self._live.update(Group(*map(self._draw, self._trials)), refresh=True)
+            self._live.update(self._draw(self._trial), refresh=True)
             return
-        now = time.monotonic()
-        for trial in self._trials:
-            self._log(trial, f"{now - self._began:5.1f} s  {TITLES[trial.policy]}:", now - self._logged >= LOG_EVERY_S)
+        now, trial = time.monotonic(), self._trial
+        prefix = f"{now - self._began:5.1f} s  {TITLES[trial.policy]}:"
+        for job in trial.jobs:
+            was, self._sizes[job.id] = self._sizes[job.id], job.workers
+            if job.workers and job.workers != was:
+                change = f"{'grows' if job.workers > was else 'shrinks'} from {was} to" if was else "starts with"
+                output.remark(f"{prefix} {job.name} {change} {_size(job)}")
         if now - self._logged >= LOG_EVERY_S:
             self._logged = now
+            output.remark(f"{prefix} {'; '.join(f'{job.name}: {_size(job)}' for job in trial.jobs)}; {_pool(trial)}")
 
     def _draw(self, trial: Trial) -> RenderableType:
         table = Table.grid(padding=(0, 2))
@@ -52,27 +59,25 @@ class View:
             done = 1.0 if job.state == "completed" else min(job.iteration / solver.iterations, 0.99)
             trace = self._traces[job.id]
             if job.workers:
-                trace += [job.workers] * (int(done * TRACE_CELLS) + 1 - len(trace))
-                trace[-1] = job.workers
-            heights = "".join(BARS[-(-workers * (len(BARS) - 1) // solver.workers)] for workers in trace)
+                cores = job.claim or job.workers
+                trace += [cores] * (int(done * TRACE_CELLS) + 1 - len(trace))
+                trace[-1] = cores
+            heights = "".join(BARS[math.ceil(min(cores / solver.workers, 1) * (len(BARS) - 1))] for cores in trace)
             table.add_row(
                 f"  {job.name}",
-                ProgressBar(1.0, done, width=14, complete_style="cyan", finished_style="green"),
+                ProgressBar(1.0, done, width=8, complete_style="cyan", finished_style="green"),
                 f"{done:>4.0%}",
                 Text(heights.ljust(TRACE_CELLS), "cyan"),
-                output.count(job.workers, "worker") if job.state == "running" else job.state,
+                _size(job),
             )
         return Group(Text.assemble("\n", (TITLES[trial.policy], "bold"), (f"  {_pool(trial)}", "dim")), table)
 
-    def _log(self, trial: Trial, prefix: str, summary: bool) -> None:
-        for job in trial.jobs:
-            was, self._sizes[job.id] = self._sizes[job.id], job.workers
-            if job.workers and job.workers != was:
-                change = f"{'grows' if job.workers > was else 'shrinks'} from {was} to" if was else "starts on"
-                output.remark(f"{prefix} {job.name} {change} {output.count(job.workers, 'worker')}")
-        if summary:
-            progress = ", ".join(f"{job.name} at iteration {job.iteration}" for job in trial.jobs)
-            output.remark(f"{prefix} {progress}; {_pool(trial)}")
+
+def _size(job: api.JobStatus) -> str:
+    if not job.workers:
+        return job.state
+    cores = "whole cores" if job.claim is None else f"a claim of {job.claim:.1f} cores"
+    return f"{output.count(job.workers, 'worker')} on {cores}"
 
 
 def _pool(trial: Trial) -> str:

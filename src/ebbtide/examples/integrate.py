@@ -1,7 +1,8 @@
 """A sweep of adaptive integrals: for each of many decay rates a, the integral of exp(-a x) cos(w x) over [0, 1].
 
 Each iteration takes another frequency w, and the work is about proportional to it. It rises from `frequency` to
-`swing` times that, and falls again, every `period` iterations. Every block emits its integrals as it goes.
+`swing` times that, and falls again, every `period` iterations. The first `hot` part of the blocks stays at the highest
+frequency, which makes a hot spot whenever the others fall. Every block emits its integrals as it goes.
 """
 
 from collections.abc import Callable
@@ -26,16 +27,18 @@ class Integrate(Job):
         swing: float = 20.0,
         period: int = 60,
         tolerance: float = 1e-8,
+        hot: float = 0.0,
     ) -> None:
         self.sweep = Sweep(np.linspace(0.5, 4, cases).tolist(), blocks)
         self.blocks, self.iterations, self.tolerance = blocks, iterations, tolerance
-        self.frequency, self.swing, self.period = frequency, swing, period
+        self.frequency, self.swing, self.period, self.hot = frequency, swing, period, hot
 
     def setup(self, block: Block) -> Any:
         return {"sums": np.zeros(len(self.sweep.share(block))), "error": 0.0, "evaluations": 0}
 
     def step(self, block: Block, state: Any) -> bool:
-        w = float(self.frequency * self.swing ** (np.sin(np.pi * block.iteration / self.period) ** 2))
+        level = 1 if block.index < self.hot * block.count else np.sin(np.pi * block.iteration / self.period) ** 2
+        w = float(self.frequency * self.swing**level)
         rates = np.array(self.sweep.share(block))
         integrals = np.zeros_like(rates)
         waves = int(w / (2 * np.pi)) + 1  # over a panel of several waves, the halves can agree with it by chance
