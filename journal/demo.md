@@ -3,10 +3,10 @@
 ## The problem
 
 The demo has to show real solvers growing and shrinking under the default policy, with time and bill beside a fixed-size
-run, on anything from two cores up. Nothing in it may be scripted or promised. All runs below were made on a 32-core host
+run, on anything from two cores up. Nothing in it may be scripted or promised. The runs of the first form were made on a 32-core host
 whose load average was between 20 and 160 from other work, so they show which way things went, and no more.
 
-## What was tried
+## The first form: relaxation
 
 | Step | Seen | Change |
 | --- | --- | --- |
@@ -20,7 +20,7 @@ The wrong guess behind the second row was that swinging work is enough to make a
 well needs all its workers at any load to keep pace with its fixed-size run. Room comes from uneven or serial work. The
 integration sweep stays in the larger demo to show a job that has little to gain.
 
-## Where it stands
+### Where it stood
 
 | Run | Load average | Sizes | Time over fixed size | Bill over fixed size |
 | --- | --- | --- | --- | --- |
@@ -42,8 +42,40 @@ On a 32-vCPU machine that ran nothing else, in its default form (24 cores, side 
 
 Both came after the changes in shadow-clock-on-real-cores.md. In the first, an iteration of the swell stood for about 40 s
 of the cloud's time, so the four iterations that a resize takes outlasted a boot. The job was about 15% behind after the
-first swell, and spent most of the next lull at full size. The second form is the one kept. A model with made-up
+first swell, and spent most of the next lull at full size. The second row was kept. A model with made-up
 timings had predicted 26% and 33% less worker time for such jobs; the kept one measured 15%.
 
 The answer is checked against the fixed-size run's digest and the solver's own residual or exact value. A run in one
 process would take as long as both runs on all their workers together; the tests make that comparison instead.
+
+## The second form: sweeps with a hot spot
+
+By 0.3.0 the demo no longer resized. Its relaxation made 40 exchanges in an iteration of 35 ms, so overhead took the whole stretch and no slack
+was left to shrink with. Each row below is one run with real compute, on 4 cores of a host with a load average of 60 to 100. Times are over the baseline.
+
+| tried | seen | so |
+| --- | --- | --- |
+| Relaxation, with blocks of 400 to 700 cells a side and 10 to 16 sweeps | 1.07, 1.17 and 1.42. It never went below its fixed size. | Dropped. Larger blocks did not earn slack on this host. |
+| `Integrate` with a hot spot, under a quota of the cores given | 1.18. It wanted 4.07 cores of a quota of 4, and was left at its old claim of 2.5. | The limit is the cloud's `capacity`, where a job gets what there is. `within_quota` ignores a wish above the whole quota. |
+| A quarter of the blocks hot | 0.91 to 0.93. The claim moved from 0.7 to 4, but the workers shrank in only some runs. | On shared cores, going from 6 workers to 4 gains under the 1% that a change needs. |
+| An eighth of the blocks hot | 1.02, with 3 growths and 3 shrinks | Kept. Two workers can carry a lull. |
+| The same, on machines of 1 core, not 2 | 0.99, but 78 billed core-minutes against 76, in a shorter run | A machine has the square root of the cores. |
+
+The cloud's time runs 30-fold, not 100-fold, so that starting costs about 10 s of slack. The two policies now always run one after the other,
+which gives each all of the cores, and one form to test. The price is that a change in the host's speed between them shows as lateness or as
+a gain, so the table also gives each time over the baseline, which is estimated during the same run.
+
+| host | growths, shrinks | time over the fixed-size run | over the baseline | bill, against fixed size |
+| --- | --- | --- | --- | --- |
+| 32 quiet vCPUs, 0.3.0, three runs | none | 0.88 to 1.00 | | 4%, 0% and 9% less |
+| 32 quiet vCPUs, three jobs | 5, 6 | 0.82, 0.84, 0.86 | 0.78, 0.72, 0.77 | 78 against 127 |
+| | 5, 6 | 0.76, 0.72, 0.85 | 0.79, 0.66, 0.81 | 79 against 136 |
+| | 6, 5 | 0.73, 0.70, 0.79 | 0.78, 0.66, 0.76 | 76 against 138 |
+| 4 cores of a host with a load average of 35 to 170 | 2, 1 | **1.14** | | 26 against 42 |
+| | 1, 1 | 0.79 | | 36 against 52 |
+| | 4, 3 | **1.14** | 0.94 | 40 against 50 |
+| | 2, 1 | **1.22** | 0.94 | 27 against 38 |
+| | 5, 4 | 1.10 | 0.99 | 46 against 52 |
+
+**The policy often shrinks just as a swell begins.** In four of the five runs on 4 cores it went from 4 workers to 1 at about 12 s, and grew again within
+6 s. The likely cause is that `Shapes` prices the newest curve of shares with work and use that are averaged over a minute.

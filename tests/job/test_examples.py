@@ -62,6 +62,11 @@ def test_integrals_agree_with_scipy_and_their_work_swings():
     assert both - lull > 10 * lull
 
 
+def test_the_hot_part_of_a_sweep_stays_at_the_highest_frequency():
+    outputs = ebbtide.run(Integrate(4, 4, iterations=2, frequency=5, swing=3, period=2, hot=0.25)).outputs
+    assert [value["frequency"] for _, _, value in outputs] == [15, 5, 5, 5, 15, 15, 15, 15]
+
+
 @pytest.mark.parametrize(
     ("target", "params"),
     [
