@@ -63,7 +63,7 @@ was left to shrink with. Each row below is one run with real compute, on 4 cores
 
 The cloud's time runs 30-fold, not 100-fold, so that starting costs about 10 s of slack. The two policies now always run one after the other,
 which gives each all of the cores, and one form to test. The price is that a change in the host's speed between them shows as lateness or as
-a gain, so the table also gives each time over the baseline, which is estimated during the same run.
+a gain. The table below also gives each time over the baseline, which is estimated during the same run.
 
 | host | growths, shrinks | time over the fixed-size run | over the baseline | bill, against fixed size |
 | --- | --- | --- | --- | --- |
@@ -76,6 +76,20 @@ a gain, so the table also gives each time over the baseline, which is estimated 
 | | 4, 3 | **1.14** | 0.94 | 40 against 50 |
 | | 2, 1 | **1.22** | 0.94 | 27 against 38 |
 | | 5, 4 | 1.10 | 0.99 | 46 against 52 |
+| 4 quiet vCPUs, three demos at once on separate vCPUs | 4, 2 | 1.07 | 0.96 | 39 against 48 |
+| | 5, 4 | 1.10 | 0.93 | 47 against 52 |
+| | 3, 2 | 1.08 | 0.96 | 34 against 48 |
+| | 4, 4 | **1.13** | 0.93 | 42 against 52 |
+| | 2, 2 | 1.06 | 0.91 | 34 against 50 |
+| | 3, 2 | 1.07 | 0.94 | 38 against 52 |
+| | 1, 1 | **1.12** | 0.88 | 30 against 44 |
+| | 3, 3 | **1.12** | 0.89 | 33 against 38 |
+| | 1, 2 | 1.00 | 0.91 | 31 against 42 |
+
+**On 4 cores the job is late in 6 runs of 14, and its baseline does not show it.** The first guess was noise, but on the quiet host too the
+baseline is 10 to 27% longer than the real fixed-size run, so the policy spends slack that the job does not have. The cause is not known. One
+candidate is that a machine's two workers share their two CPUs with its agent and the coordinator, and the wait is timed as work. The demo
+printed the ratio to the baseline for a while. It no longer does, since that figure flatters it.
 
 **The policy often shrinks just as a swell begins.** In four of the five runs on 4 cores it went from 4 workers to 1 at about 12 s, and grew again within
 6 s. The likely cause is that `Shapes` prices the newest curve of shares with work and use that are averaged over a minute.

@@ -40,9 +40,8 @@ def demo(seconds: float, cores: int | None, as_json: bool) -> None:
     else:
         _print(findings)
         click.echo(
-            f"\nMeasured just now, in {output.duration(time.monotonic() - began)}. Other work on this host shows in "
-            "these figures, but less in ESTIMATED:\nthe ratio to the fixed-size time that Ebbtide estimated as the job "
-            "ran. The promise is 1.10.\nNext: `ebbtide up`, then `ebbtide submit FILE.py:Class --wait`."
+            f"\nMeasured just now, in {output.duration(time.monotonic() - began)}; other work on this host shows in "
+            "these figures.\nNext: `ebbtide up`, then `ebbtide submit FILE.py:Class --wait`."
         )
     sys.exit(0 if all(job.same_bits and job.accurate for job in findings.jobs) else 1)
 
@@ -85,7 +84,7 @@ def _follow(trial: "Trial", show: Callable[[], None]) -> "Run":
 def _print(findings: "Findings") -> None:
     click.echo()
     output.print_table(
-        ["JOB", "WORKERS", ">GREW", ">SHRANK", ">TIME", ">FIXED", ">RATIO", ">ESTIMATED", ">CORE TIME", "ANSWER"],
+        ["JOB", "WORKERS", ">GREW", ">SHRANK", ">TIME", ">FIXED-SIZE", ">RATIO", ">CORE TIME", "ANSWER"],
         (
             [
                 job.name,
@@ -95,7 +94,6 @@ def _print(findings: "Findings") -> None:
                 f"{job.time_s:.1f} s",
                 f"{job.fixed_time_s:.1f} s",
                 f"{job.time_s / job.fixed_time_s:.2f}",
-                f"{job.time_s / job.baseline_s:.2f}",
                 f"{job.worker_time - 1:+.0%}",
                 ("same bits" if job.same_bits else "DIFFERENT BITS")
                 + f"; {'' if job.accurate else 'WRONG: '}{job.check}",

@@ -91,7 +91,6 @@ class JobFinding(Struct, frozen=True):
     shrank: int
     time_s: float
     fixed_time_s: float
-    baseline_s: float  # the fixed-size time as estimated during its own run, when the host was as fast or as slow
     worker_time: float  # the cores that it was charged for, times how long, over the same at fixed size
     same_bits: bool  # its final state, in the two runs
     accurate: bool
@@ -196,7 +195,6 @@ def judge(elastic: Run, fixed: Run) -> Findings:
             shrank=sum(resize.to_workers < resize.from_workers for resize in ours.resizes),
             time_s=ours.time_s,
             fixed_time_s=theirs.time_s,
-            baseline_s=ours.status.shadow_s / SPEED,
             worker_time=ours.status.machine_minutes / theirs.status.machine_minutes,
             same_bits=ours.digest == theirs.digest,
             accurate=ours.error <= TOLERANCE,
