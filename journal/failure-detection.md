@@ -30,8 +30,8 @@ machines look absent and the job came back at half its size. The time now starts
 A dying process closes its links a moment before its agent reaps it, so the agent's answer may not yet say how it died.
 On two cores that once left a job that aborted every time with no "SIGABRT" in its error. So the roll call before a job is
 given up lasts its whole 0.5 s. Earlier ones do not wait, since that would slow a recovery only to word a remark.
-Later the cause came to decide how a broken term is counted, so now every call from a job's second setback waits, but only
-until an agent has named the cause ([why](checking-saved-work.md#what-it-found)).
+Later the cause came to decide how a broken term is counted, and which machines are suspected. So now every call waits, but only
+until an agent has named the cause ([why](checking-saved-work.md#what-it-found), and [why the first too](checking-shared-cores.md)).
 
 ## Silence that the controller could not have heard
 

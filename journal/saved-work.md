@@ -55,7 +55,7 @@ job saves sooner after each broken term. Under outside kills it then advances, w
 itself saves up to the fatal iteration and then makes no progress.
 
 A broken link with no word from an agent counts as the machines' fault, since that is also how a lost machine first
-shows. So that a crash is not mistaken for one, the roll call waits for the agent from the second broken term on.
+shows. So that a crash is not mistaken for one, the roll call waits for the agent.
 
 Failing after three identical crashes was proposed. We kept the documented ten: a crash that clears after a few tries
 completed before, and must still. Ten segfaults took 17 to 21 s on a busy machine. But ten stalls would be billed for 100

@@ -297,3 +297,15 @@ def test_a_silent_coordinator_on_a_healthy_machine_is_replaced(world: World) -> 
     job = world.start()
     world.coordinators.clear()
     assert 13 < world.until(lambda: recovered(world, job)) < 17
+
+
+def test_a_kill_that_is_first_seen_as_a_broken_link_counts_only_against_its_machine(world: World) -> None:
+    job = world.start(6)
+    victim = world.seats(job)[0]
+    world.coordinator(job).broken = Broken("seat 2 lost its link to seat 1")
+    world.until(lambda: world.noted("term") or world.core.jobs[job].broken)
+    world.run(0.2)
+    world.kill_seat(job, victim)
+    world.until(lambda: recovered(world, job))
+    assert [lost["machine"] for lost in world.noted("lost")] == [victim.machine]
+    assert world.core.jobs[job]._suspects._failures.keys() == {victim.machine}

@@ -237,6 +237,12 @@ MUTANTS = [
         (PLACEMENT, "Picker(occupancy, supply.last_resort)", "Picker(occupancy, set())"),
     ),
     mutant(
+        "cause-unawaited",
+        "A broken term waits for an agent to name its cause, so that healthy machines are not suspected",
+        "tests/control/test_terms.py::test_a_kill_that_is_first_seen_as_a_broken_link_counts_only_against_its_machine",
+        (CONTROLLER, "lingers=job.awaits_cause", "lingers=False"),
+    ),
+    mutant(
         "collects-while-parsing",
         "No garbage collection runs while a job's source is parsed",
         "tests/job/test_parsing_in_threads.py::test_planning_survives_other_code_that_parses_during_a_collection",

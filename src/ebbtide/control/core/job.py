@@ -101,9 +101,8 @@ class Job:
 
     @property
     def awaits_cause(self) -> bool:
-        """Whether the job may be crashing again and again, and no agent has said yet why this term broke."""
-        is_repeated = self.record.setbacks + 1 >= min(2, self.around.tuning.max_rollbacks)
-        return is_repeated and all(seat.lost is None for seat in self.seating.seats.values())
+        """Whether no agent has said yet why this term broke. Without that, all of the job's machines are suspected."""
+        return all(seat.lost is None for seat in self.seating.seats.values())
 
     @property
     def resume_point(self) -> CheckpointRef | None:
