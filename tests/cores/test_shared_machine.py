@@ -4,12 +4,15 @@ import asyncio
 import contextlib
 import os
 import signal
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
 import ebbtide
 from ebbtide.workload import synthetic
+from tests.agent.rig import is_running
 from tests.cores.jobs import Busy
 from tests.cores.rig import SharedMachine
 
@@ -127,3 +130,20 @@ async def test_a_worker_on_its_own_cpus_leaves_them_all_to_its_threads(tmp_path)
         assert await machine.result("job") == right(20)
     finally:
         machine.close()
+
+
+async def test_suspended_workers_end_with_their_agent_and_its_restart_has_every_core(machine):
+    endless = machine.submit("endless", 2, 0.2, {"slow_from": 1, "slow_s": 1e3, "helper": "sleep"}, lag_s=RELAXED)
+    await machine.until(lambda: machine.events("iteration", "endless"))
+    machine.submit("whole", 2, None, {"helper": "sleep"})
+    pids = {machine.seat(seat).pid for seat in endless.workers}
+    await machine.until(lambda: pids <= {event["pid"] for event in machine.events("core_taken")})
+    family, incarnation = machine.family(), machine.report.incarnation
+    machine.agent.kill()
+    machine.agent.wait()
+    await machine.until(lambda: not any(map(is_running, family)))
+    machine.seats = []
+    machine.agent = subprocess.Popen(machine.agent.args, cwd=Path(__file__).parents[2], start_new_session=True)
+    await machine.until(lambda: machine.report.incarnation != incarnation)
+    machine.submit("next", 2, None, {"iterations": 40})
+    assert await machine.result("next") == right(40)

@@ -4,11 +4,14 @@ import multiprocessing
 import os
 import signal
 import time
+from unittest import mock
 
 import pytest
 
+from ebbtide import linux
 from ebbtide.history import History
 from ebbtide.runtime.core_table import Cores, CoreTable
+from tests.conftest import eventually
 
 
 def enqueue(table, job, due_s, eligible_s=0.0):
@@ -55,3 +58,38 @@ def test_a_free_core_goes_to_the_eligible_waiter_with_the_nearest_deadline():
         with table.changing():
             table.release(holder)
     assert order == [0, 3, 2, 1, 4]
+
+
+def hold_a_core(cores):
+    enqueue(CoreTable(cores, History("worker")), 1, due_s=100)
+    time.sleep(100)
+
+
+@pytest.mark.parametrize("last_signal", [signal.SIGSTOP, signal.SIGCONT], ids=lambda number: number.name)
+def test_a_suspended_worker_goes_on_though_its_neighbour_dies_while_handing_out_its_core(last_signal):
+    """The neighbour dies just after it has sent SIGSTOP, or just before it would send SIGCONT."""
+    cores, send = Cores.create(1, None), os.kill
+    agents, neighbours = CoreTable(cores, History("agent")), CoreTable(cores, History("worker"))
+    holder = multiprocessing.get_context("spawn").Process(target=hold_a_core, args=(cores,))
+    holder.start()
+
+    def send_or_die(pid, number):
+        if number == signal.SIGSTOP:
+            send(pid, number)
+            os.waitid(os.P_PID, pid, os.WSTOPPED)
+        if number == last_signal:
+            raise SystemExit
+
+    try:
+        eventually(lambda: agents.holder[0] and time.perf_counter() > agents.turn_ends_at[1] > 0)
+        with mock.patch.object(os, "kill", send_or_die), pytest.raises(SystemExit):
+            place = enqueue(neighbours, 2, due_s=1)
+            with neighbours.changing():
+                neighbours.release(place)
+        agents.remove(os.getpid())
+        agents.review()
+        assert linux.is_running(holder.pid) and not agents.suspended()
+        assert agents.pid[int(agents.holder[0])] == holder.pid
+    finally:
+        holder.kill()
+        holder.join()

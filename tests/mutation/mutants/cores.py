@@ -39,6 +39,12 @@ MUTANTS = [
         (TABLE, "crowded = bool(best) and", "crowded = False and"),
     ),
     mutant(
+        "suspended-for-ever",
+        "A suspended worker is queued again if the process that was handing out its core has died",
+        UNIT + "a_suspended_worker_goes_on_though_its_neighbour_dies_while_handing_out_its_core",
+        (TABLE, "in enumerate(self.suspended_at):", "in ():"),
+    ),
+    mutant(
         "stopped-in-lock",
         "The table's lock is taken from a process that is stopped",
         UNIT + "a_holder_that_fails_inside_the_lock_loses_the_lock_and_its_core",
