@@ -2,6 +2,7 @@
 
     python -m benchmarks.faults DIR                           on a replicated cluster of its own, kept in DIR
     python -m benchmarks.faults DIR --large                   the same with large state, across several addresses
+    python -m benchmarks.faults DIR --sharing                 the same with jobs that share cores
     python -m benchmarks.faults DIR -C CLUSTER --seconds 600  load and checks alone, on a cluster that is up
 
 With -C, the faults are somebody else's to deal and to heal in time, though `--faults` adds those that the simulated
@@ -20,11 +21,19 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.faults_blows import Injector, Storm
+from benchmarks.faults_blows import SLOTS, Injector, Storm
 from benchmarks.faults_large import StormOnParcels, draw_large_order, moments_struck, up_on_several_addresses
 from benchmarks.faults_leaks import LeakWatch
 from benchmarks.faults_load import Load, draw_order
 from benchmarks.faults_owners import STORIES, Owners, with_ported_jobs
+from benchmarks.faults_sharing import (
+    AIMED_AT_SHARING,
+    SHARING_STORIES,
+    Sharers,
+    StormOnCores,
+    sharing_counts,
+    with_lenders,
+)
 from ebbtide.audit import Verdict, audit
 from ebbtide.client import Client
 from ebbtide.client.access import read_access
@@ -47,7 +56,7 @@ def start(directory: Path, seed: int, replicated: bool = True, *, large: bool = 
         history=str(directory / "history"),
         replicated=replicated,
         speed=5.0,
-        cloud=CloudConfig(slots_per_machine=4, quota=32, boot_s=(1.0, 10.0), seed=seed),
+        cloud=CloudConfig(slots_per_machine=SLOTS, quota=32, boot_s=(1.0, 10.0), seed=seed),
     )
     return up_on_several_addresses(config) if large else up(config)
 
@@ -62,6 +71,7 @@ def campaign(
     blackout_every: int = 200,
     gap_s: float = GAP_S,
     large: bool = False,
+    sharing: bool = False,
     outages_s: Sequence[float] = (),
     tried: Counter[str] | None = None,
     say: Callable[[str], None] = print,
@@ -69,12 +79,18 @@ def campaign(
     """Returns whatever was found wrong. Given `tried`, the clients act as `Owners` too, and count what they judge."""
     with contextlib.closing(History("injector", cluster.history, seed=seed)) as history, cluster.client() as client:
         orders, weather = (draw_large_order, StormOnParcels) if large else (draw_order, Storm)
+        injector = Injector(cluster, history)
         if tried is None:
             load = Load(client, history, seed, jobs, iterations, orders)
         else:
             orders = with_ported_jobs(orders, cluster.history.with_name("inputs"), large=large)
-            load = Owners(client, history, seed, jobs, iterations, orders)
-        injector = Injector(cluster, history)
+            if sharing:
+                load, weather = (
+                    Sharers(injector, client, history, seed, jobs, iterations, with_lenders(orders)),
+                    StormOnCores,
+                )
+            else:
+                load = Owners(client, history, seed, jobs, iterations, orders)
         storm = weather(
             injector, seed, faults, local=True, blackout_every=blackout_every, gap_s=gap_s, outages_s=outages_s
         )
@@ -84,6 +100,9 @@ def campaign(
             tried += load.tried
             tried["adopted"] = len(injector.recorded("controller", "adopted"))
             troubles += unerased(cluster, load.deleted) + unadopted(injector)
+        for what, count in sharing_counts(injector).items() if sharing else ():
+            say(f"{count:5} {what}")
+            troubles += [f"no {what}"] * (not count)
         return troubles
 
 
@@ -166,9 +185,9 @@ def shortfalls(verdict: Verdict) -> list[str]:
     """A campaign that did not try the system proves nothing."""
     untried = [f"the check {check.name} found nothing to examine" for check in verdict.checks if not check.facts]
     faults = verdict.faults
-    return untried + [f"only {faults.in_handoff} faults struck in mid-handoff"] * (
-        2 * faults.in_handoff < faults.struck
-    )
+    # Blows aimed at the core scheduler or a claim are counted by `sharing_counts`.
+    others = faults.struck - sum(faults.by_kind.get(what, (0, 0))[0] for what in AIMED_AT_SHARING)
+    return untried + [f"only {faults.in_handoff} faults struck in mid-handoff"] * (2 * faults.in_handoff < others)
 
 
 def main() -> None:
@@ -179,6 +198,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=10, help="at a time, of 2 to 8 workers each [10]")
     parser.add_argument("--gap", type=float, default=GAP_S, help="mean seconds between a lane's blows to seats [0.3]")
     parser.add_argument("--large", action="store_true", help="jobs of 25 to 70 MB, on hosts with their own addresses")
+    parser.add_argument("--sharing", action="store_true", help="jobs that share cores, and blows at the core scheduler")
     parser.add_argument(
         "--outages", type=float, nargs="*", default=OUTAGES_S, metavar="S", help="spells with no controller [20 45]"
     )
@@ -187,8 +207,10 @@ def main() -> None:
     given = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)
     directory = given.directory.absolute()
-    if given.cluster and given.large:
-        parser.error("--large sets up the campaign's own cluster, so it does not go with -C")
+    if given.cluster and (given.large or given.sharing):
+        parser.error("--large and --sharing need the campaign's own cluster, so they do not go with -C")
+    elif given.large and given.sharing:
+        parser.error("give --large or --sharing, not both")
     elif given.cluster:
         faults = given.faults or 0
         troubles = load_alone(given.cluster, directory / "history", given.seed, faults, given.jobs, given.seconds)
@@ -198,7 +220,7 @@ def main() -> None:
         faults, tried = given.faults or 1000, Counter()
         options = {"jobs": given.jobs, "gap_s": given.gap, "large": given.large, "outages_s": given.outages}
         with start(directory, given.seed, large=given.large) as cluster:
-            troubles = campaign(cluster, given.seed, faults, tried=tried, **options)
+            troubles = campaign(cluster, given.seed, faults, tried=tried, sharing=given.sharing, **options)
         verdict = audit(cluster.history)
         (directory / "verdict.json").write_bytes(msgspec.json.encode(verdict))
         for what, (struck, inside) in sorted(verdict.faults.by_kind.items()):
@@ -214,7 +236,7 @@ def main() -> None:
         print(f"{(adopted := tried.pop('adopted', 0)):5} checkpoints were adopted")
         for story, times in tried.most_common():
             print(f"{times:5} times a client {story}")
-        troubles += [f"no client {story}" for story in STORIES if not tried[story]]
+        troubles += [f"no client {story}" for story in STORIES + SHARING_STORIES * given.sharing if not tried[story]]
         troubles += ["no checkpoint was adopted"] * (bool(given.outages) and not adopted)
         for moment, struck in moments_struck(cluster.history).items() if given.large else ():
             print(f"{struck:5} struck while {moment}")

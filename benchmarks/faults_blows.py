@@ -26,6 +26,7 @@ from ebbtide.history import History
 from ebbtide.protocol.api import Handoff, SeatView
 from ebbtide.store.servers.ready import wait_until_ready
 
+SLOTS = 4  # on each machine of the campaign's own cluster
 STORES_READY_S = 180.0
 ON_SEATS = {
     "kill_worker": 30,
@@ -62,8 +63,13 @@ class Injector:
     def strike(self, fault: m.Fault) -> bool:
         return self.cloud(lambda provider: provider.strike(fault))
 
-    def seat(self, what: str, job: str, seat: SeatView, for_s: float = 0.0, aimed: bool = False) -> bool:
-        """Strikes a seat's process, or its machine. A pause of one process needs it to be on this host."""
+    def seat(
+        self, what: str, job: str, seat: SeatView, for_s: float = 0.0, aimed: bool = False, name: str = ""
+    ) -> bool:
+        """Strikes a seat's process, or its machine. A pause of one process needs it to be on this host.
+
+        `name` is recorded in place of `what`.
+        """
         at, lasting_s = time.time(), for_s * self._speed
         if what in ("pause_worker", "pause_coordinator"):
             process = identify(seat.pid)
@@ -79,27 +85,33 @@ class Injector:
             }
             landed = self.strike(faults.get(what) or m.KillWorker(seat.machine, seat.pid))
         if landed:
-            self.record(what, at, seat.machine, job if aimed else None, jobs=[job], for_s=for_s, seat=seat.seat)
+            self.record(name or what, at, seat.machine, job if aimed else None, jobs=[job], for_s=for_s, seat=seat.seat)
         return landed
 
     def at_once(self, what: str, job: str, seat: SeatView, for_s: float) -> bool:
         """Kills or pauses a worker on this host, with no detour through the cloud."""
         if what == "pause_worker":
             return self.seat(what, job, seat, for_s, aimed=True)
-        at, process = time.time(), identify(seat.pid)
-        if landed := process is not None and self._owns(process):
-            process.send(signal.SIGKILL)
+        at = time.time()
+        if landed := self.kill(seat.pid):
             self.record(what, at, seat.machine, job, jobs=[job], for_s=0.0, seat=seat.seat)
         return landed
 
-    def service(self, what: str, service: Service, for_s: float, aim: str | None = None) -> None:
+    def kill(self, pid: int) -> bool:
+        """Kills a process on this host, if it is one of the cluster's."""
+        process = identify(pid)
+        if landed := process is not None and self._owns(process):
+            process.send(signal.SIGKILL)
+        return landed
+
+    def service(self, what: str, service: Service, for_s: float, aim: str | None = None, name: str = "") -> None:
         """`what` begins with kill or pause; or, for a store member, empty or old, which is the disk it returns with."""
         how, at = what.partition("_")[0], time.time()
         if how == "pause":
             service.pause()
         else:
             self._kill([process for process in marked(self.cluster.name) if process.group == service.pid])
-        self.record(what, at, service.name, aim, for_s=for_s)
+        self.record(name or what, at, service.name, aim, for_s=for_s)
         time.sleep(for_s)
         if how in ("empty", "old"):
             self._spoil_disk(service, how)

@@ -5,6 +5,7 @@ import os
 import subprocess
 import time
 from collections import deque
+from pathlib import Path
 
 import numpy as np
 
@@ -64,6 +65,35 @@ class Churn(ebbtide.Job):
 
     def result(self, block, state):
         return block.gather(int(state["words"].sum()))
+
+
+class Lender(Churn):
+    """A `Churn` that gains by sharing cores: block 0 has a serial phase, and the load swings.
+
+    Its blocks run for longer than a turn on a core. Its variables enter the state. It prints, and writes files.
+    """
+
+    calls = 0
+
+    def step(self, block, state):
+        self.calls += 1
+        state["words"][5] += np.uint64(self.calls)
+        time.sleep(self.block_s * (1 + 2 * ((block.iteration + self.seed) // 15 % 2)))
+        done = super().step(block, state)
+        if block.index == 0:
+            time.sleep(20 * self.block_s)
+        if self.block_s:
+            with open("trace.txt", "a") as trace:
+                trace.write(f"{os.getpid()} {block.iteration}\n")
+            if (block.iteration + block.index) % self.blocks == 0:
+                print(os.getpid(), block.iteration, "printed", flush=True)
+        block.Barrier()
+        return done
+
+    def result(self, block, state):
+        if self.block_s:
+            Path(f"result-{block.index}.txt").write_text(str(int(state["words"].sum())))
+        return super().result(block, state)
 
 
 class Slabs(ebbtide.Job):
