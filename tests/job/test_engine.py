@@ -1,13 +1,15 @@
 import ctypes
 import gc
 import sys
+import time
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from queue import SimpleQueue
 
 import numpy as np
 import pytest
-from threadpoolctl import threadpool_limits
+from threadpoolctl import threadpool_info, threadpool_limits
 
 import ebbtide
 from ebbtide import JobError
@@ -101,6 +103,18 @@ def test_the_reference_answer_does_not_depend_on_blas_threads():
         as_on_a_worker = [vector @ vector for vector in vectors]
     with threadpool_limits(4):
         assert each_block(8, lambda block: vectors[block.index] @ vectors[block.index]) == as_on_a_worker
+
+
+def test_runs_in_two_threads_each_keep_their_generators_and_one_blas_thread():
+    def step(block):
+        np.random.seed(block.index)
+        time.sleep(0.05)
+        return np.random.randint(1 << 30), [pool["num_threads"] for pool in threadpool_info()]
+
+    with ThreadPoolExecutor(2) as threads:
+        before = threadpool_info()
+        assert list(threads.map(each_block, [4, 4], [step, step])) == [each_block(4, step)] * 2
+        assert threadpool_info() == before
 
 
 @pytest.mark.parametrize("error", [ValueError("bad"), SystemExit(0), GeneratorExit(), StopIteration()])

@@ -1,5 +1,6 @@
 """Runs a whole job in this process: for debugging, and as the answer that every other run must match."""
 
+import threading
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
@@ -18,6 +19,7 @@ from ebbtide.job.ranks.cloning import cloned_ranks
 from ebbtide.job.tiles import ReadBytes, TiledArray, bytes_reader, whole
 
 _WAITS_SHOWN = 12
+_ONE_AT_A_TIME = threading.RLock()  # a process has one current block, and one number of BLAS threads
 
 
 class Output(NamedTuple):
@@ -102,7 +104,7 @@ def interruptible() -> Iterator[None]:
 def run(job: Job, max_iterations: int | None = None) -> Outcome:
     """Run the job to its end, or for `max_iterations` if that comes first."""
     # Workers run BLAS on one thread, and a dot product that is split among several rounds differently.
-    with threadpool_limits(1), interruptible(), refusing_mpi():
+    with _ONE_AT_A_TIME, threadpool_limits(1), interruptible(), refusing_mpi():
         refuse_earlier_calls(job)
         with cloned_ranks(job) as ranks, closing(Engine(ranks, time.perf_counter)) as engine:
             return _run(engine, max_iterations)

@@ -13,7 +13,6 @@ import os
 import pickle
 import signal
 import sys
-import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, redirect_stdout
 from pathlib import Path
@@ -31,7 +30,6 @@ from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.objects import Kind
 from ebbtide.job.ranks.rank import Rank, Ranks, adapt_libraries
 
-_ONE_AT_A_TIME = threading.RLock()  # a process has one current context
 _LRU_CACHE = type(functools.cache(id))
 _WRAPPERS = {staticmethod: ("__func__",), classmethod: ("__func__",), property: ("fget", "fset", "fdel")}
 _PER_RANK_CALLS = frozenset({"default_rng", "Random", "RandomState", "SeedSequence", "Get_rank", "Get_size"})
@@ -326,14 +324,13 @@ class ClonedRanks(Ranks):
 @contextmanager
 def cloned_ranks(job: Job) -> Iterator[ClonedRanks]:
     """Gives the caller back its own modules, generators and settings at the end."""
-    with _ONE_AT_A_TIME:
-        caller = process.start(swap_all=True)
-        adapt_libraries()
-        resources.wrap_open()
-        try:
-            yield ClonedRanks(job, caller)
-            native.refuse_changed_modules()
-        finally:
-            caller.enter()
-            if caller.index < 0:
-                sharing.results.clear()
+    caller = process.start(swap_all=True)
+    adapt_libraries()
+    resources.wrap_open()
+    try:
+        yield ClonedRanks(job, caller)
+        native.refuse_changed_modules()
+    finally:
+        caller.enter()
+        if caller.index < 0:
+            sharing.results.clear()
