@@ -48,16 +48,13 @@ class Planner:
         # Not contained, since a pass that overlooked one job's seats would give their slots away.
         demands = yield from each(lambda job: job.demand(now), self._jobs.values())
         plan = yield from self._allocator.planning(at, ledger, list(filter(None, demands)))
+        cuts = {name: claim for name, claim in plan.claims.items() if self._is_cut(name, claim)}
+        yield from self._set_claims(now, cuts)
         if plan.grants or plan.claims:
-            self._outbox.seal()  # or a commit cut short could record a slot's new holder and not its freeing
+            self._outbox.seal()  # or a commit cut short could record a core's new holder and not its freeing
         # A claim may have been raised into cores that a grant frees, so it waits if any grant has to.
-        is_whole = yield from self._grant(now, plan.grants)
-        for name, claim in plan.claims.items():
-            job = self._jobs[name]
-            if is_whole or (claim is not None and claim < (job.seating.record.claim or job.size)):
-                with self._outbox.containing(f"job {name}"):
-                    job.set_claim(now, claim)
-                yield
+        if (yield from self._grant(now, plan.grants)):
+            yield from self._set_claims(now, {name: claim for name, claim in plan.claims.items() if name not in cuts})
         waits: dict[str, Wait] = {wait.job: wait for wait in reversed(plan.waits)}
         for job in self._jobs.values():
             wait = job.sizing.wait = waits.get(job.id)
@@ -66,6 +63,16 @@ class Planner:
                 yield
         self._machines.carry_out(now, plan)
         self._machines.stirred = True
+
+    def _is_cut(self, name: str, claim: float | None) -> bool:
+        job = self._jobs[name]
+        return claim is not None and claim < (job.seating.record.claim or job.size)
+
+    def _set_claims(self, now: float, claims: dict[str, float | None]) -> Work[None]:
+        for name, claim in claims.items():
+            with self._outbox.containing(f"job {name}"):
+                self._jobs[name].set_claim(now, claim)
+            yield
 
     def _grant(self, now: float, grants: list[Grant]) -> Work[bool]:
         """As far down the ranks as one batch allows. Returns whether that was all; the rest are offered again."""
