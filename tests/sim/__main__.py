@@ -22,9 +22,10 @@ def main():
     parser.add_argument("--stop", action="store_true", help="stop at the first seed that fails")
     parser.add_argument("--marks", action="store_true", help="print how often each fault struck")
     parser.add_argument("--chatty", action="store_true", help="give the jobs many collectives an iteration")
+    parser.add_argument("--sharing", action="store_true", help="have most jobs share cores, with changing claims")
     options = parser.parse_args()
     if options.story:
-        outcome = play(options.first, story=True, chatty=options.chatty)
+        outcome = play(options.first, story=True, chatty=options.chatty, sharing=options.sharing)
         print(*outcome.story, outcome if outcome.failure else f"passed; fingerprint {outcome.fingerprint}", sep="\n")
         return bool(outcome.failure)
 
@@ -34,7 +35,8 @@ def main():
     # A killed worker's greenlets are never collected, so processes are replaced now and then.
     with multiprocessing.Pool(options.jobs, maxtasksperchild=100) as pool:
         seeds = range(options.first, options.first + options.count)
-        for done, (outcome, took_s) in enumerate(pool.imap(partial(_timed, options.chatty), seeds, chunksize=10), 1):
+        timed = partial(_timed, chatty=options.chatty, sharing=options.sharing)
+        for done, (outcome, took_s) in enumerate(pool.imap(timed, seeds, chunksize=10), 1):
             marks.update(outcome.marks)
             virtual_s, cpu_s = virtual_s + outcome.seconds, cpu_s + took_s
             if outcome.failure:
@@ -54,9 +56,9 @@ def main():
     return bool(failed)
 
 
-def _timed(chatty, seed):
+def _timed(seed, **kind):
     began = time.process_time()
-    return play(seed, chatty=chatty), time.process_time() - began
+    return play(seed, **kind), time.process_time() - began
 
 
 if __name__ == "__main__":

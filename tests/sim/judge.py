@@ -18,6 +18,7 @@ from tests.sim.seats import MemoryBlobs, SeatShell, published
 from tests.sim.tangle import Tangle
 
 MOST_WORKERS_A_CORE = 16
+OVERBOOKING = 0.05  # of a machine's cores, where a claim does not divide evenly
 LEAK_S = 120.0
 ABANDONED_S = 60.0
 HARMLESS_S = 1.2  # a seat or machine that is out of action for no longer than this excuses nothing
@@ -73,6 +74,8 @@ class Job:
     record: records.JobRecord | None = None
     seats: dict[int, Seat] = field(default_factory=dict)
     held: list[int] = field(default_factory=list)
+    claim: float | None = None
+    assigned: list[str] = field(default_factory=list)  # the machine of each worker of its newest assignment
     terms: dict[int, Term] = field(default_factory=dict)
     needs: dict[str, list[str]] = field(default_factory=dict)  # the objects that each checkpoint names
     requests: list[str | None] = field(default_factory=lambda: [None])
@@ -128,6 +131,7 @@ class Judge:
         held = [job.seats[number] for job in self.jobs.values() for number in job.held]
         for machine in {seat.machine for seat in held}:
             self._check_room(machine, "has on record", [seat for seat in held if seat.machine == machine])
+        self._check_claims_fit()
         for seat in held:
             demand(seat.lost or seat.machine not in self._releasing, "%s is released with a live seat", seat.machine)
 
@@ -197,9 +201,19 @@ class Judge:
         fits = shares[False] + shares[True] / MOST_WORKERS_A_CORE <= self.world.slots
         demand(fits, "%s %s %d workers with whole cores and %d that share", machine, verb, shares[False], shares[True])
 
+    def _check_claims_fit(self):
+        """Once every assignment is carried out, the claims fit in what whole workers leave of the shared machines."""
+        whole, shared, claimed = Counter(), set(), 0.0
+        for job in (job for job in self.jobs.values() if job.held):
+            (whole if job.claim is None else shared).update(job.assigned)
+            claimed += job.claim or 0.0
+        cores = sum(self.world.slots * (1 + OVERBOOKING) - whole[machine] for machine in shared)
+        demand(claimed <= cores + 1e-3, "%.2f cores are claimed, of the %.2f on %s", claimed, cores, sorted(shared))
+
     def _check_claim(self, facts):
         """A claim is cut only as far as the job asks."""
         if facts["claim"] is not None:
+            self.world.marks["a job is given a claim on shared cores"] += 1
             owed = min(facts["had_cores"], facts["wanted_cores"])
             demand(facts["claim"] >= owed - 1e-3, "the claim of %s is cut: %s", facts["job"], facts)
 
@@ -296,6 +310,8 @@ class Judge:
                 size, least = len(facts["workers"]), self.jobs[facts["job"]].record.limits.min_workers
                 kept = self._preempted or size >= min(facts["before"], facts["wanted"])
                 demand(size >= least and kept, "%s is made smaller than it wants to be", facts["job"])
+                if 0 < facts["before"] <= facts["wanted"] and not self._preempted:
+                    self._check_claim(facts)
             case "claim":
                 self._check_claim(facts)
             case "asking" if facts["verb"] in ("cancel", "suspend", "resume", "change_limits"):
@@ -379,7 +395,8 @@ class Judge:
                 named = number in next(reversed(job.terms[seat.term].epochs.values()), ())
                 needed = named or seat.blocks or seat.unacknowledged or seat.unsaved or seat.in_charge
                 demand(not needed, "seat %d is freed too soon: %s", number, seat)
-        job.held = list(new.seats)
+        job.held, job.claim = list(new.seats), new.claim
+        job.assigned = list(new.assignment.workers.values()) if new.assignment else []
 
     def _troubled(self, name, number, seat):
         spans = [*self._troubles[seat.machine], *self._troubles[name, number]]

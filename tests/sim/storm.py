@@ -14,6 +14,7 @@ from tests.sim.world import BEGINNING, BOOT_S, World
 
 STORM_S = 14.0
 POLICIES = ("fixed", "fixed", "balanced", "adaptive", "adaptive", "static", "hpa")
+SHARING_POLICIES = ("fickle", "fickle", "fickle", "fixed")
 WISHES = {"scale": 10, "drain": 4, "suspend": 2, "unpin": 1, "cancel": 0.5}
 
 
@@ -25,17 +26,18 @@ class Outcome:
     seconds: float  # of virtual time
     story: list[str]
     chatty: bool
+    sharing: bool
 
     @property
     def fingerprint(self):
         return hashlib.sha256("\n".join(self.story).encode()).hexdigest()[:16]
 
     def __str__(self):
-        command = f"python -m tests.sim {self.seed} --story" + " --chatty" * self.chatty
+        command = f"python -m tests.sim {self.seed} --story" + " --chatty" * self.chatty + " --sharing" * self.sharing
         return f"seed {self.seed}: {self.failure}\nto see it again: {command}"
 
 
-def play(seed, story=False, chatty=False):
+def play(seed, story=False, chatty=False, sharing=False):
     """Seeds take the aims in turn, so any `len(AIMS)` running seeds try every party at every step."""
     draw = random.Random(f"storm {seed}")
     step, party = AIMS[seed % len(AIMS)]
@@ -48,7 +50,7 @@ def play(seed, story=False, chatty=False):
         for aim in draw.sample(AIMS, 8 if fierce else draw.randint(0, 2)):
             world.aims.arm(*aim, chance=0.5, crash=draw.random() < 0.3)
         world.aims.arm(step, party, chance=0.8)
-        _order_work(world, draw, step, fierce)
+        _order_work(world, draw, step, fierce, SHARING_POLICIES if sharing else POLICIES)
         _brew(world, draw, step, fierce)
         if chatty:
             world.aims.arm(SETTLING, draw.choice(SETTLING_PARTIES), chance=0.02, crash=draw.random() < 0.6)
@@ -59,10 +61,10 @@ def play(seed, story=False, chatty=False):
         except Exception as error:
             failure = f"{error!r}\n{traceback.format_exc(limit=-4)}"
     lines = list(world.lines()) if story else []
-    return Outcome(seed, failure, +world.marks, world.kernel.now - BEGINNING, lines, chatty)
+    return Outcome(seed, failure, +world.marks, world.kernel.now - BEGINNING, lines, chatty, sharing)
 
 
-def _order_work(world, draw, step, fierce):
+def _order_work(world, draw, step, fierce, policies):
     client, boot_s = world.client, BOOT_S[1] / world.setup.speed
     owner = random.Random(f"owner {world.seed}")
 
@@ -74,7 +76,7 @@ def _order_work(world, draw, step, fierce):
             wishes += ["drain", "drain"] if "succession" in step else ["drain", "scale"]
             iterations += round(3 * boot_s)
         iterations *= 2 if first and fierce else 1
-        least, policy = draw.choice((1, 1, workers)), draw.choice(POLICIES)
+        least, policy = draw.choice((1, 1, workers)), draw.choice(policies)
         client.submit(blocks, iterations, workers, least, policy, then=lambda job: plan(job, wishes, iterations))
 
     def tell(job, story):

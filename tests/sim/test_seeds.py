@@ -25,8 +25,8 @@ FOUND_BUGS = (
 )  # as the code then stood; test_scenarios.py holds what they found
 
 
-def marks_of(seed, chatty=False):
-    outcome = play(seed, chatty=chatty)
+def marks_of(seed, **kind):
+    outcome = play(seed, **kind)
     assert not outcome.failure, outcome
     return outcome.marks
 
@@ -52,6 +52,11 @@ def test_every_kind_of_fault_strikes():
 def test_every_party_crashes_while_speakers_settle_a_collective(first):
     marks = sum((marks_of(seed, chatty=True) for seed in range(first, first + 150)), Counter())
     assert [party for party in SETTLING_PARTIES if not marks[mark(SETTLING, party)]] == []
+
+
+def test_jobs_share_cores_through_every_aim():
+    marks = sum((marks_of(seed, sharing=True) for seed in range(len(AIMS))), Counter())
+    assert marks["a job is given a claim on shared cores"] > len(AIMS)
 
 
 @pytest.mark.parametrize("seed", FOUND_BUGS)

@@ -10,6 +10,7 @@ from ebbtide.control.core import outbox
 from ebbtide.control.core.controller import Setup
 from ebbtide.control.settings import PoolSettings
 from ebbtide.net.identity import Identity
+from ebbtide.policy.registry import POLICIES
 from ebbtide.pool.machines import LAUNCHES, MACHINES
 from ebbtide.protocol.api import ENDED
 from ebbtide.runtime.actions import Note
@@ -21,6 +22,7 @@ from tests.sim.clients import Client
 from tests.sim.cloud import Cloud, Reaper
 from tests.sim.controllers import ControllerProcess
 from tests.sim.faults import Faults
+from tests.sim.fickle import Fickle
 from tests.sim.judge import Judge, demand
 from tests.sim.kernel import Kernel
 from tests.sim.records import RecordStore
@@ -60,6 +62,7 @@ class World:
             changes += [(waves, "LOCAL_BYTES_PER_S", 300), (waves, "REMOTE_BYTES_PER_S", 300)] * in_waves
             changes += [(saving, "INLINE_BYTES", 0)] * large_parts
             changes += [(outbox, "MAX_STEP_WRITES", 1)] * small_commits
+            stack.enter_context(patch.dict(POLICIES, fickle=Fickle))
             for change in changes:
                 stack.enter_context(patch.object(*change))
             yield self

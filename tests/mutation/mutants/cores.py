@@ -40,9 +40,9 @@ MUTANTS = [
     ),
     mutant(
         "suspended-for-ever",
-        "A suspended worker is queued again if the process that was handing out its core has died",
+        "A suspended worker stays in the queue until it has been continued",
         UNIT + "a_suspended_worker_goes_on_though_its_neighbour_dies_while_handing_out_its_core",
-        (TABLE, "in enumerate(self.suspended_at):", "in ():"),
+        (TABLE, "os.kill(pid, signal.SIGCONT)", "self.waiting[place] = 0.0; os.kill(pid, signal.SIGCONT)"),
     ),
     mutant(
         "stopped-in-lock",

@@ -1,0 +1,22 @@
+"""A policy for seeds with `--sharing`. The simulated jobs are too short for `adaptive` ever to share cores."""
+
+import random
+from dataclasses import dataclass
+
+from ebbtide.policy.base import Sharing, Wish
+
+SPELL_S = 6.0  # policy seconds between two wishes
+
+
+@dataclass
+class Fickle:
+    """Keeps asking for another size and another claim, and now and then for whole cores."""
+
+    rebalances = True
+
+    def decide(self, load, situation):
+        limits = situation.limits
+        draw = random.Random(f"{situation.now // SPELL_S} {limits}")
+        size = situation.clamp(draw.choice((situation.asked, draw.randint(1, limits.max_workers))))
+        sharing = Sharing(size * draw.uniform(0.1, 1), spread=draw.choice((0.25, 1))) if draw.random() < 0.8 else None
+        return Wish(size, "a whim", slack_s=draw.uniform(-5, 50), sharing=sharing)
