@@ -165,3 +165,13 @@ def running(name: str, workers: dict[str, int], claim: float | None = None, want
     sharing = Sharing(wants or claim, **more) if claim else None
     limits = Limits(math.ceil(claim or size), 1, 1000)
     return Demand(name, limits, Stage.RUNNING, 0.0, size, workers, workers, coordinator, sharing=sharing, claim=claim)
+
+
+@pytest.mark.parametrize(("quota", "least_share"), [(2, 1 / 16), (100, 1 / 16), (100, 0.9)])
+def test_a_resumed_job_starts_though_its_claim_does_not_divide_among_its_machines(quota, least_share) -> None:
+    """The claim fits on two machines, but only eight of its 17 workers' shares fit on each."""
+    pool = Pool(quota)
+    job = pool.submit("resumed", 16)
+    job.wants = 17
+    job.share(17 * 0.9, least_share)
+    pool.until(lambda: job.size == 17)

@@ -112,6 +112,11 @@ class Placement:
 
     def _start(self, tenant: Tenant) -> bool:
         rooms, demand = self._picker.rooms(tenant, tenant.demand.size), tenant.demand
+        is_short = sum(rooms.values()) < demand.size
+        if is_short and demand.sharing and demand.cores <= self._occupancy.free(demand.arithmetic):
+            # Its cores are there, but in fractions. So it starts with less, and its claim rises as far as it can.
+            tenant.has = max(tenant.has / 2, tenant.least)
+            rooms = self._picker.rooms(tenant, demand.size, wanted=False)
         if sum(rooms.values()) >= demand.size:
             self._picker.take(tenant, demand.size, rooms)
             tenant.reasons.append(f"starts with {demand.size} workers: {demand.reason}")
@@ -206,7 +211,8 @@ class Placement:
         demand, occupancy, size = tenant.demand, self._occupancy, size or tenant.demand.size
         free, cores = max(occupancy.free(demand.arithmetic), 0.0), workers * tenant.wants
         self.waits.append(self._supply.explain(tenant, size, cores, self.queued, free, what))
-        self.queued += cores
+        slots = self._supply.slots
+        self.queued += workers * slots / int(slots / tenant.wants + ROUNDING)  # with the fractions that it cannot use
         if keep > 0:
             stand_in = tenant.stand_in()
             left = self._picker.take(stand_in, keep, self._picker.rooms(stand_in, keep))
