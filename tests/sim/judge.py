@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 import ebbtide
-from ebbtide.control.core import records
+from ebbtide.control.core import outbox, records
 from ebbtide.pool import machines as pool
 from ebbtide.protocol.api import ENDED, ScaleStatus, job_id
 from ebbtide.protocol.jobs import CheckpointRef
@@ -131,7 +131,8 @@ class Judge:
         held = [job.seats[number] for job in self.jobs.values() for number in job.held]
         for machine in {seat.machine for seat in held}:
             self._check_room(machine, "has on record", [seat for seat in held if seat.machine == machine])
-        self._check_claims_fit()
+        if outbox.MAX_STEP_WRITES > 1:  # or a grant may be on record a step before the one that frees its cores
+            self._check_claims_fit()
         for seat in held:
             demand(seat.lost or seat.machine not in self._releasing, "%s is released with a live seat", seat.machine)
 
@@ -396,7 +397,9 @@ class Judge:
                 needed = named or seat.blocks or seat.unacknowledged or seat.unsaved or seat.in_charge
                 demand(not needed, "seat %d is freed too soon: %s", number, seat)
         job.held, job.claim = list(new.seats), new.claim
-        job.assigned = list(new.assignment.workers.values()) if new.assignment else []
+        job.assigned = (
+            [new.seats[seat].machine for seat in new.assignment.workers if seat in new.seats] if new.seats else []
+        )
 
     def _troubled(self, name, number, seat):
         spans = [*self._troubles[seat.machine], *self._troubles[name, number]]

@@ -1,5 +1,6 @@
 """When the allocator makes a pass, and how much of its plan one batch carries out."""
 
+import math
 from collections.abc import Mapping
 
 from ebbtide.control.core.hearing import Hearing
@@ -50,6 +51,10 @@ class Planner:
         plan = yield from self._allocator.planning(at, ledger, list(filter(None, demands)))
         cuts = {name: claim for name, claim in plan.claims.items() if self._is_cut(name, claim)}
         yield from self._set_claims(now, cuts)
+        for grant in plan.grants:  # a job that begins to share frees whole cores, which an earlier grant may take
+            job = self._jobs[grant.job]
+            if grant.claim is not None and job.seating.record.claim is None and job.size:
+                job.seating.set_claim(now, float(job.size))
         if plan.grants or plan.claims:
             self._outbox.seal()  # or a commit cut short could record a core's new holder and not its freeing
         # A claim may have been raised into cores that a grant frees, so it waits if any grant has to.
@@ -65,8 +70,7 @@ class Planner:
         self._machines.stirred = True
 
     def _is_cut(self, name: str, claim: float | None) -> bool:
-        job = self._jobs[name]
-        return claim is not None and claim < (job.seating.record.claim or job.size)
+        return claim is not None and claim < (self._jobs[name].seating.record.claim or math.inf)
 
     def _set_claims(self, now: float, claims: dict[str, float | None]) -> Work[None]:
         for name, claim in claims.items():
