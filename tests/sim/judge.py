@@ -203,11 +203,14 @@ class Judge:
         demand(fits, "%s %s %d workers with whole cores and %d that share", machine, verb, shares[False], shares[True])
 
     def _check_claims_fit(self):
-        """Once every assignment is carried out, the claims fit in what whole workers leave of the shared machines."""
+        """The claims fit in the cores that workers with whole ones leave on the shared machines."""
         whole, shared, claimed = Counter(), set(), 0.0
         for job in (job for job in self.jobs.values() if job.held):
-            (whole if job.claim is None else shared).update(job.assigned)
-            claimed += job.claim or 0.0
+            if job.claim is None:
+                whole.update(job.assigned)
+            else:  # its leavers' machines count too, since they stay if the assignment is declined
+                shared.update(job.seats[seat].machine for seat in job.held if job.seats[seat].role == "worker")
+                claimed += job.claim
         cores = sum(self.world.slots * (1 + OVERBOOKING) - whole[machine] for machine in shared)
         demand(claimed <= cores + 1e-3, "%.2f cores are claimed, of the %.2f on %s", claimed, cores, sorted(shared))
 
