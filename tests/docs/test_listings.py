@@ -98,7 +98,7 @@ def test_simulating_the_example_workload(checkout):
 
 def test_replaying(checkout):
     (checkout / "workloads" / "desk.json").write_text(json.dumps(SHORT))
-    first, answers, _ = listings("docs/replay.md", "sh")
+    first, _, answers, _ = listings("docs/replay.md", "sh")
     shell(answers, checkout, XDG_CACHE_HOME=str(checkout))
     replay, judge = first.splitlines()
     shell(f"{replay} --speed 4 --directory kept", checkout, XDG_CACHE_HOME=str(checkout))
