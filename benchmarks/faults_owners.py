@@ -101,7 +101,8 @@ class Owners(Load):
         if (job := status.id) not in self.completed:
             return
         log = self._insist(lambda: [line.text for line in self._client.logs(job)])
-        self._judge("read a log", job, [f"remark: {text}" for text in log if "not reproducible" in text])
+        losses = [text for text in log if "job will stop" in text and order.params.get("habit") != "daemon"]
+        self._judge("read a log", job, [f"loss of a variable: {text}" for text in losses])
         self._ended.add(job)
         if "iterations" in order.params and draw.random() < 0.3 and not self._closing.is_set():
             longer = replace(order, params={**order.params, "iterations": order.params["iterations"] + 20})

@@ -223,6 +223,7 @@ def test_a_flipped_byte_in_any_object_of_a_completed_job_costs_nothing(site):
         flip(path)
         assert_as_local(site.client, job, local)
         flip(path)
+    assert site.client.job(job).term == 1
 
 
 @pytest.mark.parametrize("victim", ["manifest", "result", "state", "array"])

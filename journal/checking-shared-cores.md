@@ -1,0 +1,90 @@
+# Checking shared cores, block variables and stored files
+
+An independent check of what 0.4.0 added to 4697f7e. Everything ran on six cores of one host, which other tests used too.
+The campaigns use sleep for compute.
+
+## What is promised, and what checks it
+
+The six old promises stand, with the checks in [promises.md](../docs/promises.md). These are new:
+
+| promise | checked by |
+| --- | --- |
+| A block's variables move and are saved with it. | The campaign's `rank` and `Lender` jobs, against one process; `tests/ranks` |
+| Blocks compute only on a core, and never more than a machine has. | The audit's `on-a-core` and `cores-fit` |
+| A dead or stopped holder loses its core. A suspended worker is continued, and is not taken for stopped. | `--sharing` campaign; `tests/cores` |
+| Suspended workers end with their agent, and a restarted agent has every core. | `--sharing` campaign (the kill); `tests/cores` (the restart, since a simulated machine ends with its agent) |
+| A claim is not cut unasked, fits its machines, and outlasts a takeover. | `keeps-claim`; the simulation with `--sharing`; the campaign's takeovers at a change of claim |
+| A job's files are stored when their worker ends in good order. | `--sharing` campaign |
+| No log line is doubled; `down` and `restart` lose none. | `--sharing` campaign; only `tests/live/test_logs.py` and `tests/control/test_logs.py` for the second half |
+| A completed job never runs again. | The audit's `reopened`; the simulation's judge |
+
+## Neither tool reached the new code
+
+None of 300 seeds of the simulation gave any job a claim: its jobs end before `adaptive` has measured them. So the judge's new
+rules had never been tried. In its first minute the default campaign made 82 assignments, none with a claim, and suspended no
+worker: its clients pin their jobs. Both now have a `--sharing` mode. Their default workloads and seeds are unchanged.
+
+## What it found
+
+| symptom | found by | cause | fix |
+| --- | --- | --- | --- |
+| A job's digest differed from that of `ebbtide.run`. | Campaign, seed 7089 | The cluster was right. Calls of `run` in several threads swapped each other's modules and generators. Ten such calls gave ten digests. | 941185c had already made them take turns. It now has a test. |
+| With that lock, BLAS could still run on many threads, which changes bits. | That test | The limit was set outside the lock, so the first run to end lifted it for the next. | The lock is taken first. |
+| A resumed job that shares never started. | Simulation, `--sharing`, 1211566 | Its claim fitted two machines, but its workers' shares did not divide among them. The pool took the empty machines for room, and launched none. | It starts with a smaller claim, which then rises. A waiting job counts the fractions that it cannot use. |
+| More whole cores were on record than a machine has. | Simulation, `--sharing`, 1100154, 1210183, 1210611 and others | A pass gave away cores that a job freed by beginning to share, and a commit in several steps recorded the taker first. | Cuts, and the change to sharing, are sealed before the grants. |
+| After three kills a healthy machine was barred (`test_row_09`). | A busy host | A job's first broken term did not wait for the agent. If the links closed first, no seat was lost, and every machine was suspected. Each checkpoint makes the next break a first one again. | Every roll call waits for a cause. A reset link or a stall now costs up to 0.5 s more. |
+| A suspended worker stayed stopped if its neighbour died while handing it a core. | Reading, and then a test | It had left the queue, and the agent spares suspended workers. | 4fe420d fixed it meanwhile, by the order of writes. It now has a test and a mutant. |
+
+A wrong guess: for the first of these we suspected a stale copy of the job's module, until the diff showed that the lock was newer than the run.
+
+Left as they are, since they cost only time:
+
+- Claims can exceed a machine's cores for a while: a claim rises into cores whose leavers have not yet gone, it stays raised if the
+  move that made room is declined, and a leader may die between two steps of a commit. The next passes spread the jobs again.
+- A job that asks for fewer workers can lose more of its claim than it asked to (1100164: it had 2.47 cores, wanted 3.89 and got 1.97).
+  `keeps-claim` states that exception, but policies.md's "a claim that has been granted is guaranteed" does not.
+- `keeps-claim` believes the controller about what a job had and wanted.
+
+## Every run
+
+| campaign, with `--faults 300` | code | faults | in mid-handoff | jobs checked | verdict |
+| --- | --- | --- | --- | --- | --- |
+| `--seed 7089` | f2e084b | 301 | 169 | 29 | **failed**: the wrong reference above |
+| `--sharing --seed 24322` | 55ef570, and the roll call's fix | 301 | 135 | 26 | **failed**: 138 were needed in mid-handoff; nothing was wrong |
+| `--seed 30830` | 275bb7f, and the first fixes | 301 | 173 | 37 | clean |
+| `--sharing --seed 19523` | all fixes | 301 | 140 | 30 | **failed**: 143 were needed in mid-handoff; nothing was wrong |
+LARGE
+
+Seeds 19707 and 20535 were started from a tree in mid-rebase. The first did not start. The second could build no job, and was stopped
+after 400 s, for which it shared the cores with 19523.
+
+The two `--sharing` runs had 22 and 25 jobs that shared cores, 104 and 89 changes of claim, 145 and 133 moves or resizes on shared
+cores, 67 and 54 terms that began on them, and 592 and 390 cores taken in mid-block. They dealt 25 and 15 aimed blows, of all seven kinds,
+and found 4,077 and 3,274 lines in stored files. Jobs that nobody pins hand off less often, so both fell just short of the rule that half of
+the faults strike in mid-handoff. We left the rule and the workload alone.
+
+| simulation | seeds | failed | why |
+| --- | --- | --- | --- |
+| default, from 1002552 | 300 | 0 | |
+| `--sharing`, from 1100000 | 224 | 8 | 5 for the order of records; 3 where our new rules asked more than is promised (leavers, and fewer workers) |
+| the same, after the first fix | 900 | 1 | the order of grants in a commit of several steps |
+| `--sharing`, from 1210146 | 2,000 | 8 | 5 for the order of records, 1 job that never started, and 2 where our rule miscounted a declined move |
+| `--sharing`, from 1312579 | 2,000 | 5 | our rule again miscounted a move under way or declined |
+SIMS
+
+The rule that claims fit is new, and was corrected three times as above. It is not applied in seeds that cut commits into single writes.
+The older rule on workers for each core applies in all. `test_row_09` passed three runs of three beside two campaigns' load; a unit
+test holds the race itself.
+
+## Changes to existing fault tests
+
+| change since 4697f7e | verdict |
+| --- | --- |
+| The judge's workers on a machine, and the like in `tests/control/world.py`: whole workers count 1, and sharing ones 1/16. | That is the allocator's own bound, and the same as before for whole cores. But it put no bound on claims, looked at cuts only outside assignments, and no seed reached it. All three are added. |
+| The judge and the audit let no completed job reopen. | Stricter. |
+| The story `find_its_result_damaged` is gone. | Right: its only effect was the request to recompute, and the simulation has no readers. `tests/data` and `tests/live` read damaged results. |
+| Four tests expected recomputation. | Their replacements demand that the damage is named, the rest is readable, the job stays completed in term 1, and `--from` gives the right digest. That is as strict. |
+| The test of flipped bytes had lost its check that the term is unchanged. | Restored. |
+| `trap=None` in `tests/live/test_saved_work.py`. | As strict: `--from` now keeps parameters, so this says what leaving it out used to. |
+| The campaign's `hidden` jobs had to fail; `rank` jobs must be right, and are read too. | Stricter. But its check for "not reproducible" in the log could no longer fire. It now looks for lost variables. |
+| Mutants of the search for hidden state are gone, and the others follow moved code. | Right. |
