@@ -47,13 +47,13 @@ Left as they are, since they cost only time:
 
 ## Every run
 
-| campaign, with `--faults 300` | code | faults | in mid-handoff | jobs checked | verdict |
+| campaign, with `--faults 300` unless stated | code | faults | in mid-handoff | jobs checked | verdict |
 | --- | --- | --- | --- | --- | --- |
 | `--seed 7089` | f2e084b | 301 | 169 | 29 | **failed**: the wrong reference above |
 | `--sharing --seed 24322` | 55ef570, and the roll call's fix | 301 | 135 | 26 | **failed**: 138 were needed in mid-handoff; nothing was wrong |
 | `--seed 30830` | 275bb7f, and the first fixes | 301 | 173 | 37 | clean |
 | `--sharing --seed 19523` | all fixes | 301 | 140 | 30 | **failed**: 143 were needed in mid-handoff; nothing was wrong |
-LARGE
+| `--large --seed 18898 --faults 250 --jobs 4 --gap 1.5` | all fixes | 250 | 136 | 15 | clean |
 
 Seeds 19707 and 20535 were started from a tree in mid-rebase. The first did not start. The second could build no job, and was stopped
 after 400 s, for which it shared the cores with 19523.
@@ -70,10 +70,11 @@ the faults strike in mid-handoff. We left the rule and the workload alone.
 | the same, after the first fix | 900 | 1 | the order of grants in a commit of several steps |
 | `--sharing`, from 1210146 | 2,000 | 8 | 5 for the order of records, 1 job that never started, and 2 where our rule miscounted a declined move |
 | `--sharing`, from 1312579 | 2,000 | 5 | our rule again miscounted a move under way or declined |
-SIMS
+| default, from 1407784, with all fixes | 2,000 | 0 | |
+| `--sharing`, from 1507784, with all fixes | 2,000 | 0 | |
 
-The rule that claims fit is new, and was corrected three times as above. It is not applied in seeds that cut commits into single writes.
-The older rule on workers for each core applies in all. `test_row_09` passed three runs of three beside two campaigns' load; a unit
+The rule that claims fit is new, and was corrected as above. It is not applied in seeds that cut commits into single writes.
+The older rule on workers for each core applies in all. `test_row_09` passed three runs of three beside a campaign's load; a unit
 test holds the race itself.
 
 ## Changes to existing fault tests
