@@ -82,6 +82,24 @@ def test_widening_does_not_hide_the_slowest_core_that_a_fixed_size_run_would_wai
     assert solver.gauge.load().shadow_s == pytest.approx(slowest * solver.fixed_s, rel=0.02)
 
 
+@pytest.mark.parametrize(
+    ("blocks", "fixed", "size", "hot", "period"),
+    [(16, 4, 4, range(2), 200), (16, 4, 3, range(2), 200), (96, 8, 12, range(1, 4), 100)],
+)
+def test_work_that_grows_around_a_hot_spot_is_not_taken_for_a_slow_core(blocks, fixed, size, hot, period):
+    def costs(iteration):
+        return np.where(np.isin(np.arange(blocks), hot), 1.0, 0.01 ** (np.cos(np.pi * iteration / period) ** 2))
+
+    limits = Limits(fixed, 1, blocks)
+    solver = Solver(blocks, limits, lambda k: costs(k).sum(), costs, 0.0, noise=0.08, computes=True, per_machine=32)
+    solver.run(10)
+    solver.resize(size)
+    for _ in range(30):
+        load = solver.run(10)
+        assert 0.95 < load.shadow_s / solver.fixed_s < 1.02
+        assert load.fixed_share < 1  # no worker has more than all of the work
+
+
 def test_one_machine_that_slows_down_earns_no_slack():
     solver = spread(noise=0.03)
     solver.run(20)

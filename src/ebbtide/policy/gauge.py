@@ -21,7 +21,7 @@ from ebbtide.policy.load import Load
 from ebbtide.policy.partition import Neighbours, first_blocks
 from ebbtide.policy.phases import Phases, Sample
 from ebbtide.policy.scaling import Forecast
-from ebbtide.policy.speeds import on_one_core_each
+from ebbtide.policy.speeds import middle_blocks, on_one_core_each
 from ebbtide.policy.tidying import Prices
 from ebbtide.protocol.jobs import Limits
 
@@ -91,9 +91,7 @@ class Gauge:
             self._limits = limits
             self._fixed = min(limits.workers, self._blocks)
             self._first_blocks = first_blocks(self._blocks, self._fixed)
-            # For each block, the middle block of the fixed-size run's worker that would hold it.
-            counts = np.diff(self._first_blocks, append=self._blocks)
-            self._middle_blocks = np.repeat(self._first_blocks + counts // 2, counts)
+            self._find_middles()
             self._recalibrate()
 
     def place(self, owners: NDArray[np.int32], machines: Mapping[int, str]) -> None:
@@ -369,6 +367,7 @@ class Gauge:
             self._look = True
             return
         weights.learn(window)
+        self._find_middles()
         # A worker is taken to go through its state once between two waits. One that sleeps has timed no probe.
         passes = max(self._usage.turns / layout.size, 1.0) if books.speeds.machines else 0.0
         denser = min(int(np.bincount(layout.seat_hosts).max()), self._machine_cores) > self._fixed
@@ -390,6 +389,10 @@ class Gauge:
             self._crowded = books.crowding.factor(layout.size, self._fixed)
             self._crowding_error = books.crowding.error(layout.size, self._fixed)
             self._best_share = self._forecast.share(layout.size)
+
+    def _find_middles(self) -> None:
+        weights = self._books.weights
+        self._middle_blocks = middle_blocks(weights.settled() if weights.seen else weights.mean, self._first_blocks)
 
     def _find_speeds(self, layout: Layout) -> None:
         """A fixed-size run waits for the slowest of its machines, which is a typical one if it needs only one.

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 MEMORY = 32  # readings over which a machine's speed is averaged
 FIRST_READINGS = 8  # these give its usual speed
 WANDER = 1.1  # rented machines slow down this much by themselves, and would do so under `mpiexec` too
+CORE_WANDER = 1.5  # if a worker's time has changed by this factor more than the median worker's, its work has changed
 
 
 @dataclass
@@ -59,6 +60,17 @@ class Speeds:
         return np.exp([self.machines[name].now - middle if name in self.machines else 0.0 for name in names])
 
 
+def middle_blocks(weights: NDArray[np.float64], first_blocks: NDArray[np.int64]) -> NDArray[np.int64]:
+    """For each block, the block in which the fixed-size worker that would hold it is halfway through its work.
+
+    That block's worker and machine stand in for the fixed-size worker's. A light block must not stand in for heavy
+    ones: when its work changes, that would pass for a change of speed, and be multiplied into theirs.
+    """
+    loads = np.add.reduceat(weights, first_blocks)
+    halfway = loads.cumsum() - loads * (0.5 - 1e-6)  # of two blocks that meet there, the later
+    return np.repeat(weights.cumsum().searchsorted(halfway), np.diff(first_blocks, append=len(weights)))
+
+
 def on_one_core_each(
     times: NDArray[np.float32], weights: NDArray[np.float64], ranks: NDArray[np.int32], stand_ins: NDArray[np.int32]
 ) -> NDArray[np.float32]:
@@ -73,4 +85,7 @@ def on_one_core_each(
     within = np.square(times / slowness[ranks] - weights).sum() / max(1 - len(loads) / len(times), 1e-12)
     between = np.square(loads * (expected.sum() / loads.sum()) - expected).sum()
     common = math.sqrt(1 - within / between) if between > within > 0 else 0.0
-    return ((slowness[stand_ins] / slowness[ranks]) ** common).astype(np.float32)
+    same_work = np.abs(np.log(slowness / np.median(slowness))) < math.log(CORE_WANDER)
+    exponents = common * (same_work[stand_ins] & same_work[ranks])
+    factors: NDArray[np.float32] = ((slowness[stand_ins] / slowness[ranks]) ** exponents).astype(np.float32)
+    return factors

@@ -18,6 +18,18 @@ MUTANTS = [
         ("policy/speeds.py", "min(math.exp(now), WANDER * math.exp(usual))", "math.exp(now)"),
     ),
     mutant(
+        "light-block-stands-in",
+        "Work that grows in light blocks is not multiplied into heavy ones",
+        SHARED + "work_that_grows_around_a_hot_spot_is_not_taken_for_a_slow_core",
+        ("policy/gauge.py", "weights.settled() if weights.seen else weights.mean", "np.ones(self._blocks)"),
+    ),
+    mutant(
+        "any-change-is-speed",
+        "A large change in one worker's time is not put down to its core",
+        SHARED + "work_that_grows_around_a_hot_spot_is_not_taken_for_a_slow_core",
+        ("policy/speeds.py", "common * (same_work[stand_ins] & same_work[ranks])", "common"),
+    ),
+    mutant(
         "preemption-believed",
         "Another process's time on the core is not work",
         "tests/runtime/test_meter.py::test_time_in_which_another_process_had_the_core_is_lost_and_earns_no_slack",
