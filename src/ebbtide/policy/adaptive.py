@@ -30,6 +30,7 @@ BAND = 0.04  # from the middle to each threshold
 LEAST_GAIN = 0.01  # of its cost, for a job to change its shape
 SWITCH_GAIN = 0.03  # more, to begin or to stop sharing
 DWELL_S = 200.0  # between two such changes
+LEAST_LOSS_S = 4.0  # to waits for cores, before a job stops sharing: a slow move can cost a second
 SPREAD = 0.25  # of a machine's cores: a job that takes more at once waits longer for them
 
 
@@ -113,14 +114,17 @@ class Adaptive:
         now, middle = needed / cores, needed / claim_for(needed)
         upper, lower, verdict = middle * (1 + BAND), middle * (1 - BAND), "between the thresholds"
         price = shapes.prices(_most_load(slack_s), least_workers(slack_s))[shapes.at(shape)]
-        if math.isinf(price) or not lower <= now <= upper:
+        is_slow = shapes.slow(_most_load(slack_s))[shapes.at(shape)]
+        if math.isinf(price) or is_slow or not lower <= now <= upper:
             # A new shape must do with less slack than the job has, or the job might soon be driven from it.
-            prices = shapes.prices(min(_most_load(slack_s), 1.0), least_workers(slack_s - SPARE_SLACK_S))
+            most_load = min(_most_load(slack_s), 1.0)
+            prices = shapes.prices(most_load, least_workers(slack_s - SPARE_SLACK_S))
+            prices[shapes.slow(most_load)] = math.inf
             prices[int(not shape.shared)] *= 1 + SWITCH_GAIN
             best, verdict = shapes.cheapest(prices), "no other size would do better"
-            is_faster = slack_s < 0 and shapes.loads[shapes.at(best)] < shapes.loads[shapes.at(shape)]
+            is_faster = (is_slow or slack_s < 0) and shapes.loads[shapes.at(best)] < shapes.loads[shapes.at(shape)]
             may_move = math.isinf(price) or situation.now - self._reshaped_at >= DWELL_S / (4 if is_faster else 1)
-            if may_move and prices.min() < price * (1 - LEAST_GAIN):
+            if may_move and prices.min() < (math.inf if is_slow else price * (1 - LEAST_GAIN)):
                 why = "are needed to keep it on time" if math.isinf(price) or is_faster else "cost less"
                 shape, self._reshaped_at, verdict = best, situation.now, f"{best.workers} workers {why}"
             self._claim = min(claim_for(self._trend.used), shape.workers) if shape.shared else None
@@ -145,7 +149,7 @@ class Adaptive:
     def _may_share(self, situation: Situation, slack_s: float) -> bool:
         """Not once waits for cores are using up the last of its slack although it claims enough, until it has more."""
         lost_s = self._covered.wall_s - self._covered.allowed_s
-        if max(slack_s, 0.0) < lost_s and self._covered.wall_s > SMOOTH_S / 4:
+        if max(slack_s, LEAST_LOSS_S) < min(lost_s, self._covered.core_wait_s):
             self._crowded_out, self._covered = True, Rates(SMOOTH_S)
         elif slack_s > SPARE_SLACK_S:
             self._crowded_out = False

@@ -21,11 +21,12 @@ from ebbtide.policy.load import Load
 
 Floats = NDArray[np.float64]
 
-WORKER_WASTE = 0.015  # each worker adds a process, messages and memory
+WORKER_WASTE = 0.01  # each worker adds a process, messages and memory
 QUEUE_WASTE = 0.01
 FILLER_GAIN = 0.06  # a job that shares also fills cores that others leave idle
 LEAST_WAIT = 0.05  # of its allowed time, which even the most urgent job spends waiting for shared cores
-SHORTEST_TURN_S = 0.01  # at fixed size: workers that wait for each other more often must all hold cores at once
+WAIT_S = 0.004  # is added to each wait for other workers, once they are on other machines or must get a core
+MOST_WAITS_A_SECOND = 20.0  # workers that wait for each other more often must all hold their cores at once
 NETWORK_BYTES_PER_S = 3e8  # what one core can encrypt and send, and receive and decrypt
 LATENESS_PRICE = 4.0  # to a job that is behind, 1% of time is worth this many percent of its fixed size
 SETTLED = 8  # samples at a size, before its overhead is believed
@@ -59,6 +60,8 @@ class Overheads:
         """More workers are assumed to communicate more, but fewer are not trusted to communicate less."""
         _, size, overhead_s = self._seen.get(kind) or self._seen.get("whole") or (0.0, load.size, load.overhead_s)
         predicted_s: Floats = overhead_s * np.sqrt(np.maximum(workers / size, 1))
+        if kind != "whole" and kind not in self._seen:
+            predicted_s += WAIT_S * _waits(load)
         return predicted_s
 
 
@@ -67,7 +70,7 @@ class Shapes:
 
     def __init__(self, load: Load, situation: Situation, overheads: Overheads, work_s: float, used: float, lend: bool):
         """`work_s` is an iteration's smoothed parallel work, and `used` the cores that the job uses at its pace."""
-        limits = self._limits = situation.limits
+        limits = situation.limits
         self.workers = workers = np.frombuffer(load.curve.sizes, "<u2").astype(np.float64)
         shares = np.frombuffer(load.curve.shares, "<f4") * load.miss
         allowed_s = limits.stretch * max(load.serial_s + load.credit_s + work_s * load.fixed_share, 1e-9)
@@ -83,31 +86,34 @@ class Shapes:
         self.loads: Floats = np.stack([whole, shared + LEAST_WAIT])
         self.costs: Floats = np.stack([workers * whole, np.maximum((used + network) * (1 + waste), tied_up)])
         fits = (workers >= situation.memory_floor(load)) & (workers <= limits.max_workers)
-        can_share = lend and not 0 < load.turn_s * load.size / limits.workers < SHORTEST_TURN_S
+        can_share = lend and (situation.claim is not None or _waits(load) <= MOST_WAITS_A_SECOND * allowed_s)
         most = max(MOST_CORES * limits.workers, limits.workers + 1, situation.memory_floor(load))
-        self.possible = np.stack([fits & (workers <= most), fits & (shared < 1) & can_share])
+        self._fixed = self.at(Shape(limits.workers, False))
+        self.possible = np.stack([fits & (workers <= most), fits & can_share])
 
     def at(self, shape: Shape) -> tuple[int, int]:
         """The row and column of a shape."""
         return int(shape.shared), min(int(self.workers.searchsorted(shape.workers)), len(self.workers) - 1)
 
     def prices(self, most_load: float, least_workers: float) -> Floats:
-        """Each shape's cost, with a charge for load beyond `most_load`.
-
-        It is infinite if the shape has fewer than `least_workers`, or is both beyond that load and slower
-        than the fixed size.
-        """
-        fixed = self.at(Shape(self._limits.workers, False))
-        size = self.workers[fixed[1]]
-        is_fast = self.loads <= max(most_load, self.loads[fixed])
+        """Each shape's cost, with a charge for load beyond `most_load`. It is infinite if the job cannot take it."""
+        size = self.workers[self._fixed[1]]
         lateness = LATENESS_PRICE * size * np.maximum(self.loads / most_load - 1, 0)
-        return np.where(
-            self.possible & is_fast & (self.workers >= min(least_workers, size)), self.costs + lateness, np.inf
-        )
+        return np.where(self.possible & (self.workers >= min(least_workers, size)), self.costs + lateness, np.inf)
+
+    def slow(self, most_load: float) -> NDArray[np.bool_]:
+        """The shapes that are both beyond this load, and slower than the fixed size."""
+        slow: NDArray[np.bool_] = self.loads > max(most_load, self.loads[self._fixed])
+        return slow
 
     def cheapest(self, prices: Floats) -> Shape:
         row, column = divmod(int(prices.argmin()), len(self.workers))
         return Shape(int(self.workers[column]), bool(row))
+
+
+def _waits(load: Load) -> float:
+    """How often a worker waits for others in an iteration."""
+    return (load.work_s + load.serial_s) / load.turn_s / load.size if load.turn_s else 0.0
 
 
 def least_share(load: Load, situation: Situation, workers: float | Floats) -> Floats:
