@@ -16,7 +16,7 @@ from msgspec import structs
 
 from ebbtide.policy.base import Sharing, Situation, Wish
 from ebbtide.policy.load import Load
-from ebbtide.policy.shapes import Overheads, Shape, Shapes, least_share
+from ebbtide.policy.shapes import MOST_CORES, Overheads, Shape, Shapes, least_share
 
 FIRST_SAMPLES = 8  # at fixed size, before anything is decided
 DECIDE_EVERY_S = 3.0
@@ -73,7 +73,7 @@ class Adaptive:
     _decided_at: float = field(default=0.0, init=False)
     _claim: float | None = field(default=None, init=False)  # that it has asked for; None for whole cores
     _reshaped_at: float = field(default=-math.inf, init=False)
-    _crowded_out: bool = field(default=False, init=False)  # it has lost time to neighbours in spite of its claim
+    _whole_until: float = field(default=-math.inf, init=False)  # it has lost time to neighbours in spite of its claim
 
     def decide(self, load: Load, situation: Situation) -> Wish:
         slack_s, fixed = situation.slack_s(load), situation.limits.workers
@@ -82,7 +82,7 @@ class Adaptive:
             self._claim = self._wish = None
             return Wish(situation.clamp(fixed), "measuring at fixed size", slack_s=slack_s, pause_s=load.pause_s)
         if not (load.curve.sizes and load.size and self._recent.allowed_s):
-            sharing = Sharing(self._claim) if self._claim else None
+            sharing = Sharing(self._claim, min(self._claim / situation.size, 1.0)) if self._claim else None
             return Wish(situation.asked, "measuring again after a restart", slack_s=slack_s, sharing=sharing)
         if self._wish and self._wish.size == situation.asked and situation.now < self._decided_at + DECIDE_EVERY_S:
             return structs.replace(self._wish, slack_s=slack_s)
@@ -103,7 +103,8 @@ class Adaptive:
             target_s = wait_s * max(1 - needed / safe, 0.0) + SPARE_SLACK_S
             catching_up = min(1 / SAFE_PART - min(slack_s, 0.0) / FEEDBACK_S, FASTEST)
             pace = max(1 + (target_s - slack_s) / FEEDBACK_S, SLOWEST)
-            return max(min(needed * pace, max(safe, needed * catching_up)), SAFE_PART * least_workers(slack_s), 1e-3)
+            most = min(max(safe, needed * catching_up), MOST_CORES * fixed)
+            return max(min(needed * pace, most), SAFE_PART * least_workers(slack_s), 1e-3)
 
         may_share, used = self._may_share(situation, slack_s), self._trend.used
         self._overheads.measure(load, situation)
@@ -147,13 +148,11 @@ class Adaptive:
                 self._covered.add(before, load, situation.limits.stretch)
 
     def _may_share(self, situation: Situation, slack_s: float) -> bool:
-        """Not once waits for cores are using up the last of its slack although it claims enough, until it has more."""
+        """Not for a while after waits for cores have begun to use up the last of its slack, though it claims enough."""
         lost_s = self._covered.wall_s - self._covered.allowed_s
         if max(slack_s, LEAST_LOSS_S) < min(lost_s, self._covered.core_wait_s):
-            self._crowded_out, self._covered = True, Rates(SMOOTH_S)
-        elif slack_s > SPARE_SLACK_S:
-            self._crowded_out = False
-        return self.lend and not self._crowded_out
+            self._whole_until, self._covered = situation.now + DWELL_S, Rates(SMOOTH_S)
+        return self.lend and situation.now >= self._whole_until
 
     def _sharing(self, load: Load, situation: Situation, workers: int, claim: float) -> Sharing:
         least = float(least_share(load, situation, workers))

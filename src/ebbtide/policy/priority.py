@@ -10,6 +10,7 @@ All workers of a job share one priority, so every machine prefers the same jobs,
 from msgspec import Struct
 
 BURST_S = 5.0  # a job can save up this many seconds of its claim
+HOPELESS_S = 120.0  # a job is most urgent when it is this far behind
 
 
 class Priority(Struct, frozen=True, array_like=True):
@@ -36,4 +37,4 @@ class ClaimClock:
 
     def priority(self, now: float, slack_s: float) -> Priority:
         """A job that is far behind cannot be saved by going first, so it makes way for those that still can."""
-        return Priority(abs(slack_s), max(self._eligible_at - now, 0.0))
+        return Priority(max(slack_s, -slack_s - 2 * HOPELESS_S), max(self._eligible_at - now, 0.0))

@@ -100,7 +100,12 @@ class Allocator:
         """Jobs that have stood still the longest are moved first."""
         now, handoffs = supply.now, self._handoffs
         sharers = [t for t in tenants if not t.whole and t.demand.stage is Stage.RUNNING]
-        movable = [t for t in sharers if not t.demand.busy and (t.reasons or handoffs.affordable(now, t.demand))]
+        # A job that crowds a machine loses time until it is spread, so it moves even if it has no slack to pay with.
+        movable = [
+            t
+            for t in sharers
+            if not t.demand.busy and (t.reasons or handoffs.affordable(now, t.demand) or occupancy.is_crowded_by(t))
+        ]
         movable.sort(key=lambda tenant: handoffs.still_since[tenant.demand.job])
         shared = set().union(*(tenant.workers for tenant in sharers))
         for kind in sorted({tenant.demand.arithmetic for tenant in movable}):

@@ -46,7 +46,7 @@ class Balancer:
             limit = self._occupancy.limit(tenant, tenant.size)
             crowded = [m for m, count in tenant.workers.items() if count > limit and m in self._fills]
             # A move of its own needs more cause than one that joins a move that is being made anyway.
-            if crowded and (tenant.reasons or max(tenant.workers[m] for m in crowded) > 1.5 * limit):
+            if crowded and (tenant.reasons or self._occupancy.is_crowded_by(tenant)):
                 if moved := sum(self._spread(tenant, machine, limit) for machine in crowded):
                     moves_left -= moved
                     tenant.reasons.append("it is spread over more machines")

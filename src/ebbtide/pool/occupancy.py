@@ -165,6 +165,10 @@ class Occupancy:
             return size
         return max(math.ceil(tenant.sharing.spread * self.cores[machines[0]]), math.ceil(size / len(machines)))
 
+    def is_crowded_by(self, tenant: Tenant) -> bool:
+        """Whether a tenant has so far over its limit on some machine that spreading it is worth a move."""
+        return max(tenant.workers.values()) > 1.5 * self.limit(tenant, tenant.size)
+
     def crowding(self, tenant: Tenant, machine: str) -> float:
         """How ill a machine suits a tenant that shares: how full it is, with jobs that would slow it counted twice."""
         rivals = self.streaming[machine] if tenant.sharing.memory_bound else 0.0

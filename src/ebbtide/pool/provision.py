@@ -68,7 +68,7 @@ class Need:
 
     def __init__(self, supply: Supply, match: Match, allowed: Sequence[float], stuck: float, occupancy: Occupancy):
         self._supply, self.match = supply, match
-        self._shared = sum(cores for d, cores in zip(match.jobs, allowed, strict=True) if d.sharing)
+        self.shared = sum(cores for d, cores in zip(match.jobs, allowed, strict=True) if d.sharing)
         self.wanted, self.spare = sum(allowed) + stuck - match.hopeless, supply.ledger.settings.min_spare_slots
         # A slow machine that is not yet to be replaced counts only for the work that is on it.
         shunned = (supply.up[m].slots - occupancy.planned[m] for m, replace in supply.slow.items() if not replace)
@@ -86,7 +86,7 @@ class Need:
         return idle - self._headroom(RELEASE_FILL) - self.spare + ROUNDING
 
     def _headroom(self, fill: float) -> float:
-        return self._shared * (1 / fill - 1)
+        return self.shared * (1 / fill - 1)
 
 
 class Provisioner:
@@ -116,9 +116,11 @@ class Provisioner:
         }
         takes_s: dict[str, float] = {}
         for demand in (tenant.demand for tenant in tenants):
-            if demand.anchored or not moves.affordable(now, demand):
+            # Among jobs that share, the room is in scraps, over which a job with whole cores would be strewn.
+            stays = demand.anchored or (demand.sharing is None and need.shared >= 2 * supply.slots)
+            if stays or not moves.affordable(now, demand):
                 for machine in (*demand.held, demand.coordinator or ""):
-                    if demand.anchored or not (demand.busy and machine in chosen):  # it may be on its way out
+                    if stays or not (demand.busy and machine in chosen):  # it may be on its way out
                         left_s.pop(machine, None)
             for machine in left_s.keys() & demand.members.keys():
                 handoff_s = moves.took_s.get(demand.job, 0.0) + 1

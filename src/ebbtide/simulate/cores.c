@@ -40,7 +40,7 @@ typedef struct {
 
 typedef struct {
     int cores, machines, jobs, leaves, *tree, ended;
-    double now, burst_s, *times, *results;
+    double now, burst_s, hopeless_s, *times, *results;
     Machine *machine;
     Job *job;
 } World;
@@ -140,7 +140,7 @@ static void begin(World *w, Job *job) {
         schedule_job(w, job, ENDING, job->sent_by + it->is.serial_s + it->is.latency_s);
     } else {
         job->computing = it->is.workers;
-        job->due = w->now + fabs(it->is.deadline - w->now);
+        job->due = fmax(it->is.deadline, 2 * (w->now - w->hopeless_s) - it->is.deadline); /* as `ClaimClock.priority` */
         schedule_job(w, job, PARALLEL, INFINITY);
     }
     visit_machines(w, job, job->whole);
@@ -208,9 +208,10 @@ static void on_machine_event(World *w, Machine *m) {
     dispatch(w, m);
 }
 
-World *create(int machines, int cores, int jobs, double burst_s) {
+World *create(int machines, int cores, int jobs, double burst_s, double hopeless_s) {
     World *w = calloc(1, sizeof *w);
     *w = (World){.cores = cores, .machines = machines, .jobs = jobs, .leaves = 2, .burst_s = burst_s};
+    w->hopeless_s = hopeless_s;
     while (w->leaves < machines + jobs) w->leaves *= 2;
     w->tree = calloc(2 * w->leaves, sizeof(int)), w->times = calloc(w->leaves, sizeof(double));
     w->machine = calloc(machines, sizeof(Machine)), w->job = calloc(jobs, sizeof(Job));

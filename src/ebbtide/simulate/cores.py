@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from ebbtide.policy.priority import BURST_S
+from ebbtide.policy.priority import BURST_S, HOPELESS_S
 
 WORKER = np.dtype([("machine", "i4"), ("work_s", "f4"), ("block_s", "f4"), ("link_s", "f4")])
 # The job, its term, its workers, and which has the serial phase; that phase's time; the latency; the job's deadline.
@@ -44,7 +44,9 @@ class Cores:
 
     def __init__(self, machines: int, cores: int, jobs: int) -> None:
         self._c = _library()
-        self._world = ctypes.c_void_p(self._c.create(machines, cores, jobs, ctypes.c_double(BURST_S)))
+        self._world = ctypes.c_void_p(
+            self._c.create(machines, cores, jobs, *map(ctypes.c_double, (BURST_S, HOPELESS_S)))
+        )
         self._results = np.empty((BATCH, 3))
 
     def restart(self, job: int, term: int) -> None:
