@@ -24,8 +24,9 @@ SMOOTH_S, QUICK_S = 60.0, 8.0  # the memory of the moving averages that follow t
 SAFE_PART = 0.95  # of its fixed size keeps a job on time whatever its load does
 LEAD_S = 10.0  # beyond a boot: to see a cliff, and to move workers to the new machines
 SPARE_SLACK_S = 20.0  # is kept beyond the reserve, so that noise does not change the claim or the shape
+MARGIN = 0.04  # of its time is kept as well: the baseline is an estimate, and a job that shares runs ahead cheaply
 FEEDBACK_S = 200.0  # a claim aims to bring the slack to its target in this long
-SLOWEST, FASTEST = 0.6, 1.25  # times its pace
+SLOWEST, FASTEST = 0.9, 1.25  # times its pace
 BAND = 0.04  # from the middle to each threshold
 LEAST_GAIN = 0.01  # of its cost, for a job to change its shape
 SWITCH_GAIN = 0.03  # more, to begin or to stop sharing
@@ -73,6 +74,7 @@ class Adaptive:
     _decided_at: float = field(default=0.0, init=False)
     _claim: float | None = field(default=None, init=False)  # that it has asked for; None for whole cores
     _reshaped_at: float = field(default=-math.inf, init=False)
+    _losing_since: float = field(default=0.0, init=False)
     _whole_until: float = field(default=-math.inf, init=False)  # it has lost time to neighbours in spite of its claim
 
     def decide(self, load: Load, situation: Situation) -> Wish:
@@ -100,7 +102,7 @@ class Adaptive:
             return fixed * min(1 - (slack_s - reserve_s) / wait_s, 1.0)
 
         def claim_for(needed: float) -> float:
-            target_s = wait_s * max(1 - needed / safe, 0.0) + SPARE_SLACK_S
+            target_s = wait_s * max(1 - needed / safe, 0.0) + SPARE_SLACK_S + MARGIN * situation.elapsed_s
             catching_up = min(1 / SAFE_PART - min(slack_s, 0.0) / FEEDBACK_S, FASTEST)
             pace = max(1 + (target_s - slack_s) / FEEDBACK_S, SLOWEST)
             most = min(max(safe, needed * catching_up), MOST_CORES * fixed)
@@ -150,7 +152,9 @@ class Adaptive:
     def _may_share(self, situation: Situation, slack_s: float) -> bool:
         """Not for a while after waits for cores have begun to use up the last of its slack, though it claims enough."""
         lost_s = self._covered.wall_s - self._covered.allowed_s
-        if max(slack_s, LEAST_LOSS_S) < min(lost_s, self._covered.core_wait_s):
+        if min(lost_s, self._covered.core_wait_s) <= max(slack_s, LEAST_LOSS_S):
+            self._losing_since = situation.now
+        elif situation.now - self._losing_since >= SMOOTH_S / 2:  # one long wait is soon made up for
             self._whole_until, self._covered = situation.now + DWELL_S, Rates(SMOOTH_S)
         return self.lend and situation.now >= self._whole_until
 

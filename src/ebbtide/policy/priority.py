@@ -9,7 +9,7 @@ All workers of a job share one priority, so every machine prefers the same jobs,
 
 from msgspec import Struct
 
-BURST_S = 5.0  # a job can save up this many seconds of its claim
+BURST_S = 2.0  # a job can save up this many seconds of its claim
 HOPELESS_S = 120.0  # a job is most urgent when it is this far behind
 
 
