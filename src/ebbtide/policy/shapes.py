@@ -61,7 +61,7 @@ class Overheads:
         _, size, overhead_s = self._seen.get(kind) or self._seen.get("whole") or (0.0, load.size, load.overhead_s)
         predicted_s: Floats = overhead_s * np.sqrt(np.maximum(workers / size, 1))
         if kind != "whole" and kind not in self._seen:
-            predicted_s += WAIT_S * _waits(load)
+            predicted_s += WAIT_S * waits(load)
         return predicted_s
 
 
@@ -86,7 +86,7 @@ class Shapes:
         self.loads: Floats = np.stack([whole, shared + LEAST_WAIT])
         self.costs: Floats = np.stack([workers * whole, np.maximum((used + network) * (1 + waste), tied_up)])
         fits = (workers >= situation.memory_floor(load)) & (workers <= limits.max_workers)
-        can_share = lend and (situation.claim is not None or _waits(load) <= MOST_WAITS_A_SECOND * allowed_s)
+        can_share = lend and (situation.claim is not None or waits(load) <= MOST_WAITS_A_SECOND * allowed_s)
         most = max(MOST_CORES * limits.workers, limits.workers + 1, situation.memory_floor(load))
         self._fixed = self.at(Shape(limits.workers, False))
         self.possible = np.stack([fits & (workers <= most), fits & can_share])
@@ -111,7 +111,7 @@ class Shapes:
         return Shape(int(self.workers[column]), bool(row))
 
 
-def _waits(load: Load) -> float:
+def waits(load: Load) -> float:
     """How often a worker waits for others in an iteration."""
     return (load.work_s + load.serial_s) / load.turn_s / load.size if load.turn_s else 0.0
 
