@@ -16,7 +16,7 @@ from msgspec import structs
 
 from ebbtide.policy.base import Sharing, Situation, Wish
 from ebbtide.policy.load import Load
-from ebbtide.policy.shapes import MOST_CORES, Overheads, Shape, Shapes, least_share, waits
+from ebbtide.policy.shapes import MOST_CORES, Overheads, Shape, Shapes, least_share
 
 FIRST_SAMPLES = 8  # at fixed size, before anything is decided
 DECIDE_EVERY_S = 3.0
@@ -32,7 +32,6 @@ LEAST_GAIN = 0.01  # of its cost, for a job to change its shape
 SWITCH_GAIN = 0.03  # more, to begin or to stop sharing
 DWELL_S = 200.0  # between two such changes
 LEAST_LOSS_S = 4.0  # to waits for cores, before a job stops sharing: a slow move can cost a second
-FEW_WAITS_A_SECOND = 6.0
 SPREAD = 0.25  # of a machine's cores: a job that takes more at once waits longer for them
 
 
@@ -162,9 +161,7 @@ class Adaptive:
     def _sharing(self, load: Load, situation: Situation, workers: int, claim: float) -> Sharing:
         least = float(least_share(load, situation, workers))
         serial_part = load.serial_s / (load.serial_s + self._trend.work_s) if load.serial_machine else 0.0
-        # A job that waits often is kept on fewer machines, since each wait for another machine is a long one.
-        spread = SPREAD * (2 if waits(load) > FEW_WAITS_A_SECOND * load.iteration_s else 1)
-        return Sharing(max(claim, least * workers), least, spread, serial_part, load.serial_machine, load.memory_bound)
+        return Sharing(max(claim, least * workers), least, SPREAD, serial_part, load.serial_machine, load.memory_bound)
 
 
 def _most_load(slack_s: float) -> float:

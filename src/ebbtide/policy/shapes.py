@@ -11,6 +11,7 @@ A job on shared cores pays only for its computing, and for the cores that must s
 too long. The more of its time it can afford to wait, the fewer those are, which is why a job that scales is widened.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -26,7 +27,7 @@ QUEUE_WASTE = 0.01
 FILLER_GAIN = 0.06  # a job that shares also fills cores that others leave idle
 LEAST_WAIT = 0.05  # of its allowed time, which even the most urgent job spends waiting for shared cores
 WAIT_S = 0.004  # is added to each wait for other workers, once they are on other machines or must get a core
-MOST_WAITS_A_SECOND = 20.0  # workers that wait for each other more often must all hold their cores at once
+MOST_WAITS_A_SECOND = 6.0  # a job whose workers wait for each other more often gains nothing from further machines
 NETWORK_BYTES_PER_S = 3e8  # what one core can encrypt and send, and receive and decrypt
 LATENESS_PRICE = 4.0  # to a job that is behind, 1% of time is worth this many percent of its fixed size
 SETTLED = 8  # samples at a size, before its overhead is believed
@@ -61,7 +62,7 @@ class Overheads:
         _, size, overhead_s = self._seen.get(kind) or self._seen.get("whole") or (0.0, load.size, load.overhead_s)
         predicted_s: Floats = overhead_s * np.sqrt(np.maximum(workers / size, 1))
         if kind != "whole" and kind not in self._seen:
-            predicted_s += WAIT_S * waits(load)
+            predicted_s += WAIT_S * _waits(load)
         return predicted_s
 
 
@@ -86,10 +87,12 @@ class Shapes:
         self.loads: Floats = np.stack([whole, shared + LEAST_WAIT])
         self.costs: Floats = np.stack([workers * whole, np.maximum((used + network) * (1 + waste), tied_up)])
         fits = (workers >= situation.memory_floor(load)) & (workers <= limits.max_workers)
-        can_share = lend and (situation.claim is not None or waits(load) <= MOST_WAITS_A_SECOND * allowed_s)
-        most = max(MOST_CORES * limits.workers, limits.workers + 1, situation.memory_floor(load))
+        may_spread = situation.claim is not None or _waits(load) <= MOST_WAITS_A_SECOND * allowed_s
+        most = max(
+            math.ceil(MOST_CORES * limits.workers) if may_spread else limits.workers, situation.memory_floor(load)
+        )
         self._fixed = self.at(Shape(limits.workers, False))
-        self.possible = np.stack([fits & (workers <= most), fits & can_share])
+        self.possible = np.stack([fits & (workers <= most), fits & (lend and may_spread)])
 
     def at(self, shape: Shape) -> tuple[int, int]:
         """The row and column of a shape."""
@@ -111,7 +114,7 @@ class Shapes:
         return Shape(int(self.workers[column]), bool(row))
 
 
-def waits(load: Load) -> float:
+def _waits(load: Load) -> float:
     """How often a worker waits for others in an iteration."""
     return (load.work_s + load.serial_s) / load.turn_s / load.size if load.turn_s else 0.0
 
