@@ -55,21 +55,18 @@ def test_no_job_is_late_though_all_end_soon_after_one_cliff_and_every_boot_is_th
     run(fleet(*(job(f"j{n}", work_s, 0.5, cliff + 10 + 10 * n, most) for n in range(4)), boot_s=(90, 90)))
 
 
-@pytest.mark.xfail(reason="the two bills are within 2% of each other, and either can be the higher")
 def test_perfectly_parallel_jobs_cost_no_more_than_at_fixed_size():
     workload = fleet(*(job(f"j{n}", [(0, 16.0 + n)], 0.0, 900) for n in range(6)))
     assert run(workload).machine_minutes <= run(workload, "fixed").machine_minutes
 
 
 def test_in_a_drought_a_hopelessly_late_job_takes_from_its_neighbours_only_what_they_had_borrowed():
-    def beside(first):
-        workload = fleet(first, *(job(f"j{n}", iterations=1500) for n in range(4)), capacity=[(0, 60), (150, 0)])
-        return stretches(workload, simulate(workload, processes=1))
-
-    calm = beside(job("first", [(0, 1.0)], 0.6, 3000))
-    pressed = beside(job("first", [(0, 1.0), (700, 1.0), (701, 100.0)], 0.6, 850))
+    first = replace(job("first", [(0, 3.0), (1500, 3.0), (1501, 150.0)], 0.6, 1900, most=96), workers=48)
+    workload = fleet(first, *(job(f"j{n}", iterations=2500) for n in range(4)), capacity=[(0, 60), (150, 0)])
+    pressed = stretches(workload, simulate(workload, processes=1))
     assert pressed.pop("first") > 1.10
-    assert all(stretch < 1.03 * calm[name] for name, stretch in pressed.items())
+    # Their claims cover their use, so they keep at least the slack that they had: over 4% of their time.
+    assert max(pressed.values()) < 1.06
 
 
 def test_a_new_controller_carries_on_at_the_same_cost():
@@ -174,3 +171,16 @@ def test_no_size_is_chosen_whose_state_would_not_fit():
     )
     least = math.ceil(PEAK_MEMORY * 384 * 4096 / (160 << 10))
     assert min(roomy.run(2000).sizes()) < least == min(tight.run(2000).sizes())
+
+
+def test_a_job_with_ample_slack_still_claims_what_it_uses():
+    last = Advised().run(3000)[-1]
+    assert last.slack_s > 300
+    assert last.load <= 1
+
+
+def test_a_job_that_waits_often_does_not_grow_onto_more_machines_to_catch_up():
+    advised = Advised(turn_s=0.005)
+    advised.run(50)
+    advised.step(extra_s=60)
+    assert max(wish.size for wish in advised.run(100)) == 32

@@ -175,3 +175,32 @@ def test_a_resumed_job_starts_though_its_claim_does_not_divide_among_its_machine
     job.wants = 17
     job.share(17 * 0.9, least_share)
     pool.until(lambda: job.size == 17)
+
+
+def test_a_job_that_crowds_one_machine_is_spread_though_it_has_no_slack_to_pay_for_the_move() -> None:
+    pool = Pool()
+    for number in range(6):
+        pool.lend(f"j{number}", 12, 7.0, fixed=SLOTS)
+    behind = pool.start("behind", SLOTS, slack_s=-20.0, pause_s=5.0)
+    behind.share(7.0)
+    pool.until(lambda: max(behind.members.values()) <= 3, within_s=30)
+
+
+def test_a_job_with_whole_cores_is_not_strewn_over_scraps_to_free_its_machine() -> None:
+    pool = Pool()
+    krylov = pool.start("krylov", SLOTS)
+    jobs = [pool.lend(f"j{n}", 12, 7.5, fixed=SLOTS) for n in range(8)]
+    for claim in (6.5, 5.5, 4.5):
+        for job in jobs:
+            job.share(claim)
+        settled(pool)
+    assert len(pool.cloud.running) == 6
+    assert len(krylov.grants) == 1
+
+
+def test_a_claim_beyond_the_whole_quota_gets_the_whole_quota() -> None:
+    pool = Pool(quota=1)
+    job = pool.lend("a", 12, 4.0, fixed=SLOTS)
+    job.share(SLOTS + 0.1)
+    pool.run(5)
+    assert job.claim == pytest.approx(SLOTS)

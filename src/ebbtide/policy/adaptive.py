@@ -16,6 +16,7 @@ from msgspec import structs
 
 from ebbtide.policy.base import Sharing, Situation, Wish
 from ebbtide.policy.load import Load
+from ebbtide.policy.rates import Rates
 from ebbtide.policy.shapes import MOST_CORES, Overheads, Shape, Shapes, least_share
 
 FIRST_SAMPLES = 8  # at fixed size, before anything is decided
@@ -26,35 +27,13 @@ LEAD_S = 10.0  # beyond a boot: to see a cliff, and to move workers to the new m
 SPARE_SLACK_S = 20.0  # is kept beyond the reserve, so that noise does not change the claim or the shape
 MARGIN = 0.04  # of its time is kept as well: the baseline is an estimate, and a job that shares runs ahead cheaply
 FEEDBACK_S = 200.0  # a claim aims to bring the slack to its target in this long
-SLOWEST, FASTEST = 0.9, 1.25  # times its pace
+FASTEST = 1.25  # times its pace
 BAND = 0.04  # from the middle to each threshold
 LEAST_GAIN = 0.01  # of its cost, for a job to change its shape
 SWITCH_GAIN = 0.03  # more, to begin or to stop sharing
 DWELL_S = 200.0  # between two such changes
 LEAST_LOSS_S = 4.0  # to waits for cores, before a job stops sharing: a slow move can cost a second
 SPREAD = 0.25  # of a machine's cores: a job that takes more at once waits longer for them
-
-
-class Rates:
-    """Moving averages of what a job's running totals gain in a second."""
-
-    def __init__(self, memory_s: float) -> None:
-        self._memory_s = memory_s
-        self.wall_s = self.allowed_s = self.used_s = self.core_wait_s = self.work_s = 0.0
-
-    def add(self, before: Load, load: Load, stretch: float) -> None:
-        wall_s = load.wall_s - before.wall_s
-        kept = math.exp(-wall_s / self._memory_s)
-        self.wall_s = kept * self.wall_s + wall_s
-        self.allowed_s = kept * self.allowed_s + stretch * max(load.shadow_s - before.shadow_s, 0.0)
-        self.used_s = kept * self.used_s + load.used_s - before.used_s
-        self.core_wait_s = kept * self.core_wait_s + load.core_wait_s - before.core_wait_s
-        self.work_s += (load.work_s - self.work_s) * wall_s / self.wall_s
-
-    @property
-    def used(self) -> float:
-        """The cores that the job uses, at the pace that it must keep."""
-        return self.used_s / self.allowed_s
 
 
 @dataclass
@@ -104,13 +83,14 @@ class Adaptive:
         def claim_for(needed: float) -> float:
             target_s = wait_s * max(1 - needed / safe, 0.0) + SPARE_SLACK_S + MARGIN * situation.elapsed_s
             catching_up = min(1 / SAFE_PART - min(slack_s, 0.0) / FEEDBACK_S, FASTEST)
-            pace = max(1 + (target_s - slack_s) / FEEDBACK_S, SLOWEST)
+            # However much slack it has, it claims its use: cores that it gives up may never be had again.
+            pace = 1 + max((target_s - slack_s) / FEEDBACK_S, BAND)
             most = min(max(safe, needed * catching_up), MOST_CORES * fixed)
             return max(min(needed * pace, most), SAFE_PART * least_workers(slack_s), 1e-3)
 
         may_share, used = self._may_share(situation, slack_s), self._trend.used
         self._overheads.measure(load, situation)
-        shapes = Shapes(load, situation, self._overheads, self._trend.work_s, used, may_share)
+        shapes = Shapes(load, situation, self._overheads, self._trend, may_share)
         shape = Shape(situation.asked, self._claim is not None)
         cores = self._claim or shape.workers
         needed = used if shape.shared or shapes.possible[1].any() else float(shapes.costs[shapes.at(shape)])

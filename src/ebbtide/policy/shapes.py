@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 
 from ebbtide.policy.base import LEAST_SHARE, PEAK_MEMORY, Situation
 from ebbtide.policy.load import Load
+from ebbtide.policy.rates import Rates
 
 Floats = NDArray[np.float64]
 
@@ -57,26 +58,27 @@ class Overheads:
             kind = "shared" if situation.claim else "grown" if is_grown else "whole"
             self._seen[kind] = now, load.size, load.overhead_s
 
-    def predict_s(self, kind: str, workers: Floats, load: Load) -> Floats:
+    def predict_s(self, kind: str, workers: Floats, load: Load, waits: float) -> Floats:
         """More workers are assumed to communicate more, but fewer are not trusted to communicate less."""
         _, size, overhead_s = self._seen.get(kind) or self._seen.get("whole") or (0.0, load.size, load.overhead_s)
         predicted_s: Floats = overhead_s * np.sqrt(np.maximum(workers / size, 1))
         if kind != "whole" and kind not in self._seen:
-            predicted_s += WAIT_S * _waits(load)
+            predicted_s += WAIT_S * waits
         return predicted_s
 
 
 class Shapes:
     """Arrays with a column for each size on the job's curve. Row 0 is for whole cores, and row 1 for shared ones."""
 
-    def __init__(self, load: Load, situation: Situation, overheads: Overheads, work_s: float, used: float, lend: bool):
-        """`work_s` is an iteration's smoothed parallel work, and `used` the cores that the job uses at its pace."""
-        limits = situation.limits
+    def __init__(self, load: Load, situation: Situation, overheads: Overheads, trend: Rates, lend: bool):
+        limits, work_s, used = situation.limits, trend.work_s, trend.used
         self.workers = workers = np.frombuffer(load.curve.sizes, "<u2").astype(np.float64)
         shares = np.frombuffer(load.curve.shares, "<f4") * load.miss
         allowed_s = limits.stretch * max(load.serial_s + load.credit_s + work_s * load.fixed_share, 1e-9)
         computing = (load.serial_s + work_s * shares) / allowed_s
-        home_s, grown_s, shared_s = (overheads.predict_s(kind, workers, load) for kind in ("whole", "grown", "shared"))
+        home_s, grown_s, shared_s = (
+            overheads.predict_s(kind, workers, load, trend.waits) for kind in ("whole", "grown", "shared")
+        )
         whole = computing + np.where(workers > limits.workers, grown_s, home_s) / allowed_s
         # A job that shares is spread over machines. If it is not yet, its messages will cost more than they do now.
         network = load.sent_bytes / NETWORK_BYTES_PER_S / allowed_s if situation.claim is None else 0.0
@@ -87,7 +89,7 @@ class Shapes:
         self.loads: Floats = np.stack([whole, shared + LEAST_WAIT])
         self.costs: Floats = np.stack([workers * whole, np.maximum((used + network) * (1 + waste), tied_up)])
         fits = (workers >= situation.memory_floor(load)) & (workers <= limits.max_workers)
-        may_spread = situation.claim is not None or _waits(load) <= MOST_WAITS_A_SECOND * allowed_s
+        may_spread = situation.claim is not None or trend.waits <= MOST_WAITS_A_SECOND * allowed_s
         most = max(
             math.ceil(MOST_CORES * limits.workers) if may_spread else limits.workers, situation.memory_floor(load)
         )
@@ -112,11 +114,6 @@ class Shapes:
     def cheapest(self, prices: Floats) -> Shape:
         row, column = divmod(int(prices.argmin()), len(self.workers))
         return Shape(int(self.workers[column]), bool(row))
-
-
-def _waits(load: Load) -> float:
-    """How often a worker waits for others in an iteration."""
-    return (load.work_s + load.serial_s) / load.turn_s / load.size if load.turn_s else 0.0
 
 
 def least_share(load: Load, situation: Situation, workers: float | Floats) -> Floats:

@@ -35,7 +35,10 @@ def within_quota(demands: Sequence[Demand], has: Sequence[float], quota_slots: i
 
     Nobody is ever made to shrink, so cores beyond a fixed size come only out of what is promised to no one.
     """
-    wanted = [now if d.cores > quota_slots else d.cores for d, now in zip(demands, has, strict=True)]
+    wanted = [
+        now if d.exact and d.cores > quota_slots else min(d.cores, quota_slots)
+        for d, now in zip(demands, has, strict=True)
+    ]
     owed = [
         max(d.limits.workers, want if d.exact else min(now, want)) if d.size else 0
         for d, now, want in zip(demands, has, wanted, strict=True)
