@@ -21,7 +21,7 @@ Three observations removed most of the old policy.
    `slack >= wait x (1 - claim / (0.95 x fixed size))`.
 3. **Slack is already an integrator.** It is the integral of pace minus 1. A claim that is proportional to the missing slack therefore has
    no steady error: if machines are too full, slack falls, claims rise and machines come. That is the whole of "how full may a
-   machine be". There is no fill factor to tune. In steady state claims often lie *below* use, and the rest is borrowed.
+   machine be". There is no fill factor to tune.
 
 So load is `cores used at its pace / cores claimed`, and the two thresholds are 4% either side of the load that the slack calls for.
 The width is a separate choice, by one cost function over (workers, shared or whole): `policy/shapes.py`. The first version
@@ -39,8 +39,11 @@ The trial in the design notes ran by nearest deadline alone, and a hopeless job 
 | **One virtual clock for each job, in its coordinator** | Every machine prefers the same jobs, so a job's workers run together. Machines need not know the claims at all. |
 
 A first version dropped all debt at each iteration's end. Priorities are sent an iteration ahead, so that let a job run at twice its claim
-and stay eligible. It now keeps one iteration of debt. A job that is behind gets the deadline `|slack|`: just behind is most urgent, and far behind
-makes way.
+and stay eligible. It now keeps one iteration of debt. 
+
+A job that is behind first got the deadline `|slack|`, so that a hopeless one would make way. That is unstable round zero, where every young job is: one that
+slips a little moves back in the queue, and slips further. On four real cores three such jobs took 1.53, 1.01 and 0.93 of their time, and with signed slack
+1.10, 1.11 and 1.10. The deadline now folds back only at 120 s behind.
 
 ## What was tried
 
@@ -61,6 +64,10 @@ Each row changes one thing from the row's "before".
 | Less headroom (launch at 100%, release at 98%) | `scalable:30` 4,927, `desk` 268, a parallel set 2,088 | 4,923, 268, 2,117 | no |
 | Feedback over 500 s, not 200 | `scalable:30` 4,927 | 4,973 | no |
 | Thresholds 2% apart from the middle, not 4% | 4,927, 16 changes of claim a job-hour | 4,927, 30 | no |
+| Keep 3% of the time so far in hand as well (4% was kept) | `desk` 261, `scalable:30` 4,911, `thrash` 8,191; worst stretches 1.04, 1.09, 1.08 | 257, 4,876, 8,473; 1.02, 1.06, 1.06 | yes |
+| Never claim less than the use (it could be 0.6 of it, and then 0.9) | `desk` 257, `stampede:50` 2,847; in a drought, steady jobs fell to 1.085 beside a hungry one | 258, 2,847; they kept their slack | yes |
+| A job may save 2 s of its claim, not 5 | `scalable:30` 4,876, `sudden:30` 2,088 | 4,885, 2,078 | yes: see real-fleet.md |
+| Remember the overhead of each kind of shape | on rough hosts, `fleet:50` 1,319 with one job late, `desk` 351 | 1,235 with none, 322 | yes |
 | Begin to share only with 2 s of slack | meant to stop early returns to whole cores | they came from workers running in rounds; see above | no |
 
 ## Wrong guesses
@@ -76,7 +83,8 @@ Each row changes one thing from the row's "before".
   asked for 120 whole cores. The pool went from 23 machines to 35. No simulation had shown it, since simulated jobs start on time. Time is
   now priced, and whole cores stop at 1.25 times the fixed size.
 - **That slack should be spent.** The first version let a job with spare slack take a shape slower than its pace, as 0.3.0 did. It saved little, and
-  every such shrink was undone within three minutes.
+  every such shrink was undone within three minutes. Later, spending it through the claim went too. If cost does not depend on pace, giving slack
+  away buys nothing at all. I had written that down as the first observation, and still took an hour to act on it.
 
 ## What limits the bill now
 

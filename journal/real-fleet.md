@@ -79,3 +79,19 @@ took 0.64 and 1.05 s in two tries, one after the other.
 
 A host divides its CPUs evenly among the machines that it may hold, rather than giving each just its slots. Otherwise every small
 cluster on a computer would be confined to the same first few CPUs. `own_cores` gives exactly the slots.
+
+## `adaptive` on real machines
+
+The policy had met its simulated targets, and a sleeping replay of nine jobs billed 89 machine-minutes against the simulator's 86. The first three real runs were
+nevertheless stopped after five to seven minutes, each holding 11 to 13 machines where `fixed` held 10 or 11. For these runs the controller also wrote every job's load to a file.
+
+| run | what was seen | cause | change |
+| --- | --- | --- | --- |
+| 1 | The Krylov solver, late by its overhead, grew to 10 workers on two machines, and was at 1.5 times its baseline even after it came back. | The model knew nothing of a round trip, and the map stayed frayed. | A wait across machines is expected to cost 4 ms. A job that waits often does not grow. |
+| 1 | Three compute-bound jobs went back to whole cores within 90 s, still spread over 5 to 7 machines. | Their first moves cost 0.3 to 1 s each, which at no slack looked like being crowded out. | It takes 4 s lost to waits for cores, and a slow shape is left only after 50 s. |
+| 2 | `seismic` sat with 13 of its 16 workers on one machine for three minutes, at 1.44. | It had widened where it was, and with no slack it could not "afford" to be spread. | A job that crowds a machine always moves. |
+| 2 | `thruster` lost 15 s in 30, took whole cores, and never earned the 20 s that it needed to return. | The deadline `|slack|`, probably (claims-and-shapes.md). | Signed slack. Whole cores last 200 s. |
+| 2 | The Krylov solver was moved to six machines, and its overhead nearly tripled. | Its machine was the cheapest to empty. | Among jobs that share, a job with whole cores is never moved to save money. |
+| 3 | Four jobs stood still for 9 to 12 s at once, and all took whole cores. | Not traced. An urgent job's saved-up claim, spent on one machine, would explain it. | A job saves 2 s of its claim, not 5. A loss must last 30 s. |
+
+None of these appears in the simulator, whose jobs have one phase, start on time and move in 8 ms.
