@@ -24,9 +24,9 @@ import msgspec
 from benchmarks import yardstick
 from ebbtide.job.environment import ENVIRONMENT
 from ebbtide.workload import synthetic
-from ebbtide.workload.computing import Computer
 from ebbtide.workload.costs import Costs
 from ebbtide.workload.format import Job
+from ebbtide.workload.spending import Computer
 
 RUNS = 3
 

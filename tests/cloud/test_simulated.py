@@ -17,7 +17,7 @@ import pytest
 from ebbtide.cloud.provider import CloudError, Enlistment, NoCapacityError, ThrottledError
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.client import SimulatedProvider
-from ebbtide.cloud.simulated.cpus import divide_cpus
+from ebbtide.cloud.simulated.rack import divide_cpus
 from ebbtide.cloud.simulated.settings import HostSettings, Settings, host_token
 from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.net.authority import Authority

@@ -4,7 +4,7 @@ import contextlib
 
 from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.core.commands import Commands, UnknownError
-from ebbtide.store.documents import Documents
+from ebbtide.store.redundancy import Documents
 
 
 def archived_entry(core, blobs, name):

@@ -16,8 +16,7 @@ from ebbtide.control.core.outbox import Discard
 from ebbtide.control.core.storage import tightest
 from ebbtide.protocol.api import LogLine, job_id
 from ebbtide.store.blobs import Space
-from ebbtide.store.documents import Documents
-from ebbtide.store.redundancy import FILES_SUFFIX
+from ebbtide.store.redundancy import FILES_SUFFIX, Documents
 from tests.control.lending import archived_entry
 from tests.control.world import World
 

@@ -22,8 +22,8 @@ from ebbtide.protocol import api
 from ebbtide.protocol.control import BEAT_S, Blame, Directive, Orders, SeatOrder
 from ebbtide.protocol.jobs import JobSpec, Limits
 from ebbtide.store.blobs import DirectorySpec
-from ebbtide.store.documents import Documents
-from ebbtide.store.steps import split
+from ebbtide.store.records import split
+from ebbtide.store.redundancy import Documents
 from tests.control.lending import lending
 from tests.control.standins import StandInAgent, StandInCloud, StandInCoordinator
 from tests.sim.seats import MemoryBlobs

@@ -11,8 +11,8 @@ from ebbtide.client.errors import DamagedDataError
 from ebbtide.cluster import up
 from ebbtide.store.chunks import Span
 from ebbtide.store.directory import DirectoryBlobs, DirectorySpec
-from ebbtide.store.documents import write_document
 from ebbtide.store.files import INDEX_SUFFIX, StoredFile, files_key, with_distinct_names
+from ebbtide.store.redundancy import write_document
 from tests.conftest import eventually, run_command
 from tests.data import writers
 

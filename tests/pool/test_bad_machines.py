@@ -2,7 +2,7 @@
 
 import pytest
 
-from ebbtide.control.core.suspects import MEMORY_S, Suspects
+from ebbtide.control.core.setbacks import MEMORY_S, Suspects
 from ebbtide.pool.glue import demand_of
 from ebbtide.pool.machines import State
 from ebbtide.pool.plan import Stage

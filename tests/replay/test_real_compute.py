@@ -14,8 +14,8 @@ from benchmarks import real_replay
 from ebbtide.cluster import CloudConfig, ClusterConfig, up
 from ebbtide.replay.run import replay
 from ebbtide.replay.stage import ReplayError
-from ebbtide.workload import computing
 from ebbtide.workload import report as reports
+from ebbtide.workload import spending
 from ebbtide.workload.format import parse, save
 from ebbtide.workload.synthetic import Synthetic
 
@@ -35,9 +35,9 @@ def workload(machines, slots=1):
 @pytest.mark.parametrize(("kind", "unit"), [("stencil", "stream_memory"), ("sweep", "do_arithmetic")])
 def test_the_amount_of_work_follows_from_the_costs_alone(monkeypatch, kind, unit):
     done = []
-    monkeypatch.setattr(computing, unit, lambda: done.append(unit))
+    monkeypatch.setattr(spending, unit, lambda: done.append(unit))
     answer = ebbtide.run(Synthetic(job(kind), 1, speed=100, real=True)).result
-    assert len(done) == 5 * 2.5 / 100 * computing.UNITS_A_SECOND
+    assert len(done) == 5 * 2.5 / 100 * spending.UNITS_A_SECOND
     assert answer == ebbtide.run(Synthetic(job(kind), 1)).result
 
 

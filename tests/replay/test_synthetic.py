@@ -8,7 +8,7 @@ from ebbtide.job.messages import Messages
 from ebbtide.workload import synthetic
 from ebbtide.workload.costs import Costs
 from ebbtide.workload.format import parse
-from ebbtide.workload.pacer import MOST_CARRIED_S
+from ebbtide.workload.spending import MOST_CARRIED_S
 from ebbtide.workload.synthetic import Synthetic, neighbours
 
 KINDS = ["stencil", "relaxation", "sweep"]
@@ -40,7 +40,7 @@ class Oversleeper:
 @pytest.fixture
 def clock(monkeypatch):
     time = Oversleeper(0.002)
-    monkeypatch.setattr("ebbtide.workload.pacer.time", time)
+    monkeypatch.setattr("ebbtide.workload.spending.time", time)
     monkeypatch.setattr(synthetic.tracker, "clock", time.perf_counter)
     return time
 

@@ -4,11 +4,10 @@ import random
 
 import pytest
 
-from ebbtide.store import directory, documents, tree
+from ebbtide.store import directory, redundancy, tree
 from ebbtide.store.blobs import BlobsError
 from ebbtide.store.directory import DirectoryBlobs
-from ebbtide.store.documents import Documents
-from ebbtide.store.redundancy import DamagedError
+from ebbtide.store.redundancy import DamagedError, Documents
 from ebbtide.store.tree import Root, Tree
 
 
@@ -66,7 +65,7 @@ def test_any_byte_of_one_copy_may_flip(blobs, tmp_path):
 
 
 def test_a_failed_series_of_writes_leaves_nothing(blobs):
-    with pytest.raises(BlobsError), documents.all_or_none(blobs) as writing:
+    with pytest.raises(BlobsError), redundancy.all_or_none(blobs) as writing:
         writing.write("d/one", 1)
         raise BlobsError("the store is full")
     assert blobs.keys("d/") == []

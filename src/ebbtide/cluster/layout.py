@@ -1,7 +1,9 @@
 """Writes each service's folder from the cluster file. A folder holds only the secrets that its service needs."""
 
 import os
+import pwd
 import sys
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -25,7 +27,6 @@ from ebbtide.cluster.deployment import (
 )
 from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.services import MANIFEST, SERVICES, SETTINGS, Kind, Manifest
-from ebbtide.cluster.systemd import unit_file
 from ebbtide.control import settings as control
 from ebbtide.net.authority import Authority
 from ebbtide.net.sockets import is_loopback, join_address
@@ -37,6 +38,28 @@ from ebbtide.store.servers.plan import Stores, plan_stores
 
 # Real seconds, which `speed` cannot shorten. Expecting less, a fast cluster would give up on every boot of a slow host.
 AGENT_START_S = 2.0
+
+_UNIT = """\
+[Unit]
+Description=Ebbtide {name}
+Wants=network-online.target
+After=network-online.target
+StartLimitIntervalSec=0
+
+[Service]
+User={user}
+ExecStart={command}
+Restart=always
+RestartSec=1
+KillMode=mixed
+TimeoutStopSec=30
+LimitNOFILE=1048576
+UMask=0077
+NoNewPrivileges=yes
+
+[Install]
+WantedBy=multi-user.target
+"""
 
 
 class Layout:
@@ -212,3 +235,15 @@ def _listen_on(host: str) -> str:
     if is_ip(host):
         return host
     return "127.0.0.1" if is_loopback(host) else "0.0.0.0"
+
+
+def unit_file(name: str, command: Sequence[str]) -> str:
+    """The systemd unit of one service. It runs as the user who wrote the files, since nobody else can read them."""
+    users = {user.pw_uid: user.pw_name for user in pwd.getpwall()}
+    return _UNIT.format(name=name, user=users.get(os.getuid(), os.getuid()), command=" ".join(map(_quote, command)))
+
+
+def _quote(word: str) -> str:
+    for special, escaped in (("\\", "\\\\"), ('"', '\\"'), ("\n", "\\n"), ("%", "%%"), ("$", "$$")):
+        word = word.replace(special, escaped)
+    return f'"{word}"' if any(character in word for character in " \t\\'") else word

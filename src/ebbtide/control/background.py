@@ -8,9 +8,8 @@ from ebbtide.control.core.outbox import Adopt, Chore, Discard
 from ebbtide.store import offers
 from ebbtide.store.blobs import Blobs
 from ebbtide.store.checkpoint import Shelf
-from ebbtide.store.documents import Documents, all_or_none
 from ebbtide.store.origin import origin_folder
-from ebbtide.store.redundancy import DamagedError, delete_with_parts
+from ebbtide.store.redundancy import DamagedError, Documents, all_or_none, delete_with_parts
 
 
 def perform(blobs: Blobs, chore: Chore) -> chores.Outcome:

@@ -7,7 +7,6 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias
 
-from ebbtide.job.causes import PART_CHARS, clipped
 from ebbtide.job.construction import recorded
 from ebbtide.protocol.jobs import MAX_BLOCKS
 
@@ -21,6 +20,9 @@ Peer = int | None  # a block's number; or None or PROC_NULL, with which a send o
 
 PROC_NULL = -1  # these two have the values that MPICH gives them
 ANY_SOURCE = -2  # always refused, because which message came first would depend on the number of workers
+
+CAUSE_CHARS = 16_000
+PART_CHARS = 1_500  # for one frame or message of a traceback, so that a huge message does not crowd out the stack
 
 
 class JobError(Exception):
@@ -264,3 +266,11 @@ def count_blocks(job: Job) -> int:
     if type(blocks) is not int or not 1 <= blocks <= MAX_BLOCKS:
         raise JobError(f"{type(job).__name__}.blocks must be an int from 1 to {MAX_BLOCKS}, not {blocks!r}")
     return blocks
+
+
+def clipped(text: str, limit: int = CAUSE_CHARS) -> str:
+    """Makes a text fit to send and to store: valid UTF-8 of about `limit` characters, from its start and its end."""
+    if len(text) > limit:
+        half = limit // 2
+        text = f"{text[:half]} [{len(text) - 2 * half:,} characters left out] {text[-half:]}"
+    return text.encode(errors="backslashreplace").decode()

@@ -16,7 +16,7 @@ from typing import NoReturn
 
 import ebbtide
 from ebbtide import linux
-from ebbtide.job.causes import clipped
+from ebbtide.job.api import clipped
 from ebbtide.job.position import RECORD_BYTES, Position, tracker
 
 # Real-time signals from the top of the range, which libraries leave alone. Each makes the process record its stacks.

@@ -1,4 +1,7 @@
-"""The checkpoint store: objects under keys that are never written twice."""
+"""The checkpoint store: objects under keys that are never written twice.
+
+Both backends check keys and ranges with the functions here, so that they behave alike.
+"""
 
 import re
 from collections.abc import Sequence
@@ -13,6 +16,11 @@ Buffer = bytes | bytearray | memoryview
 
 UPLOADS_AT_ONCE = 2  # requests, for one large object to S3
 _FULL = "the checkpoint store is full"
+
+_SEGMENT = r"[A-Za-z0-9_-][A-Za-z0-9_.=-]{0,199}"
+_KEY = re.compile(rf"{_SEGMENT}(/{_SEGMENT}){{0,15}}")
+MAX_KEY_LENGTH = 900
+SPACE_KEY = ".space"  # no object's key; our Garage nodes answer a read of it with their free space
 
 
 class BlobsError(Exception):
@@ -108,3 +116,25 @@ def open_blobs(spec: BlobsSpec) -> Blobs:
     from ebbtide.store.s3 import S3Blobs
 
     return S3Blobs(spec)
+
+
+def check_key(key: str) -> str:
+    """No part may start with a dot, which rules out `..` and keeps such names free for the store's own use."""
+    if len(key) > MAX_KEY_LENGTH or not _KEY.fullmatch(key):
+        raise ValueError(
+            f"bad key {key[:100]!r}: expected up to 16 parts of letters, digits and _.=- joined by slashes, "
+            f"none starting with a dot, {MAX_KEY_LENGTH} characters at most"
+        )
+    return key
+
+
+def check_prefix(prefix: str) -> str:
+    """Returns the prefix without its last slash."""
+    if not prefix.endswith("/"):
+        raise ValueError(f"bad prefix {prefix[:100]!r}: it must end in a slash")
+    return check_key(prefix[:-1])
+
+
+def check_range(offset: int, length: int | None) -> None:
+    if offset < 0 or (length is not None and length < 0):
+        raise ValueError(f"bad range: offset {offset}, length {length}")

@@ -12,8 +12,17 @@ from pathlib import Path
 import numpy as np
 
 from ebbtide.store import disk
-from ebbtide.store.blobs import BlobsError, Buffer, DirectorySpec, MissingBlobError, Space, StoreFullError
-from ebbtide.store.keys import check_key, check_prefix, check_range
+from ebbtide.store.blobs import (
+    BlobsError,
+    Buffer,
+    DirectorySpec,
+    MissingBlobError,
+    Space,
+    StoreFullError,
+    check_key,
+    check_prefix,
+    check_range,
+)
 
 # A writer that was only paused for this long finds its draft gone, and fails with an error that is safe to retry.
 ABANDONED_AFTER_S = 600.0

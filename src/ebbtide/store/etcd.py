@@ -24,8 +24,7 @@ from msgspec import Struct
 
 from ebbtide.store import gateway
 from ebbtide.store.gateway import Pair, TooLargeError, Transaction
-from ebbtide.store.records import DeposedError, EtcdSpec, Leadership, RecordsError
-from ebbtide.store.steps import prefix_end, split
+from ebbtide.store.records import DeposedError, EtcdSpec, Leadership, RecordsError, prefix_end, split
 
 FORMAT = 1
 POLL_S = 0.2

@@ -15,8 +15,7 @@ from msgspec import Struct, structs
 
 from ebbtide.store.blobs import Blobs
 from ebbtide.store.chunks import Span
-from ebbtide.store.documents import Documents, original
-from ebbtide.store.redundancy import DamagedError
+from ebbtide.store.redundancy import DamagedError, Documents, original
 
 INDEX_SUFFIX = ".index"
 

@@ -22,6 +22,7 @@ from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
 from ebbtide.store.blobs import (
+    SPACE_KEY,
     UPLOADS_AT_ONCE,
     BlobsError,
     Buffer,
@@ -30,8 +31,10 @@ from ebbtide.store.blobs import (
     Space,
     StoreFullError,
     check_endpoint,
+    check_key,
+    check_prefix,
+    check_range,
 )
-from ebbtide.store.keys import SPACE_KEY, check_key, check_prefix, check_range
 
 if TYPE_CHECKING:
     from obstore import GetOptions, GetResult

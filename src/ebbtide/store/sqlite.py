@@ -29,8 +29,7 @@ from typing import TypeVar
 
 from ebbtide.diskspace import Reserve, is_full
 from ebbtide.store import disk
-from ebbtide.store.records import DeposedError, Leadership, RecordsError, SqliteSpec
-from ebbtide.store.steps import Step, prefix_end, split
+from ebbtide.store.records import DeposedError, Leadership, RecordsError, SqliteSpec, Step, prefix_end, split
 
 FORMAT = 1
 POLL_S = 0.1

@@ -15,7 +15,7 @@ from itertools import groupby
 
 from msgspec import Struct
 
-from ebbtide.store.documents import Documents, original
+from ebbtide.store.redundancy import Documents, original
 
 PAGE_BYTES = 96 << 10  # before compression
 _CACHED_PAGES = 32

@@ -16,10 +16,9 @@ from xxhash import xxh3_64_intdigest, xxh3_128_digest, xxh3_128_hexdigest
 
 import ebbtide
 from ebbtide.job.position import tracker
-from ebbtide.workload.computing import Computer
 from ebbtide.workload.costs import Costs
 from ebbtide.workload.format import Job, Kind
-from ebbtide.workload.pacer import Pacer
+from ebbtide.workload.spending import Computer, Pacer
 
 ROWS = 64
 EXCHANGES = {"stencil": 1, "relaxation": 2, "sweep": 0}

@@ -156,6 +156,6 @@ MUTANTS = [
         "body-unchecked",
         "No value that cannot be recorded gets past the API",
         "tests/control/test_fuzz.py::test_a_value_that_cannot_be_recorded_is_refused_by_name",
-        ("control/shell/bodies.py", '_check(body, "$", MAX_DEPTH)', "pass"),
+        ("control/shell/call.py", '_check(body, "$", MAX_DEPTH)', "pass"),
     ),
 ]

@@ -16,10 +16,9 @@ import msgspec
 
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.client import open_session, server_name
-from ebbtide.cloud.simulated.cpus import divide_cpus
-from ebbtide.cloud.simulated.rack import Rack
+from ebbtide.cloud.simulated.messages import Outbox
+from ebbtide.cloud.simulated.rack import Rack, divide_cpus
 from ebbtide.cloud.simulated.settings import HostSettings
-from ebbtide.cloud.simulated.wire import Outbox
 from ebbtide.service import ServiceError, run_service
 
 log = logging.getLogger(__name__)

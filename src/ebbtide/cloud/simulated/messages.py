@@ -1,7 +1,11 @@
 """What the simulated cloud says to its clients and its hosts. Times are the workload's seconds unless marked."""
 
+import asyncio
+import contextlib
 from typing import Annotated
 
+import msgspec
+from aiohttp import ClientWebSocketResponse, web
 from msgspec import Meta, Struct
 
 from ebbtide.cloud.provider import Enlistment
@@ -165,3 +169,26 @@ class Answer(Struct, tag=True):
 
 ToHost = Wanted | Strike | Fetch
 FromHost = Running | Answer
+
+
+class Outbox:
+    """Sends on the WebSocket between cloud and host, in order. It never waits, so a stalled host holds nothing up."""
+
+    def __init__(self, socket: web.WebSocketResponse | ClientWebSocketResponse) -> None:
+        self._socket = socket
+        self._queue: asyncio.Queue[bytes] = asyncio.Queue()  # bounded in time, by the heartbeat
+
+    def put(self, message: object) -> None:
+        self._queue.put_nowait(msgspec.msgpack.encode(message))
+
+    async def __aenter__(self) -> "Outbox":
+        self._sender = asyncio.create_task(self._send())
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self._sender.cancel()
+
+    async def _send(self) -> None:
+        with contextlib.suppress(ConnectionError):  # the reader sees it too, and ends the link
+            while True:
+                await self._socket.send_bytes(await self._queue.get())

@@ -27,10 +27,9 @@ from aiohttp.typedefs import Handler
 from ebbtide.cloud.provider import NoCapacityError, ThrottledError
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.cloud import LOCAL, Cloud
-from ebbtide.cloud.simulated.cpus import divide_cpus
-from ebbtide.cloud.simulated.rack import Rack
+from ebbtide.cloud.simulated.messages import Outbox
+from ebbtide.cloud.simulated.rack import Rack, divide_cpus
 from ebbtide.cloud.simulated.settings import Settings, host_token
-from ebbtide.cloud.simulated.wire import Outbox
 from ebbtide.net.identity import server_context
 
 log = logging.getLogger(__name__)

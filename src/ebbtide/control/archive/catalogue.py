@@ -18,8 +18,7 @@ from ebbtide.control.core import records
 from ebbtide.control.core.diary import Archive
 from ebbtide.protocol.api import list_position, sortable
 from ebbtide.store.blobs import MissingBlobError
-from ebbtide.store.documents import Documents, original
-from ebbtide.store.redundancy import DamagedError
+from ebbtide.store.redundancy import DamagedError, Documents, original
 from ebbtide.store.tree import Root, Row, Tree
 
 _REBUILT_AT_ONCE = 5000  # entries, which bounds the memory that a rebuild takes

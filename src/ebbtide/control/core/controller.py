@@ -23,7 +23,7 @@ from ebbtide.control.archive.formats import ErasingRecord
 from ebbtide.control.core import chores, reports, stopping, summaries
 from ebbtide.control.core import records as stored
 from ebbtide.control.core.accounts import Accounts
-from ebbtide.control.core.agents import Agents
+from ebbtide.control.core.agents import Agents, Remnants
 from ebbtide.control.core.archiver import Archiver
 from ebbtide.control.core.beats import Beats
 from ebbtide.control.core.diary import Diary
@@ -33,7 +33,6 @@ from ebbtide.control.core.keys import CLUSTER, Keys
 from ebbtide.control.core.machines import Machines
 from ebbtide.control.core.outbox import PULSE, Adopt, Batch, Chore, Discard, Outbox
 from ebbtide.control.core.planning import Planner
-from ebbtide.control.core.remnants import Remnants
 from ebbtide.control.core.retention import Retention
 from ebbtide.control.core.rollcall import RollCalls
 from ebbtide.control.core.storage import Storage

@@ -25,8 +25,8 @@ from ebbtide.control.core.hearing import Hearing
 from ebbtide.control.core.outbox import Adopt, Outbox
 from ebbtide.control.core.records import JobRecord, SeatsRecord, SpecRecord
 from ebbtide.control.core.seating import Seating
+from ebbtide.control.core.setbacks import Suspects
 from ebbtide.control.core.sizing import Sizing
-from ebbtide.control.core.suspects import Suspects
 from ebbtide.control.settings import Tuning
 from ebbtide.pool.glue import demand_of
 from ebbtide.pool.plan import Demand, Grant, Stage

@@ -9,7 +9,7 @@ from ebbtide.control.core.records import Record, encode
 from ebbtide.pool.machines import Launch
 from ebbtide.protocol.control import Directive, Orders
 from ebbtide.protocol.jobs import CheckpointRef
-from ebbtide.store.steps import MAX_STEP_BYTES, MAX_STEP_WRITES
+from ebbtide.store.records import MAX_STEP_BYTES, MAX_STEP_WRITES
 
 Peer = str | tuple[str, int]  # a machine's agent, or a job's coordinator seat
 Writes = dict[str, bytes | None]

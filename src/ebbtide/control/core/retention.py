@@ -10,12 +10,12 @@ from collections.abc import Sequence
 
 from ebbtide.control.archive.formats import Entry, ErasingRecord
 from ebbtide.control.core.accounts import Accounts
+from ebbtide.control.core.agents import Remnants
 from ebbtide.control.core.archiver import LINGER_S, Archiver
 from ebbtide.control.core.chores import Expired, Failed, FindExpired, Outcome
 from ebbtide.control.core.clearing import RETRY_S, Clearing
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
-from ebbtide.control.core.remnants import Remnants
 from ebbtide.control.core.uploads import Uploads
 from ebbtide.control.settings import Tuning
 

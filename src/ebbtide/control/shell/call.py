@@ -10,15 +10,16 @@ from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
 
+import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
+from msgspec import Struct, structs
 
 from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.archive.formats import Entry, Query, StoredJob, View
 from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError, Refusal, UnknownError
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
-from ebbtide.control.shell import bodies
 from ebbtide.control.shell.spell import Spell
 from ebbtide.protocol.api import KEY_HEADER, MAX_KEY_CHARS, MAX_WAIT_S
 from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError
@@ -30,6 +31,9 @@ _KEY = re.compile(rf"[A-Za-z0-9][\w.:@+=-]{{0,{MAX_KEY_CHARS - 1}}}", re.ASCII)
 
 T = TypeVar("T")
 U = TypeVar("U")
+
+MAX_DEPTH = 100
+MAX_VALUES = 200_000  # far more than fit in a job's parameters, and few enough to decode without holding up the loop
 
 
 class TooLargeError(Refusal):
@@ -97,7 +101,7 @@ class Call:
     async def body(self, kind: type[T], limit: int = _SMALL_BODY_BYTES) -> T:
         try:
             if (self.request.content_length or 0) <= limit:
-                return bodies.decode(await self.request.clone(client_max_size=limit + 1).read(), kind)
+                return decode_body(await self.request.clone(client_max_size=limit + 1).read(), kind)
         except web.HTTPRequestEntityTooLarge:
             pass
         except (web.RequestPayloadError, HttpProcessingError) as error:
@@ -183,3 +187,36 @@ class Call:
         except UnknownError:
             in_memory = None
         return self.core.archiver.query(name, in_memory)
+
+
+def decode_body(data: bytes, kind: type[T]) -> T:
+    """Lets through only what the controller can record.
+
+    A value that JSON can carry and the records cannot would fail at the commit, far from its request, and end the
+    leader's term. The client would then take the same request to the next leader. So every body is checked here.
+    """
+    try:
+        if sum(map(data.count, b",[{")) > MAX_VALUES:
+            raise ValueError(f"it holds more than {MAX_VALUES} values; ship large data as a file")
+        body = msgspec.json.decode(data, type=kind)
+        _check(body, "$", MAX_DEPTH)
+    except RecursionError:
+        raise InvalidError(f"the body is not a valid {kind.__name__}: it nests over {MAX_DEPTH} deep") from None
+    except (ValueError, msgspec.DecodeError) as error:
+        raise InvalidError(f"the body is not a valid {kind.__name__}: {str(error)[:500]}") from None
+    return body
+
+
+def _check(value: object, path: str, depth_left: int) -> None:
+    if depth_left < 0:
+        raise RecursionError
+    if isinstance(value, int) and not -(2**63) <= value < 2**64:
+        raise ValueError(f"the whole number at `{path}` does not fit in 64 bits")
+    if isinstance(value, float) and not math.isfinite(value):
+        raise ValueError(f"the number at `{path}` is not finite")
+    if isinstance(value, Struct):
+        for name, item in structs.asdict(value).items():
+            _check(item, f"{path}.{name}", depth_left - 1)
+    elif isinstance(value, dict | list):
+        for item in value.values() if isinstance(value, dict) else value:
+            _check(item, path, depth_left - 1)

@@ -23,11 +23,10 @@ from ebbtide.control.shell.call import Call, TooLargeError
 from ebbtide.protocol import api
 from ebbtide.protocol.api import job_id
 from ebbtide.protocol.data import MISSING_STATUS, SavedCheckpoint, Upload, UploadRequest
-from ebbtide.store.blobs import Buffer, DirectorySpec, MissingBlobError
+from ebbtide.store.blobs import Buffer, DirectorySpec, MissingBlobError, check_key
 from ebbtide.store.checkpoint import CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES
 from ebbtide.store.files import list_files
-from ebbtide.store.keys import check_key
 from ebbtide.store.redundancy import FILES_SUFFIX, DamagedError
 
 CHUNKS_AT_ONCE = 8  # for all clients together

@@ -25,8 +25,8 @@ from ebbtide.control.shell.metrics import Timings
 from ebbtide.control.shell.switchboard import Switchboard
 from ebbtide.control.shell.turns import Inbox, in_slices
 from ebbtide.protocol.api import Handoff
-from ebbtide.store.documents import Documents
 from ebbtide.store.records import Leadership
+from ebbtide.store.redundancy import Documents
 from ebbtide.work import Work
 
 _COMMIT_PATIENCE_S = 10.0  # of a caller of the API, who then tries another controller

@@ -19,8 +19,8 @@ import xxhash
 from ebbtide.protocol.control import SeatOrder
 from ebbtide.store.blobs import Objects
 from ebbtide.store.chunks import ChunkWriter
-from ebbtide.store.documents import write_document
 from ebbtide.store.files import INDEX_SUFFIX, StoredFile, files_key
+from ebbtide.store.redundancy import write_document
 
 ABOVE = "_parent"  # stands for ".." in the name of a file that lies above the working directory
 # Outer layers go first. Any other class counts as 1, since it may be a compressor between text and a buffer.

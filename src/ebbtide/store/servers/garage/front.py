@@ -9,8 +9,7 @@ import msgspec
 from aiohttp import web
 from yarl import URL
 
-from ebbtide.store.blobs import Space
-from ebbtide.store.keys import SPACE_KEY
+from ebbtide.store.blobs import SPACE_KEY, Space
 from ebbtide.store.servers.garage import evidence
 from ebbtide.store.servers.garage.admin import GarageError
 from ebbtide.store.servers.garage.evidence import Sighting

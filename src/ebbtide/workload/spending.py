@@ -1,24 +1,47 @@
-"""Spends the costs of a replayed job on real computing. A second of cost is a fixed amount of work, and is never timed.
-
-The amounts take about a second on one core of a recent server. The results are thrown away.
-"""
+"""Spends the costs of a replayed job: by sleeping, or on real computing whose results are thrown away."""
 
 import functools
 import itertools
+import time
 from collections.abc import Callable, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.cloud.simulated import slowdown
+from ebbtide.job.position import tracker
 from ebbtide.workload.format import Kind
 
+# A longer delay is a freeze, not an oversleep. Catching up on it would hide what a paused machine costs.
+MOST_CARRIED_S = 0.25
+
+# A second of cost is a fixed amount of computing, and is never timed. It takes about a second on a recent server.
 UNITS_A_SECOND = 100_000
 SINES_A_UNIT = 750
 BYTES_A_UNIT = 100_000  # each is read and written
 STREAMED_BYTES = 64 << 20  # by each process, which is more than its share of any cache
 
 _ANGLES = np.linspace(0, 6, SINES_A_UNIT)
+
+
+class Pacer:
+    """Makes one process's time in the job's code add up to the stated costs.
+
+    Whatever a sleep runs over, and whatever arithmetic follows it, comes off the next sleep.
+    """
+
+    def __init__(self, speed: float) -> None:
+        self._speed = speed
+        self._slowdown = slowdown.watch()
+        self._owed_s = 0.0
+
+    def spend(self, cost_s: float, since: float) -> None:
+        """Counts the real time from `since`, and sleeps what is then left of `cost_s`."""
+        self._owed_s = max(self._owed_s, -MOST_CARRIED_S) + cost_s * self._slowdown[0] / self._speed
+        # The worker's clock stands still while the core scheduler has it suspended, and a sleep does not.
+        while cost_s and (left_s := self._owed_s - (tracker.clock() - since)) > 0:
+            time.sleep(left_s)
+        self._owed_s -= tracker.clock() - since
 
 
 @functools.cache
