@@ -54,7 +54,7 @@ def children(parent: int | None = None) -> Iterator[tuple[int, str]]:
 def is_running(pid: int) -> bool:
     """False if the process has ended or is stopped."""
     with suppress(OSError):
-        return _status_fields(pid)[0] not in b"TtZX"
+        return status_fields(pid)[0] not in b"TtZX"
     return False
 
 
@@ -70,16 +70,16 @@ def children_cpu_s() -> float:
 def _descendants_cpu_s(pid: int) -> float:
     seconds = 0.0
     with suppress(OSError):  # a process has just ended
-        seconds += sum(map(int, _status_fields(pid)[13:15])) / os.sysconf("SC_CLK_TCK")
+        seconds += sum(map(int, status_fields(pid)[13:15])) / os.sysconf("SC_CLK_TCK")
         for thread in os.listdir(f"/proc/{pid}/task"):
             for child in map(int, Path(f"/proc/{pid}/task/{thread}/children").read_bytes().split()):
-                seconds += sum(map(int, _status_fields(child)[11:13])) / os.sysconf("SC_CLK_TCK")
+                seconds += sum(map(int, status_fields(child)[11:13])) / os.sysconf("SC_CLK_TCK")
                 seconds += _descendants_cpu_s(child)
     return seconds
 
 
-def _status_fields(pid: int) -> list[bytes]:
-    """The fields of /proc/PID/stat that follow the name."""
+def status_fields(pid: int) -> list[bytes]:
+    """The fields of /proc/PID/stat that follow the name, which may hold spaces and brackets."""
     return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].split()
 
 

@@ -180,11 +180,7 @@ def explain(client: Client, job: str, as_json: bool) -> None:
     output.print_table(
         ["EVENT", "AGE", "MESSAGE"],
         (
-            [
-                decision.kind,
-                output.age(decision.last_at) + _repeats(decision),
-                decision.message,
-            ]
+            [decision.kind, output.age(decision.last_at) + _repeats(decision), decision.message]
             for decision in why.decisions
         ),
     )

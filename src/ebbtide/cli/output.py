@@ -36,7 +36,7 @@ def print_json(value: object) -> None:
     click.echo(msgspec.json.format(msgspec.json.encode(value), indent=2))
 
 
-def print_table(heads: Sequence[str], rows: Iterable[Sequence[object]], indent: str = "") -> None:
+def print_table(heads: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     """One line a row, never wrapped, so that grep and awk work. A head that starts with > aligns its column right."""
     titles = [head.lstrip(">") for head in heads]
     cells = [[NONE if cell is None else one_line(str(cell)) for cell in row] for row in rows]
@@ -48,7 +48,7 @@ def print_table(heads: Sequence[str], rows: Iterable[Sequence[object]], indent: 
             gap = " " * (width - len(cell))
             shown = state(cell) if head == "STATE" else cell
             padded.append(gap + shown if head.startswith(">") else shown + gap)
-        return (indent + "  ".join(padded)).rstrip()
+        return "  ".join(padded).rstrip()
 
     click.echo("\n".join([click.style(line(titles), bold=True), *map(line, cells)]))
 

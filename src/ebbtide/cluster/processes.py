@@ -73,10 +73,9 @@ class Process(Struct, frozen=True):
 
 def identify(pid: int, *, zombies: bool = False) -> Process | None:
     try:
-        stat = Path(f"/proc/{pid}/stat").read_bytes()
+        fields = linux.status_fields(pid)
     except (FileNotFoundError, ProcessLookupError):
         return None
-    fields = stat.rpartition(b")")[2].split()  # the name before this may hold spaces and brackets
     if fields[0] in (b"Z", b"X") and not zombies:
         return None
     return Process(pid, int(fields[19]), Path("/proc/sys/kernel/random/boot_id").read_text().strip())

@@ -31,8 +31,6 @@ from ebbtide.job.teams import Team
 from ebbtide.job.values import Parts, dump_parts, dump_state, dumps, reloaded
 from ebbtide.protocol.jobs import Variables
 
-__all__ = ["MAX_PHASES", "SLICE_S", "Emitted", "Engine", "Held", "Stage"]
-
 SLICE_S = 0.001
 MAX_PHASES = 64
 

@@ -35,9 +35,8 @@ class Outcome:
     outputs: list[Output]  # by iteration, then block, then the order emitted
     states: list[Any]  # by block, as they were after the last iteration
     digest: str  # of those states; a run on a cluster reports the same one
-    arrays: dict[str, dict[int, NDArray[Any]]] = field(
-        default_factory=dict
-    )  # from `Block.write`, by name and iteration
+    # From `Block.write`, by name and iteration.
+    arrays: dict[str, dict[int, NDArray[Any]]] = field(default_factory=dict)
 
 
 def perform(stage: Stage, iteration: int, crew: Mapping[Engine, Sequence[int]]) -> bool:

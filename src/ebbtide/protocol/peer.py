@@ -11,7 +11,7 @@ finished k-1. So naming is never on an iteration's path, and no two workers are 
 from msgspec import Struct
 
 from ebbtide.job.collectives import Contribution, Verdict
-from ebbtide.job.engine import Emitted
+from ebbtide.job.output import Emitted
 from ebbtide.net.pace import Urgency
 from ebbtide.policy.priority import Priority
 from ebbtide.protocol.control import Change

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from ebbtide import linux
 from ebbtide.agent.__main__ import ENVIRONMENT
 from ebbtide.agent.settings import ENLISTED_FILE, PREEMPTED_FILE
 from ebbtide.agent.settings import Settings as AgentSettings
@@ -170,7 +171,7 @@ class SimulatedMachine:
 def _is_stopped(pid: str, group: int) -> bool:
     """False only for a process of this group that is able to run."""
     try:
-        state, _, its_group, *_ = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+        state, _, its_group, *_ = linux.status_fields(int(pid))
     except (OSError, ValueError):  # it has ended
         return True
     return state in (b"T", b"Z") or int(its_group) != group

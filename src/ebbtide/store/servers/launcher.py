@@ -3,7 +3,6 @@
 import argparse
 import asyncio
 import contextlib
-import ctypes
 import fcntl
 import logging
 import os
@@ -21,6 +20,7 @@ import msgspec
 import uvloop
 from aiohttp import web
 
+from ebbtide import linux
 from ebbtide.diskspace import is_full, lacks_room
 from ebbtide.net.identity import Identity, client_context
 from ebbtide.store import disk, gateway
@@ -32,7 +32,6 @@ LOCK_S = 10.0
 ROOM_POLL_S = 1.0
 FULL_DISK_RETRY_S = 60.0  # the server may need less room than we wait for, so it is tried this often anyway
 FAILED_STARTS = 4  # in a row, before the launcher gives up
-_PR_SET_PDEATHSIG = 1
 
 S = TypeVar("S", bound=MemberSettings)
 T = TypeVar("T")
@@ -173,10 +172,10 @@ class Launcher(Generic[S]):
         *beside: Callable[[], Awaitable[object]],
     ) -> None:
         """Run a program until it exits, or anything run beside it returns. It never outlives this process."""
-        prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
+        parent = os.getpid()
 
         def die_with_parent() -> None:
-            prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+            linux.die_with_parent()
             if os.getppid() != parent:
                 os._exit(1)
 
