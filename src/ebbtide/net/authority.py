@@ -6,7 +6,9 @@ predecessor issued, and a repeated launch call carries the same user data, as EC
 
 import hmac
 import ipaddress
+import os
 import secrets
+import tempfile
 import time
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
@@ -20,7 +22,6 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from ebbtide.net.identity import Identity, tls_name
-from ebbtide.store import disk
 
 LIFETIME = timedelta(days=20 * 365)
 CLOCK_ALLOWANCE = timedelta(days=1)
@@ -61,7 +62,17 @@ class Authority:
 
     def save(self, path: Path | str) -> None:
         """Durably, and readable by its owner alone."""
-        disk.replace(Path(path), msgspec.json.encode(self._stored))
+        folder = Path(path).parent
+        with tempfile.NamedTemporaryFile(dir=folder, delete=False) as file:
+            file.write(msgspec.json.encode(self._stored))
+            file.flush()
+            os.fsync(file.fileno())
+        os.replace(file.name, path)
+        handle = os.open(folder, os.O_RDONLY)
+        try:
+            os.fsync(handle)
+        finally:
+            os.close(handle)
 
     def secret_for(self, name: str) -> str:
         return self._derive("secret", name).hex()
