@@ -12,6 +12,7 @@ import secrets
 import signal
 import sys
 import threading
+import warnings
 from collections.abc import Callable
 from contextlib import AbstractContextManager, ExitStack, nullcontext
 from dataclasses import dataclass
@@ -81,6 +82,10 @@ class Context:
         self.directory: str = parent.directory if parent else ""
         self.loggers: dict[str, Any] = dict(parent.loggers) if parent else _loggers.loggerDict
         self.handlers: list[logging.Handler] = list(parent.handlers) if parent else _root_logger.handlers
+        self.stdout: Any = parent.stdout if parent else sys.stdout
+        self.stderr: Any = parent.stderr if parent else sys.stderr
+        self.filters: Any = list(parent.filters) if parent else warnings.filters
+        self.log_level: int = parent.log_level if parent else _root_logger.level
         self.signals: dict[int, Any] = {}  # the handlers that it has set
         self.on_load: dict[str, Callable[[Region], None]] = {}  # for libraries that were restored before they load
         self.while_current: Callable[[], AbstractContextManager[Any]] = nullcontext
@@ -107,11 +112,14 @@ class Context:
             or former._names is not self._names
             or len(_modules) != process.module_count
             or process.unused != process.probes
+            or not (sys.stdout is self.stdout is former.stdout and sys.stderr is self.stderr is former.stderr)
+            or not _root_logger.level == self.log_level == former.log_level
         ):
             former.capture()
             self.install()
             return
         _modules.update(self.modules)
+        former.filters, warnings.filters = warnings.filters, self.filters
         _root_logger.handlers, _loggers.loggerDict, process.current = self.handlers, self.loggers, self
 
     def capture(self) -> None:
@@ -131,6 +139,8 @@ class Context:
         for region in process.swapped:
             self.images[region.name] = region.read()
         self.spare_normal, self.handlers = _python_generator.gauss_next, _root_logger.handlers
+        self.stdout, self.stderr, self.filters = sys.stdout, sys.stderr, warnings.filters
+        self.log_level = _root_logger.level
         if process.settings_vary:
             self.directory = os.getcwd()
             if self.environ != _environ:
@@ -148,6 +158,9 @@ class Context:
             region.write(self.images[region.name]) if region.name in self.images else region.reset()
         _python_generator.gauss_next = self.spare_normal
         _root_logger.handlers, _loggers.loggerDict = self.handlers, self.loggers
+        sys.stdout, sys.stderr, warnings.filters = self.stdout, self.stderr, self.filters
+        if _root_logger.level != self.log_level:
+            _root_logger.setLevel(self.log_level)
         if self.directory != former.directory:
             os.chdir(self.directory)
         if process.settings_vary and self.environ != _environ:

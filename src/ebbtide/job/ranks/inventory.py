@@ -61,6 +61,7 @@ class Item:
     kept: set[Any] = field(default_factory=set)  # labels of code and of local names, for which a new build's will do
     changed: dict[Any, Any] = field(default_factory=dict)  # by label: the first value if that was a scalar, or `...`
     members: list[Any] | None = None  # of a long collection, as they first were; None once they have changed
+    first_contents: bytes = b""  # a hash of `resources.contents_of` a handle
 
     @property
     def can_be_rebuilt(self) -> bool:
@@ -190,6 +191,8 @@ class Inventory:
                 item.mark = mark_of(obj)
         elif item.kind in (Kind.ATOM, Kind.TUPLE):
             item.mark = mark_of(obj)
+        elif item.kind is Kind.HANDLE and resources.has_contents(obj, self.own):
+            item.first_contents = Fingerprint([resources.contents_of(obj)], self.own).digest
         elif item.kind is Kind.OTHER or objects.wraps_others(obj):
             if type(obj).__name__ == "_CDataBase":  # a pointer or a number, from cffi
                 self.pointers[path] = int(sys.modules["_cffi_backend"].FFI().cast("uintptr_t", obj))

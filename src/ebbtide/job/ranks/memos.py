@@ -12,6 +12,9 @@ import time
 from collections.abc import Callable, Container
 from typing import Any
 
+import numpy as np
+from xxhash import xxh3_128
+
 from ebbtide.job.callers import is_users_file
 from ebbtide.job.ranks import objects, sharing
 from ebbtide.job.ranks.context import process
@@ -27,12 +30,12 @@ _quick: set[Any] = set()  # the code of functions whose calls are not worth shar
 
 
 class Recomputable:
-    """A memoised value that cannot be saved. Unless it has changed, it is saved as None, which counts as a miss."""
+    """A memoised value that cannot be saved. Unless it has changed, it is saved as its `probe`, which is a miss."""
 
-    __slots__ = ("mark", "value")
+    __slots__ = ("mark", "probe", "value")
 
     def __init__(self, value: Any, mark: bytes) -> None:
-        self.value, self.mark = value, mark
+        self.value, self.mark, self.probe = value, mark, _probe(value) if mark else b""
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Recomputable, (self.value, b"")
@@ -41,8 +44,22 @@ class Recomputable:
         return Fingerprint(self.value, own).digest == self.mark
 
 
+def _probe(value: Any) -> bytes:
+    """A hash of what each sparse factorisation in the value gives for one right-hand side."""
+    solutions = xxh3_128()
+
+    def solve(obj: Any) -> str | None:
+        if type(obj).__name__ != "SuperLU":
+            return None
+        solutions.update(obj.solve(np.linspace(1, 2, obj.shape[0], dtype=np.float32)).tobytes())
+        return "factors"
+
+    Fingerprint([value], (), solve)
+    return solutions.digest()
+
+
 class Memo:
-    """A table whose entries are a tuple of the value, or a Recomputable. Its oldest entry comes first."""
+    """A table whose entries are a tuple of the value, a Recomputable, or its probe. Its oldest entry comes first."""
 
     def __init__(self) -> None:
         self.memo: dict[Any, Any] = {}
@@ -62,9 +79,15 @@ def memoize(function: Callable[..., Any], maxsize: int | None, typed: bool) -> A
     def wrapper(*args: Any, **kwargs: Any) -> Any:
         key = (args, *kwargs.items(), *(map(type, (*args, *kwargs.values())) if typed else ()))
         entry = table.memo.get(key)
-        if entry is None:
+        if entry is None or type(entry) is bytes:
             table.memo_misses += 1
-            entry = table.memo[key] = _compute(function, args, kwargs)
+            probe, entry = entry, _compute(function, args, kwargs)
+            if probe and type(entry) is Recomputable and entry.probe != probe:
+                raise objects.LostError(
+                    f"{function.__qualname__} is memoised, and gave another factorisation when it was computed again "
+                    "after a move or a restore. Keep a copy of the matrix that it factorises, and let it read that"
+                )
+            table.memo[key] = entry
             if maxsize is not None and len(table.memo) > maxsize:
                 del table.memo[next(iter(table.memo))]
         else:

@@ -45,6 +45,7 @@ _sbrk = ctypes.CDLL(None).sbrk
 _sbrk.argtypes, _sbrk.restype = [ctypes.c_ssize_t], ctypes.c_size_t
 _seen: set[str] = set()
 _scratch: set[str] = set()
+_cython_globals: dict[str, dict[str, int]] = {}  # by library and symbol
 _module_marks: dict[str, tuple[ModuleType, dict[str, bytes]]] = {}
 
 
@@ -93,7 +94,7 @@ def find_libraries(is_own: Callable[[str], bool]) -> None:
 def _add_library(name: str, base: int, elf: bytes) -> None:
     if not elf.startswith(b"\x7fELF\x02"):
         return
-    spans, named = _static_variables(elf, base)
+    spans, named = _static_variables(elf, base, _cython_globals.setdefault(name, {}))
     parts = [memory_at(base + start, end - start) for start, end in spans]
     symbols, words = [], 0
     for start, end in spans:
@@ -107,8 +108,13 @@ def _add_library(name: str, base: int, elf: bytes) -> None:
             restore(library)
 
 
-def _static_variables(elf: bytes, base: int) -> tuple[list[tuple[int, int]], list[tuple[int, str]]]:
-    """The spans of whole words that hold them, and where each begins. A stripped library has spans but no names."""
+def _static_variables(
+    elf: bytes, base: int, objects: dict[str, int]
+) -> tuple[list[tuple[int, int]], list[tuple[int, str]]]:
+    """The spans of whole words that hold them, and where each begins. A stripped library has spans but no names.
+
+    The addresses of Cython's `cdef` globals are added to `objects`.
+    """
     count, names_at = np.frombuffer(elf, np.uint16, 2, 0x3C).tolist()
     sections = np.frombuffer(elf, _SECTION, count, int.from_bytes(elf[0x28:0x30], sys.byteorder)).tolist()
 
@@ -128,6 +134,7 @@ def _static_variables(elf: bytes, base: int) -> tuple[list[tuple[int, int]], lis
             ]
     variables = sorted(one for one in variables if not _GENERATED.match(one[2]))
     if b"cython_runtime" in elf:  # it counts its references to Python's objects, so none may be duplicated
+        objects |= {name: base + address for address, _, name in variables if name.startswith("__pyx_v_")}
         variables = [one for one in variables if one[2] and not _addresses(_words(memory_at((base + one[0]) & -8, 8)))]
     spans: list[tuple[int, int]] = []
     for address, length, _ in variables:
@@ -255,6 +262,20 @@ def refuse_changed_modules() -> None:
                 )
 
 
+def _points_to_object(address: int) -> bool:
+    """An object's second word points to its class, and that of the class to `type`."""
+    for _ in range(2):
+        address = int(_words(memory_at(address, 8))[0]) + 8
+        if address % 8 or not is_address(address):
+            return False
+    return int(_words(memory_at(address, 8))[0]) == id(type)
+
+
 def _marks_of(module: ModuleType) -> dict[str, bytes]:
     data = {name: value for name, value in vars(module).items() if name[:2] != "__" and not callable(value)}
+    for symbol, address in _cython_globals.get(os.path.basename(str(module.__file__)), {}).items():
+        if _points_to_object(address):
+            data[re.sub(rf"^__pyx_v_.*?{module.__name__.rpartition('.')[2]}_", "", symbol)] = (
+                ctypes.py_object.from_address(address).value
+            )
     return {name: Fingerprint([value], ()).digest for name, value in data.items()}

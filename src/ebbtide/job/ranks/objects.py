@@ -5,6 +5,7 @@ import copyreg
 import ctypes
 import enum
 import gc
+import io
 import mmap
 import pickle
 import random
@@ -71,7 +72,7 @@ def explain_loss(what: str) -> str:
     return (
         f"{what}, which cannot be saved, and so is lost when its block is moved or restored. If a new one would do "
         "as well, make it in the constructor, in the cache hook, or in a function under `functools.lru_cache`. "
-        "Otherwise keep the data that it is made from"
+        "If it changes as it is used, as a generator does, keep a counter or the data that it is made from instead"
     )
 
 
@@ -81,6 +82,7 @@ _CFFI_DATA = "__CDataOwn"
 SMALL_BYTES = 4096
 _ATOMS = (type(None), int, float, complex, str, bytes, range, np.generic, np.dtype, PurePath, CodeType, enum.Enum)
 _GENERATORS = (random.Random, np.random.RandomState, np.random.BitGenerator)
+_MEMORY_FILES = (io.StringIO, io.BytesIO)  # are written in place, since a CSV writer or a log handler may hold one
 _COLLECTIONS = (dict, list, deque, set)
 _BUFFERS: Any = (bytearray, array.array)
 _HANDLE_TYPES = (Group, Request, Input, FrameType, mmap.mmap, ctypes.CDLL, ctypes._CFuncPtr)  # type: ignore[attr-defined]
@@ -117,7 +119,9 @@ def _kind_of_instances(cls: Any, own: bool) -> Kind:
         return Kind.ARRAY
     if hasattr(cls, "_numba_type_") and hasattr(cls._numba_type_, "struct"):  # an instance of a `jitclass`
         return Kind.MUTABLE
-    if issubclass(cls, _HANDLE_TYPES) or (packages & _HANDLE_PACKAGES and cls.__name__ not in ("StringIO", "BytesIO")):
+    if issubclass(cls, _MEMORY_FILES):
+        return Kind.MUTABLE
+    if issubclass(cls, _HANDLE_TYPES) or packages & _HANDLE_PACKAGES:
         return Kind.HANDLE
     if cls is CellType or (issubclass(cls, _GENERATORS) and cls is not random.SystemRandom):
         return Kind.MUTABLE
@@ -157,10 +161,9 @@ def global_name(obj: Any, own: Container[str]) -> tuple[str, str] | None:
     home = getattr(obj, "__module__", None) if named else type(obj).__module__
     for module in (str(home), "sys"):
         if module not in own and (variables := getattr(sys.modules.get(module), "__dict__", None)):
-            if _globals.get(module, (0,))[0] != len(variables) or (
-                module == "sys" and not named and hasattr(obj, "write")
-            ):
-                _globals[module] = len(variables), {id(value): name for name, value in variables.items()}
+            if _globals.get(module, (0,))[0] != len(variables):
+                names = {id(value): name for name, value in variables.items() if name not in ("stdout", "stderr")}
+                _globals[module] = len(variables), names  # a stream that the job has put there is its own
             if (name := _globals[module][1].get(id(obj))) and variables.get(name) is obj:
                 return module, name
     return None
@@ -199,6 +202,24 @@ def view_of(root: Array, offset: int, shape: Any, dtype: Any, strides: Any, writ
     return view
 
 
+def owner_of(root: Array) -> tuple[Any, ...] | None:
+    """The arguments of `view_into`, if the array's memory is that of a bytearray, an `array.array` or ctypes data."""
+    owner = root.base.obj if isinstance(root.base, memoryview) else root.base
+    if isinstance(owner, _BUFFERS) or (isinstance(owner, CTYPES) and owner._b_needsfree_):
+        return (
+            owner,
+            root.shape,
+            root.dtype,
+            root.ctypes.data - np.frombuffer(owner, np.uint8).ctypes.data,
+            root.strides,
+        )
+    return None
+
+
+def view_into(owner: Any, shape: Any, dtype: Any, offset: int, strides: Any) -> Array:
+    return np.ndarray(shape, dtype, owner, offset, strides)
+
+
 def describe_view(view: Array, root: Array) -> tuple[Any, ...]:
     """The other arguments of `view_of`."""
     cls = np.ndarray if isinstance(view, np.memmap) and not isinstance(root, np.memmap) else type(view)
@@ -224,6 +245,8 @@ def entries(obj: Any) -> dict[Any, Any]:
         found = {(index,): value for index, value in enumerate(obj)}
     elif isinstance(obj, _GENERATORS):
         found = {(): pickle.dumps(obj.__getstate__())}
+    elif isinstance(obj, _MEMORY_FILES):
+        found = {(): None if obj.closed else pickle.dumps(obj.__getstate__()[:-1])}  # type: ignore[index]
     elif (data := _c_memory(obj)) is not None and len(data) <= SMALL_BYTES:  # by word, since some may be addresses
         return {(at,): int.from_bytes(data[at : at + 8], sys.byteorder) for at in range(0, len(data), 8)}
     elif data is not None or issubclass(cls, _BUFFERS):
@@ -272,6 +295,8 @@ def assign(obj: Any, old: dict[Any, Any], new: dict[Any, Any]) -> None:
     items = {label: value for label, value in new.items() if type(label) is tuple}
     if isinstance(obj, _GENERATORS):
         obj.__setstate__(pickle.loads(items[()]))  # type: ignore[union-attr]
+    elif isinstance(obj, _MEMORY_FILES):
+        obj.__setstate__((*pickle.loads(items[()]), None)) if items[()] else obj.close()  # type: ignore[union-attr]
     elif (memory := _c_memory(obj)) is not None:
         data = items.get(()) or b"".join(int(word).to_bytes(8, sys.byteorder) for word in items.values())
         memory[:] = data[: len(memory)]
@@ -289,8 +314,6 @@ def fill(obj: Any, new: dict[Any, Any]) -> None:
 
 
 def refill(collection: Any, items: Any) -> None:
-    if isinstance(collection, set) and collection == set(items):
-        return  # which keeps its order
     collection.clear()
     if isinstance(collection, dict):
         for key, value in items.items():
@@ -359,7 +382,8 @@ class Fingerprint(pickle.Pickler):
         cls, kind = type(obj), kind_of(obj, self._own)
         if kind is Kind.ARRAY and not obj.dtype.hasobject:
             self.size += obj.nbytes
-            contents = None if isinstance(obj, np.memmap) else xxh3_128_digest(bytes_of(obj).data)
+            mapped = isinstance(obj, np.memmap)  # one that can be written is like an open file
+            contents = obj.flags.writeable and obj.ctypes.data if mapped else xxh3_128_digest(bytes_of(obj).data)
             return slice, (str(obj.dtype), obj.shape, contents)
         if cls is not Lost and (kind is Kind.GLOBAL or isinstance(obj, type | FunctionType | ModuleType | CodeType)):
             return slice, (str(getattr(obj, "__qualname__", None) or getattr(obj, "__name__", cls.__name__)),)
@@ -370,7 +394,9 @@ class Fingerprint(pickle.Pickler):
             return slice, (id(obj),)
         if cls is GeneratorType:
             inside: Any = obj.gi_frame and obj.gi_frame.f_lasti
-        elif cls.__module__ in self._own:  # the user's own compiled class, whose fields are in the instance's memory
+        elif hasattr(cls, "hexdigest"):  # a running hash
+            inside = obj.digest(16) if obj.digest_size == 0 else obj.digest()
+        elif cls.__module__ in self._own or hasattr(cls, "__next__"):  # its fields are in the instance's memory
             inside = ctypes.string_at(id(obj) + object.__basicsize__, cls.__basicsize__ - object.__basicsize__)
         else:
             inside = None

@@ -2,7 +2,6 @@
 
 import contextvars
 import copy
-import decimal
 import gc
 import importlib
 import os
@@ -17,8 +16,6 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
-import numpy as np
-
 from ebbtide.job import construction
 from ebbtide.job.api import Job, JobError, count_blocks
 from ebbtide.job.callers import is_own_installation, is_users_file
@@ -30,6 +27,7 @@ from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.inventory import CACHE, CONSTANT, Inventory
 from ebbtide.job.ranks.restoring import Heir, Restorer
 from ebbtide.job.ranks.saving import Saver
+from ebbtide.job.ranks.settings import Settings
 from ebbtide.job.values import Parts
 from ebbtide.protocol.jobs import Variables
 
@@ -146,6 +144,7 @@ class MovableRank(Rank):
             arrays = {array.ctypes.data for array in built.arrays()}
             self._native = native.NativeVariables(context, built.pointers, arrays)
             self._first_environ, self._first_generators = context.environ, self._generators()
+            self._settings = self.contextvars.run(Settings)
             self._late_modules: list[str] = []
             self._resources = [item.obj for item in built.items.values() if item.kind is objects.Kind.HANDLE]
         self.overhead_s = time.perf_counter() - began
@@ -175,7 +174,7 @@ class MovableRank(Rank):
                 "signals": context.signals,
                 "directory": context.directory,
                 "native": self._native.save(),
-                "numbers": self.contextvars.run(lambda: (np.geterr(), decimal.getcontext())),
+                "python": self.contextvars.run(self._settings.save, built.items),
             }
             saver = Saver(built, state)
             try:
@@ -211,9 +210,7 @@ class MovableRank(Rank):
                     os.chdir(settings["directory"])
                 for number, handler in settings["signals"].items():
                     signal.signal(number, handler)
-                errors, digits = settings["numbers"]
-                self.contextvars.run(np.seterr, **errors)
-                self.contextvars.run(decimal.setcontext, digits)
+            self.contextvars.run(self._settings.restore, settings["python"])
             self._native.restore(settings["native"])
             context.capture()
             context.images |= {name: settings["generators"][name] for name in taken}

@@ -10,27 +10,32 @@ import io
 import logging
 import mmap
 import os
+import pickle
 import sqlite3
 import sys
 import tempfile
 import threading
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator, MutableMapping, MutableSequence
 from concurrent.futures import Executor, Future
 from contextlib import contextmanager, suppress
 from functools import cache, partial, update_wrapper
 from multiprocessing.pool import Pool
+from multiprocessing.sharedctypes import SynchronizedBase
 from typing import Any
 
 import numpy as np
 
 from ebbtide.job.api import Request
 from ebbtide.job.imports import after_import
+from ebbtide.job.ranks import objects
 
 _M_PERTURB, _M_MMAP_THRESHOLD = -6, -3
 _mallopt = ctypes.CDLL(None).mallopt
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 _FILES = (io.TextIOWrapper, io.BufferedReader, io.BufferedWriter, io.BufferedRandom, io.FileIO)
+_WEAK_DICTS = (weakref.WeakKeyDictionary, weakref.WeakValueDictionary)
+_HOLDERS = (threading.Event, threading.local, SynchronizedBase, *_WEAK_DICTS)
 _keeping = threading.local()
 
 
@@ -132,7 +137,73 @@ def is_external(root: Any) -> bool:
     return False
 
 
+def _is_typed(resource: Any) -> bool:
+    """Whether it is one of Numba's lists or dicts."""
+    return type(resource).__module__.startswith("numba.typed") and isinstance(
+        resource, MutableSequence | MutableMapping
+    )
+
+
+def has_contents(resource: Any, own: Container[str]) -> bool:
+    """Whether a resource holds data of the job's, which must travel though the resource is the new build's."""
+    cls = type(resource)
+    if cls is objects.Lost or id(resource) in objects.shared or issubclass(cls, type):
+        return False
+    if cls is mmap.mmap and not resource.closed:
+        try:
+            resource.size()
+        except OSError:  # it maps no file
+            return True
+    return issubclass(cls, _HOLDERS) or _is_typed(resource) or (cls.__module__ in own and hasattr(resource, "__dict__"))
+
+
+def contents_of(resource: Any) -> Any:
+    if isinstance(resource, threading.Event):
+        return resource.is_set()
+    if isinstance(resource, mmap.mmap | SynchronizedBase):
+        return _memory_of(resource).tobytes()
+    if isinstance(resource, _WEAK_DICTS) or _is_typed(resource):
+        return dict(resource.items()) if isinstance(resource, MutableMapping) else list(resource)
+    if isinstance(resource, threading.local):
+        return dict(vars(resource))
+    # The user's subclass, of a thread or a log handler say. What is private or cannot be saved is the base class's.
+    public = {name: value for name, value in vars(resource).items() if name[0] != "_"}
+    return {name: value for name, value in public.items() if objects.Fingerprint([value], ()).savable}
+
+
+def set_contents(resource: Any, contents: Any) -> None:
+    if isinstance(resource, threading.Event):
+        resource.set() if contents else resource.clear()
+    elif isinstance(resource, mmap.mmap | SynchronizedBase):
+        _memory_of(resource)[:] = np.frombuffer(contents, np.uint8)
+    elif isinstance(resource, _WEAK_DICTS) or _is_typed(resource):
+        if len(resource):  # Numba cannot clear one that has no type yet
+            resource.clear()
+        if contents:
+            resource.update(contents) if isinstance(resource, MutableMapping) else resource.extend(contents)
+    else:
+        vars(resource).update(contents)
+
+
+def _memory_of(resource: Any) -> Any:
+    return np.frombuffer(resource if isinstance(resource, mmap.mmap) else resource.get_obj(), np.uint8)
+
+
+def _new_typed(cls: Any, described: bytes | None) -> Any:
+    if described is None:
+        return cls()
+    kind = pickle.loads(described)
+    return cls.empty(kind.key_type, kind.value_type) if hasattr(cls, "empty") else cls.empty_list(kind.item_type)
+
+
+def is_in_memory_hdf5(resource: Any) -> bool:
+    return _writes_hdf5(resource) and resource.file.driver == "core"
+
+
 def _file_in(resource: Any) -> Any:
+    if isinstance(resource, tempfile.SpooledTemporaryFile) and not resource.closed:
+        resource.rollover()
+        return resource._file
     file = resource.file if isinstance(resource, tempfile._TemporaryFileWrapper) else resource
     file = resource.stream if isinstance(resource, logging.FileHandler) else file
     return file if isinstance(file, io.IOBase | mmap.mmap) and not file.closed else None
@@ -166,6 +237,7 @@ def position_of(resource: Any) -> Any:
     elif isinstance(resource, sqlite3.Connection):
         with suppress(sqlite3.Error):
             if not os.path.isabs(resource.execute("pragma database_list").fetchone()[2]):
+                resource.commit()  # or the image may lack the last changes
                 return None, resource.serialize()  # it is in memory
     elif isinstance(file := _file_in(resource), mmap.mmap):
         return file.tell(), None
@@ -204,6 +276,9 @@ def recipe(resource: Any) -> tuple[Any, ...] | None:
             buffering = 0 if cls is io.FileIO else 1 if getattr(resource, "line_buffering", False) else -1
             path = os.readlink(f"/proc/self/fd/{resource.fileno()}")
             return _reopen, (path, resource.mode, buffering, text, position_of(resource))
+    elif _is_typed(resource):
+        described = pickle.dumps(resource._numba_type_) if resource._typed else None
+        return _new_typed, (cls, described), contents_of(resource), None, None, set_contents
     elif cls in _LOCKS:
         return _LOCKS[cls], ()
     elif isinstance(resource, Request):  # it was done when its hook returned
@@ -212,13 +287,26 @@ def recipe(resource: Any) -> tuple[Any, ...] | None:
         return weakref.ref, (resource(),)
     elif isinstance(resource, logging.Logger):
         return logging.getLogger, (resource.name,)
+    elif cls is logging.FileHandler or cls is logging.StreamHandler:
+        target = resource.baseFilename if cls is logging.FileHandler else resource.stream
+        return cls, (target,), {"level": resource.level, "formatter": resource.formatter, "filters": resource.filters}
+    elif cls is logging.Formatter:
+        return pickle.loads, (pickle.dumps(resource),)
     elif cls is Future:  # this waits for it
         return _finished_future, (None if resource.exception() else resource.result(), resource.exception())
     elif package == "tqdm" and hasattr(resource, "n"):
         return _call, (cls, {"total": resource.total, "initial": resource.n, "disable": resource.disable})
     elif package == "numba" and hasattr(resource, "py_func"):
-        return _call, (cls, {name: getattr(resource, name) for name in ("py_func", "locals", "targetoptions")})
+        cached = type(getattr(resource, "_cache", None)).__name__ == "FunctionCache"
+        return _new_kernel, (cls, resource.py_func, resource.locals, resource.targetoptions, cached)
     return None
+
+
+def _new_kernel(cls: Any, function: Any, types: Any, options: Any, cached: bool) -> Any:
+    kernel = cls(function, types, options)
+    if cached:
+        kernel.enable_caching()
+    return kernel
 
 
 def map_again(path: str, mode: str, offset: int, shape: Any, dtype: Any, fortran: bool) -> Any:

@@ -1,7 +1,9 @@
 """Writes a block's saved variables over a new build of it. `saving` describes the format."""
 
 import io
+import os
 import pickle
+import sys
 import time
 from collections.abc import Callable
 from typing import Any
@@ -9,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job.api import Block, JobError
-from ebbtide.job.ranks import inventory, objects, resources
+from ebbtide.job.ranks import inventory, objects, resources, sets
 from ebbtide.job.ranks.inventory import CACHE, SCALARS, Inventory, Item
 from ebbtide.job.ranks.objects import Array, Kind, Lost
 from ebbtide.job.ranks.saving import HEAD, VERSION, Keep, state_parts
@@ -34,7 +36,9 @@ class Restorer(pickle.Unpickler):
 
     def restore(self, import_modules: Callable[[list[str]], None]) -> Any:
         """Returns the settings that were saved."""
-        import_modules(self.load())
+        names, folders = self.load()
+        sys.path[:0] = [folder for folder in folders if folder not in sys.path]
+        import_modules(names)
         while (record := self.load())[0] != "end":
             getattr(self, record[0])(*record[1:])
         self.memo.clear()  # it refers to this restorer, and would keep the block's memory until a collection
@@ -49,6 +53,17 @@ class Restorer(pickle.Unpickler):
     def ignore(self, _: Any) -> None:
         pass
 
+    def lost(self, what: str) -> Lost:
+        return Lost(what)
+
+    def reorder(self, obj: Any, *order: Any) -> None:
+        if issubclass(type(obj), set | frozenset):
+            sets.reorder(obj, *order)
+
+    def set_contents(self, obj: Any, contents: Any, changed: bool) -> None:
+        if type(obj) is not Lost:
+            resources.set_contents(obj, contents)
+
     def block(self) -> Block:
         return self._block
 
@@ -59,8 +74,14 @@ class Restorer(pickle.Unpickler):
         """The state again, since it shares objects or memory with the variables."""
         self.state = state
 
-    def path(self, cls: type, folder: str, rest: str) -> Any:
-        return cls(self._built.folders.get(folder, folder) + rest)
+    def path(self, cls: type, folder: str, rest: str, is_temporary_folder: bool) -> Any:
+        path = self._built.folders.get(folder, folder) + rest
+        if is_temporary_folder:
+            os.makedirs(path, exist_ok=True)
+        return cls(path)
+
+    def nan(self) -> float:
+        return np.nan
 
     def handle(self, path: str, position: Any) -> Any:
         if path not in self._found:
@@ -175,6 +196,7 @@ class Heir(Restorer):
 
     def handle(self, path: str, position: Any) -> Any:
         reads = position and position[1] is None and not getattr(super().handle(path, None), "writable", bool)()
+        self.left += [path] if position and position[1] else []  # a temporary file or a database in memory
         self._found.pop(path, None)
         return super().handle(path, position if reads else None)
 
@@ -188,6 +210,11 @@ class Heir(Restorer):
             if mark or source is None or not self._takes(path, path, "" if fits else "has another shape in this one"):
                 return item.obj if fits else super().array(None, None, source, scratch, *layout)
         return super().array(path, mark, source, scratch, *layout)
+
+    def set_contents(self, obj: Any, contents: Any, changed: bool) -> None:
+        item = self._built.items.get(id(obj))
+        if item and changed and self._takes(item.path, item.path):
+            super().set_contents(obj, contents, changed)
 
     def set_members(self, obj: Any, members: Any, changed: bool) -> None:
         item = self._built.items.get(id(obj))

@@ -5,9 +5,12 @@ Each pickle is a call of a method of `restoring.Restorer`. An object of the inve
 is such a call too, and its contents follow in a pickle of their own. Any other object is pickled as usual.
 """
 
+import ctypes
 import importlib
 import io
 import marshal
+import operator
+import os
 import pickle
 import struct
 import sys
@@ -22,7 +25,7 @@ import numpy as np
 
 from ebbtide.job import numerics
 from ebbtide.job.api import Block, Group
-from ebbtide.job.ranks import inventory, native, objects, resources
+from ebbtide.job.ranks import inventory, native, objects, resources, sets
 from ebbtide.job.ranks.inventory import SCALARS, Inventory, Item
 from ebbtide.job.ranks.memos import Recomputable
 from ebbtide.job.ranks.objects import SMALL_BYTES, Array, Fingerprint, Kind, Lost
@@ -66,10 +69,6 @@ def _method(function: Any, owner: Any) -> Any:
     return MethodType(function, owner)
 
 
-def _nothing() -> None:
-    return None
-
-
 class _Memory:
     """Stands for the memory of which arrays are views."""
 
@@ -104,10 +103,11 @@ class Saver(pickle.Pickler):
             if type(part) is np.ndarray and part.nbytes == objects.root_of(part).nbytes
         }
         self._shares_with_state = False
+        self._sets: dict[int, Any] = {}
 
     def save(self, imports: list[str], roots: list[Any], cache: Any, settings: Any) -> Parts:
         """`imports` names the modules that hooks have imported. It comes first, and `settings` last."""
-        self.dump(list(imports))
+        self.dump((list(imports), sys.path if imports else []))
         self.where = inventory.CACHE
         self.dump(("set_cache", cache))
         for root in roots:
@@ -117,6 +117,12 @@ class Saver(pickle.Pickler):
             self.where = "state"
             self.dump(("set_state", self._state))
             self._drain()
+        self.where = "its settings"
+        self.dump(("ignore", settings))
+        self._drain()
+        for one in list(self._sets.values()):
+            if not (item := self._items.get(id(one))) or not item.can_be_rebuilt:
+                self.dump(("reorder", one, *sets.order_of(one)))
         self.dump(("end", settings))
         for key in self._items.keys() - self._ids.keys():  # the block no longer refers to it
             if not self._items[key].path.startswith(inventory.CONSTANT):
@@ -127,7 +133,9 @@ class Saver(pickle.Pickler):
     def persistent_id(self, obj: Any) -> Any:
         cls, key = type(obj), id(obj)
         if cls in _UNCHECKED:
-            return None
+            return ("nan",) if obj is np.nan else None  # jobs test for it with `is`
+        if issubclass(cls, set | frozenset):
+            self._sets[key] = obj
         if key in self._in_state:
             self._shares_with_state = True
         if item := self._items.get(key):
@@ -137,7 +145,13 @@ class Saver(pickle.Pickler):
             return self._ids[key]
         if (cls is str or issubclass(cls, PurePath)) and (text := str(obj)).startswith(self._prefixes):
             prefix = next(prefix for prefix in self._prefixes if text.startswith(prefix))
-            return "path", cls, self._folders[prefix], text[len(prefix) :]
+            return (
+                "path",
+                cls,
+                self._folders[prefix],
+                text[len(prefix) :],
+                resources.is_temporary(text) and os.path.isdir(text),
+            )
         return ("itself",) if obj is RESTORER else None
 
     def _identify(self, item: Item) -> Any:
@@ -147,7 +161,9 @@ class Saver(pickle.Pickler):
             return None
         if item.kind is Kind.HANDLE:
             self.resources.append(obj)
-            self._queue += [item] * objects.wraps_others(obj)
+            self._queue += [item] * (objects.wraps_others(obj) or resources.has_contents(obj, self._built.own))
+            if resources.is_in_memory_hdf5(obj):
+                return "lost", self._lose("an HDF5 file in memory")[1][0]
             closed = type(obj) is resources.Descriptor and obj not in self._built.descriptors
             return "handle", path, None if closed else resources.position_of(obj)
         if item.kind is Kind.OTHER:
@@ -159,6 +175,8 @@ class Saver(pickle.Pickler):
             return None
         if item.kind is Kind.MUTABLE and item.first is None and not inventory.is_unchanged(item):
             item.mark = item.members = None
+        if item.kind is Kind.TUPLE and not SCALARS.issuperset(map(type, obj)) and inventory.mark_of(obj) != item.mark:
+            item.mark = None  # it holds something that has changed
         if item.can_be_rebuilt:
             return "same", path, item.mark
         if item.kind is not Kind.MUTABLE:
@@ -170,7 +188,11 @@ class Saver(pickle.Pickler):
         while self._queue:
             item = self._queue.popleft()
             obj, self.where = item.obj, item.path
-            if item.kind is not Kind.MUTABLE:
+            if item.kind is Kind.HANDLE and resources.has_contents(obj, self._built.own):
+                contents = resources.contents_of(obj)
+                changed = Fingerprint([contents], self._built.own).digest != item.first_contents
+                self.dump(("set_contents", obj, contents, changed))
+            elif item.kind is not Kind.MUTABLE:
                 held = self._built.own_things_in(obj) + Fingerprint(obj, self._built.own, self._built.name_of).named
                 self.dump(("ignore", [one for one in held if self._is_listed(one)]))
             elif item.first is None or inventory.is_long(obj):
@@ -199,7 +221,7 @@ class Saver(pickle.Pickler):
                 inner = self._items.get(id(value))
                 if self.persistent_id(value) is None:
                     self.dump(("ignore", value))  # on its own, so that `where` names whatever is lost
-                    same &= not (inner and inner.kind is Kind.OTHER and inner.mark is None)
+                    same &= not (inner and inner.kind in (Kind.OTHER, Kind.TUPLE) and inner.mark is None)
             elif cls is int and type(obj) is not list and self._is_stale_address(value):
                 self.where = inventory.path_of(item.path, label, place)
                 entries[label] = Lost(*self._lose("an address in the worker's memory")[1])
@@ -219,7 +241,7 @@ class Saver(pickle.Pickler):
             self.dump(("set_entries", obj, entries, item.changed))
 
     def reducer_override(self, obj: Any) -> Any:
-        cls = type(obj)
+        cls: Any = type(obj)
         if cls is Lost:
             return Lost, (object.__getattribute__(obj, "what"),)
         if cls is _Memory:
@@ -227,7 +249,7 @@ class Saver(pickle.Pickler):
         if cls is resources.Descriptor:
             return self._lose("a file descriptor")
         if cls is Recomputable and obj.is_unchanged(self._built.own):
-            return _nothing, ()
+            return bytes, (obj.probe,)
         if cls is MethodType:
             return _method, (obj.__func__, obj.__self__)
         if issubclass(cls, Block):
@@ -239,9 +261,14 @@ class Saver(pickle.Pickler):
         kind = objects.kind_of(obj, self._built.own)
         if kind is Kind.ARRAY:
             return self._array(obj)
-        if kind is Kind.GLOBAL or issubclass(cls, type):
+        if kind is Kind.GLOBAL or issubclass(cls, type | np.ufunc):
             return self._global(obj)
-        if cls is FunctionType and (module := sys.modules.get(obj.__globals__.get("__name__", ""))):
+        if cls is FunctionType:
+            if (
+                getattr(module := sys.modules.get(obj.__globals__.get("__name__", "")), "__dict__", 0)
+                is not obj.__globals__
+            ):
+                return self._lose("a function from `eval`, `exec` or a code generator")
             made = marshal.dumps(obj.__code__), module, obj.__closure__
             return _function, made, objects.entries(obj), None, None, objects.fill
         if cls is CellType:
@@ -249,19 +276,35 @@ class Saver(pickle.Pickler):
         if kind is Kind.HANDLE and (id(obj) not in objects.shared or not objects.reduce(obj)):
             self.resources.append(obj)
             return resources.recipe(obj) or self._lose(f"a {cls.__module__}.{cls.__qualname__}")
-        findable = id(cls) in self._items or "<locals>" not in cls.__qualname__
+        findable = id(cls) in self._items or ("<locals>" not in cls.__qualname__ and self._is_importable(cls))
+        if findable and kind is Kind.MUTABLE and objects.is_plain(cls) and cls.__getstate__ is not object.__getstate__:
+            attributes = objects.entries(obj)  # its own `__getstate__` may drop some, so it is used only if it must be
+            if Fingerprint(attributes, self._built.own, self._built.name_of).savable:
+                return object.__new__, (cls,), attributes, None, None, objects.fill
         if findable and (reduced := objects.reduce(obj)):
             return reduced
         return self._lose(f"a {cls.__module__}.{cls.__qualname__}")
 
+    def _is_importable(self, cls: type) -> bool:
+        """A class that a hook has made with a call, such as `namedtuple`, only seems to be in its module."""
+        module = self._built.own.get(cls.__module__)
+        return (
+            not module
+            or objects.is_compiled(module)
+            or ctypes.Array in cls.__bases__
+            or vars(module).get(cls.__qualname__) is cls
+        )
+
     def _global(self, obj: Any) -> Any:
-        if issubclass(type(obj), type) or type(obj) in (FunctionType, type(getattr)):
+        if issubclass(type(obj), type) or type(obj) in (FunctionType, type(getattr), np.ufunc):
             with suppress(Exception):
                 pickle.dumps(obj)
                 return NotImplemented
+        if isinstance(obj, type) and ctypes.Array in obj.__bases__:
+            return operator.mul, (obj._type_, obj._length_)  # type: ignore[attr-defined]
         if name := objects.global_name(obj, self._built.own):
             return getattr, (sys.modules[name[0]], name[1])
-        return self._lose(f"the class {obj.__name__}, made by a hook")
+        return self._lose(f"the {'class' if isinstance(obj, type) else 'function'} {obj.__name__}, made by a hook")
 
     def _lose(self, what: str) -> tuple[Any, tuple[str]]:
         self.lost.append(f"{self.where} holds {what}")
@@ -296,6 +339,8 @@ class Saver(pickle.Pickler):
                 item.mark = None
             if root.nbytes > SMALL_BYTES and item.can_be_rebuilt and not in_state:
                 return call, (RESTORER, "same", path, item.mark)
+        if not item and (owner := objects.owner_of(root)):
+            return objects.view_into, owner
         if isinstance(root, np.memmap) and resources.is_external(root):
             return resources.map_again, (root.filename, root.mode, root.offset, root.shape, root.dtype, root.flags.fnc)
         source: Any = None

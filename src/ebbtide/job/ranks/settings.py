@@ -1,0 +1,70 @@
+"""Saves and restores the settings of Python and NumPy that a hook may change, such as streams, loggers and filters."""
+
+import contextvars
+import decimal
+import logging
+import sys
+import warnings
+from collections.abc import Container
+from typing import Any
+
+import numpy as np
+
+from ebbtide.job.ranks.objects import Lost
+
+
+def _loggers() -> dict[str, logging.Logger]:
+    named = logging.Logger.manager.loggerDict.items()
+    return {"root": logging.root} | {name: one for name, one in named if isinstance(one, logging.Logger)}
+
+
+def _digits() -> str:
+    return repr(decimal.getcontext())
+
+
+class Settings:
+    """Is made when a block has been built. The block's context and context variables must be the current ones."""
+
+    def __init__(self) -> None:
+        self._streams = {"stdout": sys.stdout, "stderr": sys.stderr}
+        self._errors, self._printing, self._digits = np.geterr(), dict(np.get_printoptions()), _digits()
+        self._filters = list(warnings.filters)
+        self._loggers = {name: (one.level, one.propagate, one.handlers[:]) for name, one in _loggers().items()}
+
+    def save(self, built: Container[int]) -> dict[str, Any]:
+        """Those that have changed since the build. `built` has the ids of the objects that the build has made."""
+        loggers = {}
+        for name, one in _loggers().items():
+            first = self._loggers.get(name, (logging.NOTSET, True, []))
+            if (one.level, one.propagate, one.handlers) != first:
+                added = [new for new in one.handlers if new not in first[2] and type(new) is not logging.NullHandler]
+                removed = [place for place, old in enumerate(first[2]) if old not in one.handlers]
+                loggers[name] = one.level, one.propagate, added, removed
+        return {
+            "errors": dict(np.geterr().items() - self._errors.items()),
+            "printing": {name: now for name, now in np.get_printoptions().items() if now != self._printing[name]},
+            "digits": None if _digits() == self._digits else decimal.getcontext(),
+            "variables": [(name, value) for name, value in contextvars.copy_context().items() if id(name) in built],
+            "filters": None if warnings.filters == self._filters else warnings.filters,
+            "streams": {name: now for name, first in self._streams.items() if (now := vars(sys)[name]) is not first},
+            "loggers": loggers,
+            "depth": sys.getrecursionlimit(),
+        }
+
+    def restore(self, saved: dict[str, Any]) -> None:
+        np.seterr(**saved["errors"])
+        np.set_printoptions(**saved["printing"])
+        decimal.setcontext(saved["digits"] or decimal.getcontext())
+        for variable, value in saved["variables"]:
+            variable.set(value)
+        if saved["filters"] is not None:
+            warnings.filters = [one for one in saved["filters"] if type(one[2]) is not Lost]
+        vars(sys).update({name: one for name, one in saved["streams"].items() if type(one) is not Lost})
+        for name, (level, propagate, added, removed) in saved["loggers"].items():
+            logger = logging.getLogger(name)
+            first = self._loggers[name][2] if name in self._loggers else []
+            kept = [handler for place, handler in enumerate(first) if place not in removed]
+            logger.handlers[:] = kept + [handler for handler in added if type(handler) is not Lost]
+            logger.propagate = propagate
+            logger.setLevel(level)
+        sys.setrecursionlimit(max(saved["depth"], sys.getrecursionlimit()))
