@@ -4,20 +4,28 @@ Their blocks only wait for each other. So `reference.py` can run each block alon
 """
 
 import collections
+import contextlib
+import contextvars
+import csv
 import ctypes
 import dataclasses
 import decimal
 import enum
 import functools
+import hashlib
 import io
 import itertools
 import logging
+import multiprocessing
 import os
 import random
 import sqlite3
+import sys
 import tempfile
 import threading
 import time
+import warnings
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -387,6 +395,120 @@ class Compiled(Right):
 # Jobs that must stop, and name what could not travel.
 
 
+class Sets(Right):
+    def prepare(self):
+        self.front = {(0, 0)}
+        self.active = set(range(0, 900, 7))
+        self.active -= set(range(300))
+
+    def work(self, block, state):
+        i, j = self.front.pop()
+        self.front |= {(i + 1, j), (i, j + 1), (i - 1, j + 2)}
+        self.active = self.active ^ {block.iteration * 131 % 5000}
+        self.active.add(self.active.pop() + 977)
+        self.fixed = getattr(self, "fixed", frozenset(range(0, 640, 32)) - frozenset(range(0, 640, 64)))
+        return i + 3 * j + next(iter(self.active)) + next(iter(self.fixed))
+
+
+class Tally(logging.Handler):
+    count = 0
+
+    def emit(self, record):
+        self.count += 1
+
+
+PER_THREAD, DEPTH = threading.local(), contextvars.ContextVar("depth", default=0)
+
+
+class DataInResources(Right):
+    def prepare(self):
+        self.flag, self.number, self.tally = threading.Event(), multiprocessing.Value("i"), Tally()
+        self.ages, self.key = weakref.WeakKeyDictionary(), Tally
+        self.text, self.spool = io.StringIO(), tempfile.SpooledTemporaryFile(1 << 20)  # noqa: SIM115
+        self.writer, self.database = csv.writer(self.text), sqlite3.connect(":memory:")
+        self.database.execute("create table steps(number)")
+
+    def work(self, block, state):
+        if block.iteration == 2:
+            self.flag.set()
+        self.number.value += 1
+        self.tally.emit(None)
+        self.ages[self.key] = PER_THREAD.age = self.ages.get(self.key, 0) + getattr(PER_THREAD, "age", 1) % 7 + 1
+        self.writer.writerow([1])
+        self.spool.write(b"x")
+        self.database.execute("insert into steps values (1)")
+        (rows,) = self.database.execute("select count(*) from steps").fetchone()
+        sizes = len(self.text.getvalue()) + self.spool.tell() + rows
+        return self.flag.is_set() + self.number.value + self.tally.count + PER_THREAD.age + sizes
+
+
+class NumbaContainers(Right):
+    def prepare(self):
+        import numba.typed
+
+        self.kinds = numba.typed
+        self.hits = numba.typed.List([0])
+
+    def work(self, block, state):
+        if not block.iteration:
+            self.table = self.kinds.Dict()
+        self.hits.append(block.index)
+        self.table[block.iteration] = 1
+        return len(self.hits) + len(self.table)
+
+
+class PythonSettings(Right):
+    def setup(self, block):
+        if block.index:
+            self.quiet = sys.stdout = open(os.devnull, "w")  # noqa: SIM115
+        logging.getLogger().setLevel(10 * block.index + 10)
+        self.log = io.StringIO()
+        logging.getLogger("solver").addHandler(logging.StreamHandler(self.log))
+        warnings.simplefilter("error" if block.index % 2 else "ignore", RuntimeWarning)
+        np.set_printoptions(precision=block.index + 1)
+        return super().setup(block)
+
+    def work(self, block, state):
+        with contextlib.redirect_stdout(io.StringIO()) as printed:
+            block.Barrier()
+            print(np.array([np.pi]))
+        logging.getLogger("solver").info("a line")
+        DEPTH.set(DEPTH.get() + 1)
+        total = len(printed.getvalue()) + self.log.tell() + DEPTH.get() + (sys.stdout is getattr(self, "quiet", None))
+        with contextlib.suppress(RuntimeWarning):
+            total += np.log(np.zeros(1)).size
+        return total
+
+
+class Forgetful:
+    def __init__(self):
+        self.history = []
+
+    def __getstate__(self):
+        return {"history": []}
+
+
+class MadeInSetup(Right):
+    def prepare(self):
+        self.cells = tuple([0] for _ in range(300))
+
+    def setup(self, block):
+        self.phase = next(iter(Phase))
+        self.model, self.unset, self.scratch = Forgetful(), np.nan, tempfile.mkdtemp()
+        self.numbers, self.raw = (ctypes.c_double * 2)(), bytearray(8)
+        self.views = np.ctypeslib.as_array(self.numbers), np.frombuffer(self.raw, np.uint8)
+        return super().setup(block)
+
+    def work(self, block, state):
+        Path(self.scratch, "input").write_text("for a program")
+        self.model.history.append(1)
+        assert self.phase in list(Phase)
+        self.cells[3][0] += 1
+        self.numbers[0] += 1
+        self.raw[0] = block.iteration % 256
+        return len(self.model.history) + self.cells[3][0] + (self.unset is np.nan) + self.views[0][0] + self.views[1][0]
+
+
 class Refused(Base):
     named = ""
 
@@ -397,6 +519,47 @@ class FactorisesOnFirstUse(Refused):
     def work(self, block, state):
         self.factors = self.factors or factors.__wrapped__(2.0)
         return self.factors.solve(state["u"]).sum()
+
+
+class UpdatesAHash(Refused):
+    named = "self.hash holds a"
+
+    def prepare(self):
+        self.hash = hashlib.sha256()
+
+    def work(self, block, state):
+        self.hash.update(b"step")
+        return self.hash.digest()[0]
+
+
+class AdvancesAnArrayIterator(Refused):
+    named = "self.times holds a numpy.flatiter"
+
+    def prepare(self):
+        self.times = np.arange(1000.0).flat
+
+    def work(self, block, state):
+        return next(self.times)
+
+
+class MakesAClass(Refused):
+    named = "self.point holds a"
+
+    def work(self, block, state):
+        self.point = getattr(self, "point", None) or collections.namedtuple("Point", "x")(1)
+        return self.point.x
+
+
+class MemoisesWhatChanges(Base):
+    shift = 2.0
+
+    @functools.cache  # noqa: B019
+    def solver(self):
+        return factors.__wrapped__(self.shift)
+
+    def work(self, block, state):
+        self.shift += 1
+        return self.solver().solve(state["u"]).sum()
 
 
 class AdvancesAGenerator(Refused):

@@ -5,6 +5,7 @@ import json
 import random
 import subprocess
 import sys
+import sysconfig
 
 import h5py
 import numpy as np
@@ -75,6 +76,11 @@ def test_what_cannot_travel_stops_the_job_with_its_name_and_the_fix(client, fold
 def test_check_finds_what_cannot_travel(folder, name):
     report = check(f"{JOBS}:{name}", {"folder": str(folder)})
     assert not report.ok and getattr(jobs, name).named in report.summary
+
+
+def test_a_memoised_factorisation_that_comes_out_differently_stops_the_job(folder):
+    report = check(f"{JOBS}:MemoisesWhatChanges", {"folder": str(folder)})
+    assert not report.ok and "solver is memoised, and gave another factorisation" in report.summary
 
 
 def test_check_finds_state_in_a_package_that_matters_only_late(folder):
@@ -183,6 +189,74 @@ def test_an_unguarded_script_and_a_package_outside_its_folder_are_each_blocks_ow
     assert totals == (20, 20, 20) and len(set(draws)) == 3
     script.write_text(UNGUARDED.replace("self.by", "10").replace("noise.random()", "0"))
     assert check(f"{script}:Script").ok
+
+
+ASKS_ON_IMPORT = """
+import numba, numpy as np, ebbtide
+from mpi4py import MPI
+from parallel import rank
+class Part:
+    steps = 7
+    first = 10 * MPI.COMM_WORLD.Get_rank()
+    last = first + 9
+Part.steps = 1
+np.random.seed(rank)
+wall = np.zeros(2)
+if rank == 0:
+    wall[0] = 1
+lines, viscosity = open(__file__), 0.0
+lines.readline()
+@numba.njit
+def frozen(): return viscosity
+class Script(ebbtide.Job):
+    blocks = 3
+    def setup(self, block):
+        global viscosity
+        viscosity = block.index + 0.5
+        return {}
+    def step(self, block, state): return True
+    def result(self, block, state):
+        return block.gather([np.random.rand(), wall.tolist(), Part.last + Part.steps, next(lines)[:12], frozen()])
+def main(): print(ebbtide.run(Script()).result)
+main()
+print([rank])
+"""
+
+
+def test_a_run_repeats_for_each_block_what_the_import_does_with_the_rank(tmp_path):
+    (tmp_path / "parallel.py").write_text("from mpi4py import MPI\ncomm = MPI.COMM_WORLD\nrank = comm.Get_rank()")
+    (script := tmp_path / "script.py").write_text(ASKS_ON_IMPORT)
+    result, after = map(ast.literal_eval, subprocess.check_output([sys.executable, script], text=True).splitlines())
+    draws = [np.random.RandomState(rank).rand() for rank in range(3)]
+    assert result == [[draws[rank], [rank == 0, 0], 10 * rank + 10, "import numba", rank + 0.5] for rank in range(3)]
+    assert after == [0]
+
+
+LIKE_CYTHON = """
+#include <Python.h>
+static PyObject *__pyx_v_4memo_seen;
+static PyObject *note(PyObject *module, PyObject *item) { PyList_Append(__pyx_v_4memo_seen, item); Py_RETURN_NONE; }
+static PyMethodDef __pyx_methods[] = {{"note", note, METH_O}, {NULL}};
+static PyModuleDef __pyx_moduledef = {PyModuleDef_HEAD_INIT, "memo", "cython_runtime", -1, __pyx_methods};
+PyMODINIT_FUNC PyInit_memo(void) { __pyx_v_4memo_seen = PyList_New(0); return PyModule_Create(&__pyx_moduledef); }
+"""
+NOTES = """
+import ebbtide, memo
+class Notes(ebbtide.Job):
+    blocks = 2
+    def setup(self, block): return {}
+    def step(self, block, state): return memo.note(1) or True
+ebbtide.run(Notes())
+"""
+
+
+def test_a_cdef_object_that_changes_stops_the_job(tmp_path):
+    """The module has the symbols that Cython gives `cdef list seen`."""
+    (tmp_path / "notes.py").write_text(NOTES)
+    build = ["cc", "-shared", "-fPIC", "-I", sysconfig.get_path("include"), "-xc", "-", "-o", tmp_path / "memo.so"]
+    subprocess.run(build, input=LIKE_CYTHON, text=True, check=True)
+    done = subprocess.run([sys.executable, tmp_path / "notes.py"], capture_output=True, text=True)
+    assert "the global seen of the compiled module memo has changed" in done.stderr
 
 
 def test_a_block_that_has_left_frees_its_memory_at_once(folder):

@@ -52,9 +52,12 @@ def marks_of(job: Any) -> dict[str, bytes]:
     from ebbtide.job.ranks.objects import Fingerprint  # it imports NumPy, which `ebbtide` itself does without
 
     def name_of(obj: Any) -> str | None:
-        return "self" if obj is job else None
+        unchanging = type(obj).__name__ in ("SuperLU", "CPUDispatcher")  # so blocks need not construct their own
+        return "self" if obj is job else type(obj).__name__ if unchanging else None
 
-    return {name: Fingerprint([value], (), name_of).digest for name, value in vars(job).items()}
+    marks = {name: Fingerprint([value], (), name_of) for name, value in vars(job).items()}
+    # What cannot be copied counts by its identity, so that each block has to construct its own.
+    return {name: mark.digest + b"%d" % (0 if mark.savable else id(vars(job)[name])) for name, mark in marks.items()}
 
 
 def random_is_seeded() -> bool:

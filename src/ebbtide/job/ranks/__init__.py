@@ -5,9 +5,12 @@ modules, and its share of the process. To *build* a block is to run the import, 
 it. A block that moves is built again on its new worker, and its saved variables are written over that build.
 
     rank        builds blocks from the job's files; `cloning` builds them from a job object, for `ebbtide.run`
+    reimport    the statements of a module that `cloning` repeats for each block
     context     what the blocks of a process take turns with: modules, global generators, environment, loggers
+    settings    the streams, loggers and warning filters that a hook has changed
     native      the static variables of the job's own compiled libraries
     objects     sorts Python objects by how they can be saved; `resources` deals with files, pools and the like
-    variables   notes what a build has made, and saves a block's variables; `restoring` writes them over a new build
+    inventory   notes what a build has made; `saving` and `restoring` carry the variables from one build to another
+    sets        keeps the order of a set
     sharing     work and memory that the blocks of a process can share unnoticed; `memos` is their `lru_cache`
 """

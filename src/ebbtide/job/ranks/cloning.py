@@ -5,9 +5,7 @@ block gets a copy of the job, and of the user's classes, functions and globals t
 from rank to rank, such as an unseeded generator or an open file, is then made again for each block.
 """
 
-import ast
 import functools
-import inspect
 import io
 import os
 import pickle
@@ -24,15 +22,14 @@ import numpy as np
 from ebbtide.job import construction
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.callers import is_own_installation, is_users_file
-from ebbtide.job.project import parse
-from ebbtide.job.ranks import inventory, memos, native, objects, resources, sharing
+from ebbtide.job.ranks import inventory, memos, native, objects, resources, sets, sharing
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.objects import Kind
 from ebbtide.job.ranks.rank import Rank, Ranks, adapt_libraries
+from ebbtide.job.ranks.reimport import Reimport
 
 _LRU_CACHE = type(functools.cache(id))
 _WRAPPERS = {staticmethod: ("__func__",), classmethod: ("__func__",), property: ("fget", "fset", "fdel")}
-_PER_RANK_CALLS = frozenset({"default_rng", "Random", "RandomState", "SeedSequence", "Get_rank", "Get_size"})
 
 
 def _is_users(module: Any) -> bool:
@@ -99,17 +96,25 @@ class _Copier(pickle.Pickler):
         self.libraries: set[str] = set()  # the paths of those that the job has loaded itself
         self._originals: list[Any] = []
         self._names: set[str] = set()
+        self._sets: dict[int, Any] = {}
+        self.reimport = Reimport(self.own)
         self.dump((job, arguments, handlers))
         copied: set[tuple[str, str]] = set()
         while wanted := [key for key in self._named_globals() if key not in copied]:
             copied.update(wanted)
             self.dump([(self.modules[module], name, vars(self.modules[module])[name]) for module, name in wanted])
-        self.dump({name: module for name, module in self.own.items() if module.__name__ in self.modules})
+        modules = {name: module for name, module in self.own.items() if module.__name__ in self.modules}
+        self.dump((modules, [(one, *sets.order_of(one)) for one in self._sets.values()]))
 
     def _named_globals(self) -> list[tuple[str, str]]:
         for name, module in self.own.items():  # a function may import it
             if not self._names.isdisjoint((name, name.rpartition(".")[2])) and name != "__main__":
                 self.modules.setdefault(module.__name__, module)
+        for module in list(self.modules.values()):
+            self.reimport.add(module)
+        for name, code in self.reimport.code.items():
+            self.modules.setdefault(name, sys.modules[name])
+            self._names |= _names_in(code)
         return [
             (name, one) for name, module in self.modules.items() for one in sorted(self._names & vars(module).keys())
         ]
@@ -127,10 +132,14 @@ class _Copier(pickle.Pickler):
         while type(loaded := loader.load()) is list:
             for module, name, value in loaded:
                 vars(module)[name] = value
-        return job, arguments, handlers, loaded
+        for order in loaded[1]:
+            sets.reorder(*order)
+        return job, arguments, handlers, loaded[0]
 
     def persistent_id(self, obj: Any) -> int | None:
         cls = type(obj)
+        if cls in (set, frozenset):
+            self._sets[id(obj)] = obj
         if cls in inventory.SCALARS or cls in (tuple, list, dict) or cls in _WRAPPERS or cls is MethodType:
             return None
         if cls is not _Original and not self._is_shared(obj):
@@ -145,10 +154,16 @@ class _Copier(pickle.Pickler):
         if kind is Kind.ARRAY:
             root = objects.root_of(obj)
             return id(root) in objects.shared or resources.is_external(root)
+        if obj is sys.stdout or obj is sys.stderr:
+            return True
         if cls is _LRU_CACHE:
             return kind is Kind.GLOBAL
+        if (
+            kind is Kind.HANDLE and cls.__name__ == "CPUDispatcher"
+        ):  # Numba must read the block's globals as it compiles
+            return bool(obj.overloads) or not sharing.Inputs(obj, self.own).digest
         if kind is Kind.MUTABLE and issubclass(cls, type):
-            return issubclass(obj, tuple | BaseException) or not objects.is_plain(obj)
+            return not objects.is_plain(obj) and not issubclass(obj, dict | list)
         if kind is Kind.MUTABLE and cls in (FunctionType, CellType, ModuleType):
             return False
         return kind in (Kind.ATOM, Kind.GLOBAL, Kind.HANDLE) or not isinstance(self._reduce(obj), tuple)
@@ -167,6 +182,8 @@ class _Copier(pickle.Pickler):
             return _new, (cls, *(getattr(obj, name) for name in _WRAPPERS[cls]))
         if cls is _LRU_CACHE:
             return _new_memo, (obj.__wrapped__, obj.cache_parameters())
+        if cls.__name__ == "CPUDispatcher":
+            return resources.recipe(obj)
         if cls is ModuleType:
             self.modules[obj.__name__] = obj
             return _new_module, (_Original(obj),)
@@ -190,6 +207,8 @@ class _Copier(pickle.Pickler):
         root = objects.root_of(array)
         if not array.size or array.dtype.hasobject or not objects.is_flat(root) or type(root) is not np.ndarray:
             return NotImplemented
+        if array is root and (owner := objects.owner_of(root)):
+            return objects.view_into, owner
         if array is root:
             return _new_array, (_Original(root),)
         attributes = getattr(array, "__dict__", None) or None
@@ -202,51 +221,19 @@ def _names_in(code: CodeType) -> set[str]:
     return {name for name in names if name[:2] != "__"}
 
 
-def _per_rank_statements(module: ModuleType) -> CodeType | None:
-    """A module's assignments that make an unseeded generator or ask MPI for the rank, and those that depend on them."""
-    try:
-        tree = parse(inspect.getsource(module), module.__name__)
-    except (OSError, TypeError, SyntaxError):
-        return None  # typed at a prompt, so there is nothing to read
-    chosen: list[ast.stmt] = []
-    assigned: set[str] = set()
-    for statement in tree.body:
-        if not isinstance(statement, ast.Assign | ast.AnnAssign) or not statement.value:
-            continue
-        nodes = list(ast.walk(statement.value))
-        names = {node.id for node in nodes if isinstance(node, ast.Name)}
-        calls = [node.func for node in nodes if isinstance(node, ast.Call) and not node.args and not node.keywords]
-        called = {getattr(one, "attr", None) or getattr(one, "id", None) for one in calls}
-        values = [vars(module).get(name) for name in names]
-        asks = any(isinstance(node, ast.Attribute) and node.attr in ("rank", "size") for node in nodes)
-        asks &= any("mpi4py" in f"{type(one).__module__} {getattr(one, '__name__', '')}" for one in values)
-        targets = {
-            node.id for node in ast.walk(statement) if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)
-        }
-        runs_job = "ebbtide" in names or any(
-            isinstance(one, Job) or (isinstance(one, type) and issubclass(one, Job)) for one in values
-        )
-        if (asks or called & _PER_RANK_CALLS or names & assigned) and not runs_job and targets <= vars(module).keys():
-            chosen.append(statement)
-            assigned |= targets
-        else:
-            assigned -= targets
-    return compile(ast.Module(chosen, []), str(module.__file__), "exec") if chosen else None
-
-
 class ClonedRanks(Ranks):
     """Is made by `cloned_ranks`. The job object that it is given is never changed."""
 
     def __init__(self, job: Job, caller: Context) -> None:
         super().__init__(job)
         self._caller, self._record = caller, construction.record_of(job)
+        marks = construction.marks_of(job)  # before copying gives its C objects a `__dict__`
         for number in signal.valid_signals():
             handler: Any = signal.getsignal(number)
             if hasattr(handler, "__code__") and is_users_file(handler.__code__.co_filename):
                 caller.signals[number] = handler
         self._copier = copier = _Copier(job, self._record and self._record.arguments, caller.signals)
         caller.modules |= {name: module for name, module in copier.own.items() if module.__name__ in copier.modules}
-        self._statements = {name: _per_rank_statements(module) for name, module in copier.modules.items()}
         folders = {
             Path(file).resolve().parent for one in copier.modules.values() if (file := vars(one).get("__file__"))
         }
@@ -266,11 +253,11 @@ class ClonedRanks(Ranks):
             "numpy.random": np.random.get_bit_generator().seed_seq is None,  # type: ignore[attr-defined]
         }
         self._images = {name: image for name, image in caller.images.items() if seeded.get(name, True)}
-        self._per_rank = self._attributes_that_vary()
+        self._per_rank: set[str] | None = self._attributes_that_vary(marks)
 
     def build(self, index: int, again: bool) -> Rank:
         rank, arguments = self._copy(index)
-        if self._per_rank:
+        if self._per_rank is not None:
             self._construct(rank, arguments)
         return rank
 
@@ -279,10 +266,13 @@ class ClonedRanks(Ranks):
         job, arguments, context.signals, context.modules = self._copier.copy()
         context.images = dict(self._images)
         rank = Rank(job, index, self.blocks, context)
-        with rank.entered():
-            for module in set(context.modules.values()):
-                if code := self._statements[module.__name__]:
-                    exec(code, vars(module))
+        with rank.entered(), resources.keeping_files([]):
+            for name, code in self._copier.reimport.code.items():
+                try:
+                    exec(code, vars(context.modules[name]))
+                except Exception as error:
+                    raise JobError.caused_by(error, f"block {index} failed in the import of {name}") from error
+        context.asked_rank = False
         return rank, arguments
 
     def _construct(self, rank: Rank, arguments: Any) -> None:
@@ -297,28 +287,28 @@ class ClonedRanks(Ranks):
                 if os.getpid() != pid:  # a child that the constructor has forked must not go on with the run
                     os._exit(error.code if isinstance(error, SystemExit) and isinstance(error.code, int) else 1)
                 raise JobError.caused_by(error, f"block {rank.block.index} failed in the constructor") from error
-        for name in attributes.keys() - self._per_rank:
+        for name in attributes.keys() - (self._per_rank or set()):
             del attributes[name]
         attributes |= copied | attributes
 
-    def _attributes_that_vary(self) -> set[str]:
+    def _attributes_that_vary(self, now: dict[str, bytes]) -> set[str] | None:
         """If two more runs of the constructor disagree: what it has set, unless the caller has had a say in it."""
         if not self._record or self.blocks == 1:
-            return set()
-        marks, now = self._record.marks, construction.marks_of(self.job)
+            return None
+        marks = self._record.marks
         self._per_rank = {name for name in marks if now.get(name) == marks[name]}
         trials = [self._copy(0), self._copy(1)]
         try:
-            with redirect_stdout(io.StringIO()):
-                for rank, arguments in trials:
+            for rank, arguments in trials:
+                with rank.entered(), redirect_stdout(io.StringIO()):
                     self._construct(rank, arguments)
         except JobError:  # it can run only once, as when it uses up an iterator that it is given
-            return set()
+            return None
         if any(rank.context and rank.context.asked_rank for rank, _ in trials):
             return self._per_rank
         first, second = (construction.marks_of(rank.job) for rank, _ in trials)
         varying = {name for name in self._per_rank if first.get(name) != second.get(name)}
-        return varying and varying | {name for name in self._per_rank if first.get(name) == marks[name]}
+        return varying | {name for name in self._per_rank if first.get(name) == marks[name]} if varying else None
 
 
 @contextmanager
