@@ -76,11 +76,36 @@ unseeded generator, so the constructor is run twice more, and again for each blo
 In one process, state inside a package survives every pretended move. The moved run now starts a fresh process at iterations 0, 1, 4, 16 and so on,
 and at the result, and moves within the process for up to half of its time. Checking a job of 260 short iterations takes 9 s on a busy machine.
 
+## A second trial, with 101 new jobs
+
+Each job had one habit of people who port solvers, and was compared with one process for each rank. The first 70 ran against the design
+as above: 29 were silently wrong under `ebbtide.run`, and 31 on a cluster with a shrink, a growth and a killed worker. The other 31 were
+written after the first fixes, and found more. The faults were of a few kinds.
+
+| kind | example | now |
+| --- | --- | --- |
+| A resource was sorted by its package, but held the job's data | Numba's typed lists and dicts, `threading.local`, an event, a weak dict | The contents travel. |
+| A copy replaced an object that a resource still held | a `StringIO` under a CSV writer | It is written in place. |
+| A change was invisible to the fingerprint | a running hash, `array.flat`, a long tuple of lists, an SQLite transaction in memory | It is seen, and travels or stops the job. |
+| A setting of the interpreter was shared, and stayed behind | `sys.stdout = devnull` on all ranks but 0; a warning filter or log level set in `setup` | Swapped and carried. |
+| A memo was computed again from other inputs | a lagged preconditioner under `functools.cache`, which is the advice for factorisations | One solve is hashed, and a difference stops the job. Hashing the inputs would have stopped any method of a job with a counter. |
+| `ebbtide.run` repeated only plain assignments | `np.random.seed(rank)`, `if rank == 0:`, `from parallel import rank` | It follows names through all statements, classes and modules. |
+| `ebbtide.run` shared what it could not copy | a `jitclass` object, a C handle, a kernel that reads a global set in `setup` | Constructed for each block; a kernel is copied. |
+
+A set's order depends on its table's size, on removed slots and on where `pop` stopped. Inserting members again cannot give that, so
+the table is copied as memory. A Cython `cdef` object is found by its symbol, and joins the watched globals. A stripped module has no
+symbols, and refusing it would refuse those with no state, so that stays a stated limit.
+
+Comparing the streams and the log level, and swapping the filters, took a bare switch from 0.22 to 0.34 µs (the least of 200 timings, on a
+busy machine). The solvers were not measured again.
+
+One fix was wrong at first. Saving the attributes of any class with its own pickling also copied enum members, and only a move at an
+even iteration showed it. It is now done only for a `__getstate__`.
+
 ## What is left
 
 - State inside a package from an index, which only `check` finds.
-- A set that has changed may iterate in another order after a move.
-- In a Cython module, a `cdef` global that holds a Python object is shared, and so are all statics if the module is stripped.
+- The rarer gaps that [the manual](../docs/jobs.md#variables) lists, such as thread-local C variables and stripped Cython modules.
 - Heap memory that a handle comes to point to after the build is seen only through the changed pointer, which stops the job.
 - At the start and after a crash, a worker's blocks are built one after another.
 - The source did not shrink. The detector and its helpers were 3,100 lines, and closing the prototype's gaps took more than that.
