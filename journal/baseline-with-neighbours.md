@@ -64,6 +64,7 @@ over its machines of a fixed-size run on each. Each cell is the mean error and i
 - The anchored share is unbiased, but freezes the luck of eight iterations for the whole run, and cannot follow a hot spot that moves.
 - Single probes would add noise that the blocks do not have, on a machine whose cores are steady. The measured speed cannot, since only
   the part that all of a worker's blocks have in common is carried over.
+- Carrying a worker's speed over went wrong where work changes unevenly: see [baseline-and-changing-work.md](baseline-and-changing-work.md).
 - What remains is the last column: a worker that changes cores within an iteration has averaged their noise before anyone can see it.
   That errs towards ending early, so we left it.
 

@@ -86,10 +86,24 @@ a gain. The table below also gives each time over the baseline, which is estimat
 | | 3, 3 | **1.12** | 0.89 | 33 against 38 |
 | | 1, 2 | 1.00 | 0.91 | 31 against 42 |
 
-**On 4 cores the job is late in 6 runs of 14, and its baseline does not show it.** The first guess was noise, but on the quiet host too the
-baseline is 10 to 27% longer than the real fixed-size run, so the policy spends slack that the job does not have. The cause is not known. One
-candidate is that a machine's two workers share their two CPUs with its agent and the coordinator, and the wait is timed as work. The demo
-printed the ratio to the baseline for a while. It no longer does, since that figure flatters it.
+**On 4 cores the job was late in 6 runs of 14, and its baseline did not show it.** The first guess was noise, but on the quiet host too the
+baseline was 10 to 27% longer than the real fixed-size run. In four of five runs the policy also went from 4 workers to 1 just as a swell began,
+and grew again within 6 s. Both came from [one fault in the estimate](baseline-and-changing-work.md).
 
-**The policy often shrinks just as a swell begins.** In four of the five runs on 4 cores it went from 4 workers to 1 at about 12 s, and grew again within
-6 s. The likely cause is that `Shapes` prices the newest curve of shares with work and use that are averaged over a minute.
+## After the baseline was mended
+
+Six runs in a row on 4 cores, with real compute, on a host with a load average of 40 to 85. The coordinator logged the gauge's input.
+The baseline and the times here cover the iterations only. The hot blocks' work never changes, so their time shows how the host drifted between the two runs.
+
+| sizes | time over the fixed-size run | baseline over the fixed-size run | hot blocks' time over that in the fixed-size run | bill, against fixed size |
+| --- | --- | --- | --- | --- |
+| 4, 3, 2, 4, 3 | 0.85 | 0.94 | 1.01 | 40 against 56 |
+| 4, 3, 4, 2, 4, 3 | 0.96 | 1.05 | 1.10 | 38 against 44 |
+| 4, 3, 2, 4 | 0.85 | 0.93 | 0.96 | 32 against 50 |
+| 4, 2, 4, 2 | 0.96 | 1.00 | 1.05 | 36 against 46 |
+| 4, 2, 3, 2 | 0.99 | 0.98 | 1.13 | 35 against 44 |
+| 4, 3, 2, 5 | 1.09 | 1.19 | 1.24 | 38 against 44 |
+
+In the last run the same blocks took 24% longer than in the fixed-size run that followed. No estimate made during one run can know how fast the
+host will be in the next, so a ratio above 1.10 remains possible on a busy host. These runs also had the policy's new margin of 4%.
+Four runs with the mended estimate and without that margin took 0.88, 0.95, 0.93 and 0.94, for bills 11 to 29% lower. One of them never grew.
