@@ -76,10 +76,10 @@ unseeded generator, so the constructor is run twice more, and again for each blo
 In one process, state inside a package survives every pretended move. The moved run now starts a fresh process at iterations 0, 1, 4, 16 and so on,
 and at the result, and moves within the process for up to half of its time. Checking a job of 260 short iterations takes 9 s on a busy machine.
 
-## A second trial, with 101 new jobs
+## A second trial, with 102 new jobs
 
 Each job had one habit of people who port solvers, and was compared with one process for each rank. The first 70 ran against the design
-as above: 29 were silently wrong under `ebbtide.run`, and 31 on a cluster with a shrink, a growth and a killed worker. The other 31 were
+as above: 29 were silently wrong under `ebbtide.run`, and 31 on a cluster with a shrink, a growth and a killed worker. The other 32 were
 written after the first fixes, and found more. The faults were of a few kinds.
 
 | kind | example | now |
@@ -105,6 +105,7 @@ even iteration showed it. It is now done only for a `__getstate__`.
 ## What is left
 
 - State inside a package from an index, which only `check` finds.
+- A job with nested Numba typed lists gave the right answer, but had no checkpoint past iteration 4 for over 70 s on a busy machine. The cause was not found.
 - The rarer gaps that [the manual](../docs/jobs.md#variables) lists, such as thread-local C variables and stripped Cython modules.
 - Heap memory that a handle comes to point to after the build is seen only through the changed pointer, which stops the job.
 - At the start and after a crash, a worker's blocks are built one after another.
