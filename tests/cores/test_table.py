@@ -10,7 +10,9 @@ import pytest
 
 from ebbtide import linux
 from ebbtide.history import History
+from ebbtide.policy.priority import Priority
 from ebbtide.runtime.core_table import Cores, CoreTable
+from ebbtide.runtime.worker.turns import Turns
 from tests.conftest import eventually
 
 
@@ -93,3 +95,15 @@ def test_a_suspended_worker_goes_on_though_its_neighbour_dies_while_handing_out_
     finally:
         holder.kill()
         holder.join()
+
+
+async def test_a_suspension_in_a_wait_does_not_come_off_the_time_computed():
+    table = CoreTable(Cores.create(1, None), History("worker"))
+    turns = Turns(table, "job", speed=1)
+    turns.prioritise(Priority(10, 0), 1.0)
+    assert turns.take(time.perf_counter())
+    time.sleep(0.05)
+    turns.keeps(time.perf_counter())
+    table.suspended_s[1] += 1.0
+    held_s, waited_s, *_ = turns.account(0)
+    assert held_s >= 0.05 and waited_s >= 1.0

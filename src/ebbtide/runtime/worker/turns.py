@@ -30,6 +30,8 @@ class Turns:
         self._busy_since = self._idle_since = 0.0  # of the stretch that counts as used, and of the wait within it; or 0
         self._spans: list[tuple[float, float]] = []
         self._held_s = self._waited_s = self._suspended_s = 0.0
+        # A worker can also be suspended as it wakes or waits. Only what falls within a stretch comes off its use.
+        self._stopped_s = self._suspended_before_s = 0.0
         self._turns, self._slice_s = 0, SHORTEST_SLICE_S
         suspended_s = table.suspended_s
         self.clock: Callable[[], float] = lambda: perf_counter() - suspended_s[place]  # stands still while suspended
@@ -71,7 +73,7 @@ class Turns:
                 self._review_after(TURN_S)
             return False
         self._leave_queue()
-        self._busy_since = table.charged_at[place]  # since the grant, no other job could have had the core
+        self._begin_span(table.charged_at[place])  # since the grant, no other job could have had the core
         table.turn_ends_at[place] = perf_counter() + TURN_S
         return True
 
@@ -92,7 +94,9 @@ class Turns:
             return self._core is not None and self.goes_on(now)
         if self._idle_since and now - self._idle_since > GRACE_S:
             self._end_span(now)
-        self._busy_since, self._idle_since = self._busy_since or now, 0.0
+        if not self._busy_since:
+            self._begin_span(now)
+        self._idle_since = 0.0
         return True
 
     def keeps(self, now: float) -> bool:
@@ -101,6 +105,7 @@ class Turns:
         if self._busy_since and not self._idle_since:
             self._idle_since, self._turns = now, self._turns + 1
             if not self.whole:
+                self._count_stops()
                 table.charge(place, now)
         if self._core is None or self.whole:
             return self._core is not None and not table.crowded[0]
@@ -121,18 +126,27 @@ class Turns:
         """Since the last call: the seconds with a core and in wait for one, the turns, and when it had a core."""
         now, busy = perf_counter(), self._busy_since
         self._end_span(now)
-        self._busy_since = busy and now
+        self._begin_span(busy and now)
         suspended_s = self._table.suspended_s[self._place] - self._suspended_s
         self._suspended_s += suspended_s
-        self._held_s = max(sum(end - start for start, end in self._spans) - suspended_s, 0.0)
+        self._held_s = max(sum(end - start for start, end in self._spans) - self._stopped_s, 0.0)
         counts = self._held_s, self._waited_s + suspended_s, max(self._turns, 1), self._spans
         self._slice_s = max(self._held_s / counts[2] / SLICES, SHORTEST_SLICE_S)
         self._table.progress[self._place] = (iteration + 1) * ITERATION_S
-        self._waited_s, self._turns, self._spans = 0.0, 0, []
+        self._waited_s, self._stopped_s, self._turns, self._spans = 0.0, 0.0, 0, []
         return counts
+
+    def _begin_span(self, now: float) -> None:
+        self._busy_since, self._suspended_before_s = now, self._table.suspended_s[self._place]
+
+    def _count_stops(self) -> None:
+        before_s, self._suspended_before_s = self._suspended_before_s, self._table.suspended_s[self._place]
+        self._stopped_s += self._suspended_before_s - before_s
 
     def _end_span(self, now: float) -> None:
         if self._busy_since:
+            if not self._idle_since:
+                self._count_stops()
             self._spans.append((round(self._busy_since, 6), round(min(now, (self._idle_since or now) + GRACE_S), 6)))
         self._busy_since = self._idle_since = 0.0
 
