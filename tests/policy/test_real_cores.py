@@ -63,3 +63,10 @@ def test_growth_onto_a_busy_memory_bus_makes_no_slack_where_noise_hides_it(expon
     solver.resize(48)
     load = solver.run(300)
     assert 0.85 * solver.fixed_s < load.shadow_s - load.doubt_s < solver.fixed_s
+
+
+def test_cores_that_differ_from_the_start_are_not_taken_for_heavy_blocks():
+    solver, slowness = solver_on(8, computes=True), np.linspace(0.8, 1.25, 8)
+    for _ in range(8):
+        solver.step(spoil=lambda timings: np.multiply(timings, slowness[solver.owners], out=timings))
+    assert at_home(solver)

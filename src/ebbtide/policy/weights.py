@@ -50,6 +50,8 @@ class Weights:
         self.noise += (noise - self.noise) * max(count / self.seen, 0.1)
         if first:
             self.mean, self.samples = np.median(parts, axis=0), np.full(blocks, count / 1.6)
+            # So early, a slow core cannot be told from heavy blocks. What most blocks differ by is put down to cores.
+            self.unexplained = self._excess_variance(self.mean, count)
             return
 
         self._learn_drift(parts)
@@ -65,13 +67,16 @@ class Weights:
             self.samples[jumped] = 2
 
     def _learn_drift(self, parts: Floats) -> None:
+        beyond = self._excess_variance(parts.sum(axis=0) / self.mean, len(parts))
+        beyond = min(beyond, (2 * self.drift + DRIFT_STEP) ** 2)
+        self.unexplained += (beyond - self.unexplained) * max(len(parts) / self.seen, 0.05)
+
+    def _excess_variance(self, ratios: Floats, count: int) -> float:
         """From the middle half of the blocks, since work that moves about touches few at a time."""
-        misses = np.sort(np.log(parts.sum(axis=0) / self.mean))
+        misses = np.sort(np.log(ratios))
         quarter = len(misses) // 4
         spread = float(misses[-1 - quarter] - misses[quarter]) / 1.35
-        explained = 1.3 * (self.noise**2 / len(parts) + self.error**2)
-        beyond = min(spread**2 - explained, (2 * self.drift + DRIFT_STEP) ** 2)
-        self.unexplained += (beyond - self.unexplained) * max(len(parts) / self.seen, 0.05)
+        return spread**2 - 1.3 * (self.noise**2 / count + self.error**2)
 
     def settled(self) -> Floats:
         """The weights, with every difference that noise could explain taken out, so that nothing chases it."""
