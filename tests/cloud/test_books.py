@@ -135,3 +135,15 @@ def test_a_restarted_host_has_lost_its_machines():
     placement = placed("xy", a=2)
     assert placement.sign_up("a", "second", 2) == ["x", "y"]
     assert placement.end("x") is None and placement.hosts["a"].free == 2
+
+
+def test_a_machine_s_replacement_goes_to_another_host():
+    placement = Placement()
+    for name in "ab":
+        placement.sign_up(name, "first", 1)
+    placement.boot("slow")
+    (host,) = placement.assign()
+    placement.end("slow")
+    placement.hosts[host].ending.clear()
+    placement.boot("new")
+    assert placement.assign() == {"a", "b"} - {host}

@@ -204,3 +204,16 @@ def test_a_claim_beyond_the_whole_quota_gets_the_whole_quota() -> None:
     job.share(SLOTS + 0.1)
     pool.run(5)
     assert job.claim == pytest.approx(SLOTS)
+
+
+@pytest.mark.parametrize("complaining", [1, 4])
+def test_a_shared_machine_is_replaced_only_if_half_of_its_jobs_find_it_slow(complaining: int) -> None:
+    pool = Pool()
+    jobs = [pool.lend(f"j{n}", 12, 3.7, fixed=SLOTS) for n in range(8)]
+    settled(pool)
+    slow = max(pool.cloud.running, key=lambda machine: sum(machine in job.members for job in jobs))
+    for job in [job for job in jobs if slow in job.members][:complaining]:
+        job.extra["avoid"] = [slow]
+    bought = len(pool.books.machines)
+    pool.run(200)
+    assert (slow in pool.cloud.running, len(pool.books.machines) - bought) == ((True, 0), (False, 1))[complaining > 1]

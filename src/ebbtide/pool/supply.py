@@ -1,6 +1,7 @@
 """The machines as one pass of the allocator finds them, and why a job has to wait for them."""
 
 import math
+from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from ebbtide.pool.ledger import Ledger
@@ -22,13 +23,24 @@ class SlowMachines:
 
     def update(self, now: float, demands: Sequence[Demand], up: Mapping[str, Machine]) -> dict[str, bool]:
         """The machines to keep work from, and for each whether it is worth a replacement."""
-        for demand in demands:
-            for machine in () if demand.anchored else demand.avoid:
-                self._complaints[machine] = (self._complaints.get(machine, (now, now))[0], now)
+        for machine in _found_slow(demands):
+            self._complaints[machine] = (self._complaints.get(machine, (now, now))[0], now)
         self._complaints = {m: at for m, at in self._complaints.items() if m in up and now - at[1] < SLOW_MEMORY_S}
         if len(self._complaints) > max(2, MOST_SHUNNED_PART * len(up)):
             return {}
         return {machine: last - first >= SLOW_PATIENCE_S for machine, (first, last) in self._complaints.items()}
+
+
+def _found_slow(demands: Sequence[Demand]) -> set[str]:
+    """A job that shares has few blocks on each machine, and can mistake their work for the machine's speed.
+
+    So half of the jobs that share a machine must agree. A job with whole cores is believed by itself.
+    """
+    sharers = [demand for demand in demands if demand.claim and len(demand.members) > 1]
+    votes = Counter(machine for demand in sharers for machine in demand.avoid)
+    voters = Counter(machine for demand in sharers for machine in votes.keys() & demand.members.keys())
+    agreed = {machine for machine, count in votes.items() if 2 * count >= voters[machine]}
+    return agreed.union(*(d.avoid for d in demands if not d.anchored and not (d.claim and len(d.members) > 1)))
 
 
 class Supply:

@@ -50,10 +50,10 @@ class Placement:
         """Spread waiting machines over the hosts. Returns the hosts that have been given any."""
         given = set()
         for machine in list(self._waiting):
-            free = [(len(host.wanted) / host.room, name) for name, host in self.hosts.items() if host.free > 0]
+            free = [name for name, host in self.hosts.items() if host.free > 0]
             if not free:
                 break
-            _, name = min(free)
+            name = min(free, key=lambda name: len(self.hosts[name].wanted) / self.hosts[name].room)
             del self._waiting[machine]
             self.hosts[name].wanted.add(machine)
             self.homes[machine] = name
@@ -67,6 +67,7 @@ class Placement:
         if name is not None:
             self.hosts[name].wanted.remove(machine)
             self.hosts[name].ending.add(machine)
+            self.hosts[name] = self.hosts.pop(name)  # to the back, or a slow machine's host would run its replacement
         return name
 
     def heard(self, name: str, present: set[str]) -> None:
