@@ -9,6 +9,7 @@ from msgspec import structs
 
 from ebbtide.cli import output
 from ebbtide.cli.options import IN_FILE, Number, cluster_option, json_option, with_client
+from ebbtide.cli.progress import Bar
 from ebbtide.client import Client, ClientError
 from ebbtide.client.access import CLUSTER_VARIABLE, find_cluster
 from ebbtide.cluster.services import Service, find_service
@@ -66,7 +67,6 @@ def _note_warnings(warnings: dict[str, str | None]) -> None:
 @cluster_option
 def up(file: Path | None, replicated: bool, speed: float | None, place: Path | None) -> None:
     """Start a cluster on this host, or whatever part of it has stopped."""
-    from ebbtide.cli.progress import Bar
     from ebbtide.cluster.cluster import up as start
 
     config = _config(file, place)
@@ -106,7 +106,6 @@ def down(erase: bool, now: bool, place: Path | None) -> None:
 
     Jobs and results are there again after `ebbtide up`, and `ebbtide resume --all` continues the jobs.
     """
-    from ebbtide.cli.progress import Bar
     from ebbtide.cluster.shutdown import LEADER_S
 
     cluster = _attach(place)
@@ -186,8 +185,6 @@ def restart(names: tuple[str, ...], place: Path | None) -> None:
 
     Restarting controllers disturbs no job. Restarting the simulated cloud ends its machines.
     """
-    from ebbtide.cli.progress import Bar
-
     cluster = _attach(place)
     chosen = [cluster.service(name) for name in names] or cluster.services("controller")
     with Bar("Restarting") as bar:

@@ -14,6 +14,7 @@ import click
 
 from ebbtide.cli import output
 from ebbtide.cli.options import Number, json_option
+from ebbtide.cli.progress import Bar
 
 if TYPE_CHECKING:
     from ebbtide.cli.demo_run import Findings, Run, Trial
@@ -49,7 +50,6 @@ def demo(seconds: float, cores: int | None, as_json: bool) -> None:
 def _measure(cores: int, seconds: float) -> "Findings":
     from ebbtide.cli import demo_run
     from ebbtide.cli.demo_view import View
-    from ebbtide.cli.progress import Bar
     from ebbtide.cluster.cluster import up
 
     pilot = demo_run.make_plan(cores, {})

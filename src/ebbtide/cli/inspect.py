@@ -5,6 +5,7 @@ import time
 from typing import get_args
 
 import click
+import msgspec
 
 from ebbtide.cli import output
 from ebbtide.cli.options import job_argument, json_option, with_client
@@ -199,8 +200,6 @@ def _repeats(decision: api.Decision) -> str:
 @with_client
 def logs(client: Client, job: str, follow: bool, timestamps: bool, as_json: bool) -> None:
     """Print what a job printed, with the controller's remarks on it."""
-    import msgspec
-
     for entry in client.logs(job, follow=follow):
         if as_json:
             click.echo(msgspec.json.encode(entry))

@@ -12,6 +12,7 @@ import click
 from ebbtide.arithmetic.fingerprint import Fingerprint, compose, difference
 from ebbtide.cli import output
 from ebbtide.cli.options import json_option, with_client
+from ebbtide.cli.progress import Bar
 from ebbtide.client import Client
 from ebbtide.protocol import api
 
@@ -66,8 +67,6 @@ def drain(client: Client, machine: str, wait: bool) -> None:
     view: api.MachineView | None = client.drain(machine)
     if not wait:
         return click.echo(f"{machine} is draining.")
-    from ebbtide.cli.progress import Bar
-
     with Bar(f"Draining {machine}") as bar:
         while view:
             bar.show(f"{output.count(view.used, 'worker')} left")

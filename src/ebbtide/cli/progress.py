@@ -3,11 +3,6 @@
 import time
 from typing import Self
 
-from rich.console import Console
-from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
-from rich.table import Column
-from rich.text import Text
-
 from ebbtide.cli.output import duration, interactive, one_line, remark
 
 LOG_EVERY_S = 15.0
@@ -15,6 +10,10 @@ LOG_EVERY_S = 15.0
 
 class Bar:
     def __init__(self, title: str) -> None:
+        from rich.console import Console  # here, since most commands show no bar
+        from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
+        from rich.table import Column
+
         self._title = one_line(title)
         self._progress = Progress(
             SpinnerColumn(),
@@ -49,6 +48,6 @@ class Bar:
     def say(self, text: str) -> None:
         """A lasting line, above the bar."""
         if interactive():
-            self._progress.console.print(Text(text), soft_wrap=True)
+            self._progress.console.out(text, highlight=False)
         else:
             remark(text)

@@ -11,6 +11,7 @@ import click
 
 from ebbtide.cli import output
 from ebbtide.cli.options import WORKERS, Number, job_argument, json_option, with_client
+from ebbtide.cli.progress import Bar
 from ebbtide.client import Client, ClientError, RefusedError
 from ebbtide.protocol import api
 
@@ -46,8 +47,6 @@ def _scale(client: Client, job: str, workers: int, key: str | None, wait: bool, 
     job = client.job(job).id
     request = client.scale(job, workers, key=key)
     if wait and request.state == "queued":
-        from ebbtide.cli.progress import Bar
-
         with Bar(f"Scaling {job} to {workers}") as bar:
             while request.state == "queued":
                 bar.show(request.reason)
@@ -120,8 +119,6 @@ def limits(client: Client, job: str, as_json: bool, **given: Any) -> None:
 
 
 def _wait_while(client: Client, job: api.JobStatus, states: set[api.JobState], title: str) -> api.JobStatus:
-    from ebbtide.cli.progress import Bar
-
     with Bar(f"{title} {job.id}") as bar:
         while job.state in states:
             bar.show(job.reason)

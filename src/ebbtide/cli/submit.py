@@ -4,7 +4,7 @@ import contextlib
 import sys
 import threading
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import click
 from msgspec import structs
@@ -21,13 +21,11 @@ from ebbtide.cli.options import (
     policy_options_option,
     with_client,
 )
+from ebbtide.cli.progress import Bar
 from ebbtide.cli.results import remark_on_files, show_short_result
 from ebbtide.cli.steer import max_cost_option, max_time_option
 from ebbtide.client import Client, ClientError
 from ebbtide.protocol import api
-
-if TYPE_CHECKING:
-    from ebbtide.cli.progress import Bar
 
 INTERRUPTED = 130
 LAST_LOGS_S = 2.0
@@ -136,7 +134,6 @@ def check(target: str, params: dict[str, Any], include: tuple[str, ...], iterati
     With no cluster, runs the job plainly, and again with its blocks moved and restored again and again.
     Names the first block and iteration that differ, and then exits with 1.
     """
-    from ebbtide.cli.progress import Bar
     from ebbtide.client.submission import as_file, as_sent, load_job_config
     from ebbtide.job.check import check as run_check
 
@@ -197,8 +194,6 @@ def _finish(client: Client, job: api.JobStatus, *, as_json: bool, show_result: b
 
 
 def _follow(client: Client, job: api.JobStatus) -> api.JobStatus:
-    from ebbtide.cli.progress import Bar
-
     with Bar(job.name) as bar:
         relay = threading.Thread(target=_relay_logs, args=(client, job.id, bar), daemon=True)
         relay.start()
@@ -211,7 +206,7 @@ def _follow(client: Client, job: api.JobStatus) -> api.JobStatus:
     return job
 
 
-def _relay_logs(client: Client, job: str, bar: "Bar") -> None:
+def _relay_logs(client: Client, job: str, bar: Bar) -> None:
     with contextlib.suppress(ClientError):  # the main thread meets the same trouble, and reports it
         for entry in client.logs(job, follow=True):
             text = output.plain(entry.text.rstrip("\n"))

@@ -1,11 +1,12 @@
 """Commands that try policies on a workload: simulate, replay, compare and export."""
 
 import contextlib
+import shutil
 import sys
 import tempfile
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, get_args
+from typing import Any, get_args
 
 import click
 import msgspec
@@ -14,15 +15,13 @@ from ebbtide import userfiles
 from ebbtide.cli import output
 from ebbtide.cli.cluster import replicated_option
 from ebbtide.cli.options import IN_FILE, Command, Number, OutFile, cluster_option, json_option, policy_options_option
+from ebbtide.cli.progress import Bar
 from ebbtide.client import Client
 from ebbtide.client.access import find_cluster
-from ebbtide.cluster.errors import ClusterError, ConfigError
+from ebbtide.cluster.errors import ConfigError
 from ebbtide.workload import format as workloads
 from ebbtide.workload import report as reports
 from ebbtide.workload.report import Report
-
-if TYPE_CHECKING:
-    from ebbtide.cli.progress import Bar
 
 workload_argument = click.argument("path", metavar="WORKLOAD.json", type=click.Path(path_type=Path))
 page_option = click.option("--page", type=OutFile(), help="Write a self-contained HTML page of plots.")
@@ -45,7 +44,7 @@ def _bad_input() -> Iterator[None]:
 
 
 def _run_all(
-    run: Callable[[workloads.Workload, str, "Bar"], Report],
+    run: Callable[[workloads.Workload, str, Bar], Report],
     path: Path,
     policies: Sequence[str],
     options: Mapping[str, float],
@@ -53,7 +52,6 @@ def _run_all(
     page: Path | None,
     as_json: bool,
 ) -> None:
-    from ebbtide.cli.progress import Bar
     from ebbtide.policy.registry import DEFAULT_POLICY, make_policy
 
     policies = list(dict.fromkeys(policies)) or [DEFAULT_POLICY]
@@ -128,7 +126,7 @@ def simulate(policy_options: dict[str, float], processes: int | None, trace: boo
     from ebbtide.simulate.cores import NoCompilerError
     from ebbtide.simulate.run import simulate as run_simulation
 
-    def run(workload: workloads.Workload, policy: str, bar: "Bar") -> Report:
+    def run(workload: workloads.Workload, policy: str, bar: Bar) -> Report:
         def tell(now_s: float, subject: str, text: str) -> None:
             bar.say(output.one_line(f"{now_s:.0f} s {subject}: {text}"))
 
@@ -179,11 +177,8 @@ def replay(
     **common: Any,
 ) -> None:
     """Run a workload on real processes, and check every answer."""
-    import shutil
-
     from ebbtide.cluster.cluster import attach
     from ebbtide.replay.run import replay as run_replay
-    from ebbtide.replay.stage import ReplayError
     from ebbtide.replay.watch import Progress
 
     cluster = attach(find_cluster(place)) if place else None
@@ -192,7 +187,7 @@ def replay(
             "a cluster that is already up keeps its own speed and stores; drop --speed and --replicated"
         )
 
-    def run(workload: workloads.Workload, policy: str, bar: "Bar") -> Report:
+    def run(workload: workloads.Workload, policy: str, bar: Bar) -> Report:
         def show(now: Progress) -> None:
             bar.show(
                 f"{now.phase} at {output.duration(now.now_s)}: {now.finished}/{now.jobs} jobs done, "
@@ -216,8 +211,6 @@ def replay(
                 on_progress=show,
             )
             clean = not any(_failures(report))
-        except ReplayError as error:
-            raise ClusterError(str(error)) from None
         finally:
             if directory is None and (clean or not any(folder.iterdir())):
                 shutil.rmtree(folder)

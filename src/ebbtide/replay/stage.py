@@ -6,12 +6,12 @@ from dataclasses import dataclass, field
 
 from ebbtide.client import Client
 from ebbtide.cloud.simulated.client import SimulatedProvider
-from ebbtide.cluster import Cluster
+from ebbtide.cluster import Cluster, ClusterError
 from ebbtide.history import History
 from ebbtide.workload.format import Workload
 
 
-class ReplayError(Exception):
+class ReplayError(ClusterError):
     """The replay could not be run. The message is fit to show to a user."""
 
 
