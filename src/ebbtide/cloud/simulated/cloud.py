@@ -95,9 +95,9 @@ class Cloud:
     def _launched_at(self, machine: Machine) -> float:
         return self._origin + machine.requested_s / self.settings.speed
 
-    def terminate(self, deployment: str, ids: list[str]) -> None:
-        self._history.note("terminate", deployment=deployment, machines=ids)
-        self._end({machine.id: "terminated" for machine in self._books.running(deployment, ids)})
+    def terminate(self, deployment: str, call: m.Terminate) -> None:
+        self._history.note("terminate", deployment=deployment, machines=call.ids)
+        self._end({machine.id: "terminated" for machine in self._books.running(deployment, call.ids)})
 
     def loses_reply(self, deployment: str) -> bool:
         lost = self._books.loses_reply(deployment)
@@ -105,9 +105,10 @@ class Cloud:
             self._history.note("reply_lost", deployment=deployment)
         return lost
 
-    def set_terms(self, terms: m.Terms) -> None:
+    def set_terms(self, terms: m.Terms) -> m.Status:
         self._history.note("terms", **msgspec.structs.asdict(terms))
         self._books.set_terms(self.now, terms.boot_s, terms.capacity, terms.seed)
+        return self.status()
 
     def status(self) -> m.Status:
         now, settings = self.now, self.settings

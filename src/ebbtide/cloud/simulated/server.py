@@ -1,22 +1,11 @@
-"""The simulated cloud's HTTP routes. Each but `/health` wants a bearer token, checked before the body is read.
-
-GET  /health
-GET  /status                          Status
-PUT  /terms                           Terms -> Status
-POST /deployments/{name}/launch       Launch -> list[Instance]; 429 if throttled, 409 without capacity
-GET  /deployments/{name}/instances    list[Instance]
-POST /deployments/{name}/terminate    Terminate
-GET  /deployments/{name}/statement    Statement
-POST /deployments/{name}/faults       Fault -> whether it struck
-GET  /hosts/{name}/history/{offset}   a chunk of a gzipped tar archive
-GET  /link                            a host's WebSocket, with the hosts' token
-"""
+"""The simulated cloud's HTTP routes. Each but `/health` wants a bearer token, checked before the body is read."""
 
 import asyncio
 import contextlib
 import functools
 import hmac
 import logging
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -65,33 +54,25 @@ async def serve(settings: Settings) -> None:
 
 
 def application(cloud: Cloud) -> web.Application:
-    routes = Routes(cloud)
+    routes, account = Routes(cloud), "/deployments/{name}"
     app = web.Application(middlewares=[routes.guard], client_max_size=MAX_REQUEST_BYTES)
     app.add_routes(
         [
-            web.get("/health", routes.health),
-            web.get("/status", routes.status),
-            web.put("/terms", routes.terms),
-            web.post("/deployments/{name}/launch", routes.launch),
-            web.get("/deployments/{name}/instances", routes.instances),
-            web.get("/deployments/{name}/frozen", routes.frozen),
-            web.post("/deployments/{name}/terminate", routes.terminate),
-            web.get("/deployments/{name}/statement", routes.statement),
-            web.post("/deployments/{name}/faults", routes.fault),
-            web.get(r"/hosts/{name}/history/{offset:\d{1,15}}", routes.history),
-            web.get("/link", routes.link),
+            web.get("/health", routes.calling(lambda: "ok")),
+            web.get("/status", routes.calling(cloud.status)),
+            web.put("/terms", routes.calling(cloud.set_terms, m.Terms)),
+            web.post(f"{account}/launch", routes.calling(cloud.launch, m.Launch, reply_may_be_lost=True)),
+            web.get(f"{account}/instances", routes.calling(cloud.instances)),
+            web.get(f"{account}/frozen", routes.calling(cloud.frozen)),
+            web.post(f"{account}/terminate", routes.calling(cloud.terminate, m.Terminate, reply_may_be_lost=True)),
+            web.get(f"{account}/statement", routes.calling(cloud.statement)),
+            web.post(f"{account}/faults", routes.calling(cloud.strike, m.Fault)),
+            web.get(r"/hosts/{name}/history/{offset:\d{1,15}}", routes.history),  # a chunk of a gzipped tar archive
+            web.get("/link", routes.link),  # a host's WebSocket, with the hosts' token
         ]
     )
     app.on_shutdown.append(routes.close_links)
     return app
-
-
-def _json(value: object) -> web.Response:
-    return web.Response(body=msgspec.json.encode(value), content_type="application/json")
-
-
-async def _body(request: web.Request, kind: Any) -> Any:
-    return msgspec.json.decode(await request.read(), type=kind)
 
 
 class Routes:
@@ -117,42 +98,22 @@ class Routes:
         except msgspec.DecodeError as error:
             raise web.HTTPBadRequest(text=str(error)) from None
 
-    async def health(self, request: web.Request) -> web.Response:
-        return _json("ok")
+    def calling(self, call: Callable[..., object], body: Any = None, reply_may_be_lost: bool = False) -> Handler:
+        """Passes `call` the path's deployment and the request's `body`, where there are any. It answers in JSON."""
 
-    async def status(self, request: web.Request) -> web.Response:
-        return _json(self._cloud.status())
+        async def handle(request: web.Request) -> web.Response:
+            arguments = list(request.match_info.values())
+            if body:
+                arguments.append(msgspec.json.decode(await request.read(), type=body))
+            if asyncio.iscoroutine(answer := call(*arguments)):
+                answer = await answer
+            if reply_may_be_lost and self._cloud.loses_reply(request.match_info["name"]):
+                await asyncio.sleep(LOST_REPLY_SILENCE_S / self._cloud.settings.speed)
+                if request.transport:
+                    request.transport.abort()
+            return web.Response(body=msgspec.json.encode(answer), content_type="application/json")
 
-    async def terms(self, request: web.Request) -> web.Response:
-        self._cloud.set_terms(await _body(request, m.Terms))
-        return _json(self._cloud.status())
-
-    async def launch(self, request: web.Request) -> web.Response:
-        granted = self._cloud.launch(request.match_info["name"], await _body(request, m.Launch))
-        return await self._reply_or_lose(request, granted)
-
-    async def instances(self, request: web.Request) -> web.Response:
-        return _json(self._cloud.instances(request.match_info["name"]))
-
-    async def frozen(self, request: web.Request) -> web.Response:
-        return _json(self._cloud.frozen(request.match_info["name"]))
-
-    async def terminate(self, request: web.Request) -> web.Response:
-        self._cloud.terminate(request.match_info["name"], (await _body(request, m.Terminate)).ids)
-        return await self._reply_or_lose(request, None)
-
-    async def _reply_or_lose(self, request: web.Request, value: object) -> web.Response:
-        if self._cloud.loses_reply(request.match_info["name"]):
-            await asyncio.sleep(LOST_REPLY_SILENCE_S / self._cloud.settings.speed)
-            if request.transport:
-                request.transport.abort()
-        return _json(value)
-
-    async def statement(self, request: web.Request) -> web.Response:
-        return _json(self._cloud.statement(request.match_info["name"]))
-
-    async def fault(self, request: web.Request) -> web.Response:
-        return _json(await self._cloud.strike(request.match_info["name"], await _body(request, m.Fault)))
+        return handle
 
     async def history(self, request: web.Request) -> web.Response:
         name = request.match_info["name"]
