@@ -51,10 +51,14 @@ def write_bytes(path: Path | str, content: bytes) -> None:
         draft.write_bytes(content)
 
 
+def on_termination(handler: Callable[[int, Any], None]) -> AbstractContextManager[None]:
+    """Meanwhile, a SIGTERM or SIGHUP that would kill the process calls `handler` instead."""
+    return _handling([number for number in _TERMINATIONS if signal.getsignal(number) == signal.SIG_DFL], handler)
+
+
 def exiting_on_termination() -> AbstractContextManager[None]:
-    """Makes a signal that would kill the process raise `SystemExit` instead, so that clean-up code runs."""
-    fatal = [number for number in _TERMINATIONS if signal.getsignal(number) == signal.SIG_DFL]
-    return _handling(fatal, lambda number, _: sys.exit(128 + number))
+    """Makes such a signal raise `SystemExit`, so that clean-up code runs."""
+    return on_termination(lambda number, _: sys.exit(128 + number))
 
 
 @contextmanager

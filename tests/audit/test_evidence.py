@@ -10,6 +10,9 @@ from pathlib import Path
 
 import ebbtide.audit
 from ebbtide.audit import audit
+from ebbtide.audit.blows import handoffs, tally
+from ebbtide.audit.records import JobRecord
+from ebbtide.audit.terms import Term
 from tests.conftest import run_command
 
 
@@ -72,6 +75,16 @@ def test_a_fault_counts_as_in_mid_handoff_only_if_the_coordinator_says_so(forger
         blow.update(at=at, by=by, handoff=job)
         faults = audit(forgery.write()).faults
         assert (faults.in_handoff, faults.in_switch) == counts
+        assert faults.handoff_blows_at == [at] * faults.in_handoff
+
+
+def test_a_handoff_that_was_cut_short_lasts_until_its_coordinator_died_or_its_term_closed():
+    term, record = Term("1", 1), JobRecord()
+    term.coordinators[9] = {"machine": "m"}, [{"e": "prepare", "t": 79.9}]
+    record.closed[1] = 82
+    struck = [{"what": "kill_worker", "handoff": "1", "at": at, "by": at + 0.1} for at in (75, 80, 81.5, 83)]
+    for deaths, inside in [({}, [80, 81.5]), ({("1", 9): 81}, [80])]:
+        assert tally(struck, {"1": list(handoffs(term, record, deaths))}).handoff_blows_at == inside
 
 
 def test_the_command_exits_with_1_on_a_broken_promise_and_2_with_no_history(forgery, tmp_path):

@@ -4,10 +4,11 @@ import json
 
 import pytest
 
+from ebbtide.audit.machines import longest_gap
 from ebbtide.cloud.simulated.messages import Statement
 from ebbtide.replay import findings
 from ebbtide.replay.injector import Blow
-from ebbtide.replay.spans import Care, longest_gap
+from ebbtide.replay.spans import Care
 from ebbtide.replay.timeline import read_timelines
 from ebbtide.workload.costs import Costs
 from ebbtide.workload.format import Fault, Job
@@ -68,24 +69,24 @@ def test_a_slow_restore_does_not_hide_the_pause_that_follows_it(tmp_path):
     assert resize.pause_s == pytest.approx(0.3)
 
 
-def test_a_fault_that_missed_its_handoff_has_not_fired(tmp_path):
-    first = grown(tmp_path)
-    first.note("prepare")  # at 79.9 s, and the term breaks before it ends
+def test_a_fault_that_missed_its_handoff_has_not_fired():
+    blows = [Blow(entry, at, at + 0.1, handoff="1") for entry, at in [(0, 61), (1, 63), (2, 75), (2, 80)]]
+    faults = [Fault(0, "kill_worker", during="handoff")] * 3
+    assert findings.fired(faults, blows, {63, 80}, Statement(0, [], 0, 0)) == {1, 2}
+
+
+def test_an_outage_lasts_from_one_terms_last_iteration_to_the_next_ones_first(tmp_path):
+    grown(tmp_path)
     second = Coordinator(tmp_path, term=2, now=82)
     second.epoch(0, [0, 0, 1, 1])
     second.iterate(3)
-    timelines = read_timelines(tmp_path)
-    times = [(61, 61.1), (63, 63.1), (70.8, 71), (75, 75.1), (80, 80.1), (83, 83.1)]
-    blows = [Blow(entry, at, by, handoff="1") for entry, (at, by) in enumerate(times)]
-    faults = [Fault(0, "kill_worker", during="handoff")] * len(blows)
-    assert findings.fired(faults, blows, timelines, Statement(0, [], 0, 0)) == {1, 4}
-    assert timelines["1"].outages() == [(pytest.approx(79.9), 85)]
+    assert read_timelines(tmp_path)["1"].outages() == [(pytest.approx(79.9), 85)]
 
 
 @pytest.mark.parametrize(("unspent", "fired"), [(5, set()), (4, {0}), (3, {0}), (2, {0, 1}), (0, {0, 1})])
 def test_a_failed_boot_has_fired_only_once_a_machine_has_met_it(unspent, fired):
     faults = [Fault(0, "fail_boot", count=2), Fault(5, "fail_boot", count=3)]
-    assert findings.fired(faults, [Blow(0, 0, 0), Blow(1, 5, 5)], {}, Statement(0, [], unspent, 0)) == fired
+    assert findings.fired(faults, [Blow(0, 0, 0), Blow(1, 5, 5)], set(), Statement(0, [], unspent, 0)) == fired
 
 
 def test_a_lasting_fault_also_hits_a_job_that_comes_to_its_machine(tmp_path):

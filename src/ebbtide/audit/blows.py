@@ -49,6 +49,7 @@ def tally(blows: list[Event], spans: Mapping[str, list[Handoff]]) -> Faults:
             if span.began <= blow["at"] and blow["by" if span.finished else "at"] <= span.ended
         ]
         faults.in_handoff += bool(inside)
+        faults.handoff_blows_at += [blow["at"]] if inside else []
         faults.in_switch += any(span.named <= blow["at"] for span in inside)
         struck, within = faults.by_kind.get(blow["what"], (0, 0))
         faults.by_kind[blow["what"]] = struck + 1, within + bool(inside)

@@ -73,13 +73,19 @@ def judge_leaks(
     for machine in sorted({*used, *cared}):
         checks["no-leak"].expect(machine in billed, "machine %s is in no cloud's books", machine)
     longest_s = 0.0
-    for machine, (since, until) in billed.items():
-        gap_s = 0.0
-        for start, stop in sorted([*cared.get(machine, ()), *used.get(machine, ()), (until, until)]):
-            gap_s, since = max(gap_s, min(start, until) - since), max(since, stop)
+    for machine, whole in billed.items():
+        gap_s = longest_gap(whole, [*cared.get(machine, ()), *used.get(machine, ())])
         checks["no-leak"].expect(gap_s <= LEAK_S + SKEW_S, "machine %s leaked for %.1f s", machine, gap_s)
         longest_s = max(longest_s, gap_s)
     return longest_s
+
+
+def longest_gap(whole: Span, covered: list[Span]) -> float:
+    """The longest part of `whole` that no span covers."""
+    (reached, end), longest = whole, 0.0
+    for since, until in sorted([*covered, (end, end)]):
+        longest, reached = max(longest, min(since, end) - reached), max(reached, until)
+    return longest
 
 
 def _billed(clouds: list[list[Event]], end: float) -> Iterator[tuple[str, Span]]:

@@ -66,6 +66,7 @@ class Faults(Struct):
     struck: int = 0
     in_handoff: int = 0
     in_switch: int = 0  # of those, after the new epoch was named
+    handoff_blows_at: list[float] = []  # the `at` of each blow in a handoff
     by_kind: dict[str, tuple[int, int]] = {}  # struck, and in a handoff
 
 

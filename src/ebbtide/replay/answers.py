@@ -8,7 +8,6 @@ import contextlib
 import hashlib
 import os
 import re
-import secrets
 import sys
 from pathlib import Path
 
@@ -57,9 +56,7 @@ class Answers:
             self.found[job.name] = await _run_alone(job.name, question)
         with contextlib.suppress(OSError):  # a cache that cannot be written costs only time
             path.parent.mkdir(parents=True, exist_ok=True)
-            draft = path.with_suffix(f".{secrets.token_hex(4)}")
-            draft.write_text(self.found[job.name])
-            draft.replace(path)
+            path.write_text(self.found[job.name])  # a torn file is no answer, and is passed over above
 
 
 async def _run_alone(name: str, question: bytes) -> str:

@@ -3,9 +3,9 @@
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 
+from ebbtide.audit.machines import Span, longest_gap
 from ebbtide.cloud.simulated.messages import Statement
 from ebbtide.replay.injector import ARMED, Blow
-from ebbtide.replay.spans import Span, longest_gap
 from ebbtide.replay.timeline import Timeline
 from ebbtide.workload.format import LASTING_FAULTS, Fault
 
@@ -14,16 +14,8 @@ def bill(statement: Statement) -> int:
     return sum(machine.minutes(statement.now_s) for machine in statement.machines)
 
 
-def inside_handoff(blow: Blow, timelines: Mapping[str, Timeline]) -> bool:
-    """The blow landed at some moment between `at` and `by`, so both must lie in the handoff."""
-    timeline = timelines.get(blow.handoff or "")
-    return timeline is not None and timeline.in_handoff(blow.at, blow.by)
-
-
-def fired(
-    faults: Sequence[Fault], blows: Sequence[Blow], timelines: Mapping[str, Timeline], statement: Statement
-) -> set[int]:
-    """The entries that really struck. One that was aimed at handoffs and missed them all did not."""
+def fired(faults: Sequence[Fault], blows: Sequence[Blow], in_handoff: set[float], statement: Statement) -> set[int]:
+    """The entries that really struck. One that was aimed at handoffs needs a blow whose `at` is in `in_handoff`."""
     unspent = {"fail_boot": statement.boots_to_fail, "lose_reply": statement.replies_to_lose}
     entries = set()
     for blow in reversed(blows):  # the cloud spends the oldest first, so what is left belongs to the newest
@@ -32,7 +24,7 @@ def fired(
             unspent[fault.what] -= fault.count
             if unspent[fault.what] >= 0:
                 continue
-        if not fault.during or inside_handoff(blow, timelines):
+        if not fault.during or blow.at in in_handoff:
             entries.add(blow.entry)
     return entries
 

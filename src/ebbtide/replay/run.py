@@ -6,9 +6,8 @@ import hashlib
 import os
 import signal
 import tempfile
-import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from types import FrameType
 
@@ -30,6 +29,7 @@ from ebbtide.replay.injector import Injector
 from ebbtide.replay.stage import Clock, ReplayError, Stage
 from ebbtide.replay.timeline import Timeline, read_timelines
 from ebbtide.replay.watch import Progress, Watch
+from ebbtide.userfiles import on_termination
 from ebbtide.workload.costs import Costs
 from ebbtide.workload.format import Job, Workload
 from ebbtide.workload.report import JobOutcome, Report
@@ -50,14 +50,13 @@ def replay(
     directory: Path | None = None,
     replicated: bool = False,
     cluster: Cluster | None = None,
-    checkers: int | None = None,
     on_progress: Callable[[Progress], None] | None = None,
 ) -> Report:
     """Runs on a cluster of its own, which it always takes down, or on `cluster`, which it leaves up and idle.
 
     A cluster of its own keeps history and logs in `directory`: by default, a new temporary one. One that is up has its
-    own speed, stores and history. `checkers` is the number of processes that work out the right answers. With `real`,
-    jobs spend their costs on computing instead of sleep, and each machine must have cores of its own.
+    own speed, stores and history. With `real`, jobs spend their costs on computing instead of sleep, and each machine
+    must have cores of its own.
     """
     options = dict(options or {})
     try:
@@ -65,13 +64,13 @@ def replay(
     except ValueError as error:
         raise ReplayError(str(error)) from None
     with contextlib.ExitStack() as stack:
-        stack.enter_context(_interruptible())
+        stack.enter_context(on_termination(_interrupt))
         if cluster is None:
             cluster = up(_config(workload, speed, real, directory, replicated))
             stack.callback(_take_down, cluster)
         try:
             show = on_progress or (lambda _: None)
-            return asyncio.run(_play(workload, cluster, policy, options, real, Answers(workload, checkers), show))
+            return asyncio.run(_play(workload, cluster, policy, options, real, Answers(workload), show))
         except* (ReplayError, CloudError) as errors:
             cause: BaseException = errors
             while isinstance(cause, BaseExceptionGroup):
@@ -80,20 +79,10 @@ def replay(
         raise ReplayError(trouble)
 
 
-@contextlib.contextmanager
-def _interruptible() -> Iterator[None]:
+def _interrupt(number: int, frame: FrameType | None) -> None:
     """The cluster's services outlive their starter, so SIGTERM and a closed terminal must unwind as Ctrl-C does."""
-
-    def interrupt(number: int, frame: FrameType | None) -> None:
-        handler = signal.getsignal(signal.SIGINT)  # while a loop runs, the one that cancels its tasks in good order
-        (handler if callable(handler) else signal.default_int_handler)(signal.SIGINT, frame)
-
-    with contextlib.ExitStack() as stack:
-        if threading.current_thread() is threading.main_thread():
-            for number in (signal.SIGTERM, signal.SIGHUP):
-                if signal.getsignal(number) is signal.SIG_DFL:
-                    stack.callback(signal.signal, number, signal.signal(number, interrupt))
-        yield
+    handler = signal.getsignal(signal.SIGINT)  # while a loop runs, the one that cancels its tasks in good order
+    (handler if callable(handler) else signal.default_int_handler)(signal.SIGINT, frame)
 
 
 def _config(workload: Workload, speed: float, real: bool, directory: Path | None, replicated: bool) -> ClusterConfig:
@@ -239,17 +228,17 @@ class _Run:
             return clock.origin + max(0.0, (statement.now_s if cloud_s is None else cloud_s) - origin_s) / clock.speed
 
         billed = {machine.id: (unix(machine.requested_s), unix(machine.ended_s)) for machine in statement.machines}
-        struck = []
-        for blow in blows:
-            inside = findings.inside_handoff(blow, timelines) if blow.handoff else None
-            facts = {"entry": blow.entry, "what": faults[blow.entry].what, "victim": blow.victim, "in_handoff": inside}
-            stage.history.note("judged", at=blow.at, **facts)
-            struck.append({"at_s": round(clock.seconds(blow.at), 3), **facts})
         hits = findings.hits(faults, blows, served, clock.speed)
         ids = {name: id for id, name in stage.names.items()}
         for name, id in ids.items():
             stage.history.note("expected", job=id, value=hashlib.sha256(dumps(self._answers.found[name])).hexdigest())
         verdict = audit(self._history)
+        in_handoff = set(verdict.faults.handoff_blows_at)
+        struck = [
+            {"at_s": round(clock.seconds(blow.at), 3), "entry": blow.entry, "what": faults[blow.entry].what}
+            | {"victim": blow.victim, "in_handoff": blow.at in in_handoff if blow.handoff else None}
+            for blow in blows
+        ]
         return Report(
             mode="replay",
             policy=policy,
@@ -257,7 +246,7 @@ class _Run:
             machine_minutes=findings.bill(statement) - findings.bill(before),
             machines_left=sum(machine.ended_s is None for machine in statement.machines),
             longest_leak_s=round(findings.longest_leak(billed, self._watch.care.spans, served) * clock.speed, 3),
-            faults_fired=len(findings.fired(faults, blows, timelines, statement)),
+            faults_fired=len(findings.fired(faults, blows, in_handoff, statement)),
             audit_ok=verdict.ok,
             jobs=[
                 self._outcome(job, timelines[ids.get(job.name, "")], hits[ids.get(job.name, "")])

@@ -1,9 +1,9 @@
-"""Stretches of time in which something was true of a machine, and the leaks between them. No I/O; Unix times."""
+"""When machines were in a controller's care. No I/O; Unix times."""
 
 from collections import defaultdict
 from collections.abc import Iterable
 
-Span = tuple[float, float]
+from ebbtide.audit.machines import Span
 
 
 class Care:
@@ -27,13 +27,3 @@ class Care:
             else:
                 spans.append((at, at))
         self._heard_at = at
-
-
-def longest_gap(whole: Span, covered: Iterable[Span]) -> float:
-    """The longest part of `whole` that no span covers."""
-    reached, end = whole
-    longest = 0.0
-    for since, until in sorted([*covered, (end, end)]):
-        longest = max(longest, min(since, end) - reached)
-        reached = max(reached, until)
-    return longest

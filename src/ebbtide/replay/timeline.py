@@ -1,4 +1,4 @@
-"""What the coordinators' histories say of each job: its iterations, its handoffs and the machines that served it."""
+"""What the coordinators' histories say of each job: its iterations, its resizes and the machines that served it."""
 
 import contextlib
 import itertools
@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from ebbtide.replay.spans import Span
+from ebbtide.audit.machines import Span
 from ebbtide.workload.costs import Costs
 from ebbtide.workload.report import Resize
 
@@ -28,32 +28,20 @@ class Term:
     epochs: dict[int, Event] = field(default_factory=dict)
     iterations: dict[int, Event] = field(default_factory=dict)
     changes: list[Event] = field(default_factory=list)
-    handoffs: list[Span] = field(default_factory=list)
-    cut_short: float | None = None  # when a handoff began that the term did not outlive
     machines: dict[int, str] = field(default_factory=dict)  # of its coordinators, by seat
     opened: float = float("inf")
-    last_heard: float = 0.0
 
     def read(self, opening: Event, events: Iterable[Event]) -> None:
         """One coordinator's file."""
         self.machines[opening["seat"]] = opening["machine"]
         self.opened = min(self.opened, opening["t"])
-        began = None
         for event in events:
-            kind = event["e"]
-            self.last_heard = max(self.last_heard, event["t"])
-            if began is not None and kind in ("prepare", "change", "declined", "succeeded"):
-                self.handoffs.append((began, event["t"]))
-                began = None
-            if kind == "prepare":
-                began = event["t"]
-            elif kind == "epoch":
+            if (kind := event["e"]) == "epoch":
                 self.epochs[event["number"]] = event
             elif kind == "iteration":
                 self.iterations[event["iteration"]] = event
             elif kind == "change":
                 self.changes.append(event)
-        self.cut_short = began or self.cut_short
 
     def pause_s(self, change: Event, costs: Costs, speed: float) -> float:
         """In the workload's seconds. An iteration that was quicker than usual makes up for none that was slower."""
@@ -98,13 +86,6 @@ class Timeline:
             for term in self.terms
             for change in sorted(term.changes, key=lambda change: change["iteration"])
         ]
-
-    def in_handoff(self, at: float, by: float) -> bool:
-        spans = [span for term in self.terms for span in term.handoffs]
-        for term, following in itertools.zip_longest(self.terms, self.terms[1:]):
-            if term.cut_short is not None:
-                spans.append((term.cut_short, following.opened if following else term.last_heard))
-        return any(since <= at and by <= until for since, until in spans)
 
     def service(self) -> Iterator[tuple[str, Span]]:
         for term in self.terms:

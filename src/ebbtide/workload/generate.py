@@ -47,16 +47,13 @@ def _saw(draw: random.Random, length_s: float) -> Shape:
     return lambda at_s: (at_s if rising else -at_s) / period_s % 1
 
 
-def _any(draw: random.Random, length_s: float) -> Shape:
-    return draw.choice([_waves, _steps, _slope, _cliff, _spikes, _saw])(draw, length_s)
+def _one_of(*shapes: Callable[[random.Random, float], Shape]) -> Callable[[random.Random, float], Shape]:
+    return lambda draw, length_s: draw.choice(shapes)(draw, length_s)
 
 
-def _sudden(draw: random.Random, length_s: float) -> Shape:
-    return draw.choice([_cliff, _spikes, _saw])(draw, length_s)
-
-
-def _slow_swings(draw: random.Random, length_s: float) -> Shape:
-    return draw.choice([_waves, _steps, _slope])(draw, length_s)
+_any = _one_of(_waves, _steps, _slope, _cliff, _spikes, _saw)
+_sudden = _one_of(_cliff, _spikes, _saw)
+_slow_swings = _one_of(_waves, _steps, _slope)
 
 
 @dataclass(frozen=True)
