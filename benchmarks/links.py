@@ -29,7 +29,7 @@ def echo(listener):
         def on_link(new):
             new.on_frame = new.send
 
-        await link.serve(listener, IDENTITY, target="t", secret_for=handshake.only(IDENTITY), on_link=on_link)
+        link.Server(listener, IDENTITY, target="t", secret_for=handshake.only(IDENTITY), on_link=on_link)
         await asyncio.Event().wait()
 
     uvloop.run(serve())
@@ -47,7 +47,9 @@ async def round_trips(address: str, count: int) -> float:
         else:
             done.set()
 
-    dialled = link.dial(address, IDENTITY, server="job-1", target="t", label="", on_frame=on_frame, on_close=print)
+    dialled = link.DialledLink(
+        address, IDENTITY, server="job-1", target="t", label="", on_frame=on_frame, on_close=print
+    )
     dialled.send(bytes(100))
     await done.wait()
     dialled.close()

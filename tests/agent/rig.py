@@ -69,7 +69,7 @@ class Rig:
     ) -> None:
         listener = sockets.listen("127.0.0.1")
         enlistment = Enlistment([sockets.address_of(listener)], self.authority.issue("launch-1"))
-        self.server = await link.serve(
+        self.server = link.Server(
             listener,
             self.authority.issue("controller"),
             target="controller",

@@ -150,7 +150,7 @@ async def test_a_guest_marks_its_machine_before_it_takes_work_and_passes_on_a_sp
         listener = sockets.listen("127.0.0.1")
         enlistment = Enlistment([sockets.address_of(listener)], ENLISTMENT.identity)
         controller = AUTHORITY.issue("controller")
-        server = await link.serve(
+        server = link.Server(
             listener, controller, target="controller", secret_for=AUTHORITY.secret_for, on_link=on_link
         )
         stack.callback(server.close)

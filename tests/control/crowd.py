@@ -29,7 +29,7 @@ _decode = msgspec.msgpack.Decoder(Orders | Directive).decode
 
 def settings_for(folder: Path, count: int, pool: PoolSettings, link_host: str = "127.0.0.1") -> list[Settings]:
     """For `count` controllers on one SQLite store. The provider is a placeholder: pass `serve` a `CrowdProvider`."""
-    Authority.create().save(folder / "authority")
+    (folder / "authority").write_bytes(Authority.create().dump())
     sockets = [listen(host) for _ in range(count) for host in ("127.0.0.1", link_host)]
     addresses = [address_of(socket) for socket in sockets]
     for socket in sockets:

@@ -28,7 +28,7 @@ class End:
         self.frames, self.closes, self.link = [], [], None
 
     def dial(self, address, identity, server="controller", target="controller", **options):
-        self.link = link.dial(
+        self.link = link.DialledLink(
             address,
             identity,
             server=server,
@@ -43,7 +43,7 @@ class End:
     async def serve(self, host, identity, secret_for, target="controller", **options):
         listener = sockets.listen(host)
         self.address = sockets.address_of(listener)
-        self.server = await link.serve(
+        self.server = link.Server(
             listener, identity, target=target, secret_for=secret_for, on_link=self._accept, **options
         )
         return self

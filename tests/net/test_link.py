@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from ebbtide.net import handshake, link, sockets
 from ebbtide.net.authority import Authority
 from ebbtide.net.framing import LENGTH
-from ebbtide.net.link import serve
+from ebbtide.net.link import Server
 from tests.net.ends import End, controller, on_uvloop, until
 
 
@@ -29,7 +29,8 @@ async def test_frames_arrive_whole_and_in_order_and_a_close_comes_after_them(hos
     await until(lambda: len(server.frames) == len(frames))
     assert server.frames == frames
     assert (server.link.name, server.link.label) == ("job-1", "a label")
-    assert server.link.encrypted == client.link.encrypted == (host != "127.0.0.1")
+    for end in (server, client):
+        assert bool(end.link._tunnel or end.link._encrypter) == (host != "127.0.0.1")
 
     for frame in frames:
         server.link.send(frame)
@@ -198,7 +199,7 @@ def test_a_busy_listener_accepts_many_connections_in_each_turn() -> None:
     async def check() -> None:
         listener, seen = socket.create_server(("127.0.0.1", 0)), []
         address, identity = listener.getsockname(), Authority.create().issue("controller")
-        server = await serve(
+        server = Server(
             listener,
             identity,
             target="controller",

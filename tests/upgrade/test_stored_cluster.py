@@ -41,7 +41,7 @@ def unpack(stored, folder):
     with tarfile.open(stored.path) as archive:
         archive.extractall(folder, filter="data")
     directory, authority = folder / "cluster", Authority.create()
-    authority.save(folder / "authority.json")
+    (folder / "authority.json").write_bytes(authority.dump())
     saved = json.loads((folder / "authority.json").read_text())
     values = {
         "DIRECTORY": directory,

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any
 from ebbtide.cluster.errors import ClusterError, ConfigError
 
 if TYPE_CHECKING:
-    from ebbtide.cluster.cluster import Cluster, attach, configure, down, up
+    from ebbtide.cluster.cluster import Cluster, attach, configure, up
     from ebbtide.cluster.config import CloudConfig, ClusterConfig, ControllersConfig, load_config
     from ebbtide.cluster.services import Service
 
@@ -20,7 +20,6 @@ __all__ = [
     "Service",
     "attach",
     "configure",
-    "down",
     "load_config",
     "up",
 ]

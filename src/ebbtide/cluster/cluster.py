@@ -20,6 +20,7 @@ from ebbtide.cluster.deployment import Deployment, first_port, plan_deployment, 
 from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.services import SETTINGS, Kind, Service, find_service, list_services, locked
 from ebbtide.cluster.shutdown import Shutdown, shut_down
+from ebbtide.net.sockets import listen
 from ebbtide.protocol.api import Health
 from ebbtide.store import disk
 from ebbtide.store.servers.settings import Standing
@@ -176,7 +177,7 @@ class Cluster:
 
 def is_local(host: str) -> bool:
     try:
-        with socket.create_server((host, 0), family=socket.AF_INET6 if ":" in host else socket.AF_INET):
+        with listen(host):
             return True
     except OSError:
         return False
@@ -260,7 +261,3 @@ def attach(directory: Path | str) -> Cluster:
     if deployment.directory != Path(directory).resolve():
         raise ClusterError(f"this deployment was made in {deployment.directory}, and works only there; move it back")
     return Cluster(deployment)
-
-
-def down(directory: Path | str, *, erase: bool = False) -> Shutdown:
-    return attach(directory).down(erase=erase)

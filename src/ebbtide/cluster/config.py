@@ -92,14 +92,6 @@ class ClusterConfig(Struct, frozen=True):
         return not is_loopback(self.cloud.host)
 
 
-def is_ip(host: str) -> bool:
-    try:
-        ipaddress.ip_address(host)
-    except ValueError:
-        return False
-    return True
-
-
 def load_config(path: Path) -> ClusterConfig:
     """Reads a cluster file. Relative paths in it are relative to the file."""
     config = read_toml(path, ClusterConfig)
@@ -208,7 +200,10 @@ def _check_hosts(config: ClusterConfig) -> None:
     }
     named = [(key, host) for key, hosts in groups.items() for host in hosts]
     for key, host in named:
-        valid = not ipaddress.ip_address(host).is_unspecified if is_ip(host) else re.fullmatch(r"\w[\w.-]*", host, re.A)
+        try:
+            valid = not ipaddress.ip_address(host).is_unspecified
+        except ValueError:
+            valid = bool(re.fullmatch(r"\w[\w.-]*", host, re.A))
         if not valid:
             raise ConfigError(f"`{key}` has {host!r}; write the name or address by which others reach it, with no port")
     if any(not is_loopback(host) for _, host in named):

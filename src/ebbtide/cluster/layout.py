@@ -14,7 +14,7 @@ from ebbtide.client.access import ACCESS_FILE, Access
 from ebbtide.cloud import reaper
 from ebbtide.cloud.simulated import settings as simulated
 from ebbtide.cloud.spec import ProviderSpec, SimulatedSpec
-from ebbtide.cluster.config import ClusterConfig, is_ip
+from ebbtide.cluster.config import ClusterConfig
 from ebbtide.cluster.deployment import (
     AUTHORITY,
     CA_FILE,
@@ -29,7 +29,7 @@ from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.services import MANIFEST, SERVICES, SETTINGS, Kind, Manifest
 from ebbtide.control import settings as control
 from ebbtide.net.authority import Authority
-from ebbtide.net.sockets import is_loopback, join_address
+from ebbtide.net.sockets import is_loopback, join_address, listen_address
 from ebbtide.store import directory, disk, sqlite
 from ebbtide.store.blobs import BlobsSpec, DirectorySpec, S3Spec
 from ebbtide.store.records import EtcdSpec, RecordsSpec, SqliteSpec
@@ -78,7 +78,7 @@ class Layout:
                 directory.found(self._checkpoints)
         self._put(self._root / RECORD, self._deployment)
         if not (self._root / AUTHORITY).exists():
-            Authority.create().save(self._root / AUTHORITY)
+            self._put(self._root / AUTHORITY, Authority.create().dump())
         authority = Authority.load(self._root / AUTHORITY)
         self._put(self._root / CA_FILE, authority.ca_pem.encode())
         provider = self._cloud(authority)
@@ -125,7 +125,7 @@ class Layout:
             directory=str(self._folder("cloud") / "data"),
             port=port,
             token=token,
-            host=_listen_on(cloud.host),
+            host=listen_address(cloud.host),
             identity=authority.issue("cloud", [cloud.host]) if config.spread else None,
             slots_per_machine=cloud.slots_per_machine,
             boot_s=cloud.boot_s,
@@ -167,13 +167,13 @@ class Layout:
         for number, (host, api_port, link_port) in enumerate(places):
             name = f"controller-{number}"
             folder = self._folder(name)
-            self._put(folder / AUTHORITY, (self._root / AUTHORITY).read_bytes())
+            self._put(folder / AUTHORITY, authority.dump())
             records, blobs = self._stores(folder, members)
             settings = control.Settings(
                 name=name,
                 deployment=self._deployment.name,
-                api=join_address(_listen_on(host), api_port),
-                link=join_address(_listen_on(host), link_port),
+                api=join_address(listen_address(host), api_port),
+                link=join_address(listen_address(host), link_port),
                 controllers=[join_address(other, port) for other, _, port in places],
                 hosts=[host],
                 authority=str(folder / AUTHORITY),
@@ -228,13 +228,6 @@ def plan_store_members(config: ClusterConfig) -> Stores:
 
 def _url(host: str, port: int) -> str:
     return f"{'http' if is_loopback(host) else 'https'}://{join_address(host, port)}"
-
-
-def _listen_on(host: str) -> str:
-    """On many systems a host's own name resolves to loopback, where nobody else could reach it."""
-    if is_ip(host):
-        return host
-    return "127.0.0.1" if is_loopback(host) else "0.0.0.0"
 
 
 def unit_file(name: str, command: Sequence[str]) -> str:

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, NoReturn
 
@@ -40,11 +41,14 @@ class Manifest(Struct, frozen=True):
     format: Literal[1] = 1
 
 
+@dataclass(unsafe_hash=True)
 class Service:
     """The methods act on this host alone. Each is safe to repeat."""
 
-    def __init__(self, folder: Path) -> None:
-        self.folder = folder.absolute()
+    folder: Path
+
+    def __post_init__(self) -> None:
+        self.folder = folder = self.folder.absolute()
         self.log = self.folder / "log"
         self._record = self.folder / "process.json"
         try:
@@ -52,15 +56,6 @@ class Service:
         except msgspec.DecodeError as error:
             raise ClusterError(f"cannot read {folder / MANIFEST}: {error}") from None
         self.name, self.kind, self.address = self.manifest.name, self.manifest.kind, self.manifest.address
-
-    def __repr__(self) -> str:
-        return f"Service({self.name!r})"
-
-    def __eq__(self, other: object) -> bool:
-        return isinstance(other, Service) and other.folder == self.folder
-
-    def __hash__(self) -> int:
-        return hash(self.folder)
 
     @property
     def process(self) -> Process | None:

@@ -71,7 +71,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     link: str  # "host:port" that agents and coordinators dial
     controllers: list[str]  # every controller's link address, as machines reach it
     hosts: list[str] = []  # further names and addresses for the API's certificate
-    authority: str  # the path that `Authority.save` wrote; the same authority for every controller
+    authority: str  # the path of a file of `Authority.dump`; the same authority for every controller
     token: str | None  # None opens the API to whoever can reach it
     records: RecordsSpec
     blobs: BlobsSpec

@@ -6,9 +6,7 @@ predecessor issued, and a repeated launch call carries the same user data, as EC
 
 import hmac
 import ipaddress
-import os
 import secrets
-import tempfile
 import time
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
@@ -60,19 +58,9 @@ class Authority:
         except msgspec.DecodeError as error:
             raise ValueError(f"{path} is not an Ebbtide authority file: {error}") from None
 
-    def save(self, path: Path | str) -> None:
-        """Durably, and readable by its owner alone."""
-        folder = Path(path).parent
-        with tempfile.NamedTemporaryFile(dir=folder, delete=False) as file:
-            file.write(msgspec.json.encode(self._stored))
-            file.flush()
-            os.fsync(file.fileno())
-        os.replace(file.name, path)
-        handle = os.open(folder, os.O_RDONLY)
-        try:
-            os.fsync(handle)
-        finally:
-            os.close(handle)
+    def dump(self) -> bytes:
+        """The contents of the file that `load` reads. They hold the master key."""
+        return msgspec.json.encode(self._stored)
 
     def secret_for(self, name: str) -> str:
         return self._derive("secret", name).hex()

@@ -11,6 +11,7 @@ import os
 import socket
 import ssl
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import cast
 
 from ebbtide.net import cable
@@ -64,10 +65,6 @@ class Link(asyncio.Protocol):
         self._decrypter: Decrypter | None = None
         self._cable: cable.Cable = b"\0"
         self._held: list[Callable[[], None]] = []  # what a cut cable has put off, in order
-
-    @property
-    def encrypted(self) -> bool:
-        return self._tunnel is not None or self._encrypter is not None
 
     @property
     def backlog(self) -> int:
@@ -248,20 +245,30 @@ class Link(asyncio.Protocol):
         self.resume_writing()
 
 
-class _Dialled(Link):
+class DialledLink(Link):
+    """Returns at once; frames sent before the handshake ends are queued. No callback runs within the constructor.
+
+    `server` is the name on the listener's certificate. It waits as long as TCP does, since a busy worker answers late:
+    a caller with a deadline closes the link. `machine_local` says that both ends are on one (simulated) machine.
+    The listener must agree on `large_records`.
+    """
+
     def __init__(
         self,
         address: str,
         identity: Identity,
+        *,
         server: str,
         target: str,
         label: str,
-        machine_local: bool,
-        on_open: Callable[[], None] | None,
-        large_records: bool,
+        on_frame: Callable[[bytes], None],
+        on_close: Callable[[str], None],
+        on_open: Callable[[], None] | None = None,
+        machine_local: bool = False,
+        large_records: bool = False,
     ) -> None:
         super().__init__(server, label)
-        self._large_records = large_records
+        self.on_frame, self.on_close, self._large_records = on_frame, on_close, large_records
         self._identity, self._target, self._machine_local, self._on_open = identity, target, machine_local, on_open
         self._cable = cable.state(machine_local)
         self._connecting = self._loop.create_task(self._connect(*split_address(address)))
@@ -301,30 +308,6 @@ class _Dialled(Link):
         self._opened(MAX_FRAME_BYTES, self._handshake.record_keys() if self._large_records else None)
         if self._on_open is not None:
             self._on_open()
-
-
-def dial(
-    address: str,
-    identity: Identity,
-    *,
-    server: str,
-    target: str,
-    label: str,
-    on_frame: Callable[[bytes], None],
-    on_close: Callable[[str], None],
-    on_open: Callable[[], None] | None = None,
-    machine_local: bool = False,
-    large_records: bool = False,
-) -> Link:
-    """Returns at once; frames sent before the handshake ends are queued. No callback runs within this call.
-
-    `server` is the name on the listener's certificate. It waits as long as TCP does, since a busy worker answers late:
-    a caller with a deadline closes the link. `machine_local` says that both ends are on one (simulated) machine.
-    The listener must agree on `large_records`.
-    """
-    link = _Dialled(address, identity, server, target, label, machine_local, on_open, large_records)
-    link.on_frame, link.on_close = on_frame, on_close
-    return link
 
 
 class _Accepted(Link):
@@ -389,34 +372,31 @@ class _Accepted(Link):
         log.debug("turned %s away: %s", self._peer, reason)
 
 
+@dataclass(eq=False)
 class Server:
-    """A listener. Closing it leaves the links that it has handed over open."""
+    """Hands each link whose dialler has proved its name to `on_link`, which sets its `on_frame` and `on_close`.
 
-    _acceptor: Acceptor
-    met_other_release = False
+    Create it on the running loop. Closing it leaves the links that it has handed over open.
+    """
 
-    def __init__(
-        self,
-        identity: Identity,
-        target: str,
-        secret_for: SecretFor,
-        on_link: Callable[[Link], None],
-        admitting: Callable[[], bool],
-        max_frame: int,
-        handshake_s: float,
-        lobby: Lobby | None,
-        large_records: bool,
-    ) -> None:
-        self.identity, self.target, self.secret_for = identity, target, secret_for
-        self.on_link, self.admitting, self.max_frame = on_link, admitting, max_frame
-        self.lobby, self.large_records = lobby, large_records
+    listener: socket.socket
+    identity: Identity
+    target: str
+    secret_for: SecretFor  # gives the secret of a name that may come in, or None
+    on_link: Callable[[Link], None]
+    admitting: Callable[[], bool] = lambda: True  # while false, connections are closed before any work is spent on them
+    max_frame: int = MAX_FRAME_BYTES
+    handshake_s: float = HANDSHAKE_S
+    lobby: Lobby | None = None
+    large_records: bool = False
+
+    def __post_init__(self) -> None:
+        self.met_other_release = False
         self.handshakes: dict[Link, int] = {}  # oldest first, with the tick at which each began
-        self._tick_s = handshake_s / _HANDSHAKE_TICKS
+        self._tick_s = self.handshake_s / _HANDSHAKE_TICKS
         self._ticks = 0
         self._timer: asyncio.TimerHandle | None = None
-
-    def start(self, listener: socket.socket) -> None:
-        self._acceptor = Acceptor(listener, lambda: _Accepted(self), lobby=self.lobby)
+        self._acceptor = Acceptor(self.listener, lambda: _Accepted(self), lobby=self.lobby)
 
     def watch(self, link: Link) -> None:
         if len(self.handshakes) >= MAX_HANDSHAKES:
@@ -436,26 +416,3 @@ class Server:
         for link in [link for link, began in self.handshakes.items() if self._ticks - began > _HANDSHAKE_TICKS]:
             link.close()
         self._timer = asyncio.get_running_loop().call_later(self._tick_s, self._tick) if self.handshakes else None
-
-
-async def serve(
-    listener: socket.socket,
-    identity: Identity,
-    *,
-    target: str,
-    secret_for: SecretFor,
-    on_link: Callable[[Link], None],
-    admitting: Callable[[], bool] = lambda: True,
-    max_frame: int = MAX_FRAME_BYTES,
-    handshake_s: float = HANDSHAKE_S,
-    lobby: Lobby | None = None,
-    large_records: bool = False,
-) -> Server:
-    """Hands each link whose dialler has proved its name to `on_link`, which sets its `on_frame` and `on_close`.
-
-    `secret_for` gives the secret of a name that may come in, or None. While `admitting` is false, connections are
-    closed before any work is spent on them.
-    """
-    server = Server(identity, target, secret_for, on_link, admitting, max_frame, handshake_s, lobby, large_records)
-    server.start(listener)
-    return server

@@ -25,6 +25,14 @@ def listen(host: str, port: int = 0) -> socket.socket:
     return socket.create_server((host, port), family=family, backlog=BACKLOG)
 
 
+def listen_address(host: str) -> str:
+    """What a service on `host` binds. On many systems a host's own name resolves to loopback, so no name is used."""
+    try:
+        return str(ipaddress.ip_address(host))
+    except ValueError:
+        return "127.0.0.1" if host == "localhost" else "0.0.0.0"
+
+
 def address_of(listener: socket.socket) -> str:
     return join_address(*listener.getsockname()[:2])
 

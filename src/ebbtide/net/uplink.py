@@ -11,7 +11,7 @@ import random
 from collections.abc import Callable, Sequence
 
 from ebbtide.net.identity import CONTROLLER, Identity
-from ebbtide.net.link import Link, dial
+from ebbtide.net.link import DialledLink, Link
 from ebbtide.net.sockets import split_address
 
 # Silence is counted in ticks, so that time for which this process was frozen is not held against the controller.
@@ -89,7 +89,7 @@ class Uplink:
 
     def _dial(self, route: _Route) -> None:
         route.retry = None
-        route.link = dial(
+        route.link = DialledLink(
             route.address,
             self._identity,
             server=CONTROLLER,

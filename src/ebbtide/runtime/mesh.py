@@ -10,7 +10,7 @@ from functools import partial
 import msgspec
 
 from ebbtide.net.handshake import only
-from ebbtide.net.link import Link, dial, serve
+from ebbtide.net.link import DialledLink, Link, Server
 from ebbtide.protocol.peer import PeerMessage, Place, Slice
 from ebbtide.runtime.seat import Seat
 from ebbtide.runtime.slices import Joiner, sliced
@@ -59,7 +59,7 @@ class Mesh:
 
     async def listen(self) -> None:
         identity = self._seat.ticket.identity
-        await serve(
+        Server(
             self._seat.listener,
             identity,
             target=self._name,
@@ -155,7 +155,7 @@ class Mesh:
         link = self._links.get(seat)
         if link is None and seat not in self._lost:
             place, identity = self.places[seat], self._seat.ticket.identity
-            link = self._links[seat] = dial(
+            link = self._links[seat] = DialledLink(
                 place.address,
                 identity,
                 server=identity.name,

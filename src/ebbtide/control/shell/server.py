@@ -58,7 +58,7 @@ async def serve(settings: Settings, open_cloud: Callable[[ProviderSpec, str], Pr
         stack.callback(asyncio.create_task(watch_health(office, records)).cancel)
 
         identity = authority.issue(CONTROLLER, list(dict.fromkeys([api_host, *settings.hosts])))
-        links = await link.serve(
+        links = link.Server(
             listen(*link_address),
             identity,
             target=CONTROLLER,

@@ -1,7 +1,6 @@
 """Lays out a three-member etcd and a three-node Garage: their settings, secrets and certificates."""
 
 import contextlib
-import ipaddress
 import random
 import re
 import secrets
@@ -18,6 +17,7 @@ from msgspec import Struct
 
 from ebbtide.net.authority import Authority
 from ebbtide.net.identity import CONTROLLER, Identity
+from ebbtide.net.sockets import listen_address
 from ebbtide.store import disk
 from ebbtide.store.blobs import S3Spec
 from ebbtide.store.records import EtcdSpec
@@ -107,7 +107,7 @@ def _write_members(directory: Path, hosts: Sequence[str], first_port: int, progr
             "index": index,
             "peers": tuple(group),
             "identity": authority.issue(me.name, [me.host]),
-            "listen": _listen_address(me.host),
+            "listen": listen_address(me.host),
             "programs": programs and str(programs.absolute()),
         }
 
@@ -147,14 +147,6 @@ def _check(hosts: Sequence[str], first_port: int | None) -> None:
             raise ValueError(f"bad store host {host!r}: expected a name or an IP address, without a port")
     if first_port is not None and not 0 < first_port <= 65536 - MEMBERS * PORTS_PER_HOST:
         raise ValueError(f"bad first port {first_port}: the stores need {MEMBERS * PORTS_PER_HOST} ports from there")
-
-
-def _listen_address(host: str) -> str:
-    try:
-        return str(ipaddress.ip_address(host))
-    except ValueError:
-        # Many hosts resolve their own name to a loopback address, so a name is no guide to what to bind.
-        return "127.0.0.1" if host == "localhost" else "0.0.0.0"
 
 
 def _free_ports() -> int:
