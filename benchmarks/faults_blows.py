@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import random
 import shutil
 import signal
@@ -11,6 +12,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import msgspec
 
@@ -40,6 +42,9 @@ ON_SEATS = {
 }
 ON_CONTROLLERS = ("kill_controller", "pause_controller")
 ON_STORES = ("kill", "pause", "empty", "old", "empty", "old", "outage")
+HANDOFF_STEPS = ("prepare", "change", "declined", "succeeded", "broken")  # the first begins a handoff; the rest end it
+FIRST_ORDER_S = 3.0  # the longest that a blow waits for a handoff that has been asked for
+ON_HEARSAY = 0.25  # of the aimed blows go by the controller's report alone
 
 
 class Injector:
@@ -186,6 +191,14 @@ class Injector:
                 found += [events[0] | event for event in events if event["e"] == kind and event["t"] > since]
         return sorted((event for event in found if facts.items() <= event.items()), key=lambda event: event["t"])
 
+    def files(self, role: str, **who: object) -> list[Path]:
+        """The history's files whose first lines have these facts."""
+        found = []
+        for path in self.cluster.history.glob(f"{role}-*.jsonl"):
+            with contextlib.suppress(msgspec.DecodeError):  # it has only just been made
+                found += [path] * (who.items() <= head(path).items())
+        return found
+
     def _spoil_disk(self, member: Service, how: str) -> None:
         disk = member.folder / "data"
         with locked(member.folder):  # which its server holds until it is quite gone
@@ -263,12 +276,27 @@ class Storm:
             self._over.wait(0.2)
 
     def _handoff(self, draw: random.Random, wait_s: float) -> Handoff | None:
-        """Returns at some moment of the next handoff."""
+        """Returns at some moment of the next handoff.
+
+        The controller reports one as soon as it is asked for, but its first order waits for the newcomers and for a
+        boundary. So most blows wait for the coordinator's own line. The others fall on the moments before and after.
+        """
         with self._aiming():
             phase = draw.choice(["preparing", "switching", "switching"])
-            if handoff := self._client.next_handoff(wait_s, resize_only=False, phase=phase):
-                time.sleep(draw.choice([0.0, draw.uniform(0.0, 0.15)]))
-            return handoff
+            delay_s = draw.choice([0.0, draw.uniform(0.0, 0.15)])
+            if not (handoff := self._client.next_handoff(wait_s, resize_only=False, phase=phase)):
+                return None
+            if not self._local or draw.random() < ON_HEARSAY:
+                time.sleep(delay_s)
+                return handoff
+            files = self._injector.files("coordinator", job=handoff.job, term=handoff.term)
+            deadline = time.monotonic() + FIRST_ORDER_S * (phase == "preparing")
+            while not {"prepare", "broken"} & latest_steps(files) and time.monotonic() < deadline:
+                time.sleep(0.005)
+            if phase == "preparing":  # the newcomers have processes by now
+                handoff = msgspec.structs.replace(handoff, parties=self._client.seats(handoff.job))
+            time.sleep(delay_s)
+            return handoff if "prepare" in latest_steps(files) else None
         return None
 
     def _on_seats(self, draw: random.Random) -> None:
@@ -362,3 +390,17 @@ class Storm:
                 time.sleep(3.0)
             handoff = self._handoff(draw, 5.0)
             self._injector.blackout(handoff and handoff.job, disks)
+
+
+def latest_steps(files: Sequence[Path]) -> set[str]:
+    """The last of `HANDOFF_STEPS` in each coordinator's history. "prepare" means that a handoff is under way."""
+    texts = [path.read_bytes() for path in files]
+    last = [max((text.rfind(b'{"e":"%s"' % step.encode()), step) for step in HANDOFF_STEPS) for text in texts]
+    return {step for at, step in last if at >= 0}
+
+
+@functools.cache
+def head(path: Path) -> dict:
+    """The first line of a history's file, which says who writes it."""
+    with path.open("rb") as file:
+        return msgspec.json.decode(file.readline())

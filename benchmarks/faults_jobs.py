@@ -140,7 +140,7 @@ class Ported(ebbtide.Job):
     Every word of every message bears on what follows. The `habit` is one of these:
 
         tidy     it leaves nothing on `self`
-        scratch  it keeps buffers, a counter and a timer on `self`, none of which affects the answer
+        scratch  it keeps buffers and a timer on `self`, and has the variables of `rank` too
         daemon   each of its blocks starts a process in a new session, and never ends it
         typo     its `result` raises an exception
         rank     a counter and a sum on `self`, a global and NumPy's global generator all enter the state
@@ -212,7 +212,6 @@ class Ported(ebbtide.Job):
         if self.habit in ("scratch", "rank"):
             self.calls += 1
             self.spent_s += time.perf_counter() - began
-        if self.habit == "rank":
             self.total += u[:512]
             RECENT.append(int(u[1]))
             u[:512] += self.total + np.uint64(self.calls + RECENT[0] % 1000 + np.random.randint(1000))

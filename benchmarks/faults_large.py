@@ -1,7 +1,6 @@
 """What the campaign needs to reach the code for large state: jobs, hosts with addresses, aim, and proof."""
 
 import contextlib
-import functools
 import random
 import secrets
 import time
@@ -12,7 +11,7 @@ from pathlib import Path
 import msgspec
 from msgspec import structs
 
-from benchmarks.faults_blows import Storm
+from benchmarks.faults_blows import Storm, head
 from benchmarks.faults_jobs import Slabs
 from benchmarks.faults_load import BLOCKS, SIZES, Order
 from ebbtide.cluster import Cluster, ClusterConfig, configure, up
@@ -78,11 +77,10 @@ class StormOnParcels(Storm):
         """A giver and a taker, the moment that the giver says so. Letting some pass reaches the later waves."""
         with contextlib.ExitStack() as stack:
             tails = {}
-            for path in self._cluster.history.glob("worker-*.jsonl"):
-                with contextlib.suppress(msgspec.DecodeError):  # it has only just been made
-                    if (head := _head(path))["job"] == job and head["seat"] in seats:
-                        tails[head["seat"]] = stack.enter_context(path.open("rb"))
-                        tails[head["seat"]].seek(0, 2)
+            for path in self._injector.files("worker", job=job):
+                if (seat := head(path)["seat"]) in seats:
+                    tails[seat] = stack.enter_context(path.open("rb"))
+                    tails[seat].seek(0, 2)
             deadline = time.monotonic() + 1.5
             while time.monotonic() < deadline:
                 for seat, tail in tails.items():
@@ -142,12 +140,6 @@ def _spans(files: list[list[Event]], hosts: dict[str, str]) -> Iterator[Span]:
         yield from ((*under_way.pop(key), line["t"]) for key in ends if key in under_way)
         under_way |= {key: (moment, line["t"]) for key, moment in begins.items()}
     yield from ((*span, lines[-1][1]["t"]) for span in under_way.values())
-
-
-@functools.cache
-def _head(path: Path) -> Event:
-    with path.open("rb") as file:
-        return msgspec.json.decode(file.readline())
 
 
 def _read(history: Path, role: str) -> list[list[Event]]:

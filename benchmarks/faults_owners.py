@@ -9,7 +9,7 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.faults_jobs import Ported
+from benchmarks.faults_jobs import Lender, Ported
 from benchmarks.faults_load import BLOCKS, SIZES, Draw, Load, Order
 from benchmarks.faults_reads import differences_in_states, differences_so_far, published_from
 from ebbtide.client import RefusedError
@@ -21,6 +21,7 @@ STORIES = (  # a campaign in which one of these never happened has not tried it
     "read a running job",
     "read a stopped job",
     "read a completed job",
+    "read a job whose variables had been restored",
     "read an archived job",
     "started from a job",
     "deleted a job",
@@ -101,8 +102,10 @@ class Owners(Load):
         if (job := status.id) not in self.completed:
             return
         log = self._insist(lambda: [line.text for line in self._client.logs(job)])
-        losses = [text for text in log if "job will stop" in text and order.params.get("habit") != "daemon"]
+        losses = [text for text in log if "job will stop" in text and "self.daemon" not in text]
         self._judge("read a log", job, [f"loss of a variable: {text}" for text in losses])
+        if order.kind is Lender or order.params.get("habit") in ("scratch", "rank"):
+            self.tried["read a job whose variables had been restored"] += status.term > 1
         self._ended.add(job)
         if "iterations" in order.params and draw.random() < 0.3 and not self._closing.is_set():
             longer = replace(order, params={**order.params, "iterations": order.params["iterations"] + 20})

@@ -11,6 +11,7 @@ from ebbtide.job.position import Position
 from ebbtide.net.identity import Identity
 from ebbtide.protocol.control import Orders, SeatOrder, Ticket
 from ebbtide.protocol.jobs import JobSpec, Limits
+from ebbtide.runtime.core_table import WORKERS_PER_CORE
 from ebbtide.store.blobs import DirectorySpec
 
 TICKET = Ticket(JobSpec("j", "j.py:J", {}, 4, Limits(2, 1, 4), "fixed"), Identity(*"abcde"), DirectorySpec(""), "", "")
@@ -200,7 +201,7 @@ def test_time_for_which_the_agent_was_frozen_does_not_count_against_a_stopped_wo
 
 @given(st.data())
 def test_whatever_happens_no_seat_runs_twice_and_workers_fit_the_slots(data):
-    """A machine has room for as many workers as slots, or for as many as it is ordered to run."""
+    """A worker is started only into a slot, or into the room for as many as the machine is ordered to run."""
     driver, announced, runs, ordered, running = Driver(slots=2), set(), [], set(), set()
     for _ in range(40):
         match data.draw(st.sampled_from(["order", "announce", "announce", "end", "wait"])):
@@ -217,9 +218,17 @@ def test_whatever_happens_no_seat_runs_twice_and_workers_fit_the_slots(data):
                 driver.wait(data.draw(st.integers(1, 12)))
         seats = [start.order.seat for start in driver.live.values() if isinstance(start, m.StartSeat)]
         assert len(runs) == len(set(runs))
-        before, running = running, set(seats) - {COORDINATOR}
-        assert running <= before or len(running) <= max(2, len(ordered - {COORDINATOR}))
+        assert len(seats) == len(set(seats))
+        ended = {status.seat for status in driver.machine.seats() if status.ended is not None}
+        before, running = running, {process for seat, process in driver.seats().items() if seat != COORDINATOR}
+        assert running <= before or len(running) <= max(2, len(ordered - ended - {COORDINATOR}))
         assert set(seats) <= {status.seat for status in driver.machine.seats()}
+
+
+def test_however_many_workers_are_ordered_no_more_run_than_the_table_of_cores_holds():
+    driver, most = Driver(slots=2), 2 * WORKERS_PER_CORE
+    driver.order(*range(1, most + 5))
+    assert len(driver.seats()) == most
 
 
 def test_logs_keep_characters_whole_and_share_the_machines_rate():

@@ -66,7 +66,7 @@ def test_one_wrong_word_in_a_message_reaches_every_blocks_result(params, call):
             stand_in = SimpleNamespace(Alltoall=alltoall, **{name: getattr(block, name) for name in names})
             return super().step(stand_in, state)
 
-    right, wrong = ebbtide.run(Ported(**params)).result, ebbtide.run(Spoilt(**params | {"habit": "scratch"})).result
+    right, wrong = (ebbtide.run(kind(**params | {"habit": "scratch"})).result for kind in (Ported, Spoilt))
     assert all((one != other).any() for one, other in zip(right, wrong, strict=True))
 
 

@@ -62,11 +62,14 @@ def test_perfectly_parallel_jobs_cost_no_more_than_at_fixed_size():
 
 def test_in_a_drought_a_hopelessly_late_job_takes_from_its_neighbours_only_what_they_had_borrowed():
     first = replace(job("first", [(0, 3.0), (1500, 3.0), (1501, 150.0)], 0.6, 1900, most=96), workers=48)
-    workload = fleet(first, *(job(f"j{n}", iterations=2500) for n in range(4)), capacity=[(0, 60), (150, 0)])
-    pressed = stretches(workload, simulate(workload, processes=1))
+    jobs = [first, *(job(f"j{n}", iterations=2500) for n in range(4))]
+    dry, plenty = fleet(*jobs, capacity=[(0, 60), (150, 0)]), fleet(*jobs)
+    pressed, served = stretches(dry, simulate(dry, processes=1)), stretches(plenty, run(plenty))
     assert pressed.pop("first") > 1.10
     # Their claims cover their use, so they keep at least the slack that they had: over 4% of their time.
     assert max(pressed.values()) < 1.06
+    # Beside an idle job they would borrow its cores. So they are compared with a run in which it gets its machines.
+    assert all(stretch < 1.03 * served[name] for name, stretch in pressed.items())
 
 
 def test_a_new_controller_carries_on_at_the_same_cost():
