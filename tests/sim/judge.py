@@ -5,6 +5,7 @@ import math
 import re
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from itertools import combinations
 
 import msgspec
 
@@ -96,6 +97,7 @@ class Judge:
         self._keys = set()
         self._fates = {}
         self._preempted = self._torn_down = False
+        self._steps_left, self._cut_short = 0, False  # of the newest commit; and whether any was left unfinished
         self.blobs = MemoryBlobs()  # a way in that no fault closes
         self.blobs.objects = world.ground.blobs.objects
 
@@ -131,7 +133,9 @@ class Judge:
         held = [job.seats[number] for job in self.jobs.values() for number in job.held]
         for machine in {seat.machine for seat in held}:
             self._check_room(machine, "has on record", [seat for seat in held if seat.machine == machine])
-        if outbox.MAX_STEP_WRITES > 1:  # or a grant may be on record a step before the one that frees its cores
+        self._steps_left -= 1
+        # Between two steps of one commit, a grant may be on record before the one that frees its cores.
+        if outbox.MAX_STEP_WRITES > 1 or not (self._steps_left or self._cut_short):
             self._check_claims_fit()
         for seat in held:
             demand(seat.lost or seat.machine not in self._releasing, "%s is released with a live seat", seat.machine)
@@ -149,6 +153,8 @@ class Judge:
 
     def deciding(self, spell, batch):
         """A leader ends no term without the checkpoints that were announced before it took over."""
+        self._cut_short |= self._steps_left != 0
+        self._steps_left = len(batch.steps)
         for event, facts in batch.notes:
             if event == "term" and facts["state"] != "queued":
                 term, kept = facts["term"] - 1, facts["restore"].iteration if facts["restore"] else 0
@@ -203,16 +209,18 @@ class Judge:
         demand(fits, "%s %s %d workers with whole cores and %d that share", machine, verb, shares[False], shares[True])
 
     def _check_claims_fit(self):
-        """The claims fit in the cores that workers with whole ones leave on the shared machines."""
-        whole, shared, claimed = Counter(), set(), 0.0
+        """The claims of any group of jobs fit in the cores that workers with whole ones leave on its own machines."""
+        whole, sharers = Counter(), []
         for job in (job for job in self.jobs.values() if job.held):
             if job.claim is None:
                 whole.update(job.assigned)
             else:  # its leavers' machines count too, since they stay if the assignment is declined
-                shared.update(job.seats[seat].machine for seat in job.held if job.seats[seat].role == "worker")
-                claimed += job.claim
-        cores = sum(self.world.slots * (1 + OVERBOOKING) - whole[machine] for machine in shared)
-        demand(claimed <= cores + 1e-3, "%.2f cores are claimed, of the %.2f on %s", claimed, cores, sorted(shared))
+                seats = [job.seats[seat] for seat in job.held]
+                sharers.append((job.claim, {seat.machine for seat in seats if seat.role == "worker"}))
+        for group in (group for count in range(len(sharers)) for group in combinations(sharers, count + 1)):
+            claimed, shared = sum(claim for claim, _ in group), sorted(set().union(*(on for _, on in group)))
+            cores = sum(self.world.slots * (1 + OVERBOOKING) - whole[machine] for machine in shared)
+            demand(claimed <= cores + 1e-3, "%.2f cores are claimed, of the %.2f on %s", claimed, cores, shared)
 
     def _check_claim(self, facts):
         """A claim is cut only as far as the job asks."""
