@@ -40,8 +40,8 @@ writes before it reads (`store/offers.py`). Both stores show a finished write to
 this needs.
 
 A search on every rollback would put the store on the path of every recovery. It is skipped if the coordinator has said
-within 3 s that it holds nothing newer. A checkpoint is announced only after two beats without being recorded, so a
-healthy cluster writes no announcements.
+within 3 s that it holds nothing newer. A checkpoint is announced only after two beats without being recorded, or
+if the one before it is still unrecorded, so a healthy cluster seldom writes an announcement.
 
 A test that flips each bit of an announcement found that a flipped `term` was accepted, since only the manifest's term was
 compared. The job would have refused it later, but `adopt` now does.

@@ -32,10 +32,14 @@ class Unrecorded:
         return self.offer is None or not (self._closed or self._announcing)
 
     def add(self, ref: CheckpointRef) -> list[Announce]:
-        if self.offer is None or ref.final:
-            # A final checkpoint replaces nothing and is never replaced, so it can be offered out of turn.
-            self.offer, self.newest, self._ticks = ref, None, 0
+        if self.offer is None:
+            self.offer, self._ticks = ref, 0
             return []
+        if ref.final:
+            # It replaces nothing and is never replaced, so it can be offered out of turn. The offer that it displaces
+            # may not have been announced, so it does not wait for the controller as well.
+            self.offer, self.newest, self._ticks = ref, None, PATIENT_TICKS
+            return self._announce(ref, None)
         replaced, self.newest = self.newest, ref
         return self._announce(ref, replaced)
 

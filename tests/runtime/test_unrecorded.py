@@ -1,0 +1,27 @@
+"""Of the checkpoints that no controller has recorded, only the last may be waiting for its announcement."""
+
+import pytest
+
+from ebbtide.protocol.jobs import CheckpointRef
+from ebbtide.runtime.actions import Announce
+from ebbtide.runtime.coordinator.unrecorded import PATIENT_TICKS, Unrecorded
+
+
+def checkpoint(key, final=False):
+    return CheckpointRef(iteration=55, term=1, key=key, checksum="", final=final)
+
+
+@pytest.mark.parametrize("final", [False, True])
+def test_a_checkpoint_that_follows_an_unrecorded_one_is_announced_at_once_and_only_once(final):
+    unrecorded, second = Unrecorded(), checkpoint("second", final)
+    assert unrecorded.add(checkpoint("first")) == []
+    assert unrecorded.add(second) == [Announce(second, None)]
+    assert not any(unrecorded.tick() for _ in range(2 * PATIENT_TICKS))
+
+
+def test_a_final_checkpoint_that_follows_a_recorded_one_gives_the_controller_time():
+    unrecorded, first, final = Unrecorded(), checkpoint("first"), checkpoint("final", final=True)
+    unrecorded.add(first)
+    assert unrecorded.recorded(first)
+    assert unrecorded.add(final) == []
+    assert [unrecorded.tick() for _ in range(PATIENT_TICKS)][-1] == [Announce(final, None)]
