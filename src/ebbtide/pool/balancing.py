@@ -31,12 +31,14 @@ class Balancer:
         self._level = sum(planned[m] for m in machines) / max(sum(cores[m] for m in machines), 1)
         self._high = max(self._level + TOLERANCE, 1.0) + ROUNDING
         self._fills = {m: planned[m] / cores[m] for m in machines}
+        self._held_back: Collection[str] = ()
 
     def run(self, held_back: Collection[str]) -> Work[None]:
-        """`held_back` are the jobs whose claims have found no room."""
+        """`held_back` are the jobs whose claims have found no room. They go first: a machine may be new for them."""
+        self._held_back = held_back
+        yield from self._free_all([tenant for tenant in self._movable if tenant.demand.job in held_back])
         yield from self._spread_all()
         yield from self._level_all()
-        yield from self._free_all([tenant for tenant in self._movable if tenant.demand.job in held_back])
 
     def _spread_all(self) -> Work[None]:
         moves_left = MOST_SPREAD_A_PASS
@@ -131,9 +133,10 @@ class Balancer:
         occupancy, fills = self._occupancy, self._fills
         if not self._may_move(tenant, source, target):
             return False
+        # A job that is held back would return from an overfull machine to the room that it had left.
+        high = 1 + ROUNDING if tenant.demand.job in self._held_back and fills[source] <= 1 + ROUNDING else self._high
         bounds = {
-            m: (max(fills[m], self._high), max(occupancy.granted[m], occupancy.cores[m]) + ROUNDING)
-            for m in (source, target)
+            m: (max(fills[m], high), max(occupancy.granted[m], occupancy.cores[m]) + ROUNDING) for m in (source, target)
         }
 
         def fits(machine: str) -> bool:

@@ -62,7 +62,8 @@ class Placement:
             if not (is_left_over and self._start(tenant)):
                 self._wait(tenant, tenant.demand.size, keep=tenant.demand.size if is_left_over else 0)
             yield
-        for tenant in running:
+        # The largest workers go first, as they did in the trial that found that these machines can be emptied.
+        for tenant in sorted(running, key=lambda tenant: -tenant.wants):
             if not tenant.demand.anchored:
                 self._leave(tenant, sorted(closed.keys() & tenant.workers.keys() - supply.draining.keys()))
             if tenant.reasons and tenant.whole and not (self.queued or tenant.demand.exact or tenant.demand.anchored):
@@ -171,7 +172,7 @@ class Placement:
     def _widen(self, tenant: Tenant, size: int) -> None:
         """Divides its claim among more workers: all of them, or none if they do not all find a place."""
         occupancy, picker, before, claim = self._occupancy, self._picker, dict(tenant.workers), tenant.claim
-        self._divide(tenant, size, max(claim, min(tenant.least, tenant.has) * size))
+        self._divide(tenant, size, max(claim, min(tenant.least, claim / tenant.size) * size))
         left = picker.take(tenant, size - tenant.size, picker.rooms(tenant, size - tenant.size))
         left = left and picker.take(tenant, left, picker.rooms(tenant, left, wanted=False))
         if left and picker.squeeze(tenant, left):
@@ -199,6 +200,10 @@ class Placement:
                 tenant.reasons.append(
                     f"it gives up {lacking} of its workers: {machine} is preempted, with no slot free"
                 )
+                if machine == tenant.sharing.serial_machine:  # or its claim there would overbook its other machines
+                    self._occupancy.count(tenant, -1)
+                    tenant.serial = 0.0
+                    self._occupancy.count(tenant, 1)
             else:
                 if machine in supply.draining:
                     self._wait(tenant, count, keep=count, size=tenant.size, what=f"to leave {machine}")
