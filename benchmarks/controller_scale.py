@@ -3,8 +3,8 @@
 One real controller process, on SQLite, serves stand-ins for agents and coordinators over real TLS sockets. 400 jobs
 start at 40 workers, all ask for 120 in the same moment, and then run on: 48,000 workers on 1,000 machines.
 
-With `--share`, the jobs start at 120 workers and are left to their policy. They all begin to share cores at once, and
-spread over ten machines or more each.
+With `--share`, the jobs start at 120 workers and are left to their policy. They all begin to share cores at once, widen
+to about 240 workers, and spread over twenty machines or more each.
 """
 
 import argparse
@@ -39,6 +39,7 @@ from ebbtide.protocol.jobs import JobSpec, Limits
 from tests.control.crowd import TOKEN, Crowd, CrowdProvider, Post, settings_for
 
 JOBS, MACHINES, SLOTS, USUAL, MOST = 400, 1000, 48, 40, 120
+CORES_IN_USE = 100.0  # by a job that shares
 BOOT_S = (3.0, 9.0)  # a tenth of real boots, so machines arrive ten times as fast
 SAVE_EVERY = 15
 PATIENCE_S = 300.0
@@ -65,9 +66,10 @@ def run_controller(settings: Settings, queues: list[Any]) -> None:
     uvloop.run(lead())
 
 
-def run_crowd(settings: Settings, queues: list[Any], index: int) -> None:
+def run_crowd(settings: Settings, queues: list[Any], index: int, share: bool) -> None:
     async def host() -> None:
         crowd, loop = Crowd(settings.controllers, SLOTS, poster(queues), SAVE_EVERY), asyncio.get_running_loop()
+        crowd.tell({"cores": CORES_IN_USE, "calibrating": True} if share else {})
 
         def relay() -> None:
             for method, *arguments in iter(queues[index].get, None):
@@ -98,9 +100,10 @@ class Driver:
 
     async def start(self, jobs: int, size: int) -> list[str]:
         async def submit(name: str) -> str:
-            spec = JobSpec(name, "job.py:Job", {}, 960, Limits(size, size, MOST), "adaptive")
+            spec = JobSpec(name, "job.py:Job", {}, 960, Limits(size, size, max(MOST, 2 * size)), "adaptive")
             job = json.loads(await self.ask("/v1/jobs", api.Submission(spec, b"zip"), name))["id"]
-            await self.ask(f"/v1/jobs/{job}/scale", api.Scale(size), f"pin-{name}")
+            if size < MOST:
+                await self.ask(f"/v1/jobs/{job}/scale", api.Scale(size), f"pin-{name}")
             return str(job)
 
         while await self._leader() is None:
@@ -114,15 +117,14 @@ class Driver:
         await self.all_at(MOST)
 
     async def share(self, ids: list[str]) -> None:
-        await asyncio.gather(*(self.ask(f"/v1/jobs/{job}/unpin", {}, f"unpin-{job}") for job in ids))
-        await self.all_at(MOST, lambda job: job.claim is not None)
+        await self.all_at(MOST + 1, lambda job: job.claim is not None)
         await asyncio.sleep(SPREADING_S)
 
     async def all_at(self, workers: int, also: Callable[[api.JobSummary], bool] = lambda job: True) -> None:
         async with asyncio.timeout(PATIENCE_S):
             while True:
                 jobs = msgspec.json.decode(await self.ask("/v1/jobs"), type=list[api.JobSummary])
-                if all(job.workers == workers and also(job) for job in jobs):
+                if all(job.workers >= workers and also(job) for job in jobs):
                     return
                 await asyncio.sleep(2)
 
@@ -203,12 +205,16 @@ def run_users(settings: Settings, act: Callable[..., Awaitable[T]], *arguments: 
     return uvloop.run(users())
 
 
-async def drive(settings: Settings, jobs: int, share: bool, steady_s: float, to_replace: int | None) -> None:
+async def drive(
+    settings: Settings, queues: list[Any], jobs: int, share: bool, steady_s: float, to_replace: int | None
+) -> None:
     # The users have a process of their own, so that the watcher never waits behind them on the clients' side.
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as users:
         apart = functools.partial(asyncio.get_running_loop().run_in_executor, users, run_users, settings)
         async with driving(settings, 0) as watcher:
             ids = await apart(Driver.start, jobs, MOST if share else USUAL)
+            for queue in queues if share else ():
+                queue.put(("tell", {"calibrating": False}))
             change = Driver.share if share else Driver.stampede
             await measure(change.__name__, watcher, ids, lambda: apart(change, ids))
             await measure("steady", watcher, ids, lambda: asyncio.sleep(steady_s))
@@ -231,12 +237,15 @@ def main() -> None:
         # A second loopback address counts as another host, so the links use TLS.
         (settings,) = settings_for(Path(folder), 1, pool, link_host="127.0.0.2")
         processes = [context.Process(target=run_controller, args=(settings, queues))]
-        processes += [context.Process(target=run_crowd, args=(settings, queues, n)) for n in range(len(queues))]
+        crowds = [(settings, queues, index, arguments.share) for index in range(len(queues))]
+        processes += [context.Process(target=run_crowd, args=crowd) for crowd in crowds]
         for process in processes:
             process.start()
         try:
             to_replace = processes[0].pid if arguments.takeover else None
-            uvloop.run(drive(settings, round(JOBS * arguments.times), arguments.share, arguments.steady, to_replace))
+            uvloop.run(
+                drive(settings, queues, round(JOBS * arguments.times), arguments.share, arguments.steady, to_replace)
+            )
         finally:
             for process in processes:
                 process.kill()

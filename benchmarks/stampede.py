@@ -109,7 +109,7 @@ def ask_cloud(cluster: Cluster, call: Callable[[SimulatedProvider], Awaitable[T]
 
 
 @contextlib.contextmanager
-def helper(target: Callable[..., None], *arguments: object) -> Iterator[Callable[[], Any]]:
+def helper(target: Callable[..., None], *arguments: object) -> Iterator[Callable[..., Any]]:
     """Runs `target` in a process of its own, and gives a function that fetches what it has seen so far."""
     context = multiprocessing.get_context("spawn")
     ours, theirs = context.Pipe()
@@ -117,8 +117,8 @@ def helper(target: Callable[..., None], *arguments: object) -> Iterator[Callable
     process.start()
     theirs.close()
 
-    def fetch() -> Any:
-        ours.send(None)
+    def fetch(message: object = None) -> Any:
+        ours.send(message)
         return ours.recv()
 
     try:
@@ -230,7 +230,7 @@ def judge(scene: Scene, seen: Evidence, witness: Witness, books: m.Statement, or
             broken.append(f"{job} was not served, or was given no reason: {answers[-1][1]}")
         if witness.sizes.get(job) != [USUAL, MOST]:
             broken.append(f"{job} ran at sizes {witness.sizes.get(job)}")
-        if witness.terms.get(job) != 1 or witness.stopped_at.get(job, math.inf) < seen.cancelled_at[job]:
+        if witness.terms.get(job) != 1 or any(began < seen.cancelled_at[job] for began, _ in witness.outages[job]):
             broken.append(f"{job} stopped or rolled back")
     broken += [f"{machine} was given more workers than it has slots" for machine in witness.overfull]
     # The cloud has room for twice the cap, and nothing is released until all are served, so a double launch shows.
@@ -245,26 +245,41 @@ def judge(scene: Scene, seen: Evidence, witness: Witness, books: m.Statement, or
     return broken
 
 
-def run(scene: Scene, folder: Path) -> dict[str, Any]:
+@contextlib.contextmanager
+def stand_in_fleet(folder: Path, cap: int, speed: float) -> Iterator[tuple[Cluster, Callable[..., Witness]]]:
+    """A replicated cluster whose machines are stand-ins, and the `fetch` of their host."""
     config = ClusterConfig(
         directory=str(folder / "cluster"),
         history=str(folder / "history"),
         replicated=True,
-        speed=scene.speed,
-        pool=PoolConfig(max_machines=scene.cap),
-        cloud=CloudConfig(slots_per_machine=SLOTS, quota=2 * scene.cap, boot_s=BOOT_S, local_machines=False),
+        speed=speed,
+        pool=PoolConfig(max_machines=cap),
+        cloud=CloudConfig(slots_per_machine=SLOTS, quota=2 * cap, boot_s=BOOT_S, local_machines=False),
         controllers=ControllersConfig(3, ["127.0.0.2"]),  # another address counts as another host, so links use TLS
     )
-    with up(config) as cluster, ThreadPoolExecutor(scene.jobs) as threads:
+    with up(config) as cluster:
 
         def settings(service: str, kind: type[T]) -> T:
             return msgspec.json.decode((cluster.service(service).folder / SETTINGS).read_bytes(), type=kind)
 
+        addresses = settings("cloud-host", HostSettings).cloud, settings("controller-0", Settings).controllers
+        with helper(run_host, *addresses, SLOTS, 2 * cap) as fetch_witness:
+            yield cluster, fetch_witness
+
+
+def slowest_pass_ms(folder: Path) -> int:
+    """By the wall, with its grants and all that ran between its slices."""
+    lines = (line for path in (folder / "history").glob("controller-*") for line in path.read_bytes().splitlines())
+    return round(1e3 * max(json.loads(line)["wall_s"] for line in lines if b'"slowest_pass"' in line))
+
+
+def run(scene: Scene, folder: Path) -> dict[str, Any]:
+    with stand_in_fleet(folder, scene.cap, scene.speed) as (cluster, fetch_witness):
+
         def books() -> m.Statement:
             return ask_cloud(cluster, lambda cloud: cloud.statement())
 
-        addresses = settings("cloud-host", HostSettings).cloud, settings("controller-0", Settings).controllers
-        with helper(run_host, *addresses, SLOTS, 2 * scene.cap) as fetch_witness:
+        with ThreadPoolExecutor(scene.jobs) as threads:
             client, jobs = cluster.client(), start_jobs(cluster, scene)
             with helper(run_watcher, cluster.directory, jobs) as fetch_calls:
                 before_s = cpu_s(cluster)
@@ -282,8 +297,6 @@ def run(scene: Scene, folder: Path) -> dict[str, Any]:
             statement = books()
             broken = judge(scene, seen, fetch_witness(), statement, origin)
 
-    lines = (line for path in (folder / "history").glob("controller-*") for line in path.read_bytes().splitlines())
-    passes = [event for event in map(json.loads, lines) if event["e"] == "slowest_pass"]
     led = [ended - began for began, ended in calls if seen.asked_at <= began and not _spans(seen, began, ended)]
     leading_s = served_at - (seen.led_at if scene.kill else seen.asked_at)
     return {
@@ -297,7 +310,7 @@ def run(scene: Scene, folder: Path) -> dict[str, Any]:
         "before_any_boot": seen.fates(seen.asked_at + BOOT_S[0] / scene.speed),
         "before_any_job_ended": seen.fates(min(seen.cancelled_at.values())),
         "all_served_s": round(max(map(seen.granted_at, jobs)) - seen.asked_at, 1),
-        "slowest_pass_ms": round(max(event["wall_s"] for event in passes) * 1e3),
+        "slowest_pass_ms": slowest_pass_ms(folder),
         "leader_cores": round((after_s[leader] - before_s[leader]) / leading_s, 2),
         "status_ms_p50": round(statistics.median(led) * 1e3, 1),
         "status_ms_p99": round(statistics.quantiles(led, n=100, method="inclusive")[98] * 1e3, 1),

@@ -26,9 +26,10 @@ class Witness(Struct):
 
     sizes: dict[str, list[int]] = {}  # each job's, in order
     terms: dict[str, int] = {}  # the highest that had a coordinator
-    stopped_at: dict[str, float] = {}  # when a job first lacked a member or its coordinator
+    outages: dict[str, list[list[float]]] = {}  # from when until when a job lacked a member or its coordinator
+    resized_at: dict[str, float] = {}  # when a job first ran at a second size
     claimed_at: dict[str, float] = {}  # when a machine first had orders
-    overfull: set[str] = set()  # machines that were ordered to run more workers than they have slots
+    overfull: set[str] = set()  # machines that were ordered to run more whole-core workers than they have cores
 
     def look(self, crowd: Crowd) -> None:
         now, seats = time.time(), set[tuple[str, int]]()
@@ -36,7 +37,7 @@ class Witness(Struct):
             seats.update(agent.seats)
             if agent.claimed:
                 self.claimed_at.setdefault(machine, now)
-            if sum(order.role == "worker" for order in agent.seats.values()) > agent.slots:
+            if not crowd.traits and sum(order.role == "worker" for order in agent.seats.values()) > agent.slots:
                 self.overfull.add(machine)
         whole = set()
         for (job, seat), coordinator in crowd.coordinators.items():
@@ -45,14 +46,21 @@ class Witness(Struct):
                 sizes = self.sizes.setdefault(job, [])
                 if sizes[-1:] != [len(coordinator.members)]:
                     sizes.append(len(coordinator.members))
+                if len(sizes) > 1:
+                    self.resized_at.setdefault(job, now)
                 if not coordinator.broken and all((job, n) in seats for n in (seat, *coordinator.members)):
                     whole.add(job)
-        for job in self.sizes.keys() - whole:
-            self.stopped_at.setdefault(job, now)
+        for job in self.sizes:
+            outages = self.outages.setdefault(job, [])
+            was_out = bool(outages) and outages[-1][1] == math.inf
+            if was_out and job in whole:
+                outages[-1][1] = now
+            elif not was_out and job not in whole:
+                outages.append([now, math.inf])
 
 
 def run_host(cloud: SimulatedSpec, controllers: list[str], slots: int, room: int, pipe: Connection) -> None:
-    """Answers each message on `pipe` with its `Witness`."""
+    """Answers each message on `pipe` with its `Witness`. A message may hold traits for `Crowd.tell`."""
 
     async def host() -> None:
         crowd, witness = Crowd(controllers, slots, save_every=SAVE_EVERY), Witness()
@@ -63,7 +71,7 @@ def run_host(cloud: SimulatedSpec, controllers: list[str], slots: int, room: int
                 await asyncio.sleep(LOOK_EVERY_S)
                 witness.look(crowd)
                 if pipe.poll():
-                    pipe.recv()
+                    crowd.tell(pipe.recv() or {})
                     pipe.send(witness)
 
     raise_file_limit()
@@ -71,15 +79,22 @@ def run_host(cloud: SimulatedSpec, controllers: list[str], slots: int, room: int
 
 
 async def _follow(cloud: SimulatedSpec, name: str, crowd: Crowd) -> None:
-    running: set[str] = set()
+    """Runs the machines that the cloud wants on one host. The only fault that it expects is `KillMachine`."""
+    running, killed = set[str](), dict[str, str]()
     async with open_session(cloud) as session, session.ws_connect("/link") as link:
         await link.send_bytes(msgspec.msgpack.encode(m.SignUp(name, "only", MACHINES_A_HOST)))
         async for frame in link:
-            wanted = {boot.id: boot for boot in msgspec.msgpack.decode(frame.data, type=m.Wanted).machines}
-            for id in running - wanted.keys():
+            match msgspec.msgpack.decode(frame.data, type=m.Wanted | m.Strike):
+                case m.Strike(request, fault):
+                    killed[fault.machine] = "killed"
+                    await link.send_bytes(msgspec.msgpack.encode(m.Answer(request, True)))
+                case m.Wanted(machines):
+                    wanted = {boot.id: boot for boot in machines}
+            alive = wanted.keys() - killed.keys()
+            for id in running - alive:
                 crowd.stop(id)
-            for id in wanted.keys() - running:
+            for id in alive - running:
                 identity = wanted[id].enlistment.identity
                 crowd.boot(Instance(id, identity.name.removeprefix("launch-"), wanted[id].launched_at), identity, 0.0)
-            running = set(wanted)
-            await link.send_bytes(msgspec.msgpack.encode(m.Running(list(wanted), list(wanted), {})))
+            running, ended = alive, {id: why for id, why in killed.items() if id in wanted}
+            await link.send_bytes(msgspec.msgpack.encode(m.Running(list(alive), list(alive), ended)))

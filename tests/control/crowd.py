@@ -122,8 +122,12 @@ class Crowd:
         self.post: Post = post or (lambda _, method, *arguments: getattr(self, method)(*arguments))
         self.agents: dict[str, StandInAgent] = {}
         self.coordinators: dict[tuple[str, int], StandInCoordinator] = {}
+        self.traits: dict[str, object] = {}  # attributes that every coordinator is given
         self._controllers, self._slots, self._save_every = controllers, slots, save_every
         self._callers: dict[object, _Caller | asyncio.TimerHandle] = {}
+
+    def tell(self, traits: dict[str, object]) -> None:
+        self.traits |= traits
 
     def boot(self, instance: Instance, identity: Identity, boot_s: float) -> None:
         self._callers[instance.id] = asyncio.get_running_loop().call_later(boot_s, self._enlist, instance, identity)
@@ -133,6 +137,7 @@ class Crowd:
         coordinator = self.coordinators[key] = StandInCoordinator(order, self.coordinators, self._save_every)
 
         def hear(directive: Directive) -> bool:
+            vars(coordinator).update(self.traits)
             coordinator.obey(time.time(), directive)
             return coordinator.changed
 
@@ -143,7 +148,10 @@ class Crowd:
         self._callers[key] = _Caller(self._controllers, identity, hear, report)
 
     def stop(self, key: str | tuple[str, int]) -> None:
-        (self.agents if isinstance(key, str) else self.coordinators).pop(key, None)
+        gone = (self.agents if isinstance(key, str) else self.coordinators).pop(key, None)
+        for seat, order in gone.seats.items() if isinstance(gone, StandInAgent) else ():
+            if order.role == "coordinator":
+                self.post(order.job, "stop", seat)
         caller = self._callers.pop(key, None)
         if caller is not None:
             caller.close() if isinstance(caller, _Caller) else caller.cancel()

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec import structs
 
 from ebbtide.cloud.provider import Instance, NoCapacityError
 from ebbtide.policy.load import Curve, Load
@@ -21,8 +22,9 @@ from ebbtide.protocol.control import (
 )
 from ebbtide.protocol.jobs import CheckpointRef
 
-_SIZES = np.arange(1, 121, dtype="<u2")
+_SIZES = np.arange(1, 241, dtype="<u2")
 CURVE = Curve(_SIZES.tobytes(), (1 / _SIZES).astype("<f4").tobytes())
+HEAD_START_S = 200.0
 
 
 class StandInAgent:
@@ -88,9 +90,12 @@ class StandInCoordinator:
         self.decline: str | None = None  # set to refuse every assignment
         self.frozen = False  # set to stay in the midst of a handoff
         self.saves = True
+        self.size_bytes = 0  # of each checkpoint
         self.trouble: str | None = None
         self.ends_at: int | None = None
         self.busy = 0.6
+        self.cores: float | None = None  # set for a job that computes this much at any size, and has slack in hand
+        self.calibrating = False  # with `cores`: set to keep it at its fixed size
         self._peers, self._save_every = peers, save_every
         self._changes: list[Change] = []
         self._pending: Assignment | None = None
@@ -190,7 +195,7 @@ class StandInCoordinator:
         if self.offer and self.offer.final:
             return
         self.iteration += 1
-        count, size = self._load.iterations + 1, len(self.members)
+        count, size, used_s = self._load.iterations + 1, len(self.members), self._load.used_s
         self._load = Load(
             iterations=count,
             size=size,
@@ -199,17 +204,33 @@ class StandInCoordinator:
             shadow_s=self.iteration,
             wall_s=count,
             busy_s=self._load.busy_s + self.busy,
-            used_s=self._load.used_s + size * self.busy,
+            used_s=used_s + size * self.busy,
             iteration_s=1.0,
             work_s=size * self.busy,
             share=1 / size,
             fixed_share=1 / directive.limits.workers,
             curve=CURVE,
         )
+        if self.cores is not None:
+            # As a real gauge's do, these totals outlast a rollback.
+            self._load = structs.replace(
+                self._load,
+                samples=self.iteration,
+                shadow_s=self.iteration + HEAD_START_S,
+                calibrating=self.calibrating,
+                used_s=used_s + self.cores,
+                work_s=self.cores,
+                serial_s=1 - self.cores / directive.limits.workers,
+            )
         final = self.iteration == self.ends_at
         if final or (self.saves and (directive.save_now or self.iteration % self._save_every == 0)):
             self.offer = CheckpointRef(
-                self.iteration, self.order.term, f"jobs/{self.order.job}/{self.iteration}", "sum", final
+                self.iteration,
+                self.order.term,
+                f"jobs/{self.order.job}/{self.iteration}",
+                "sum",
+                final,
+                size_bytes=self.size_bytes,
             )
 
 

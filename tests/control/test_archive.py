@@ -352,6 +352,7 @@ def test_max_ended_jobs_deletes_those_that_ended_first():
 
 def test_the_reserve_holds_two_more_checkpoints_of_each_running_job(world):
     job = world.start()
+    world.coordinator(job).size_bytes = 300
     world.blobs.put(f"jobs/{job}/constant/1", [bytes(5000)])
     for iteration in (5, 10):
         world.blobs.put(f"jobs/{job}/state/{iteration:012d}-1-a", [bytes(300)])

@@ -148,3 +148,12 @@ def test_a_slower_heartbeat_reaches_real_agents_and_coordinators(
         time.sleep(10)
         assert reports() - before < 1.7 * (time.monotonic() - began), "one agent and one coordinator would send 2"
         assert client.job(job).term == 1
+
+
+def test_a_wide_jobs_seats_are_recorded_small_and_plain_records_still_open() -> None:
+    seats = records.SeatsRecord({n: records.SeatRecord(f"machine-{n // 12}", "worker", 1) for n in range(240)})
+    plain, stored = msgspec.msgpack.encode(seats), records.encode(seats)
+    assert len(stored) < len(plain) / 5
+    assert [records.decode("seats/j", data, records.SeatsRecord) for data in (plain, stored)] == [seats, seats]
+    with pytest.raises(ValueError, match="seats/j is damaged"):
+        records.decode("seats/j", stored[:-9], records.SeatsRecord)

@@ -7,8 +7,6 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from itertools import combinations
 
-import msgspec
-
 import ebbtide
 from ebbtide.control.core import outbox, records
 from ebbtide.pool import machines as pool
@@ -120,9 +118,9 @@ class Judge:
             if value is None:
                 continue
             if folder == "jobs":
-                self._job_recorded(name, self.jobs[name], msgspec.msgpack.decode(value, type=records.JobRecord))
+                self._job_recorded(name, self.jobs[name], records.decode(key, value, records.JobRecord))
             elif folder == "seats":
-                self._seats_recorded(self.jobs[name], msgspec.msgpack.decode(value, type=records.SeatsRecord))
+                self._seats_recorded(self.jobs[name], records.decode(key, value, records.SeatsRecord))
             elif key.startswith(pool.LAUNCHES):
                 self._tokens.add(name)
             elif key.startswith(pool.MACHINES):

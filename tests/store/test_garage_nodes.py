@@ -189,7 +189,8 @@ def test_the_disk_that_is_guarded_and_measured_is_the_one_that_holds_the_data(tm
     rig.start(0, 1, 2)
     try:
         rig.ready()
-        assert 0 < through(rig, 1).space().free_bytes <= 20 << 20
+        assert 0 < through(rig, 1).space().free_bytes <= (20 << 20) // 3, "three nodes on one host keep three copies"
+        assert through(rig, 1).space().keeps_deleted_s > 600
         with pytest.raises(BlobsError, match="403"):
             through(rig, 1, secret_key="0" * 64).space()
         (disk.folder / "filler").write_bytes(bytes(20 << 20))

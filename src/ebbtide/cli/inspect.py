@@ -116,6 +116,7 @@ def _print_status(job: api.JobStatus) -> None:
     limits, request = job.limits, job.request
     thresholds = f"lower threshold {output.number(job.lower)}, upper {output.number(job.upper)}"
     pinned = "" if job.pinned is None else f", pinned at {job.pinned}"
+    slowed = f"every {job.slowed_save_s:.0f} s, as the checkpoint store's room allows" if job.slowed_save_s else None
     baseline = f"its fixed-size time is estimated at {output.duration(job.shadow_s)}"
     output.print_fields(
         [
@@ -134,7 +135,7 @@ def _print_status(job: api.JobStatus) -> None:
             ("Machines", ", ".join(f"{machine} ({workers})" for machine, workers in job.machines.items())),
             ("Request", f"{request.workers} workers, {request.state}: {request.reason}" if request else None),
             ("Iterations", f"{job.iteration} done, {job.saved or 0} saved"),
-            ("Saving", job.save_trouble and f"delayed: {job.save_trouble}"),
+            ("Saving", f"delayed: {job.save_trouble}" if job.save_trouble else slowed),
             ("Load", None if job.load is None else f"{job.load:.2f} ({thresholds})"),
             ("Slack", None if job.slack_s is None else output.duration(job.slack_s)),
             ("Changes", f"{job.resizes} (resizes and moves), {output.count(job.rollbacks, 'rollback')}"),

@@ -28,9 +28,7 @@ def _perform(blobs: Blobs, chore: Chore) -> chores.Outcome:
             delete_with_parts(blobs, key)
             Shelf(blobs, job, origin_folder(upload)).erase()
         case chores.Measure(job):
-            sizes = blobs.sizes(f"jobs/{job}/")
-            states = (size for key, size in sizes.items() if key.startswith(f"jobs/{job}/state/"))
-            return chores.Usage(sum(sizes.values()), sum(states))
+            return chores.Usage(sum(blobs.sizes(f"jobs/{job}/").values()))
         case chores.ListUnneeded(job, None):
             return chores.Unneeded(blobs.keys(f"jobs/{job}/"), 0)
         case chores.ListUnneeded(job, int(keep_from)):

@@ -168,6 +168,7 @@ class JobStatus(JobSummary, frozen=True, kw_only=True):
     from_job: str | None = None
     origin: Origin | None = None
     arithmetic: dict[str, str] = {}  # the fingerprint of the machines that computed its saved state
+    slowed_save_s: float | None = None  # the least policy time between its saves, if the store's room has lengthened it
 
 
 class LogLine(Struct, frozen=True):

@@ -46,6 +46,7 @@ class CheckpointRef(Struct, frozen=True):
     final: bool = False  # the job has ended, and the manifest holds its result
     stopped: bool = False  # every block has voted to stop, so only the result is left to compute
     unsaved_files: bool = False  # its workers had files that were not stored, so it cannot complete a suspension
+    size_bytes: int = 0  # of the objects that a later checkpoint replaces; 0 if not known
 
     @property
     def is_origin(self) -> bool:

@@ -48,6 +48,7 @@ class Space(Struct, frozen=True):
 
     free_bytes: int
     total_bytes: int
+    keeps_deleted_s: float = 0.0  # a deleted object's space is free only after this long
 
 
 class Objects(Protocol):

@@ -36,6 +36,7 @@ from ebbtide.store.redundancy import DamagedError as DamagedError
 FORMAT = 3
 READ_BYTES = 32 << 20  # neighbouring pieces are fetched together, up to about this much
 SPARE_LINKS = 3  # so many indexes in a row can be lost without losing the way to those before them
+_ENTRY_BYTES = 64  # about what an extent adds to the two compressed copies of a manifest
 
 Kind = Literal["state", "variables", "constant", "output", "result"]
 _FOLDERS: dict[Kind, str] = {
@@ -99,6 +100,11 @@ class Manifest(Struct, frozen=True):
     def blocks(self) -> list[Extent]:
         """The states and the variables."""
         return [extent for extent in self.extents if extent.kind in ("state", "variables")]
+
+    @property
+    def size_bytes(self) -> int:
+        """About how much of the store is freed when a later checkpoint replaces this one."""
+        return sum(extent.length + _ENTRY_BYTES for extent in self.blocks)
 
     @property
     def digest(self) -> str:
@@ -256,8 +262,8 @@ class Shelf(CheckpointReader):
                 output = attempt.store_index("output", index, draft.iteration + draft.final)
             manifest = Manifest(FORMAT, draft.iteration, draft.term, extents, output, draft.gauge, spares)
             where = attempt.store_index("state", manifest, draft.iteration)
-        flags = draft.final, draft.stopped, draft.unsaved_files
-        return CheckpointRef(draft.iteration, draft.term, where.key, where.checksum, *flags), manifest
+        facts = draft.final, draft.stopped, draft.unsaved_files, manifest.size_bytes
+        return CheckpointRef(draft.iteration, draft.term, where.key, where.checksum, *facts), manifest
 
     def obsolete(self, keep_from: int) -> list[str]:
         """The objects of checkpoints of strictly earlier iterations, finished or not, but for constants and output."""

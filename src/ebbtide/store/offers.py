@@ -60,7 +60,7 @@ def adopt(blobs: Blobs, job: str, term: int, after: CheckpointRef | None) -> Che
             ref = msgspec.msgpack.decode(blobs.get(key), type=_Announcement).ref
             manifest = Shelf(blobs, job).manifest(ref)
             if key.startswith(f"{folder}{_name(ref)}-") and manifest.term == ref.term == term:
-                return ref
+                return msgspec.structs.replace(ref, size_bytes=manifest.size_bytes)  # which has a checksum
     return None
 
 

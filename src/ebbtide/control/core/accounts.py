@@ -13,9 +13,8 @@ from msgspec import structs
 
 from ebbtide.control.archive.formats import Spending
 from ebbtide.control.core.job import Job
-from ebbtide.control.core.keys import CLUSTER
 from ebbtide.control.core.outbox import Outbox
-from ebbtide.control.core.records import BillRecord, ClusterRecord
+from ebbtide.control.core.records import CLUSTER, BillRecord, ClusterRecord
 from ebbtide.control.settings import Tuning
 from ebbtide.protocol.api import Cost, CostLine
 

@@ -22,7 +22,6 @@ class Usage(Struct, frozen=True):
     """What one job has in the checkpoint store."""
 
     total_bytes: int
-    checkpoint_bytes: int = 0  # the part that each new checkpoint replaces
 
 
 class Measure(Chore, frozen=True):

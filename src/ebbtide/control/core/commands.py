@@ -11,8 +11,7 @@ from ebbtide.control.archive.formats import Entry
 from ebbtide.control.core import stopping
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
-from ebbtide.control.core.keys import CLUSTER
-from ebbtide.control.core.records import KeyRecord, SpecRecord
+from ebbtide.control.core.records import CLUSTER, KeyRecord, SpecRecord
 from ebbtide.policy.registry import make_policy
 from ebbtide.protocol.api import MAX_SPEC_BYTES, LimitsChange, PoolChange, Resume, ScaleStatus, job_id
 from ebbtide.protocol.jobs import MAX_BLOCKS, MAX_WORKERS, CheckpointRef, JobSpec, Limits

@@ -3,7 +3,7 @@
 A driver builds it from all the records, and then:
 
 1. passes in events as they come: `machine_report`, `job_report`, `link_closed`, the cloud's replies (to `machines`),
-   `chore_done` and the operator's `commands.Commands`;
+   `chore_done`, `store_space` and the operator's `commands.Commands`;
 2. calls `tick` every `tick_s`, even while a commit is under way;
 3. whenever `pending` is true and no commit is under way, calls `step`, commits the batch's `steps`, and only then
    carries out the rest of it. Events that come meanwhile share the next commit;
@@ -29,12 +29,14 @@ from ebbtide.control.core.beats import Beats
 from ebbtide.control.core.diary import Diary
 from ebbtide.control.core.hearing import TICK_S, Hearing
 from ebbtide.control.core.job import Job, Surroundings
-from ebbtide.control.core.keys import CLUSTER, Keys
+from ebbtide.control.core.keys import Keys
 from ebbtide.control.core.machines import Machines
 from ebbtide.control.core.outbox import PULSE, Adopt, Batch, Chore, Discard, Outbox
 from ebbtide.control.core.planning import Planner
+from ebbtide.control.core.records import CLUSTER
 from ebbtide.control.core.retention import Retention
 from ebbtide.control.core.rollcall import RollCalls
+from ebbtide.control.core.save_budget import SaveBudget
 from ebbtide.control.core.storage import Storage
 from ebbtide.control.core.thinned import Thinned
 from ebbtide.control.core.uploads import Uploads
@@ -45,7 +47,7 @@ from ebbtide.pool.machines import Actions, State
 from ebbtide.protocol.api import FleetSample, JobSummary
 from ebbtide.protocol.control import Broken, JobReport, MachineReport, Ticket
 from ebbtide.protocol.jobs import CheckpointRef
-from ebbtide.store.blobs import BlobsSpec
+from ebbtide.store.blobs import BlobsSpec, Space
 from ebbtide.work import Work, finish
 
 _FASTEST_TICK_S = 0.05
@@ -89,7 +91,15 @@ class Controller:
         self.planner = Planner(self.active, self.machines, outbox, self.hearing, speed, self.tick_s)
         self.fleet_series: Thinned[FleetSample] = Thinned()
         self._around = Surroundings(
-            outbox, self.agents, self.hearing, self.beats, tuning, speed, lambda: ledger.boot_s, self.accounts.minutes
+            outbox,
+            self.agents,
+            self.hearing,
+            self.beats,
+            SaveBudget(outbox, cluster),
+            tuning,
+            speed,
+            lambda: ledger.boot_s,
+            self.accounts.minutes,
         )
         self._calls = RollCalls(outbox, self.hearing, tuning.roll_call_s)
         self.storage = Storage(outbox, self.active)
@@ -156,6 +166,15 @@ class Controller:
                 self.archiver.done(now, chore, outcome)
             case chores.FindExpired():
                 self.retention.found(now, chore, outcome)
+
+    def store_space(self, now: float, space: Space) -> None:
+        """Call it every few seconds with what the checkpoint store says of itself. It sets how often jobs save."""
+        around, before_s = self._around, self._around.save_every_s
+        spare_bytes = space.free_bytes - self.storage.reserve_bytes(space.total_bytes)
+        around.save_budget.update(now, self.storage.round_bytes(), spare_bytes, space.keeps_deleted_s)
+        if around.save_every_s != before_s:
+            self.outbox.note("save_interval", every_s=around.save_every_s, free_bytes=space.free_bytes)
+            self.outbox.stale_jobs.update(dict.fromkeys(self.active))
 
     def save_logs(self) -> None:
         """Call it before stopping. Later lines are left to the next leader, to which the agents send them again."""

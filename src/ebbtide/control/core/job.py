@@ -24,6 +24,7 @@ from ebbtide.control.core.diary import Diary
 from ebbtide.control.core.hearing import Hearing
 from ebbtide.control.core.outbox import Adopt, Outbox
 from ebbtide.control.core.records import JobRecord, SeatsRecord, SpecRecord
+from ebbtide.control.core.save_budget import SaveBudget
 from ebbtide.control.core.seating import Seating
 from ebbtide.control.core.setbacks import Suspects
 from ebbtide.control.core.sizing import Sizing
@@ -47,10 +48,16 @@ class Surroundings:
     agents: Agents
     hearing: Hearing
     beats: Beats
+    save_budget: SaveBudget
     tuning: Tuning
     speed: float
     boot_s: Callable[[], float]
     machine_minutes: Callable[[float, "Job"], float]  # what a job has cost up to a time
+
+    @property
+    def save_every_s(self) -> float:
+        """The least policy seconds between a job's checkpoints."""
+        return max(self.tuning.save_every_s, self.save_budget.interval_s * self.speed)
 
 
 class Job:
@@ -237,7 +244,7 @@ class Job:
             keep_from=record.keep_from,
             limits=record.limits,
             rebalance=self.sizing.policy.rebalances,
-            save_every_s=setbacks.save_every_s(record, self.around.tuning.save_every_s),
+            save_every_s=setbacks.save_every_s(record, self.around.save_every_s),
             save_now=record.state == "suspending",
             keeps_output=max(record.kept_output, default=0) > (record.restore.iteration if record.restore else 0),
             beats=self.around.beats.jobs,
@@ -306,8 +313,9 @@ class Job:
         record, newest = self.record, self.resume_point
         # A job runs its user's code, so it may neither point at another's data nor swell its record.
         own = ref.key.startswith(f"jobs/{self.id}/") and len(ref.key + ref.checksum) <= _REF_CHARS
-        if ref.term != record.term or not own or (newest and ref.rank <= newest.rank):
+        if ref.term != record.term or not own or ref.size_bytes < 0 or (newest and ref.rank <= newest.rank):
             return
+        self.around.save_budget.count_deleted(now, record.checkpoints[:-1])
         record.checkpoints = [*(old for old in record.checkpoints if old.iteration < ref.iteration), ref][-2:]
         # After a damaged checkpoint the job saves iterations again that it had saved before.
         again = record.saved is not None and ref.iteration < record.saved

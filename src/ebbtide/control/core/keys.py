@@ -6,11 +6,10 @@ from msgspec import structs
 
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
-from ebbtide.control.core.records import KeyRecord
+from ebbtide.control.core.records import CLUSTER, KeyRecord
 from ebbtide.control.settings import Tuning
 from ebbtide.protocol.api import ScaleStatus
 
-CLUSTER = "cluster"  # the write group, and the record, of requests that concern no job
 KEPT_S = 7 * 86400.0  # or `retain_s`, if that is shorter. A submission's key counts for as long as its job exists
 _EXPIRED_A_TICK = 100
 

@@ -7,9 +7,8 @@ from ebbtide.cloud.provider import CloudError, Instance
 from ebbtide.control import settings
 from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.hearing import Hearing
-from ebbtide.control.core.keys import CLUSTER
 from ebbtide.control.core.outbox import Outbox
-from ebbtide.control.core.records import ClusterRecord
+from ebbtide.control.core.records import CLUSTER, ClusterRecord
 from ebbtide.pool.ledger import PREFIX, SERVING, Ledger
 from ebbtide.pool.machines import Sighting, State
 from ebbtide.pool.plan import Plan

@@ -17,6 +17,7 @@ pulse                 rewritten to prove leadership after a pause
 The archive's own records are listed in `control.archive.formats`.
 """
 
+import zlib
 from collections import defaultdict
 from collections.abc import Mapping
 from typing import Self, TypeVar
@@ -30,6 +31,9 @@ from ebbtide.protocol.control import Assignment, Blame, Role
 from ebbtide.protocol.jobs import CheckpointRef, JobSpec, Limits
 
 FORMAT = 1
+CLUSTER = "cluster"  # the write group, and the record, of whatever concerns no job
+_PLAIN_BYTES = 2048
+_ZLIB_HEADER = b"\x78"  # no MessagePack map begins with it
 
 NumberedLine = tuple[int, LogLine]
 
@@ -166,14 +170,25 @@ class ClusterRecord(Record):
     spare_machines: int | None = None
     torn_down: bool = False
     expired_fixed_minutes: float = 0.0
+    save_interval_s: float = 0.0  # the least that the checkpoint store has room for
+    deleted_bytes: dict[int, int] = {}  # by Unix time: checkpoints whose space the store has yet to free
 
 
 R = TypeVar("R", bound=Record)
 
-encode = msgspec.msgpack.Encoder().encode
+
+def encode(record: Record) -> bytes:
+    """Large records are compressed. A wide job's seats, which are rewritten with each claim, shrink to an eighth."""
+    data = msgspec.msgpack.encode(record)
+    return zlib.compress(data, 1) if len(data) > _PLAIN_BYTES else data
 
 
 def decode(key: str, data: bytes, kind: type[R]) -> R:
+    if data.startswith(_ZLIB_HEADER):
+        try:
+            data = zlib.decompress(data)
+        except zlib.error as error:
+            raise ValueError(f"record {key} is damaged: {error}") from None
     found = msgspec.msgpack.decode(data, type=Record).format
     if found != FORMAT:
         raise ValueError(f"record {key} has format {found}, and this Ebbtide reads format {FORMAT}")

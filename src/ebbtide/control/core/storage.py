@@ -39,9 +39,12 @@ class Storage:
 
     def reserve_bytes(self, total_bytes: int) -> int:
         """The free space below which new jobs are refused, so that those already here can go on saving."""
-        running = [job for job in self._active.values() if job.record.state != "suspended" and job in self.usage]
-        checkpoints = sum(self.usage[job].checkpoint_bytes // max(1, len(job.record.checkpoints)) for job in running)
-        return SPARE_CHECKPOINTS * checkpoints + min(int(total_bytes * SPARE_SHARE), MOST_SPARE_BYTES)
+        return SPARE_CHECKPOINTS * self.round_bytes() + min(int(total_bytes * SPARE_SHARE), MOST_SPARE_BYTES)
+
+    def round_bytes(self) -> int:
+        """The size of one checkpoint of each job that holds or awaits machines."""
+        running = (job.record for job in self._active.values() if job.record.state != "suspended")
+        return sum(ref.size_bytes for record in running for ref in record.checkpoints[-1:])
 
     def advance(self, now: float) -> None:
         if self._under_way or now < self._next_at:

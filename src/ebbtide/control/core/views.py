@@ -22,7 +22,7 @@ def summary(core: Controller, now: float, job: Job) -> api.JobSummary:
 
 
 def status(core: Controller, now: float, job: Job) -> api.JobStatus:
-    request, origin = core.keys.request_of(job), job.submitted.origin
+    request, origin, save_s = core.keys.request_of(job), job.submitted.origin, job.around.save_every_s
     return api.JobStatus(
         **structs.asdict(summary(core, now, job)),
         spec=job.spec,
@@ -36,6 +36,7 @@ def status(core: Controller, now: float, job: Job) -> api.JobStatus:
         from_job=job.submitted.from_job,
         origin=api.Origin(origin.iteration, origin.stopped) if origin else None,
         arithmetic=parts(job.record.arithmetic),
+        slowed_save_s=save_s if job.seating.seats and save_s > job.around.tuning.save_every_s else None,
     )
 
 

@@ -1,9 +1,11 @@
 """Calls to the cloud and to the checkpoint store. Each runs apart, so one that hangs holds up nothing else."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
+from functools import partial
 from typing import TypeVar
 
 from ebbtide.cloud.provider import CloudError, Enlistment, Provider
@@ -16,9 +18,10 @@ from ebbtide.history import History
 from ebbtide.net.authority import Authority
 from ebbtide.net.lobby import Lobby
 from ebbtide.pool.machines import Launch
-from ebbtide.store.blobs import Blobs
+from ebbtide.store.blobs import Blobs, BlobsError
 
 _CALL_S = 60.0  # the ledger tries again much sooner; this only keeps hung calls from piling up
+_SPACE_EVERY_S = 5.0
 
 T = TypeVar("T")
 Apply = Callable[[Callable[[float], None]], Awaitable[None]]
@@ -54,6 +57,9 @@ class Errands:
         for chore in batch.chores:
             self._spawn(self._chore(chore))
 
+    def watch_space(self) -> None:
+        self._spawn(self._poll_space())
+
     def cancel(self) -> None:
         for task in self._tasks:
             task.cancel()
@@ -85,6 +91,14 @@ class Errands:
     async def _list(self) -> None:
         reply = await _ask(self._outside.provider.instances())
         await self._apply(lambda now: self._core.machines.listed(now, reply))
+
+    async def _poll_space(self) -> None:
+        """While the store is down nothing can be saved, so its last answer may stand."""
+        while True:
+            await asyncio.sleep(_SPACE_EVERY_S)
+            with contextlib.suppress(BlobsError):
+                if self._core.active and (space := await asyncio.to_thread(self._outside.blobs.space)):
+                    await self._apply(partial(self._core.store_space, space=space))
 
     async def _chore(self, chore: Chore) -> None:
         outcome = await asyncio.to_thread(perform, self._outside.blobs, chore)

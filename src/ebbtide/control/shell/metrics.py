@@ -23,6 +23,7 @@ class Timings:
         self.registry = registry = CollectorRegistry()
         ProcessCollector(registry=registry)
         self.commit = Histogram("ebbtide_commit_seconds", "Commits of records", buckets=_BUCKETS, registry=registry)
+        self.written = Counter("ebbtide_commit_bytes", "Bytes of records committed", registry=registry)
         self.plan = Histogram("ebbtide_plan_seconds", "Passes of the allocator", buckets=_BUCKETS, registry=registry)
         self.errors = Counter("ebbtide_errors", "Errors contained to one job, machine or pass", registry=registry)
 

@@ -39,7 +39,7 @@ _SWEEP_S = 10.0
 _COPIES_AT_ONCE = 2  # of the states that new jobs start from
 _SCANS_AT_ONCE = 2  # of the catalogue of ended jobs. Its threads end when the spell is dropped
 _ALIVE_S = 1.0  # between the history's signs of life, from which an audit tells when machines were in nobody's care
-_LOGGED = frozenset({"term", "ended", "pool", "paused"})
+_LOGGED = frozenset({"term", "ended", "pool", "paused", "save_interval"})
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -80,6 +80,7 @@ class Spell:
         """Returns once deposed, and raises whatever else ends the spell."""
         parts = (self._commit(), self._tick(), self._stay_awake(), self._inbox.run(), self._leadership.deposed())
         tasks = [asyncio.create_task(part) for part in parts]
+        self._errands.watch_space()
         try:
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             for task in done:
@@ -210,6 +211,7 @@ class Spell:
             if batch.steps:
                 with self._timings.commit.time():
                     await self._leadership.commit(*batch.steps)
+                self._timings.written.inc(sum(len(value or b"") for step in batch.steps for value in step.values()))
             self.core.outbox.committed()
             await in_slices(self._release(batch, handoffs))
             if self.core.pending:

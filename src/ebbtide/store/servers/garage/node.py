@@ -32,6 +32,7 @@ FLUSH_S = 20.0
 PUSH_S = 3600.0
 ABANDONED_UPLOAD_S = 3600
 RESERVE_BYTES = 1 << 30
+KEEPS_DELETED_S = 630.0  # Garage waits 610 s, which has no setting, and then queues the block for deletion
 
 
 class GarageNode(Launcher[GarageSettings]):
@@ -82,7 +83,9 @@ class GarageNode(Launcher[GarageSettings]):
         """What objects may take. Garage's tables and its blocks can each be a mount of their own."""
         folders = [folder for folder in (self.data / "meta", self.data / "blocks") if folder.exists()] or [self.folder]
         fullest = min(map(shutil.disk_usage, folders), key=lambda usage: usage.free)
-        return Space(max(0, fullest.free - RESERVE_BYTES), max(0, fullest.total - RESERVE_BYTES))
+        copies = sum(peer.host == self.settings.me.host for peer in self.settings.peers)  # taken to share a disk
+        free, total = (max(0, size - RESERVE_BYTES) // copies for size in (fullest.free, fullest.total))
+        return Space(free, total, KEEPS_DELETED_S)
 
     async def run(self) -> None:
         front = self.serving(self._front.app, self.settings.me.client_port, server_context(self.settings.identity))
