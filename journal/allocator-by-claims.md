@@ -36,10 +36,23 @@ policy on both sides, in machine-minutes, and with no late job:
 
 The remedies were measured together, not one by one.
 
+### Rarer faults
+
+Seeds 0 to 2999 then showed five more, the first in about one seed in 400. With these remedies 3,000 fresh seeds, from 10000, all passed.
+
+| seeds | fault | cause | remedy |
+| --- | --- | --- | --- |
+| 822, 895, 1070, 1125, 2171 | Workers moved between two machines for ever | The trial placement took the largest workers first, and the real one went by slack. Small workers took the only gap that a large one fitted. | The real one takes the largest first too. |
+| 1588 | A job got the same placement every 3 s | Spreading overfilled a machine by 0.7%, and the step that frees held-back claims moved the worker back. | Such a job is not spread from a machine with room into an overfull one. |
+| 2852 | Machines were bought up to the quota | Each was meant for a held-back job, and another job spread onto it first. | Held-back jobs move first. |
+| 1704 | Memory was overbooked | A widened claim left out its serial part, and so no longer covered its memory. | It is counted. |
+| 2475 | A machine's claims came to 1.6 times its cores | A job gave up the worker of its serial phases, and kept that part of its claim. | It gives that part up too. |
+
 ### What is left
 
-- One seed in the last 300 (1147, on two-core machines) still moves a few workers every minute. The trial placement fills
-  the emptiest machines, and the real one prefers a job's own, so the two can disagree.
+- Seed 1476 overbooks a machine's memory. A job that is on its way back to whole cores gives up workers at a preemption, and the
+  handoff is declined. Its claim then no longer covers its memory, and nothing else tells the allocator how much that is.
+  The remedy is for a wish to state its memory even when it asks for whole cores.
 - At the quota, an admitted job with whole cores can wait although enough cores are free, because they are in fractions.
 - Claims on a machine can exceed its cores after a declined handoff, since the cores that the job was leaving may have
   been granted to others. They can also do so by under a core for each job whose serial phases change machine. Cutting a

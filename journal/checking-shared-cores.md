@@ -54,14 +54,39 @@ Left as they are, since they cost only time:
 | `--seed 30830` | 275bb7f, and the first fixes | 301 | 173 | 37 | clean |
 | `--sharing --seed 19523` | all fixes | 301 | 140 | 30 | **failed**: 143 were needed in mid-handoff; nothing was wrong |
 | `--large --seed 18898 --faults 250 --jobs 4 --gap 1.5` | all fixes | 250 | 136 | 15 | clean |
+| `--sharing --seed 27878` | b07f057 | 301 | 152 | 28 | **failed**: a checkpoint was not adopted, as below |
+| `--sharing --seed 26652` | the new aim, and that fix | 300 | 168 | 37 | clean |
 
 Seeds 19707 and 20535 were started from a tree in mid-rebase. The first did not start. The second could build no job, and was stopped
 after 400 s, for which it shared the cores with 19523.
 
-The two `--sharing` runs had 22 and 25 jobs that shared cores, 104 and 89 changes of claim, 145 and 133 moves or resizes on shared
+The first two `--sharing` runs had 22 and 25 jobs that shared cores, 104 and 89 changes of claim, 145 and 133 moves or resizes on shared
 cores, 67 and 54 terms that began on them, and 592 and 390 cores taken in mid-block. They dealt 25 and 15 aimed blows, of all seven kinds,
-and found 4,077 and 3,274 lines in stored files. Jobs that nobody pins hand off less often, so both fell just short of the rule that half of
-the faults strike in mid-handoff. We left the rule and the workload alone.
+and found 4,077 and 3,274 lines in stored files. Both fell just short of the rule that half of the faults strike in mid-handoff.
+
+### Why the blows missed
+
+We had blamed the jobs, which hand off less often when nobody pins them. The history of seed 27878 showed that the aim was off:
+
+| blows aimed at a handoff | 27878, by the controller's report | 26652, mostly by the coordinator's lines |
+| --- | --- | --- |
+| inside it | 152 | 168 |
+| before its first order | 38 | 8 |
+| after it had ended, mostly by another lane's blow | 31 | 8 |
+| inside, as a part of all faults that count | 54% | 62% |
+
+The controller says "preparing" once a handoff is asked for. The audit counts from the first order, which waits for the newcomers and
+for a boundary, and a sharing job's iterations are about ten times as long as the others'. One report also wakes every lane, so the
+second blow often finds the term broken. Three in four aimed blows now wait for the coordinator's line, and read the seats anew, so they
+can strike newcomers that had no process before. The rest keep the old aim, since the moments before and after are worth striking too.
+The rule, the audit's count and the jobs' timing are unchanged.
+
+### A finished job went back four iterations
+
+In seed 27878 a job stored its final states with no controller, and its result 0.3 s later. Its coordinator's machine was preempted 0.4 s
+after that, and neither had been announced. An offer waits two beats for a controller, and a final checkpoint displaced the offer and
+began that wait again. It cost only time. Now a final checkpoint that follows an unrecorded one is announced at once, as any other is
+(`tests/runtime/test_unrecorded.py`).
 
 | simulation | seeds | failed | why |
 | --- | --- | --- | --- |
@@ -72,8 +97,10 @@ the faults strike in mid-handoff. We left the rule and the workload alone.
 | `--sharing`, from 1312579 | 2,000 | 5 | our rule again miscounted a move under way or declined |
 | default, from 1407784, with all fixes | 2,000 | 0 | |
 | `--sharing`, from 1507784, with all fixes | 2,000 | 0 | |
+| `--sharing`, from 2100000 and 2200000, with the stricter rule below | 900 | 0 | |
 
-The rule that claims fit is new, and was corrected as above. It is not applied in seeds that cut commits into single writes.
+The rule that claims fit is new, and was corrected as above. In seeds that cut commits into single writes it is applied after each
+whole commit, until one is left unfinished.
 The older rule on workers for each core applies in all. `test_row_09` passed three runs of three beside a campaign's load; a unit
 test holds the race itself.
 
@@ -89,3 +116,12 @@ test holds the race itself.
 | `trap=None` in `tests/live/test_saved_work.py`. | As strict: `--from` now keeps parameters, so this says what leaving it out used to. |
 | The campaign's `hidden` jobs had to fail; `rank` jobs must be right, and are read too. | Stricter. But its check for "not reproducible" in the log could no longer fire. It now looks for lost variables. |
 | Mutants of the search for hidden state are gone, and the others follow moved code. | Right. |
+
+A second reader found four of these looser than they need be:
+
+| test | what it let through | now |
+| --- | --- | --- |
+| The judge's rule that claims fit | It summed all jobs and machines, so room on one machine hid a crowd on another. It skipped the seeds with single writes. | It holds for every group of jobs, on that group's machines. `tests/pool` checks each machine. |
+| The agent's `test_whatever_happens_no_seat_runs_twice_and_workers_fit_the_slots` | Two processes of one seat counted as one, seats that had ended earned room, and nothing reached the limit of 32 workers a core. | All three are checked. |
+| The campaign's `rank` jobs | They were 7% of the jobs, and a campaign with none passed. A job with a daemon could lose any variable. | `scratch` jobs carry the same variables, which makes 25%. One must be read after a restore. Only the daemon's handle may be lost. |
+| The drought test of `adaptive` | Its comparison with a control had become a bound of 1.06, on neighbours that run at 0.92. With claims overbooked they run at 1.02, within the bound. | The bound stays. They must also be within 3% of a run in which the late job gets its machines (0.93 with that fault). |
