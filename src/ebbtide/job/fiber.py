@@ -167,16 +167,16 @@ class Fiber:
         self.mailbox.start(receive)
         return receive
 
-    def send_bytes(self, destination: int, key: int, data: memoryview) -> Pending | None:
+    def send_bytes(self, destination: int, key: int, data: bytes | memoryview) -> Pending | None:
         """Send bare bytes. Returns the loan, if they must stay unchanged until that is done."""
         board, size = self.board, len(data)
         self.sent.add(destination)
         if size >= LEND_BYTES:
-            return self.lend(destination, key, Spans([data]))
+            return self.lend(destination, key, Spans([memoryview(data)]))
         if destination in board.fibers:
             board.fibers[destination].mailbox.put(key, data)
         elif board.letters or not board.send_now(key, destination, data):
-            self._post(key, destination, data.tobytes(), size)
+            self._post(key, destination, bytes(data), size)
         return None
 
     def send_value(self, destination: int, key: int, value: Any, lend: bool) -> Pending | None:

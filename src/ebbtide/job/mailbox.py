@@ -147,15 +147,19 @@ class Receive(Pending):
         if not self.open:
             return
         fiber = self.fiber
-        fiber.enter()
-        if not self.done or fiber.board.letters:
-            fiber.wait((self,))
+        if not self.done or self.arrival_s or fiber.board.letters:  # otherwise reading the clock would be most of it
+            fiber.enter()
+            if not self.done or fiber.board.letters:
+                fiber.wait((self,))
+            self.take()
+            fiber.leave()
         self.open = False
         fiber.open_receives -= 1
         fiber.filling.discard(id(self.array))
-        if self.take() is not None or self.layout or self.elements is not None:
+        if self.value is not None or self.layout or self.elements is not None:
+            fiber.enter()
             self._conclude()
-        fiber.leave()
+            fiber.leave()
 
     def _conclude(self) -> None:
         assert self.target is not None

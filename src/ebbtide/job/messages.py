@@ -27,6 +27,8 @@ from ebbtide.job.mailbox import (
 if TYPE_CHECKING:
     from ebbtide.job.fiber import Fiber
 
+_COPY_BYTES = 8 << 10  # a smaller array is quicker to copy than to make a memoryview of
+
 
 class Messages(Group):
     """The point-to-point half of a group."""
@@ -120,10 +122,15 @@ class Messages(Group):
             return SENT
         else:
             destination, key = block, self._key(BYTES, tag)
-        buf = checked(buf)
-        element = PLAIN_KEYS.get(buf.dtype)
-        key |= (element or ELEMENT_KEYS.get(buf.dtype.num, 0)) | fiber.index
-        if not element or (buf.ndim > 1 and not buf.flags.c_contiguous):
+        if type(buf) is np.ndarray and (element := PLAIN_KEYS.get(buf.dtype)) and (buf.ndim < 2 or buf.flags.carray):
+            key |= element | fiber.index
+            if buf.nbytes < _COPY_BYTES:
+                fiber.send_bytes(destination, key, buf.tobytes())
+                return SENT
+        else:
+            buf = checked(buf)
+            key |= ELEMENT_KEYS.get(buf.dtype.num, 0) | fiber.index
+        if buf.dtype not in PLAIN_KEYS or (buf.ndim > 1 and not buf.flags.c_contiguous):
             fiber.send_bytes(destination, key | LAYOUT, memoryview(msgspec.msgpack.encode(layout_of(buf))))
             buf = as_it_travels(buf)
         data = bytes_of(buf.copy() if copy else buf)
@@ -156,7 +163,7 @@ class Messages(Group):
     def Isend(self, buf: Array, dest: Peer, tag: int = 0) -> Request:
         fiber = self._fiber
         fiber.enter()
-        request, board = self._start_send(buf, dest, tag, returns_early=True), fiber.board
+        request, board = self._start_send(buf, dest, tag, True), fiber.board
         if board.letters and not board.ready:
             # The message must travel while this block computes, since the worker has no other block to run meanwhile.
             heappush(board.ready, (fiber.calls, fiber.slot))
@@ -169,10 +176,10 @@ class Messages(Group):
         fiber.enter()
         request = self._start_receive(buf, source, tag)
         if type(request) is Receive and buf.size:
-            if id(buf) in fiber.filling:
+            if (key := id(buf)) in fiber.filling:
                 raise JobError("two calls of Irecv fill the same array, so its contents would depend on timing")
             request.array = buf
-            fiber.filling.add(id(buf))
+            fiber.filling.add(key)
         fiber.leave()
         return request
 

@@ -11,6 +11,7 @@ import importlib
 import importlib.util
 import inspect
 import io
+import marshal
 import multiprocessing
 import os
 import pkgutil
@@ -21,7 +22,7 @@ from contextlib import ExitStack, chdir
 from functools import cached_property
 from importlib.machinery import BuiltinImporter, FrozenImporter, ModuleSpec, SourceFileLoader
 from pathlib import Path
-from types import CodeType, ModuleType
+from types import ModuleType
 from typing import Any, Self
 
 from ebbtide.job.api import Job, JobError, count_blocks
@@ -168,13 +169,13 @@ class Program:
         """The file becomes `__main__`, which is how pickle, multiprocessing and joblib expect to find a script."""
         module, file = self._new_main(), str(self.file)
         module.__file__, module.__loader__ = file, SourceFileLoader("__main__", file)
-        exec(self._script, vars(module))
+        exec(marshal.loads(self._script), vars(module))  # a copy, which the interpreter specialises for this block
         return module
 
     @cached_property
-    def _script(self) -> CodeType:
+    def _script(self) -> bytes:
         tree = _WithoutMainBlock().visit(ast.parse(self.file.read_bytes(), str(self.file)))
-        return compile(tree, str(self.file), "exec", dont_inherit=True)
+        return marshal.dumps(compile(tree, str(self.file), "exec", dont_inherit=True))
 
     def _new_main(self) -> ModuleType:
         module = ModuleType("__main__")

@@ -16,7 +16,7 @@ import warnings
 from collections.abc import Callable
 from contextlib import AbstractContextManager, ExitStack, nullcontext
 from dataclasses import dataclass
-from functools import cache, partial, wraps
+from functools import lru_cache, partial, wraps
 from types import ModuleType
 from typing import Any
 
@@ -32,7 +32,7 @@ _environ: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]
 _python_generator: Any = random._inst
 _rand_table, _parked_rand_table = ctypes.create_string_buffer(128), ctypes.create_string_buffer(128)
 set_handler = signal.signal
-_interned = cache(lambda names: names)
+_interned = lru_cache(maxsize=256)(lambda key: key)
 
 
 def memory_at(address: int, size: int) -> memoryview:
@@ -89,11 +89,12 @@ class Context:
         self.signals: dict[int, Any] = {}  # the handlers that it has set
         self.on_load: dict[str, Callable[[Region], None]] = {}  # for libraries that were restored before they load
         self.while_current: Callable[[], AbstractContextManager[Any]] = nullcontext
-        self._names = object()  # contexts with the same module names, and no `while_current`, have the same one
+        # The same object in contexts that have the same module names, streams and log level, and no `while_current`.
+        self._shape = object()
 
     def set_while_current(self, manager: Callable[[], AbstractContextManager[Any]]) -> None:
         """The manager is entered whenever this context becomes the current one, and left when another does."""
-        self.while_current, self._names = manager, object()
+        self.while_current, self._shape = manager, object()
         if process.current is self:
             self.capture()
             self.install()
@@ -109,11 +110,12 @@ class Context:
             return
         if (
             process.must_swap
-            or former._names is not self._names
+            or former._shape is not self._shape
             or len(_modules) != process.module_count
             or process.unused != process.probes
-            or not (sys.stdout is self.stdout is former.stdout and sys.stderr is self.stderr is former.stderr)
-            or not _root_logger.level == self.log_level == former.log_level
+            or sys.stdout is not self.stdout
+            or sys.stderr is not self.stderr
+            or _root_logger.level != self.log_level
         ):
             former.capture()
             self.install()
@@ -131,7 +133,7 @@ class Context:
                 else:
                     process.shared_modules.add(name)
             add_numba_generators()  # if another thread has imported it
-            process.module_count, self._names = len(_modules), object()
+            process.module_count = len(_modules)
         if process.unused != process.probes:
             for name, probe, unused in list(zip(process.watched, process.probes, process.unused, strict=True)):
                 if probe != unused:
@@ -140,7 +142,7 @@ class Context:
             self.images[region.name] = region.read()
         self.spare_normal, self.handlers = _python_generator.gauss_next, _root_logger.handlers
         self.stdout, self.stderr, self.filters = sys.stdout, sys.stderr, warnings.filters
-        self.log_level = _root_logger.level
+        self.log_level, self._shape = _root_logger.level, object()
         if process.settings_vary:
             self.directory = os.getcwd()
             if self.environ != _environ:
@@ -174,7 +176,8 @@ class Context:
             process.exits.close()
             process.exits.enter_context(self.while_current())
         for one in (former, self):
-            one._names = _interned(frozenset(one.modules)) if one.while_current is nullcontext else object()
+            key = frozenset(one.modules), id(one.stdout), id(one.stderr), one.log_level
+            one._shape = _interned(key) if one.while_current is nullcontext else object()
 
 
 class Process:

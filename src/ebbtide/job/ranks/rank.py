@@ -4,6 +4,7 @@ import contextvars
 import copy
 import gc
 import importlib
+import marshal
 import os
 import signal
 import sys
@@ -335,11 +336,14 @@ def _noting_library(load: Callable[..., Any], path_of: Callable[..., Any]) -> Ca
 
 
 def _compiling_once(compile_source: Callable[..., Any]) -> Callable[..., Any]:
-    """Where Python writes no bytecode files, it would compile the user's modules for each block."""
-    compiled = lru_cache(maxsize=1024)(lambda data, path: compile_source(None, data, path))
+    """Where Python writes no bytecode files, it would compile the user's modules for each block.
+
+    Each block gets a copy, since the interpreter specialises code for the globals and classes that it has met.
+    """
+    compiled = lru_cache(maxsize=1024)(lambda data, path: marshal.dumps(compile_source(None, data, path)))
 
     def source_to_code(loader: Any, data: Any, path: Any, *args: Any, **options: Any) -> Any:
         plain = type(data) is bytes and type(path) is str and not args and not options and is_users_file(path)
-        return compiled(data, path) if plain else compile_source(loader, data, path, *args, **options)
+        return marshal.loads(compiled(data, path)) if plain else compile_source(loader, data, path, *args, **options)
 
     return source_to_code
