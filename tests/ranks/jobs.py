@@ -3,6 +3,7 @@
 Their blocks only wait for each other. So `reference.py` can run each block alone, in a process of its own.
 """
 
+import builtins
 import collections
 import contextlib
 import contextvars
@@ -392,9 +393,6 @@ class Compiled(Right):
         return self.sum.add(self.shift(self.draw())) % 7
 
 
-# Jobs that must stop, and name what could not travel.
-
-
 class Sets(Right):
     def prepare(self):
         self.front = {(0, 0)}
@@ -509,6 +507,200 @@ class MadeInSetup(Right):
         return len(self.model.history) + self.cells[3][0] + (self.unset is np.nan) + self.views[0][0] + self.views[1][0]
 
 
+class Stage(enum.IntEnum):
+    COARSE, FINE = 1, 2
+
+    def __init__(self, _):
+        self.visits = 0
+
+    def calls(self):
+        return CALLS
+
+
+class Diverged(ArithmeticError):
+    times = 0
+
+
+class Cell(collections.namedtuple("Cell", "i j")):
+    made = 0
+
+
+class AttributesOfSpecialClasses(Right):
+    def prepare(self):
+        self.stage, self.costs, self.origin = Stage.FINE, {Stage.COARSE: 1, Stage.FINE: 4}, Cell(0, 1)
+
+    def work(self, block, state):
+        global CALLS
+        self.stage = Stage(1 + block.iteration % 2)
+        self.stage.visits += block.index
+        Stage.rounds = getattr(Stage, "rounds", 0) + 1
+        CALLS, Diverged.times, Cell.made = CALLS + 1, Diverged.times + block.index, Cell.made + 1
+        try:
+            raise Diverged
+        except Diverged as error:
+            classes = error.times + self.origin.made + self.origin.j
+        return Stage.FINE.visits + Stage.rounds + self.costs[self.stage] + self.stage.calls() + classes
+
+
+class SetsBuiltins(Right):
+    def prepare(self):
+        builtins.TRACE = []
+        vars(builtins)["STEPS"] = 0
+
+    def setup(self, block):
+        if block.index % 2:
+            builtins.print = lambda *_, **__: "muted"
+        return super().setup(block)
+
+    def work(self, block, state):
+        builtins.STEPS += block.index
+        TRACE.append(1)  # noqa: F821
+        block.Barrier()
+        return STEPS + len(TRACE) + (print(end="") == "muted")  # noqa: F821
+
+
+MODELS, DEMAND, SEEDED = [], np.zeros(2), np.random.default_rng(5)
+LOG = logging.getLogger("model")
+
+
+class ConstructorAddsToGlobals(Right):
+    """Its open file makes `ebbtide.run` construct it again for each block."""
+
+    instances = 0
+
+    def prepare(self):
+        global CALLS
+        self.numbers, self.tally = open(self.folder / "numbers"), Tally()  # noqa: SIM115
+        MODELS.append(self)
+        CALLS, ConstructorAddsToGlobals.instances, DEMAND[0] = CALLS + 1, self.instances + 1, DEMAND[0] + 1
+        self.first = SEEDED.random()
+        LOG.addHandler(self.tally)
+
+    def setup(self, block):
+        LOG.setLevel(logging.INFO if block.index % 2 else logging.ERROR)
+        return super().setup(block)
+
+    def work(self, block, state):
+        logging.getLogger("model").info("a line")
+        added = len(MODELS) + CALLS + self.instances + DEMAND[0] + len(LOG.handlers) + self.tally.count
+        return added + self.first + SEEDED.random() + int(next(self.numbers))
+
+
+class Tee:
+    def __init__(self, stream):
+        self.stream, self.written = stream, 0
+
+    def write(self, text):
+        self.written += len(text)
+        return len(text) if text == "~" else self.stream.write(text)
+
+    def flush(self):
+        self.stream.flush()
+
+
+class WrapsItsOutput(Right):
+    def prepare(self):
+        self.tee = sys.stdout = Tee(sys.stdout)
+
+    def work(self, block, state):
+        sys.stdout.write("~")
+        return self.tee.written + isinstance(self.tee.stream, Tee)
+
+
+class WrapsItsOutputAndOpensAFile(Right):
+    work = WrapsItsOutput.work
+
+    def prepare(self):
+        WrapsItsOutput.prepare(self)
+        self.numbers = open(self.folder / "numbers")  # noqa: SIM115
+
+
+class ClosedTemporaryFiles(Right):
+    def prepare(self):
+        self.temporary = tempfile.TemporaryDirectory()
+        Path(self.temporary.name, "first").touch()
+        self.descriptor, self.raw = tempfile.mkstemp()
+        self.database = sqlite3.connect(Path(self.temporary.name, "database"))
+        self.database.executescript("pragma synchronous=off; create table steps(number)")
+
+    def setup(self, block):
+        self.late = Path(tempfile.mkdtemp(), "inner")
+        self.late.mkdir()
+        return super().setup(block)
+
+    def work(self, block, state):
+        named = Path(os.environ.get("TMPDIR", self.late), f"spill-{self.folder.name}-{block.index}.npy")
+        total = np.load(named) if block.iteration else 0
+        np.save(named, total + block.index)
+        for folder in (self.temporary.name, self.late):
+            with open(Path(folder, "history"), "a") as history:
+                total += history.write("x") + history.tell()
+        if block.iteration == 2:
+            Path(self.temporary.name, "first").unlink()
+        os.write(self.descriptor, b"y")
+        self.database.execute("insert into steps values (1)")
+        (rows,) = self.database.execute("select count(*) from steps").fetchone()
+        return total + Path(self.temporary.name, "first").exists() + Path(self.raw).read_bytes().count(b"y") + rows
+
+
+class KeysById(Right):
+    def prepare(self):
+        self.early = Particle()
+        self.ages = {id(self.early): 0}
+
+    def setup(self, block):
+        self.late = np.zeros(3)
+        self.identity = id(self.late)
+        return super().setup(block)
+
+    def work(self, block, state):
+        for one in (self.early, self.late, state["u"]):
+            self.ages[id(one)] = self.ages.get(id(one), 0) + 1
+        return len(self.ages) + self.ages[id(self.late)] + self.ages[id(self.early)] + (self.identity == id(self.late))
+
+
+TIME_STEP, LARGE = 1.0, np.zeros(200_000)
+
+
+def advanced(x):
+    return x + TIME_STEP + LARGE[0]
+
+
+class ChangesWhatNumbaHasNotFrozen(Right):
+    """Numba reads a large array where it lies, and reads the other globals again when it is told to compile again."""
+
+    def prepare(self):
+        import numba
+
+        self.kernel = numba.njit(advanced)
+
+    def work(self, block, state):
+        global TIME_STEP
+        if block.iteration == 2:
+            TIME_STEP = 0.5
+            self.kernel.recompile()
+        LARGE[0] += 1
+        return self.kernel(1.0)
+
+
+class NestedNumbaLists(Right):
+    def prepare(self):
+        import numba.typed
+
+        self.kind = numba.typed.List
+        self.cells = self.kind([self.kind([1.0]), self.kind([2.0])])
+
+    def work(self, block, state):
+        if not block.iteration:
+            self.late = self.kind([self.kind([np.float32(1)])])
+        self.cells[block.iteration % 2].append(block.index)
+        self.late[0].append(np.float32(2))
+        return len(self.cells[0]) + self.cells[1][-1] + len(self.late[0])
+
+
+# Jobs that must stop, and name what could not travel.
+
+
 class Refused(Base):
     named = ""
 
@@ -548,6 +740,29 @@ class MakesAClass(Refused):
     def work(self, block, state):
         self.point = getattr(self, "point", None) or collections.namedtuple("Point", "x")(1)
         return self.point.x
+
+
+class ChangesWhatNumbaFroze(Refused):
+    named = "TIME_STEP has changed since Numba compiled advanced"
+    prepare = ChangesWhatNumbaHasNotFrozen.prepare
+
+    def work(self, block, state):
+        global TIME_STEP
+        TIME_STEP *= 0.99
+        return self.kernel(1.0)
+
+
+class KeepsATemporaryHdf5FileOpen(Refused):
+    named = "self.file holds an HDF5 file"
+
+    def prepare(self):
+        import h5py
+
+        self.file = h5py.File(tempfile.mkdtemp() + "/spill.h5", "w")
+
+    def work(self, block, state):
+        self.file.attrs["steps"] = self.file.attrs.get("steps", 0) + 1
+        return self.file.attrs["steps"]
 
 
 class MemoisesWhatChanges(Base):

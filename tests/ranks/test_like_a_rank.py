@@ -1,6 +1,7 @@
 """Each block owns its variables, and they move and are saved with it."""
 
 import ast
+import enum
 import json
 import random
 import subprocess
@@ -278,6 +279,64 @@ del held
 assert all(array() is None for array in arrays)
 """
     subprocess.run([sys.executable, "-c", code], check=True)
+
+
+def test_the_first_saving_of_numbas_lists_does_not_put_off_the_next_checkpoint(folder):
+    """The coordinator waits 200 times as long as saving took on this thread, so that must not include compiling."""
+    code = f"""
+import threading, time
+from numba.core import event
+from ebbtide.job.engine import Engine, Stage
+from ebbtide.job.local import perform
+from ebbtide.job.program import Program
+from ebbtide.job.ranks.rank import ProgramRanks
+class Threads(event.Listener):
+    seen = set()
+    on_start = on_end = lambda self, _: self.seen.add(threading.current_thread())
+program = Program({str(JOBS.parent)!r}, "jobs.py:NestedNumbaLists").__enter__()
+engine = Engine(ProgramRanks(program, {{"folder": {str(folder)!r}}}), time.time)
+for stage in (Stage.SETUP, Stage.STEP):
+    perform(stage, 0, {{engine: range(4)}})
+with event.install_listener("numba:compile", Threads()):
+    engine.held[0].save_variables()
+assert Threads.seen and threading.current_thread() not in Threads.seen
+"""
+    subprocess.run([sys.executable, "-c", code], check=True)
+
+
+def test_a_run_stops_if_a_block_changes_a_class_that_blocks_share():
+    bare = enum.Enum("Mode", "FAST SLOW")
+    with pytest.raises(ebbtide.JobError, match="attribute on Mode"):
+        each_block(2, lambda block: setattr(bare.FAST, "user", block.index))
+
+
+CONSTRUCTS_TWICE = """
+import numpy as np, ebbtide
+np.random.seed(1)
+names = []
+class Script(ebbtide.Job):
+    blocks = 2
+    def __init__(self, name, times):
+        global noise
+        names.append(name)
+        self.first, self.draw, noise = times.pop(), np.random.rand(), np.random.default_rng().random()
+        print("constructed")
+    def setup(self, block): return {}
+    def step(self, block, state): return True
+    def result(self, block, state): return block.gather((names, self.first, np.random.rand(), noise))
+other, job = Script("a", [3]), Script("b", [1, 2])
+names.append("c")
+print(ebbtide.run(job).result)
+print(names)
+"""
+
+
+def test_a_run_undoes_a_constructor_before_it_repeats_it_and_keeps_what_the_caller_did_later(tmp_path):
+    (script := tmp_path / "script.py").write_text(CONSTRUCTS_TWICE)
+    *printed, result, after = subprocess.check_output([sys.executable, script], text=True).splitlines()
+    first, second = ast.literal_eval(result)
+    assert first[:3] == second[:3] == (["a", "b", "c"], 2, np.random.RandomState(1).rand(3)[2])
+    assert first[3] != second[3] and after == "['a', 'b', 'c']" and len(printed) == 2 + 2
 
 
 SCALE = 1

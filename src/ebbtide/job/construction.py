@@ -7,7 +7,10 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import wraps
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+if TYPE_CHECKING:
+    from ebbtide.job.ranks.effects import Effects
 
 _MOST_TWISTS = 2000  # of 624 words each
 _unseeded = [random.getstate()]
@@ -17,6 +20,7 @@ os.register_at_fork(after_in_child=lambda: _unseeded.append(random.getstate()))
 class Record(NamedTuple):
     arguments: tuple[tuple[Any, ...], dict[str, Any]]
     marks: dict[str, bytes]  # a hash of each attribute, as the constructor left it
+    effects: "Effects"
 
 
 _records: dict[int, Record] = {}
@@ -35,11 +39,16 @@ def unrecorded() -> Iterator[None]:
 def recorded(constructor: Callable[..., None]) -> Callable[..., None]:
     @wraps(constructor)
     def construct(job: Any, /, *args: Any, **kwargs: Any) -> None:
+        if not _recording.get():
+            return constructor(job, *args, **kwargs)
+        from ebbtide.job.ranks.effects import Effects  # it imports NumPy, which `ebbtide` itself does without
+
+        effects = Effects(job, (args, kwargs))
         with unrecorded():  # the constructors of its base classes
             constructor(job, *args, **kwargs)
-        if _recording.get():
-            _records[id(job)] = Record((args, kwargs), marks_of(job))
-            weakref.finalize(job, _records.pop, id(job), None)
+        effects.conclude()
+        _records[id(job)] = Record((args, kwargs), marks_of(job, vars(job)), effects)
+        weakref.finalize(job, _records.pop, id(job), None)
 
     return construct
 
@@ -48,16 +57,16 @@ def record_of(job: Any) -> Record | None:
     return _records.get(id(job))
 
 
-def marks_of(job: Any) -> dict[str, bytes]:
-    from ebbtide.job.ranks.objects import Fingerprint  # it imports NumPy, which `ebbtide` itself does without
+def marks_of(job: Any, values: dict[Any, Any]) -> dict[Any, bytes]:
+    from ebbtide.job.ranks.objects import Fingerprint
 
     def name_of(obj: Any) -> str | None:
-        unchanging = type(obj).__name__ in ("SuperLU", "CPUDispatcher")  # so blocks need not construct their own
+        unchanging = type(obj).__name__ in ("SuperLU", "CPUDispatcher", "Logger")  # blocks need not construct these
         return "self" if obj is job else type(obj).__name__ if unchanging else None
 
-    marks = {name: Fingerprint([value], (), name_of) for name, value in vars(job).items()}
+    marks = {name: Fingerprint([value], (), name_of) for name, value in values.items()}
     # What cannot be copied counts by its identity, so that each block has to construct its own.
-    return {name: mark.digest + b"%d" % (0 if mark.savable else id(vars(job)[name])) for name, mark in marks.items()}
+    return {name: mark.digest + b"%d" % (0 if mark.savable else id(values[name])) for name, mark in marks.items()}
 
 
 def random_is_seeded() -> bool:

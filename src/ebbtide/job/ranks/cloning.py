@@ -5,14 +5,17 @@ block gets a copy of the job, and of the user's classes, functions and globals t
 from rank to rank, such as an unseeded generator or an open file, is then made again for each block.
 """
 
+import builtins
+import enum
 import functools
 import io
+import logging
 import os
 import pickle
 import signal
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager, redirect_stdout
+from contextlib import contextmanager
 from pathlib import Path
 from types import CellType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
@@ -22,19 +25,23 @@ import numpy as np
 from ebbtide.job import construction
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.callers import is_own_installation, is_users_file
-from ebbtide.job.ranks import inventory, memos, native, objects, resources, sets, sharing
+from ebbtide.job.ranks import effects, inventory, memos, native, objects, resources, sets, sharing
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.objects import Kind
 from ebbtide.job.ranks.rank import Rank, Ranks, adapt_libraries
 from ebbtide.job.ranks.reimport import Reimport
 
+_print = print
 _LRU_CACHE = type(functools.cache(id))
 _WRAPPERS = {staticmethod: ("__func__",), classmethod: ("__func__",), property: ("fget", "fset", "fdel")}
 
 
-def _is_users(module: Any) -> bool:
-    file = getattr(module, "__dict__", {}).get("__file__")
-    return isinstance(file, str) and is_users_file(file) and not objects.is_compiled(module)
+def _is_bare(cls: Any) -> bool:
+    """Whether it is a named tuple or an enum with nothing added. Blocks share it, and so kernels that take it."""
+    members = vars(cls).get("_member_map_", {})
+    listed = {*members, *vars(cls).get("_fields", ())}
+    public = {name for one in (cls, *members.values()) for name in vars(one) if name[0] != "_"}
+    return bool(listed) and public <= listed
 
 
 def _new(kind: Any, *args: Any) -> Any:
@@ -50,6 +57,13 @@ def _new_class(original: type, bases: tuple[type, ...]) -> type:
     if "_abc_impl" in vars(original):
         type.__setattr__(cls, "_abc_impl", vars(original)["_abc_impl"])
     return cls
+
+
+def _new_member(cls: type, original: Any) -> Any:
+    base = type(original)._member_type_
+    member = base.__new__(cls, *(base.__getnewargs__(original) if hasattr(base, "__getnewargs__") else ()))
+    vars(member).update(vars(original))  # it is hashed by its name
+    return member
 
 
 def _new_function(original: FunctionType, module: ModuleType | None, cells: Any) -> FunctionType:
@@ -87,26 +101,26 @@ class _Original:
 class _Copier(pickle.Pickler):
     """Pickles a job once, with the user's code by value. Each load gives a copy."""
 
-    def __init__(self, job: Job, arguments: Any, handlers: dict[int, Any]) -> None:
+    def __init__(self, job: Job, extras: Any) -> None:
         self._file = io.BytesIO()
         super().__init__(self._file, 5)
-        self.own = {name: module for name, module in sys.modules.copy().items() if _is_users(module)}
-        self.own |= {name: sys.modules[name] for name in ("__main__", type(job).__module__) if name in sys.modules}
+        self.own = effects.own_modules(job)
+        self.bare: set[type] = set()  # the user's classes that are shared
         self.modules: dict[str, ModuleType] = {}  # those that are copied
         self.libraries: set[str] = set()  # the paths of those that the job has loaded itself
         self._originals: list[Any] = []
         self._names: set[str] = set()
         self._sets: dict[int, Any] = {}
         self.reimport = Reimport(self.own)
-        self.dump((job, arguments, handlers))
-        copied: set[tuple[str, str]] = set()
+        self.dump((job, extras))
+        copied: set[tuple[ModuleType, str]] = set()
         while wanted := [key for key in self._named_globals() if key not in copied]:
             copied.update(wanted)
-            self.dump([(self.modules[module], name, vars(self.modules[module])[name]) for module, name in wanted])
+            self.dump([(module, name, vars(module)[name]) for module, name in wanted])
         modules = {name: module for name, module in self.own.items() if module.__name__ in self.modules}
         self.dump((modules, [(one, *sets.order_of(one)) for one in self._sets.values()]))
 
-    def _named_globals(self) -> list[tuple[str, str]]:
+    def _named_globals(self) -> list[tuple[ModuleType, str]]:
         for name, module in self.own.items():  # a function may import it
             if not self._names.isdisjoint((name, name.rpartition(".")[2])) and name != "__main__":
                 self.modules.setdefault(module.__name__, module)
@@ -116,11 +130,11 @@ class _Copier(pickle.Pickler):
             self.modules.setdefault(name, sys.modules[name])
             self._names |= _names_in(code)
         return [
-            (name, one) for name, module in self.modules.items() for one in sorted(self._names & vars(module).keys())
+            (one, name) for one in (*self.modules.values(), builtins) for name in sorted(self._names & vars(one).keys())
         ]
 
-    def copy(self) -> tuple[Job, Any, dict[int, Any], dict[str, ModuleType]]:
-        """The job, its constructor's arguments, the signal handlers, and its modules."""
+    def copy(self, context: Context) -> tuple[Job, Any]:
+        """The job and the extras. The context is given its modules and builtins."""
         originals = self._originals
 
         class Loader(pickle.Unpickler):
@@ -128,13 +142,15 @@ class _Copier(pickle.Pickler):
                 return originals[place]
 
         loader = Loader(io.BytesIO(self._file.getvalue()))
-        job, arguments, handlers = loader.load()
+        job, extras = loader.load()
         while type(loaded := loader.load()) is list:
             for module, name, value in loaded:
-                vars(module)[name] = value
+                if value is not vars(module).get(name):
+                    (context.builtins if module is builtins else vars(module))[name] = value
         for order in loaded[1]:
             sets.reorder(*order)
-        return job, arguments, handlers, loaded[0]
+        context.modules = loaded[0]
+        return job, extras
 
     def persistent_id(self, obj: Any) -> int | None:
         cls = type(obj)
@@ -154,8 +170,12 @@ class _Copier(pickle.Pickler):
         if kind is Kind.ARRAY:
             root = objects.root_of(obj)
             return id(root) in objects.shared or resources.is_external(root)
-        if obj is sys.stdout or obj is sys.stderr:
+        if obj is builtins.open or ((obj is sys.stdout or obj is sys.stderr) and cls.__module__ not in self.own):
             return True
+        if cls in (logging.Logger, logging.PlaceHolder):
+            return (package := getattr(obj, "name", "").partition(".")[0]) in sys.modules and package not in self.own
+        if issubclass(cls, enum.Enum):
+            return self._is_shared(cls)
         if cls is _LRU_CACHE:
             return kind is Kind.GLOBAL
         if (
@@ -163,14 +183,18 @@ class _Copier(pickle.Pickler):
         ):  # Numba must read the block's globals as it compiles
             return bool(obj.overloads) or not sharing.Inputs(obj, self.own).digest
         if kind is Kind.MUTABLE and issubclass(cls, type):
-            return not objects.is_plain(obj) and not issubclass(obj, dict | list)
+            self.bare |= {obj} if _is_bare(obj) else set()
+            copiable = objects.is_plain(obj) or issubclass(obj, dict | list | tuple | BaseException | enum.Enum)
+            return obj in self.bare or not copiable
         if kind is Kind.MUTABLE and cls in (FunctionType, CellType, ModuleType):
             return False
         return kind in (Kind.ATOM, Kind.GLOBAL, Kind.HANDLE) or not isinstance(self._reduce(obj), tuple)
 
     def _reduce(self, obj: Any) -> Any:
         cls: Any = type(obj)
-        if cls.__module__ in self.own and objects.is_plain(cls):  # whatever its own `__getstate__` drops
+        if issubclass(cls, enum.Enum):
+            return _new_member, (cls, _Original(obj)), vars(obj), None, None, objects.fill
+        if cls is logging.Logger or (cls.__module__ in self.own and objects.is_plain(cls)):  # whatever its `__reduce__`
             return object.__new__, (type(obj),), objects.entries(obj), None, None, objects.fill
         return objects.reduce(obj)
 
@@ -227,12 +251,21 @@ class ClonedRanks(Ranks):
     def __init__(self, job: Job, caller: Context) -> None:
         super().__init__(job)
         self._caller, self._record = caller, construction.record_of(job)
-        marks = construction.marks_of(job)  # before copying gives its C objects a `__dict__`
+        marks = construction.marks_of(job, vars(job))  # before copying gives its C objects a `__dict__`
         for number in signal.valid_signals():
             handler: Any = signal.getsignal(number)
             if hasattr(handler, "__code__") and is_users_file(handler.__code__.co_filename):
                 caller.signals[number] = handler
-        self._copier = copier = _Copier(job, self._record and self._record.arguments, caller.signals)
+        # A generator that the caller has not seeded is left unseeded in each block, as it is on a cluster.
+        unseeded = [] if construction.random_is_seeded() else ["random"]
+        unseeded += [] if np.random.get_bit_generator().seed_seq is None else ["numpy.random"]  # type: ignore[attr-defined]
+        patches = [
+            (obj, _Original(obj), undo, later)
+            for obj, undo, later in (self._record.effects.patches() if self._record else ())
+            if not any(obj is effects.GENERATORS[name] for name in unseeded)
+        ]
+        fields = {name: vars(caller)[name] for name in ("signals", "loggers", "handlers", "stdout", "stderr")}
+        self.copier = copier = _Copier(job, (fields, self._record and self._record.arguments, patches))
         caller.modules |= {name: module for name, module in copier.own.items() if module.__name__ in copier.modules}
         folders = {
             Path(file).resolve().parent for one in copier.modules.values() if (file := vars(one).get("__file__"))
@@ -247,40 +280,46 @@ class ClonedRanks(Ranks):
             if objects.is_compiled(module) and native.could_be_own(str(module.__file__)):
                 native.watch_module(module, afresh=True)
         caller.capture()
-        # A generator that the caller has not seeded is left unseeded in each block, as it is on a cluster.
-        seeded = {
-            "random": construction.random_is_seeded(),
-            "numpy.random": np.random.get_bit_generator().seed_seq is None,  # type: ignore[attr-defined]
-        }
-        self._images = {name: image for name, image in caller.images.items() if seeded.get(name, True)}
+        self._images = {name: image for name, image in caller.images.items() if name not in unseeded}
         self._per_rank: set[str] | None = self._attributes_that_vary(marks)
 
     def build(self, index: int, again: bool) -> Rank:
-        rank, arguments = self._copy(index)
-        if self._per_rank is not None:
-            self._construct(rank, arguments)
-        return rank
+        return self._copy(index)[0]
 
-    def _copy(self, index: int) -> tuple[Rank, Any]:
-        context = Context(self._caller, _is_users, index, self.blocks)
-        job, arguments, context.signals, context.modules = self._copier.copy()
-        context.images = dict(self._images)
+    def _copy(self, index: int, quiet: bool = False) -> tuple[Rank, dict[Any, Any]]:
+        """Also returns what the constructor has changed outside the job, if it has been run again."""
+        context = Context(self._caller, effects.is_users, index, self.blocks)
+        job, (fields, arguments, patches) = self.copier.copy(context)
+        vars(context).update(fields, images=dict(self._images))
         rank = Rank(job, index, self.blocks, context)
+        swapped = list(map(id, effects.SWAPPED))
+        patches = [
+            one for one in patches if self._per_rank is not None and (one[0] is not one[1] or id(one[0]) in swapped)
+        ]
         with rank.entered(), resources.keeping_files([]):
-            for name, code in self._copier.reimport.code.items():
+            for obj, _, undo, _ in patches:
+                effects.write(obj, undo)
+            for name, code in self.copier.reimport.code.items():
                 try:
                     exec(code, vars(context.modules[name]))
                 except Exception as error:
                     raise JobError.caused_by(error, f"block {index} failed in the import of {name}") from error
-        context.asked_rank = False
-        return rank, arguments
+            context.asked_rank = False
+            if quiet:
+                context.builtins["print"] = lambda *args, **how: _print(*args, **how) if how.get("file") else None
+                context.install_builtins()
+            if self._per_rank is not None:
+                self._construct(rank, arguments)
+            for obj, _, _, later in patches:
+                effects.write(obj, {} if context.asked_rank and id(obj) in swapped else later)
+            return rank, {at: [*map(effects.read(one[0]).get, one[2])] for at, one in enumerate(patches) if quiet}
 
     def _construct(self, rank: Rank, arguments: Any) -> None:
         """Runs the constructor on the copy again, and keeps from that the attributes in `_per_rank`."""
         attributes = vars(rank.job)
         copied, pid = dict(attributes), os.getpid()
         attributes.clear()
-        with rank.entered(), resources.keeping_files([]), construction.unrecorded():
+        with construction.unrecorded():
             try:
                 type(rank.job).__init__(rank.job, *arguments[0], **arguments[1])
             except BaseException as error:
@@ -297,18 +336,17 @@ class ClonedRanks(Ranks):
             return None
         marks = self._record.marks
         self._per_rank = {name for name in marks if now.get(name) == marks[name]}
-        trials = [self._copy(0), self._copy(1)]
         try:
-            for rank, arguments in trials:
-                with rank.entered(), redirect_stdout(io.StringIO()):
-                    self._construct(rank, arguments)
+            trials = [self._copy(index, quiet=True) for index in (0, 1)]
         except JobError:  # it can run only once, as when it uses up an iterator that it is given
             return None
         if any(rank.context and rank.context.asked_rank for rank, _ in trials):
             return self._per_rank
-        first, second = (construction.marks_of(rank.job) for rank, _ in trials)
-        varying = {name for name in self._per_rank if first.get(name) != second.get(name)}
-        return varying | {name for name in self._per_rank if first.get(name) == marks[name]} if varying else None
+        first, second = (construction.marks_of(rank.job, vars(rank.job) | outside) for rank, outside in trials)
+        varying = {name for name in (*self._per_rank, *trials[0][1]) if first.get(name) != second.get(name)}
+        return (
+            {name for name in self._per_rank if name in varying or first.get(name) == marks[name]} if varying else None
+        )
 
 
 @contextmanager
@@ -318,8 +356,10 @@ def cloned_ranks(job: Job) -> Iterator[ClonedRanks]:
     adapt_libraries()
     resources.wrap_open()
     try:
-        yield ClonedRanks(job, caller)
+        yield (ranks := ClonedRanks(job, caller))
         native.refuse_changed_modules()
+        for name in [cls.__name__ for cls in ranks.copier.bare if not _is_bare(cls)]:
+            raise JobError(f"a block has set an attribute on {name} or its members: give it a first value in the class")
     finally:
         caller.enter()
         if caller.index < 0:

@@ -4,6 +4,7 @@ A switch is on the path of every call that waits. So a global generator is swapp
 and the environment and the working directory only once some block has changed them.
 """
 
+import builtins
 import ctypes
 import logging
 import os
@@ -29,6 +30,7 @@ _libc = ctypes.CDLL(None)
 _libc.seed48.restype = ctypes.c_void_p
 _modules, _root_logger, _loggers = sys.modules, logging.root, logging.Logger.manager
 _environ: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]
+_builtins = vars(builtins)
 _python_generator: Any = random._inst
 _rand_table, _parked_rand_table = ctypes.create_string_buffer(128), ctypes.create_string_buffer(128)
 set_handler = signal.signal
@@ -80,6 +82,8 @@ class Context:
         self.spare_normal: float | None = None  # of `random.gauss`
         self.environ: dict[bytes, bytes] = dict(parent.environ if parent else _environ)
         self.directory: str = parent.directory if parent else ""
+        self.temporary = ""  # its own folder, if it has one
+        self.builtins: dict[str, Any] = dict(parent.builtins) if parent else {}  # those that it has added or replaced
         self.loggers: dict[str, Any] = dict(parent.loggers) if parent else _loggers.loggerDict
         self.handlers: list[logging.Handler] = list(parent.handlers) if parent else _root_logger.handlers
         self.stdout: Any = parent.stdout if parent else sys.stdout
@@ -111,7 +115,7 @@ class Context:
         if (
             process.must_swap
             or former._shape is not self._shape
-            or len(_modules) != process.module_count
+            or len(_modules) + len(_builtins) != process.name_count
             or process.unused != process.probes
             or sys.stdout is not self.stdout
             or sys.stderr is not self.stderr
@@ -126,14 +130,19 @@ class Context:
 
     def capture(self) -> None:
         """Brings the fields of the current context up to date with the process."""
-        if len(_modules) != process.module_count:
+        if len(_modules) + len(_builtins) != process.name_count:
+            for name in _builtins.keys() - process.builtins.keys():
+                process.note_builtin(name)
             for name in _modules.keys() - process.shared_modules - self.modules.keys():
                 if self.owns(module := _modules[name]):
                     self.modules[name] = module
                 else:
                     process.shared_modules.add(name)
             add_numba_generators()  # if another thread has imported it
-            process.module_count = len(_modules)
+            process.name_count = len(_modules) + len(_builtins)
+        for name, first in process.first_builtins.items():
+            if (now := _builtins.get(name, ...)) is not first or name in self.builtins:
+                self.builtins[name] = now
         if process.unused != process.probes:
             for name, probe, unused in list(zip(process.watched, process.probes, process.unused, strict=True)):
                 if probe != unused:
@@ -148,6 +157,13 @@ class Context:
             if self.environ != _environ:
                 self.environ = dict(_environ)
 
+    def install_builtins(self) -> None:
+        for name in self.builtins:
+            process.note_builtin(name)
+        for name, value in (process.first_builtins | self.builtins).items():
+            _builtins.pop(name, None) if value is ... else _builtins.update({name: value})
+        process.name_count = len(_modules) + len(_builtins)
+
     def install(self) -> None:
         """Makes this the current context, and gives the process its fields."""
         former, process.current = process.current, self
@@ -155,7 +171,7 @@ class Context:
             for name in former.modules:
                 _modules.pop(name, None)
         _modules.update(self.modules)
-        process.module_count = len(_modules)
+        self.install_builtins()
         for region in process.swapped:
             region.write(self.images[region.name]) if region.name in self.images else region.reset()
         _python_generator.gauss_next = self.spare_normal
@@ -176,8 +192,8 @@ class Context:
             process.exits.close()
             process.exits.enter_context(self.while_current())
         for one in (former, self):
-            key = frozenset(one.modules), id(one.stdout), id(one.stderr), one.log_level
-            one._shape = _interned(key) if one.while_current is nullcontext else object()
+            shape = frozenset(one.modules), id(one.stdout), id(one.stderr), one.log_level
+            one._shape = _interned(shape) if one.while_current is nullcontext else object()
 
 
 class Process:
@@ -194,7 +210,9 @@ class Process:
         self.settings_vary = self.must_swap = False
         self.entropy_draws = 0  # how often NumPy has seeded a new generator from the system
         self.shared_modules: set[str] = set()
-        self.module_count = self.thread = 0
+        self.name_count = self.thread = 0  # the first counts the modules and the builtins, to notice a new one
+        self.builtins: dict[str, Any] = {}  # as they were when no block was running
+        self.first_builtins: dict[str, Any] = {}  # those of them that some block has changed; `...` for a new one
         self.exits = ExitStack()
 
     def start(self, swap_all: bool) -> Context:
@@ -210,7 +228,8 @@ class Process:
         if self.current.index < 0:  # not within a block, whose step may itself call `ebbtide.run`
             self.current = Context(None, lambda _: False, -1, 1)
             self.current.directory = os.getcwd()
-            self.shared_modules, self.module_count = set(_modules), len(_modules)
+            self.shared_modules, self.name_count = set(_modules), len(_modules) + len(_builtins)
+            self.builtins, self.first_builtins = dict(_builtins), {}
         self.current.capture()
         for at, name in enumerate(self.watched):
             self.regions[name].reset()  # a forked process would repeat its parent's stream
@@ -233,7 +252,13 @@ class Process:
             self.swapped.append(self.regions[name])
             self.must_swap = True
 
+    def note_builtin(self, name: str) -> None:
+        """Some libraries keep their own data there, under names with two underscores."""
+        if name not in self.first_builtins and (name[:2] != "__" or name in self.builtins):
+            self.first_builtins[name], self.must_swap = self.builtins.get(name, ...), True
+
     def _set_up(self) -> None:
+        builtins.__class__ = _Builtins
         _add_generators()
         for name in ("putenv", "unsetenv", "chdir", "fchdir"):  # `os.environ` calls the first two
             setattr(os, name, self._noting_change(getattr(os, name)))
@@ -257,6 +282,15 @@ class Process:
     def _draw_entropy(self, bits: int) -> int:
         self.entropy_draws += 1
         return secrets.randbits(bits)
+
+
+class _Builtins(ModuleType):
+    """Tells when one is replaced, as `print` often is on all ranks but the first."""
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        if process.current.index >= 0 and not sys._getframe(1).f_globals.get("__name__", "").startswith("ebbtide."):
+            process.note_builtin(name)
+        super().__setattr__(name, value)
 
 
 process = Process()

@@ -9,7 +9,6 @@ import io
 import marshal
 import os
 import sys
-import tempfile
 import weakref
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator
@@ -23,7 +22,7 @@ from typing import Any
 import numpy as np
 from xxhash import xxh3_128_digest
 
-from ebbtide.job.ranks import native, objects, resources, sharing
+from ebbtide.job.ranks import native, objects, resources, sharing, temporary
 from ebbtide.job.ranks.objects import SMALL_BYTES, Array, Fingerprint, Kind
 
 CACHE, CONSTANT = "block.cache", "block.constant"
@@ -75,6 +74,10 @@ def path_of(holder: str, label: Any, place: int) -> str:
     return f"{holder}[{label[0]!r:.80}]" if label and type(label[0]) in SCALARS else f"{holder}[#{place}]"
 
 
+def is_same(old: Any, new: Any) -> bool:
+    return old is new or (type(old) is type(new) and type(new) in (*SCALARS, bytes) and old == new)
+
+
 def is_long(obj: Any) -> bool:
     return type(obj) in _BULK and len(obj) > LONG
 
@@ -103,15 +106,15 @@ def is_unchanged(item: Item) -> bool:
 
 
 class Inventory:
-    """`own` is the block's modules, by name. `folder` holds the worker's copy of the job's files."""
+    """`own` is the block's modules, by name. `folder` holds the job's files, and `tmp` the block's temporary ones."""
 
-    def __init__(self, own: dict[str, ModuleType], folder: str) -> None:
+    def __init__(self, own: dict[str, ModuleType], folder: str, tmp: str) -> None:
         self.own = own
         self.items: dict[int, Item] = {}
         self.by_path: dict[str, Item] = {}
         self.descriptors: set[int] = set()  # that the build has opened
         self.pointers: dict[str, int] = {}  # the addresses that it has left in variables, by path
-        self.folders = {"<job>": folder} | ({"<tmp>": tempfile.gettempdir()} if "TMPDIR" in os.environ else {})
+        self.folders = {"<job>": folder} | ({"<tmp>": os.path.dirname(tmp), "<own>": tmp} if tmp else {})
 
     def name_of(self, obj: Any) -> str | None:
         return item.path if (item := self.items.get(id(obj))) and item.kind is not Kind.OTHER else None
@@ -168,7 +171,7 @@ class Inventory:
         if type(obj) is int and obj >= _LEAST_UNIQUE_INT and self._is_local(obj):
             self.pointers[path] = obj
             return Kind.HANDLE
-        if isinstance(obj, str | PurePath) and resources.is_temporary(str(obj)):
+        if isinstance(obj, str | PurePath) and temporary.is_temporary(str(obj)):
             if not str(obj).startswith(self.folders["<job>"]):
                 self.folders[path] = str(obj)
         elif type(obj) in (str, bytes) and len(obj) > SMALL_BYTES:
@@ -193,6 +196,8 @@ class Inventory:
             item.mark = mark_of(obj)
         elif item.kind is Kind.HANDLE and resources.has_contents(obj, self.own):
             item.first_contents = Fingerprint([resources.contents_of(obj)], self.own).digest
+        elif item.kind is Kind.HANDLE and type(obj).__module__ == "tempfile":
+            return [(f"{path}.name", getattr(obj, "name", None))]
         elif item.kind is Kind.OTHER or objects.wraps_others(obj):
             if type(obj).__name__ == "_CDataBase":  # a pointer or a number, from cffi
                 self.pointers[path] = int(sys.modules["_cffi_backend"].FFI().cast("uintptr_t", obj))

@@ -139,7 +139,7 @@ def kind_of(obj: Any, own: Container[str]) -> Kind:
     if issubclass(cls, ModuleType):
         return Kind.MUTABLE if obj.__name__ in own and not is_compiled(obj) else Kind.GLOBAL
     if issubclass(cls, type):
-        editable = obj.__module__ in own and not obj.__flags__ & _IMMUTABLE_TYPE and not issubclass(obj, enum.Enum)
+        editable = obj.__module__ in own and not obj.__flags__ & _IMMUTABLE_TYPE
         return Kind.MUTABLE if editable else Kind.GLOBAL if global_name(obj, own) else Kind.HANDLE
     if cls is FunctionType:
         return Kind.GLOBAL if global_name(obj, own) else Kind.MUTABLE
@@ -159,7 +159,8 @@ def global_name(obj: Any, own: Container[str]) -> tuple[str, str] | None:
     """The library module that has this very object as a global, and its name there."""
     named = isinstance(obj, type | FunctionType | BuiltinMethodType | np.ufunc) or (callable(obj) and _has_name(obj))
     home = getattr(obj, "__module__", None) if named else type(obj).__module__
-    for module in (str(home), "sys"):
+    is_data = home == "builtins" and not named and obj is not ... and obj is not NotImplemented  # the job's, if there
+    for module in ("sys",) if is_data else (str(home), "sys"):
         if module not in own and (variables := getattr(sys.modules.get(module), "__dict__", None)):
             if _globals.get(module, (0,))[0] != len(variables):
                 names = {id(value): name for name, value in variables.items() if name not in ("stdout", "stderr")}
@@ -330,8 +331,8 @@ def parts(obj: Any) -> list[Any]:
         return list(obj.flat) if obj.dtype == object else list(getattr(obj, "__dict__", {}).values())
     if isinstance(obj, np.random.Generator):
         return [obj.bit_generator]
-    if isinstance(obj, type):
-        return list(obj.__bases__)
+    if isinstance(obj, type):  # the members of an enum are saved by name, so their attributes count as their class's
+        return [*obj.__bases__, *map(vars, vars(obj).get("_member_map_", {}).values())]
     return gc.get_referents(obj)
 
 

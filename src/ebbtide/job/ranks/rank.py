@@ -23,7 +23,7 @@ from ebbtide.job.callers import is_own_installation, is_users_file
 from ebbtide.job.fiber import Alone, LiveBlock
 from ebbtide.job.imports import after_import
 from ebbtide.job.program import Program, lies_in
-from ebbtide.job.ranks import memos, native, objects, resources, sharing
+from ebbtide.job.ranks import memos, native, objects, resources, sharing, temporary
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.inventory import CACHE, CONSTANT, Inventory
 from ebbtide.job.ranks.restoring import Heir, Restorer
@@ -98,7 +98,9 @@ class MovableRank(Rank):
         context = self.context = Context(ranks.first_context, ranks.owns, index, ranks.blocks)
         self.kept_files: list[str] = []
         self.again, self._ranks = again, ranks
-        self._built = Inventory(context.modules, str(ranks.program.folder))
+        context.temporary = temporary.new_folder()
+        self._built = Inventory(context.modules, str(ranks.program.folder), context.temporary)
+        self._saved_files: list[str] = []
         self._resources: list[Any] = []
         variables = contextvars.copy_context()
         with self._building():
@@ -107,7 +109,7 @@ class MovableRank(Rank):
         self.contextvars = variables
         with self.entered():
             self._built.add_modules()
-            self._built.add([("self", job)])
+            self._built.add([("self", job), ("builtins", context.builtins)])
 
     @contextmanager
     def _building(self) -> Iterator[None]:
@@ -147,6 +149,7 @@ class MovableRank(Rank):
             self._first_environ, self._first_generators = context.environ, self._generators()
             self._settings = self.contextvars.run(Settings)
             self._late_modules: list[str] = []
+            self._first_files = temporary.marks(context.temporary)
             self._resources = [item.obj for item in built.items.values() if item.kind is objects.Kind.HANDLE]
         self.overhead_s = time.perf_counter() - began
         return cache
@@ -177,12 +180,21 @@ class MovableRank(Rank):
                 "native": self._native.save(),
                 "python": self.contextvars.run(self._settings.save, built.items),
             }
-            saver = Saver(built, state)
+            files = temporary.changes(context.temporary, self._first_files)
+            variables = (
+                self._late_modules,
+                files,
+                [*context.modules.values(), self.job, context.builtins],
+                cache,
+                settings,
+            )
             try:
-                parts = saver.save(self._late_modules, [*context.modules.values(), self.job], cache, settings)
+                parts = (saver := Saver(built, state, {})).save(*variables)
+                if saver.by_id:  # some ints have turned out to be the ids of its objects
+                    parts = (saver := Saver(built, state, saver.by_id)).save(*variables)
             except Exception as error:
                 raise JobError(f"block {self.block.index} cannot save {saver.where}: {error!r}") from error
-        self._resources, self.saved_bytes = saver.resources, sum(map(len, parts))
+        self._resources, self._saved_files, self.saved_bytes = saver.resources, list(files), sum(map(len, parts))
         for loss in saver.lost:
             self._ranks.warn(f"{objects.explain_loss(loss)}. The job will stop if it is used after that")
         for patch in settings["native"].values():
@@ -201,6 +213,7 @@ class MovableRank(Rank):
             except (Exception, objects.LostError) as error:
                 where = f"block {self.block.index} could not be restored"
                 raise JobError(f"{where}: {error}") if isinstance(error, JobError) else JobError.caused_by(error, where)  # noqa: B904
+            context.install_builtins()
             taken = settings["drawn"] if inherits else settings["generators"]
             for name in taken:
                 process.start_swapping(name)
@@ -237,6 +250,7 @@ class MovableRank(Rank):
         with self.entered():
             for resource in (*self._resources, *self.context.own_handlers(self._ranks.first_context)):
                 resources.close(resource)
+        temporary.write(dict.fromkeys(self._saved_files))
 
 
 class ProgramRanks(Ranks):

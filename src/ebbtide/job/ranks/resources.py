@@ -17,7 +17,7 @@ import tempfile
 import threading
 import weakref
 from collections.abc import Callable, Container, Iterator, MutableMapping, MutableSequence
-from concurrent.futures import Executor, Future
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import cache, partial, update_wrapper
 from multiprocessing.pool import Pool
@@ -29,6 +29,7 @@ import numpy as np
 from ebbtide.job.api import Request
 from ebbtide.job.imports import after_import
 from ebbtide.job.ranks import objects
+from ebbtide.job.ranks.temporary import is_temporary
 
 _M_PERTURB, _M_MMAP_THRESHOLD = -6, -3
 _mallopt = ctypes.CDLL(None).mallopt
@@ -37,6 +38,7 @@ _FILES = (io.TextIOWrapper, io.BufferedReader, io.BufferedWriter, io.BufferedRan
 _WEAK_DICTS = (weakref.WeakKeyDictionary, weakref.WeakValueDictionary)
 _HOLDERS = (threading.Event, threading.local, SynchronizedBase, *_WEAK_DICTS)
 _keeping = threading.local()
+_readable: set[str] = set()  # the types of Numba's lists and dicts that have been read
 
 
 class Descriptor(int):
@@ -125,11 +127,6 @@ def open_descriptors() -> set[int]:
     return {number for name in os.listdir("/proc/self/fd") if os.path.lexists(f"/proc/self/fd/{(number := int(name))}")}
 
 
-def is_temporary(path: str) -> bool:
-    """Whether the path is in the worker's own temporary folder, and so ends with the worker."""
-    return "TMPDIR" in os.environ and path.startswith(f"{tempfile.gettempdir()}/")
-
-
 def is_external(root: Any) -> bool:
     """Whether an array's memory is a file that outlasts the worker, and so needs no saving."""
     if isinstance(root, np.memmap) and root.filename:
@@ -144,6 +141,10 @@ def _is_typed(resource: Any) -> bool:
     )
 
 
+def is_kernel(resource: Any) -> bool:
+    return type(resource).__module__.startswith("numba.") and hasattr(resource, "py_func")
+
+
 def has_contents(resource: Any, own: Container[str]) -> bool:
     """Whether a resource holds data of the job's, which must travel though the resource is the new build's."""
     cls = type(resource)
@@ -154,7 +155,8 @@ def has_contents(resource: Any, own: Container[str]) -> bool:
             resource.size()
         except OSError:  # it maps no file
             return True
-    return issubclass(cls, _HOLDERS) or _is_typed(resource) or (cls.__module__ in own and hasattr(resource, "__dict__"))
+    is_subclass = cls.__module__ in own and hasattr(resource, "__dict__")
+    return issubclass(cls, _HOLDERS) or _is_typed(resource) or is_kernel(resource) or is_subclass
 
 
 def contents_of(resource: Any) -> Any:
@@ -162,8 +164,16 @@ def contents_of(resource: Any) -> Any:
         return resource.is_set()
     if isinstance(resource, mmap.mmap | SynchronizedBase):
         return _memory_of(resource).tobytes()
+    if _is_typed(resource) and (kind := str(resource._typed and resource._numba_type_)) not in _readable:
+        # Numba compiles the first reading. On this thread that would count as a cost of every checkpoint, and so put
+        # the next one off for minutes.
+        _readable.add(kind)
+        with ThreadPoolExecutor(1) as compiler:
+            return compiler.submit(contents_of, resource).result()
     if isinstance(resource, _WEAK_DICTS) or _is_typed(resource):
         return dict(resource.items()) if isinstance(resource, MutableMapping) else list(resource)
+    if is_kernel(resource):
+        return {"frozen": getattr(resource, "frozen", {})}  # see `sharing.adapt_numba`
     if isinstance(resource, threading.local):
         return dict(vars(resource))
     # The user's subclass, of a thread or a log handler say. What is private or cannot be saved is the base class's.
@@ -196,8 +206,9 @@ def _new_typed(cls: Any, described: bytes | None) -> Any:
     return cls.empty(kind.key_type, kind.value_type) if hasattr(cls, "empty") else cls.empty_list(kind.item_type)
 
 
-def is_in_memory_hdf5(resource: Any) -> bool:
-    return _writes_hdf5(resource) and resource.file.driver == "core"
+def is_private_hdf5(resource: Any) -> bool:
+    """Whether it is open for writing, and ends with the worker."""
+    return _writes_hdf5(resource) and (resource.file.driver == "core" or is_temporary(resource.file.filename))
 
 
 def _file_in(resource: Any) -> Any:
@@ -236,9 +247,11 @@ def position_of(resource: Any) -> Any:
         resource.file.flush()
     elif isinstance(resource, sqlite3.Connection):
         with suppress(sqlite3.Error):
-            if not os.path.isabs(resource.execute("pragma database_list").fetchone()[2]):
+            if not (file := resource.execute("pragma database_list").fetchone()[2]).startswith("/") or is_temporary(
+                file
+            ):
                 resource.commit()  # or the image may lack the last changes
-                return None, resource.serialize()  # it is in memory
+                return None, resource.serialize()
     elif isinstance(file := _file_in(resource), mmap.mmap):
         return file.tell(), None
     elif file is not None:
@@ -296,9 +309,10 @@ def recipe(resource: Any) -> tuple[Any, ...] | None:
         return _finished_future, (None if resource.exception() else resource.result(), resource.exception())
     elif package == "tqdm" and hasattr(resource, "n"):
         return _call, (cls, {"total": resource.total, "initial": resource.n, "disable": resource.disable})
-    elif package == "numba" and hasattr(resource, "py_func"):
+    elif is_kernel(resource):
         cached = type(getattr(resource, "_cache", None)).__name__ == "FunctionCache"
-        return _new_kernel, (cls, resource.py_func, resource.locals, resource.targetoptions, cached)
+        made = cls, resource.py_func, resource.locals, resource.targetoptions, cached
+        return _new_kernel, made, contents_of(resource), None, None, set_contents
     return None
 
 

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job.api import Block, JobError
-from ebbtide.job.ranks import inventory, objects, resources, sets
+from ebbtide.job.ranks import inventory, objects, resources, sets, temporary
 from ebbtide.job.ranks.inventory import CACHE, SCALARS, Inventory, Item
 from ebbtide.job.ranks.objects import Array, Kind, Lost
 from ebbtide.job.ranks.saving import HEAD, VERSION, Keep, state_parts
@@ -52,6 +52,12 @@ class Restorer(pickle.Unpickler):
 
     def ignore(self, _: Any) -> None:
         pass
+
+    def id_of(self, obj: Any) -> int:
+        return id(obj)
+
+    def set_files(self, files: dict[str, temporary.Entry]) -> None:
+        temporary.write(files)
 
     def lost(self, what: str) -> Lost:
         return Lost(what)
@@ -213,7 +219,7 @@ class Heir(Restorer):
 
     def set_contents(self, obj: Any, contents: Any, changed: bool) -> None:
         item = self._built.items.get(id(obj))
-        if item and changed and self._takes(item.path, item.path):
+        if item and changed and not resources.is_kernel(obj) and self._takes(item.path, item.path):
             super().set_contents(obj, contents, changed)
 
     def set_members(self, obj: Any, members: Any, changed: bool) -> None:

@@ -25,7 +25,7 @@ import numpy as np
 
 from ebbtide.job import numerics
 from ebbtide.job.api import Block, Group
-from ebbtide.job.ranks import inventory, native, objects, resources, sets
+from ebbtide.job.ranks import inventory, native, objects, resources, sets, temporary
 from ebbtide.job.ranks.inventory import SCALARS, Inventory, Item
 from ebbtide.job.ranks.memos import Recomputable
 from ebbtide.job.ranks.objects import SMALL_BYTES, Array, Fingerprint, Kind, Lost
@@ -35,6 +35,7 @@ VERSION = 1
 HEAD = struct.Struct("<BQ")
 RESTORER = object()  # in a pickle, it stands for the restorer that reads it
 _UNCHECKED = frozenset({type(None), bool, float})
+_LEAST_ADDRESS = 1 << 40  # a smaller int may well be data
 
 
 class Keep:
@@ -77,9 +78,12 @@ class _Memory:
 
 
 class Saver(pickle.Pickler):
-    """Is used once. The parts that it returns are good only until the block next runs."""
+    """Is used once. The parts that it returns are good only until the block next runs.
 
-    def __init__(self, built: Inventory, state: Any) -> None:
+    An int that is a key of `by_id` is saved as the `id` of that object.
+    """
+
+    def __init__(self, built: Inventory, state: Any, by_id: dict[int, Any]) -> None:
         self._file = io.BytesIO()
         super().__init__(self._file, 5)
         self.where = ""  # the variable that is being saved
@@ -104,10 +108,12 @@ class Saver(pickle.Pickler):
         }
         self._shares_with_state = False
         self._sets: dict[int, Any] = {}
+        self.by_id, self._large_ints, self._state_parts = by_id, set[int](), parts
 
-    def save(self, imports: list[str], roots: list[Any], cache: Any, settings: Any) -> Parts:
+    def save(self, imports: list[str], files: Any, roots: list[Any], cache: Any, settings: Any) -> Parts:
         """`imports` names the modules that hooks have imported. It comes first, and `settings` last."""
         self.dump((list(imports), sys.path if imports else []))
+        self.dump(("set_files", files))
         self.where = inventory.CACHE
         self.dump(("set_cache", cache))
         for root in roots:
@@ -127,6 +133,13 @@ class Saver(pickle.Pickler):
         for key in self._items.keys() - self._ids.keys():  # the block no longer refers to it
             if not self._items[key].path.startswith(inventory.CONSTANT):
                 self._built.by_path.pop(self._items.pop(key).path, None)
+        if self._large_ints:
+            met = [
+                *self._state_parts,
+                *(one.obj for one in self._items.values()),
+                *(one for _, one in self.memo.copy().values()),
+            ]
+            self.by_id = {id(one): one for one in met if id(one) in self._large_ints} | self.by_id
         self.clear_memo()
         return [HEAD.pack(VERSION, self._file.tell()) + self._file.getvalue(), *self._arrays]
 
@@ -134,6 +147,10 @@ class Saver(pickle.Pickler):
         cls, key = type(obj), id(obj)
         if cls in _UNCHECKED:
             return ("nan",) if obj is np.nan else None  # jobs test for it with `is`
+        if cls is int and obj >= _LEAST_ADDRESS:
+            if obj in self.by_id:
+                return "id_of", self.by_id[obj]
+            self._large_ints.add(obj)
         if issubclass(cls, set | frozenset):
             self._sets[key] = obj
         if key in self._in_state:
@@ -150,7 +167,7 @@ class Saver(pickle.Pickler):
                 cls,
                 self._folders[prefix],
                 text[len(prefix) :],
-                resources.is_temporary(text) and os.path.isdir(text),
+                temporary.is_temporary(text) and os.path.isdir(text),
             )
         return ("itself",) if obj is RESTORER else None
 
@@ -162,8 +179,8 @@ class Saver(pickle.Pickler):
         if item.kind is Kind.HANDLE:
             self.resources.append(obj)
             self._queue += [item] * (objects.wraps_others(obj) or resources.has_contents(obj, self._built.own))
-            if resources.is_in_memory_hdf5(obj):
-                return "lost", self._lose("an HDF5 file in memory")[1][0]
+            if resources.is_private_hdf5(obj):
+                return "lost", self._lose("an HDF5 file that is in memory or temporary")[1][0]
             closed = type(obj) is resources.Descriptor and obj not in self._built.descriptors
             return "handle", path, None if closed else resources.position_of(obj)
         if item.kind is Kind.OTHER:
@@ -205,14 +222,17 @@ class Saver(pickle.Pickler):
         return id(objects.root_of(obj) if type(obj) is np.ndarray else obj) in self._items
 
     def _is_stale_address(self, value: int) -> bool:
-        return value >= 1 << 40 and not value % 16 and id(value) not in self._items and native.is_address(value)
+        if value < _LEAST_ADDRESS or value % 16 or id(value) in self._items or value in self.by_id:
+            return False
+        self._large_ints.add(value)
+        return native.is_address(value)
 
     def _save_entries(self, item: Item, first: dict[Any, Any]) -> None:
         obj, entries = item.obj, objects.entries(item.obj)
         changed = [label for label in first if label not in entries]
         for place, (label, value) in enumerate(entries.items()):
             cls, old = type(value), first.get(label, Keep)
-            same = old is value or (cls is type(old) and cls in (*SCALARS, bytes) and value == old)
+            same = inventory.is_same(old, value)
             if same and label in item.kept and cls is not resources.Descriptor:
                 self.persistent_id(old)
                 entries[label] = Keep

@@ -1,0 +1,103 @@
+"""Notes what a constructor changes outside its job object, so that `ebbtide.run` can undo that before it repeats it."""
+
+import builtins
+import logging
+import random
+import sys
+from collections.abc import Container
+from types import FunctionType, ModuleType
+from typing import Any
+
+import numpy as np
+
+from ebbtide.job.callers import is_users_file
+from ebbtide.job.ranks import inventory, objects, sharing
+from ebbtide.job.ranks.objects import Kind
+
+Entries = dict[Any, Any]  # as in `objects.entries`. In a difference, `...` stands for an entry that is absent
+GENERATORS = {"random": random._inst, "numpy.random": np.random.mtrand._rand}
+SWAPPED = (sys, builtins, *GENERATORS.values())  # never copied, since a block's context gives them its own contents
+
+
+def is_users(module: Any) -> bool:
+    file = getattr(module, "__dict__", {}).get("__file__")
+    return isinstance(file, str) and is_users_file(file) and not objects.is_compiled(module)
+
+
+def own_modules(job: Any) -> dict[str, ModuleType]:
+    named = ("__main__", type(job).__module__)
+    return {name: module for name, module in sys.modules.copy().items() if name in named or is_users(module)}
+
+
+def read(obj: Any) -> Entries:
+    if obj is sys:
+        return {"stdout": sys.stdout, "stderr": sys.stderr}
+    return {(): objects.bytes_of(obj).tobytes()} if isinstance(obj, np.ndarray) else objects.entries(obj)
+
+
+def difference(old: Entries, new: Entries) -> Entries:
+    pairs = ((label, old.get(label, ...), new.get(label, ...)) for label in old | new)
+    return {label: now for label, was, now in pairs if not inventory.is_same(was, now)}
+
+
+def write(obj: Any, changes: Entries) -> None:
+    if changes and isinstance(obj, np.ndarray):
+        objects.bytes_of(obj)[:] = np.frombuffer(changes[()], np.uint8)
+    elif changes:
+        old = read(obj)
+        objects.assign(obj, old, {label: value for label, value in (old | changes).items() if value is not ...})
+
+
+def _handler_lists() -> list[list[logging.Handler]]:
+    return [getattr(one, "handlers", []) for one in (logging.root, *logging.Logger.manager.loggerDict.values())]
+
+
+def _reach(queue: list[Any], own: Container[str]) -> list[tuple[Any, Entries]]:
+    """All that these objects lead to and that can change. In a module or a class, it follows only what code names."""
+    found, seen, names = [], {}, set[str]()
+    spaces: list[Entries] = [vars(builtins)]
+    while queue:
+        if type(obj := queue.pop()) not in inventory.SCALARS and id(obj) not in seen:
+            seen[id(obj)], kind = obj, objects.kind_of(obj, own)
+            if kind is Kind.ARRAY and objects.is_flat(root := objects.root_of(obj)) and root.flags.owndata:
+                found += [(root, read(root))] if root is obj else []
+                queue.append(root)
+            elif kind is Kind.MUTABLE:
+                found.append((obj, entries := read(obj)))
+                spaces += [entries] if (is_space := isinstance(obj, ModuleType | type)) else []
+                queue += [type(obj), *(() if is_space else entries.values())]
+            if type(obj) is FunctionType and (module := obj.__globals__.get("__name__", "")) in own:
+                names |= sharing.names_in(obj.__code__)
+                queue.append(sys.modules[module])
+            if kind in (Kind.TUPLE, Kind.OTHER) or (kind is Kind.MUTABLE and isinstance(obj, FunctionType | type)):
+                queue += objects.parts(obj)
+        if not queue:
+            named = [one for space in spaces for name, one in space.items() if name in names or name[:2] == "__"]
+            queue = [one for one in named if type(one) not in inventory.SCALARS and id(one) not in seen]
+    return found
+
+
+class Effects:
+    """Is made just before the constructor runs."""
+
+    def __init__(self, job: Any, arguments: Any) -> None:
+        reached = _reach([type(job), arguments], own_modules(job))
+        self._before = reached + [(one, read(one)) for one in (*SWAPPED, *_handler_lists())]
+
+    def conclude(self) -> None:
+        """The constructor has returned. The loggers that it has made count as having had no handlers."""
+        before = {id(obj): (obj, old) for obj, old in [*((one, {}) for one in _handler_lists()), *self._before]}
+        self._changes = [(obj, old, new) for obj, old in before.values() if difference(old, new := read(obj))]
+        del self._before
+
+    def patches(self) -> list[tuple[Any, Entries, Entries]]:
+        """Each object that was changed, the changes that undo that, and those that the caller has made since."""
+        patches = []
+        for obj, before, after in self._changes:
+            now, changed = read(obj), difference(before, after)
+            undo, later = (
+                {label: one for label, one in changes.items() if label in changed or type(label) is tuple}
+                for changes in (difference(now, before), difference(after, now))
+            )
+            patches.append((obj, undo, later))
+        return patches
