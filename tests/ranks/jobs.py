@@ -560,7 +560,7 @@ class SetsBuiltins(Right):
 
 
 MODELS, DEMAND, SEEDED = [], np.zeros(2), np.random.default_rng(5)
-LOG = logging.getLogger("model")
+LOG, SERIALS = logging.getLogger("model"), itertools.count()
 
 
 class ConstructorAddsToGlobals(Right):
@@ -573,7 +573,8 @@ class ConstructorAddsToGlobals(Right):
         self.numbers, self.tally = open(self.folder / "numbers"), Tally()  # noqa: SIM115
         MODELS.append(self)
         CALLS, ConstructorAddsToGlobals.instances, DEMAND[0] = CALLS + 1, self.instances + 1, DEMAND[0] + 1
-        self.first = SEEDED.random()
+        os.environ["RANKS_ADDED"] = os.environ.get("RANKS_ADDED", "") + "x"
+        self.first = SEEDED.random() + next(SERIALS) + len(os.environ["RANKS_ADDED"])
         LOG.addHandler(self.tally)
 
     def setup(self, block):
@@ -583,7 +584,14 @@ class ConstructorAddsToGlobals(Right):
     def work(self, block, state):
         logging.getLogger("model").info("a line")
         added = len(MODELS) + CALLS + self.instances + DEMAND[0] + len(LOG.handlers) + self.tally.count
-        return added + self.first + SEEDED.random() + int(next(self.numbers))
+        return (
+            added
+            + self.first
+            + SEEDED.random()
+            + int(next(self.numbers))
+            + next(SERIALS)
+            + len(os.environ["RANKS_ADDED"])
+        )
 
 
 class Tee:
@@ -689,13 +697,14 @@ class NestedNumbaLists(Right):
 
         self.kind = numba.typed.List
         self.cells = self.kind([self.kind([1.0]), self.kind([2.0])])
+        self.first = self.cells[0]
 
     def work(self, block, state):
         if not block.iteration:
             self.late = self.kind([self.kind([np.float32(1)])])
         self.cells[block.iteration % 2].append(block.index)
         self.late[0].append(np.float32(2))
-        return len(self.cells[0]) + self.cells[1][-1] + len(self.late[0])
+        return len(self.first) + self.cells[1][-1] + len(self.late[0])
 
 
 # Jobs that must stop, and name what could not travel.

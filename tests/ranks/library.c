@@ -9,7 +9,9 @@ typedef struct {
     double *sums;
 } Solver;
 
-long count(void) { return ++calls; }
+static __thread long threads_calls = 5, spare;
+
+long count(void) { return ++calls + ++threads_calls + (spare += 2); }
 
 void allocate(int size) { history = calloc(size, sizeof(double)); }
 

@@ -251,13 +251,17 @@ ebbtide.run(Notes())
 """
 
 
-def test_a_cdef_object_that_changes_stops_the_job(tmp_path):
+@pytest.mark.parametrize(
+    ("flag", "error"),
+    [("-g", "the global seen of the compiled module memo has changed"), ("-s", "module memo have been stripped")],
+)
+def test_a_cdef_object_that_changes_stops_the_job(tmp_path, flag, error):
     """The module has the symbols that Cython gives `cdef list seen`."""
     (tmp_path / "notes.py").write_text(NOTES)
     build = ["cc", "-shared", "-fPIC", "-I", sysconfig.get_path("include"), "-xc", "-", "-o", tmp_path / "memo.so"]
-    subprocess.run(build, input=LIKE_CYTHON, text=True, check=True)
+    subprocess.run([*build, flag], input=LIKE_CYTHON, text=True, check=True)
     done = subprocess.run([sys.executable, tmp_path / "notes.py"], capture_output=True, text=True)
-    assert "the global seen of the compiled module memo has changed" in done.stderr
+    assert error in done.stderr
 
 
 def test_a_block_that_has_left_frees_its_memory_at_once(folder):

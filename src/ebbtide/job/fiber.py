@@ -95,7 +95,7 @@ class Fiber:
         self.loans: deque[Pending] = deque()
         self.open_receives = 0  # started by `Irecv`, and not yet waited for
         self.filling: set[int] = set()  # the ids of the arrays of those receives
-        self.claimed: set[int] = set()  # the ids of the arrays, other than views, that it has claimed
+        self.targets: dict[int, tuple[int, memoryview]] = {}  # by id, for arrays that it has filled: key part, bytes
         self.lendings: set[Lending] = set()  # started by `Isend`, and not yet waited for
         self.contexts = 0  # the highest number that `Split` has given to a group of this block
         self.groups: list[Subgroup] = []
@@ -159,8 +159,6 @@ class Fiber:
                 "Does an installed package or `ebbtide.once` hold it? Make one for each block, in the constructor"
             )
         claims[key] = self.index, weakref.ref(array)
-        if array.base is None:
-            self.claimed.add(key)
 
     def receive(self, key: int, target: memoryview | Spans | None = None) -> Receive:
         receive = Receive(self, False, False, key, target)

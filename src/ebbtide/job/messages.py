@@ -27,7 +27,8 @@ from ebbtide.job.mailbox import (
 if TYPE_CHECKING:
     from ebbtide.job.fiber import Fiber
 
-_COPY_BYTES = 8 << 10  # a smaller array is quicker to copy than to make a memoryview of
+_SMALL_BYTES = 8 << 10  # for a smaller array, making a memoryview takes longer than copying it
+_MOST_TARGETS = 64  # small receive buffers whose views a block keeps until its next hook
 
 
 class Messages(Group):
@@ -124,7 +125,7 @@ class Messages(Group):
             destination, key = block, self._key(BYTES, tag)
         if type(buf) is np.ndarray and (element := PLAIN_KEYS.get(buf.dtype)) and (buf.ndim < 2 or buf.flags.carray):
             key |= element | fiber.index
-            if buf.nbytes < _COPY_BYTES:
+            if buf.nbytes < _SMALL_BYTES:
                 fiber.send_bytes(destination, key, buf.tobytes())
                 return SENT
         else:
@@ -148,13 +149,17 @@ class Messages(Group):
             return SENT
         else:
             key = self._key(BYTES, tag) | origin
-        if type(buf) is np.ndarray and buf.flags.carray and (element := PLAIN_KEYS.get(buf.dtype)):
-            receive = Receive(fiber, False, False, key | element, bytes_of(buf), buf)
+        if known := fiber.targets.get(id(buf)):
+            receive = Receive(fiber, False, False, key | known[0], known[1], buf)
+        elif type(buf) is np.ndarray and buf.flags.carray and (element := PLAIN_KEYS.get(buf.dtype)):
+            receive = Receive(fiber, False, False, key | element, target := bytes_of(buf), buf)
+            fiber.claim(buf)
+            if buf.base is None and 0 < len(target) < _SMALL_BYTES and len(fiber.targets) < _MOST_TARGETS:
+                fiber.targets[id(buf)] = element, target
         else:
             buf = writable(buf)
             key, elements = key | ELEMENT_KEYS.get(buf.dtype.num, 0), to_fill(as_it_travels(buf))
             receive = Receive(fiber, False, False, key, bytes_of(elements), buf, elements)
-        if id(buf) not in fiber.claimed or buf.base is not None:
             fiber.claim(buf)
         fiber.open_receives += 1
         fiber.mailbox.start(receive)

@@ -213,6 +213,7 @@ class Process:
         self.name_count = self.thread = 0  # the first counts the modules and the builtins, to notice a new one
         self.builtins: dict[str, Any] = {}  # as they were when no block was running
         self.first_builtins: dict[str, Any] = {}  # those of them that some block has changed; `...` for a new one
+        self.thread_followers: list[Callable[[], None]] = []  # each points a region at the calling thread's memory
         self.exits = ExitStack()
 
     def start(self, swap_all: bool) -> Context:
@@ -325,8 +326,12 @@ def _seed_numpy() -> None:
 
 
 def add_numba_generators() -> None:
-    """Numba keeps them for each thread, so this is called on the thread that runs blocks."""
-    if not (helpers := sys.modules.get("numba._helperlib")) or threading.get_ident() != process.thread:
+    """Numba keeps them for each thread, so this is called on the thread that runs blocks. Other such memory follows."""
+    if threading.get_ident() != process.thread:
+        return
+    for follow in process.thread_followers:
+        follow()
+    if not (helpers := sys.modules.get("numba._helperlib")):
         return
     for name, address in (("py", helpers.rnd_get_py_state_ptr()), ("np", helpers.rnd_get_np_state_ptr())):
         seed = partial(lambda at: helpers.rnd_seed(at, os.urandom(_TWISTER_BYTES)), address)

@@ -1,10 +1,13 @@
 """Notes what a constructor changes outside its job object, so that `ebbtide.run` can undo that before it repeats it."""
 
 import builtins
+import copy
 import logging
+import os
 import random
 import sys
 from collections.abc import Container
+from contextlib import suppress
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -12,11 +15,11 @@ import numpy as np
 
 from ebbtide.job.callers import is_users_file
 from ebbtide.job.ranks import inventory, objects, sharing
-from ebbtide.job.ranks.objects import Kind
+from ebbtide.job.ranks.objects import Fingerprint, Kind
 
 Entries = dict[Any, Any]  # as in `objects.entries`. In a difference, `...` stands for an entry that is absent
 GENERATORS = {"random": random._inst, "numpy.random": np.random.mtrand._rand}
-SWAPPED = (sys, builtins, *GENERATORS.values())  # never copied, since a block's context gives them its own contents
+SWAPPED = (sys, builtins, os.environ, *GENERATORS.values())  # never copied: a block's context has their contents
 
 
 def is_users(module: Any) -> bool:
@@ -30,8 +33,8 @@ def own_modules(job: Any) -> dict[str, ModuleType]:
 
 
 def read(obj: Any) -> Entries:
-    if obj is sys:
-        return {"stdout": sys.stdout, "stderr": sys.stderr}
+    if obj is sys or obj is os.environ:
+        return {"stdout": sys.stdout, "stderr": sys.stderr} if obj is sys else dict(os.environ)
     return {(): objects.bytes_of(obj).tobytes()} if isinstance(obj, np.ndarray) else objects.entries(obj)
 
 
@@ -43,6 +46,9 @@ def difference(old: Entries, new: Entries) -> Entries:
 def write(obj: Any, changes: Entries) -> None:
     if changes and isinstance(obj, np.ndarray):
         objects.bytes_of(obj)[:] = np.frombuffer(changes[()], np.uint8)
+    elif obj is os.environ:
+        for name, value in changes.items():
+            obj.pop(name, None) if value is ... else obj.update({name: value})
     elif changes:
         old = read(obj)
         objects.assign(obj, old, {label: value for label, value in (old | changes).items() if value is not ...})
@@ -83,12 +89,20 @@ class Effects:
     def __init__(self, job: Any, arguments: Any) -> None:
         reached = _reach([type(job), arguments], own_modules(job))
         self._before = reached + [(one, read(one)) for one in (*SWAPPED, *_handler_lists())]
+        self._iterators = []  # such as `itertools.count`. They cannot be wound back, so a copy takes their place
+        for _, entries in reached:
+            for label in [label for label, one in entries.items() if hasattr(type(one), "__next__")]:
+                with suppress(Exception):
+                    self._iterators.append((entries, label, copy.copy(entries[label])))
 
     def conclude(self) -> None:
         """The constructor has returned. The loggers that it has made count as having had no handlers."""
+        for entries, label, first in self._iterators:
+            if Fingerprint([first], ()).digest != Fingerprint([entries[label]], ()).digest:
+                entries[label] = first
         before = {id(obj): (obj, old) for obj, old in [*((one, {}) for one in _handler_lists()), *self._before]}
         self._changes = [(obj, old, new) for obj, old in before.values() if difference(old, new := read(obj))]
-        del self._before
+        del self._before, self._iterators
 
     def patches(self) -> list[tuple[Any, Entries, Entries]]:
         """Each object that was changed, the changes that undo that, and those that the caller has made since."""

@@ -1,8 +1,8 @@
 """The static variables of the job's own compiled libraries: C's `static`, and Fortran's `SAVE`, `COMMON` and modules.
 
-Each block has its own contents for them. The words that have changed since the block was built travel with it, and so
-do those of the heap memory that the build allocated and that static variables or the job's handles point to. A word
-that has come to hold an address cannot travel.
+Each block has its own contents for them, and for the thread-local variables of the thread that runs blocks.
+The words that have changed since the block was built travel with it, and so do those of the heap memory that the build
+allocated and that static variables or the job's handles point to. A word that has come to hold an address cannot.
 """
 
 import ctypes
@@ -10,11 +10,13 @@ import mmap
 import os
 import re
 import sys
+import threading
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from types import ModuleType
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -30,8 +32,8 @@ Patch = tuple[NDArray[np.uint8], Words] | str  # which words have changed, as bi
 MOST_ALLOCATIONS = 10_000  # that are followed from one block's pointers
 _SECTION = np.dtype("u4,u4,u8,u8,u8,u8,u4,u4,u8,u8")  # Elf64_Shdr
 _SYMBOL = np.dtype("u4,u1,u1,u2,u8,u8")  # Elf64_Sym
-_SYMBOL_TABLE, _OBJECT = 2, 1
-_DATA_SECTIONS = (b".data", b".bss", b".ldata", b".lbss")
+_SYMBOL_TABLE, _OBJECT, _THREAD_LOCAL, _TLS_MODULE = 2, 1, 6, 9
+_SECTIONS = {_OBJECT: (b".data", b".bss", b".ldata", b".lbss"), _THREAD_LOCAL: (b".tdata", b".tbss")}
 # The bookkeeping of the C runtime and of binding generators belongs to the process. Cython's `__pyx_v_` are the user's.
 _GENERATED = re.compile(
     r"completed\.|__dso_handle|__[pP]yx_(?!v_)|_cffi|.*(pybind11|nanobind|moduledef|f2py|PyArray_API)"
@@ -43,9 +45,11 @@ _mincore = ctypes.CDLL(None).mincore
 _mincore.argtypes = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_char_p
 _sbrk = ctypes.CDLL(None).sbrk
 _sbrk.argtypes, _sbrk.restype = [ctypes.c_ssize_t], ctypes.c_size_t
+_tls_address = ctypes.CDLL(None)["__tls_get_addr"]
+_tls_address.restype = ctypes.c_size_t
 _seen: set[str] = set()
 _scratch: set[str] = set()
-_cython_globals: dict[str, dict[str, int]] = {}  # by library and symbol
+_cython_globals: dict[str, dict[str, int] | None] = {}  # addresses, by library and symbol; None if it is stripped
 _module_marks: dict[str, tuple[ModuleType, dict[str, bytes]]] = {}
 
 
@@ -86,35 +90,45 @@ def find_libraries(is_own: Callable[[str], bool]) -> None:
         if path not in _seen and name not in _scratch and is_own(path):
             _seen.add(path)
             with suppress(OSError):  # it has been deleted since it was loaded
-                _add_library(
-                    name + "'" * (name in process.regions), int(span.partition("-")[0], 16), Path(path).read_bytes()
-                )
+                _add_library(name + "'" * (name in process.regions), int(span.partition("-")[0], 16), path)
 
 
-def _add_library(name: str, base: int, elf: bytes) -> None:
-    if not elf.startswith(b"\x7fELF\x02"):
+def _add_library(name: str, base: int, path: str) -> None:
+    if not (elf := Path(path).read_bytes()).startswith(b"\x7fELF\x02"):
         return
-    spans, named = _static_variables(elf, base, _cython_globals.setdefault(name, {}))
-    parts = [memory_at(base + start, end - start) for start, end in spans]
+    statics = _variables(elf, _OBJECT)
+    if b"cython_runtime" in elf:  # it counts its references to Python's objects, so none may be duplicated
+        globals_ = {symbol: base + at for at, _, symbol in statics if symbol.startswith("__pyx_v_")}
+        _cython_globals[name] = globals_ if all(symbol for _, _, symbol in statics) else None
+        statics = [one for one in statics if one[2] and not _addresses(_words(memory_at((base + one[0]) & -8, 8)))]
+    static_spans, local_spans = _spans(statics), _spans(_variables(elf, _THREAD_LOCAL))
     symbols, words = [], 0
-    for start, end in spans:
-        symbols += [(words + (at - start) // 8, symbol) for at, symbol in named if start <= at < end]
+    for start, end, names in (*static_spans, *local_spans):
+        symbols += [(words + (at - start) // 8, symbol) for at, symbol in names if symbol]
         words += (end - start) // 8
-    if parts:
+    parts = [memory_at(base + start, end - start) for start, end, _ in static_spans]
+
+    module = (ctypes.c_size_t * 2)()  # its number, for finding a thread's copy of its variables
+    if local_spans:
+        ctypes.CDLL(None).dlinfo(ctypes.c_void_p(ctypes.CDLL(path, os.RTLD_NOLOAD)._handle), _TLS_MODULE, module)
+
+    def follow_thread() -> None:
+        parts[len(static_spans) :] = [memory_at(_tls_address(module) + at, end - at) for at, end, _ in local_spans]
+
+    if words:
+        follow_thread()
+        process.thread_followers.append(follow_thread)
         first = [part.tobytes() for part in parts]
+        if threading.get_ident() != process.thread:  # this thread's memory will not outlast it
+            parts[len(static_spans) :] = [memoryview(bytearray(one)) for one in first[len(static_spans) :]]
         library: Library = Library(name, parts, lambda: library.write(first), symbols, b"".join(first))
         process.add(library)
         if restore := process.current.on_load.pop(name, None):
             restore(library)
 
 
-def _static_variables(
-    elf: bytes, base: int, objects: dict[str, int]
-) -> tuple[list[tuple[int, int]], list[tuple[int, str]]]:
-    """The spans of whole words that hold them, and where each begins. A stripped library has spans but no names.
-
-    The addresses of Cython's `cdef` globals are added to `objects`.
-    """
+def _variables(elf: bytes, kind: int) -> list[tuple[int, int, str]]:
+    """The offset, size and name of each variable of this kind. A stripped library has whole sections, with no names."""
     count, names_at = np.frombuffer(elf, np.uint16, 2, 0x3C).tolist()
     sections = np.frombuffer(elf, _SECTION, count, int.from_bytes(elf[0x28:0x30], sys.byteorder)).tolist()
 
@@ -122,27 +136,29 @@ def _static_variables(
         start = sections[table][4] + offset
         return elf[start : elf.index(0, start)]
 
-    data = {at: (one[3], one[5], "") for at, one in enumerate(sections) if text(names_at, one[0]) in _DATA_SECTIONS}
-    variables = list(data.values())
-    for _, kind, _, _, offset, size, strings, *_ in sections:
-        if kind == _SYMBOL_TABLE:
+    data = {at: one for at, one in enumerate(sections) if text(names_at, one[0]) in _SECTIONS[kind]}
+    origin = min((one[3] for one in data.values() if kind == _THREAD_LOCAL), default=0)
+    variables = [(one[3] - origin, one[5], "") for one in data.values()]
+    for _, table_kind, _, _, offset, size, strings, *_ in sections:
+        if table_kind == _SYMBOL_TABLE:
             symbols = np.frombuffer(elf, _SYMBOL, size // _SYMBOL.itemsize, offset).tolist()
             variables = [
                 (address, length, text(strings, name).decode(errors="replace"))
                 for name, info, _, section, address, length in symbols
-                if info & 0xF == _OBJECT and section in data and length
+                if info & 0xF == kind and section in data and length
             ]
-    variables = sorted(one for one in variables if not _GENERATED.match(one[2]))
-    if b"cython_runtime" in elf:  # it counts its references to Python's objects, so none may be duplicated
-        objects |= {name: base + address for address, _, name in variables if name.startswith("__pyx_v_")}
-        variables = [one for one in variables if one[2] and not _addresses(_words(memory_at((base + one[0]) & -8, 8)))]
-    spans: list[tuple[int, int]] = []
-    for address, length, _ in variables:
-        start, end = address & -8, (address + length + 7) & -8
-        if spans and start <= spans[-1][1]:
-            start, end = spans[-1][0], max(end, spans.pop()[1])
-        spans.append((start, end))
-    return spans, [(address, name) for address, _, name in variables if name]
+    return sorted(one for one in variables if not _GENERATED.match(one[2]))
+
+
+def _spans(variables: list[tuple[int, int, str]]) -> list[list[Any]]:
+    """The start and end of each run of whole words that holds variables, and the offsets and names of those."""
+    spans: list[list[Any]] = []
+    for at, size, name in variables:
+        if not spans or at & -8 > spans[-1][1]:
+            spans.append([at & -8, 0, []])
+        spans[-1][1] = max(spans[-1][1], (at + size + 7) & -8)
+        spans[-1][2].append((at, name))
+    return spans
 
 
 def _words(data: bytes | memoryview) -> Words:
@@ -254,6 +270,11 @@ def watch_module(module: ModuleType, afresh: bool = False) -> None:
 def refuse_changed_modules() -> None:
     for module, first in _module_marks.values():
         if (name := os.path.basename(str(module.__file__))) not in _scratch:
+            if _cython_globals.get(name, {}) is None:
+                raise JobError(
+                    f"the symbols of the Cython module {module.__name__} have been stripped, hiding its variables. "
+                    f'Build it with them. If it keeps nothing, say so with `ebbtide.scratch_library("{name}")`'
+                )
             for variable, _ in _marks_of(module).items() - first.items():
                 raise JobError(
                     f"the global {variable} of the compiled module {module.__name__} has changed, but the blocks of a "
@@ -273,7 +294,7 @@ def _points_to_object(address: int) -> bool:
 
 def _marks_of(module: ModuleType) -> dict[str, bytes]:
     data = {name: value for name, value in vars(module).items() if name[:2] != "__" and not callable(value)}
-    for symbol, address in _cython_globals.get(os.path.basename(str(module.__file__)), {}).items():
+    for symbol, address in (_cython_globals.get(os.path.basename(str(module.__file__))) or {}).items():
         if _points_to_object(address):
             data[re.sub(rf"^__pyx_v_.*?{module.__name__.rpartition('.')[2]}_", "", symbol)] = (
                 ctypes.py_object.from_address(address).value

@@ -141,6 +141,11 @@ def _is_typed(resource: Any) -> bool:
     )
 
 
+def typed_address(obj: Any) -> int | None:
+    """Of one of Numba's lists or dicts. Each reading of a nested one gives a new object with the same address."""
+    return obj._opaque.data if _is_typed(obj) and obj._typed else None
+
+
 def is_kernel(resource: Any) -> bool:
     return type(resource).__module__.startswith("numba.") and hasattr(resource, "py_func")
 

@@ -50,8 +50,8 @@ class Restorer(pickle.Unpickler):
     def itself(self) -> "Restorer":
         return self
 
-    def ignore(self, _: Any) -> None:
-        pass
+    def ignore(self, obj: Any) -> Any:
+        return obj
 
     def id_of(self, obj: Any) -> int:
         return id(obj)

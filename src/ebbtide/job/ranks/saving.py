@@ -108,6 +108,8 @@ class Saver(pickle.Pickler):
         }
         self._shares_with_state = False
         self._sets: dict[int, Any] = {}
+        handles = [one.obj for one in built.items.values() if one.kind is Kind.HANDLE]
+        self._typed = {resources.typed_address(one): one for one in handles}
         self.by_id, self._large_ints, self._state_parts = by_id, set[int](), parts
 
     def save(self, imports: list[str], files: Any, roots: list[Any], cache: Any, settings: Any) -> Parts:
@@ -153,6 +155,9 @@ class Saver(pickle.Pickler):
             self._large_ints.add(obj)
         if issubclass(cls, set | frozenset):
             self._sets[key] = obj
+        address = cls.__name__ in ("List", "Dict") and resources.typed_address(obj)
+        if address and self._typed.setdefault(address, obj) is not obj:
+            return "ignore", self._typed[address]
         if key in self._in_state:
             self._shares_with_state = True
         if item := self._items.get(key):
