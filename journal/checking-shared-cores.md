@@ -56,6 +56,7 @@ Left as they are, since they cost only time:
 | `--large --seed 18898 --faults 250 --jobs 4 --gap 1.5` | all fixes | 250 | 136 | 15 | clean |
 | `--sharing --seed 27878` | b07f057 | 301 | 152 | 28 | **failed**: a checkpoint was not adopted, as below |
 | `--sharing --seed 26652` | the new aim, and that fix | 300 | 168 | 37 | clean |
+| `--seed 29623` | a55c3e0 | 301 | 206 | 29 | clean |
 
 Seeds 19707 and 20535 were started from a tree in mid-rebase. The first did not start. The second could build no job, and was stopped
 after 400 s, for which it shared the cores with 19523.
