@@ -217,3 +217,14 @@ def test_a_shared_machine_is_replaced_only_if_half_of_its_jobs_find_it_slow(comp
     bought = len(pool.books.machines)
     pool.run(200)
     assert (slow in pool.cloud.running, len(pool.books.machines) - bought) == ((True, 0), (False, 1))[complaining > 1]
+
+
+def test_no_machine_is_launched_for_a_sliver_of_a_claim() -> None:
+    pool = Pool()
+    jobs = [pool.lend(f"j{n}", 12, 3.8, fixed=SLOTS) for n in range(8)]
+    settled(pool)
+    for claim, machines in (4.05, 4), (4.5, 5):
+        for job in jobs:
+            job.share(claim)
+        settled(pool)
+        assert len(pool.cloud.running) == machines

@@ -18,6 +18,9 @@ from ebbtide.pool.vacancies import ROUNDING, Vacancies
 # Shared claims may fill this part of their cores before a machine is launched, and must fit in the second part for one
 # to be emptied. The rest is room to move workers about in. It is not idle: any job may borrow it.
 LAUNCH_FILL, RELEASE_FILL = 0.98, 0.95
+# Every claim is somewhat above its job's use. So no machine is launched for claims that are short by this part of
+# them, as long as that is also under the second part of one machine. If jobs then lose slack, they ask for more.
+BEARABLE_PART, BEARABLE_MACHINES = 0.06, 0.4
 EMPTYING_S = 30.0  # a machine is chosen at most this long before its release: workers leave only at boundaries
 QUICKEST_EMPTYING_S = 4.0
 SPARE_CANDIDATES = 8  # machines that are tried for emptying, beyond the number that may go
@@ -79,6 +82,12 @@ class Need:
         """Beyond the cores that are up or on their way. Negative if those are more than enough."""
         missing = self.wanted + self._headroom(LAUNCH_FILL) + self.spare - self.cores - ROUNDING
         return (max(missing, self.match.missing) if self.match.mixed else missing) - self._supply.coming
+
+    def bearable(self) -> float:
+        """The missing cores that are not worth a machine."""
+        if self.spare or self.match.mixed:
+            return 0.0
+        return min(BEARABLE_PART * self.shared, BEARABLE_MACHINES * self._supply.slots)
 
     def idle(self) -> float:
         """The cores that are up, and could go."""
@@ -156,7 +165,8 @@ class Provisioner:
                 plan.release[booting.id] = f"still booting, and no longer needed: {surplus:.0f} slots would be idle"
                 surplus -= slots
 
-        is_explained = supply.coming or supply.freeing or missing > 0 or len(ledger.reachable) < len(supply.up)
+        is_short = missing > (0 if queued else need.bearable())
+        is_explained = supply.coming or supply.freeing or is_short or len(ledger.reachable) < len(supply.up)
         waiting = [*held_back, *[None] * bool(queued)]
         blocked = [] if is_explained or need.match.mixed else waiting
         self._blocked_since = {job: self._blocked_since.get(job, now) for job in blocked}
@@ -165,7 +175,7 @@ class Provisioner:
         self._served.update(overdue)
         plan.too_many_coming = supply.coming > 0 and missing <= -slots
         # If empty machines already have the room, more of them would not help.
-        if missing > 0 or (overdue and need.unused <= queued):
+        if is_short or (overdue and need.unused <= queued):
             plan.launch = min(max(math.ceil(missing / slots), 1), ledger.room(now))
             plan.launch_reason = (
                 f"jobs want {need.wanted:.0f} slots and {need.spare} spare;"
