@@ -57,6 +57,7 @@ Left as they are, since they cost only time:
 | `--sharing --seed 27878` | b07f057 | 301 | 152 | 28 | **failed**: a checkpoint was not adopted, as below |
 | `--sharing --seed 26652` | the new aim, and that fix | 300 | 168 | 37 | clean |
 | `--seed 29623` | a55c3e0 | 301 | 206 | 29 | clean |
+| `--large --seed 25015 --faults 250 --jobs 4 --gap 1.5` | a55c3e0 | 251 | 175 | 15 | clean |
 
 Seeds 19707 and 20535 were started from a tree in mid-rebase. The first did not start. The second could build no job, and was stopped
 after 400 s, for which it shared the cores with 19523.
