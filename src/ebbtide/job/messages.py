@@ -28,7 +28,7 @@ if TYPE_CHECKING:
     from ebbtide.job.fiber import Fiber
 
 _SMALL_BYTES = 8 << 10  # for a smaller array, making a memoryview takes longer than copying it
-_MOST_TARGETS = 64  # small receive buffers whose views a block keeps until its next hook
+_MOST_TARGETS = 64  # small receive buffers, in repeated use, whose views a block keeps until its next hook
 
 
 class Messages(Group):
@@ -153,8 +153,7 @@ class Messages(Group):
             receive = Receive(fiber, False, False, key | known[0], known[1], buf)
         elif type(buf) is np.ndarray and buf.flags.carray and (element := PLAIN_KEYS.get(buf.dtype)):
             receive = Receive(fiber, False, False, key | element, target := bytes_of(buf), buf)
-            fiber.claim(buf)
-            if buf.base is None and 0 < len(target) < _SMALL_BYTES and len(fiber.targets) < _MOST_TARGETS:
+            if fiber.claim(buf) and 0 < len(target) < _SMALL_BYTES and len(fiber.targets) < _MOST_TARGETS:
                 fiber.targets[id(buf)] = element, target
         else:
             buf = writable(buf)
