@@ -93,20 +93,63 @@ written after the first fixes, and found more. The faults were of a few kinds.
 | `ebbtide.run` shared what it could not copy | a `jitclass` object, a C handle, a kernel that reads a global set in `setup` | Constructed for each block; a kernel is copied. |
 
 A set's order depends on its table's size, on removed slots and on where `pop` stopped. Inserting members again cannot give that, so
-the table is copied as memory. A Cython `cdef` object is found by its symbol, and joins the watched globals. A stripped module has no
-symbols, and refusing it would refuse those with no state, so that stays a stated limit.
+the table is copied as memory. A Cython `cdef` object is found by its symbol, and joins the watched globals.
 
 Comparing the streams and the log level, and swapping the filters, took a bare switch from 0.22 to 0.34 µs (the least of 200 timings, on a
-busy machine). The solvers were not measured again.
+busy machine).
 
 One fix was wrong at first. Saving the attributes of any class with its own pickling also copied enum members, and only a move at an
 even iteration showed it. It is now done only for a `__getstate__`.
 
+## Closing what that trial left
+
+| gap | rule now | what lost, or failed |
+| --- | --- | --- |
+| Closed files in a temporary folder | Each block has a folder of its own, and what has changed in it travels. | Noting the files that a block opens misses compiled code and programs. Carrying every folder that a variable names would write one block's stale copies over another's files. A real `TMPDIR` for each block would put every switch on the slow path. |
+| `ebbtide.run` added a constructor's additions twice | The first construction notes what it changes, and each copy undoes that first. The caller's later changes are put back. | Comparing two more runs cannot tell `total += draw()` from `total = draw()`. |
+| A global that Numba had frozen | A hash of each such global travels with the kernel, and compiling against another value stops the job. | A check when saving misses a global that changes between the restore and the next call. |
+| `builtins` | Swapped once a block has set one, and carried. | |
+| Attributes of enum members, exception classes and named tuples | They travel, and `ebbtide.run` copies those classes, and the user's loggers. | A copy of a plain named tuple or enum is another type to Numba, which would compile for each block. So those stay shared, and a change stops the job. |
+| `id(x)` | An int that is the address of a saved object is saved as that object's id. Only such a job is saved twice. | |
+| Thread-local C variables | Swapped and carried with the static ones. | |
+| A stripped Cython module | It stops the job, unless it is declared as scratch. | Watching its memory cannot see a `cdef list` grow. |
+
+**The late checkpoint** was Numba compiling the methods that read a typed list, during the first save. That took 0.32 s of processor time,
+against 0.02 s for later saves, and the coordinator waits 200 times as long as the last save took. The first reading of each type now
+runs on another thread. Any other cost that is paid once would still put off one checkpoint.
+
+## The solvers against 0.3.0
+
+The 3.0% above compared a switch with no switch. Against 0.3.0 itself, one worker of 8 Krylov blocks lost 5 to 12% on a busy machine. A
+switch that takes 0.34 µs in a loop took 2.8 µs there, since each block's arrays empty the caches. No one part dominates: of 8.5 µs for three
+switches, the module table took 3.2, the counts of names 2.7, the generators' probes 2.6 and the streams 1.8, each measured by leaving it out.
+
+So the time was sought in the calls. A small array is sent as bytes, a receive that is done reads no clock, and each block has its own code
+objects, which the interpreter specialises for its classes. Together those gained about 4%. Keeping the view of a receive buffer gained about 1% more,
+which is within the noise. Keeping it from the first use pinned fresh arrays in the heap, and cost the particle solver 9 MiB a worker.
+
+These are times over those of 0.3.0, on a 32-core AMD EPYC virtual machine that ran nothing else, but whose host had other tenants. The first column
+is the processor time of one worker of 8 blocks, with two processes taking short steps in turn on one core: the median and range of 8 such pairs.
+The second is the time of an iteration under `python -m benchmarks.solvers.footprint`: the ratio of the medians of 5 runs, before the last fix above.
+
+| solver | one worker | 8 workers | iteration with 8 workers, s: 0.3.0 | now |
+| --- | --- | --- | --- | --- |
+| transpose | 0.997 (0.980 to 1.004) | 1.09 | 0.67 to 0.84 | 0.74 to 0.81 |
+| spectral | 1.015 (1.002 to 1.027) | 0.99 | 0.29 to 0.36 | 0.29 to 0.34 |
+| Krylov | 1.040 (1.028 to 1.152) | 1.12 | 1.13 to 1.38 | 1.23 to 1.49 |
+| stencil | 1.021 (1.001 to 1.025) | 0.88 | 1.13 to 1.58 | 1.07 to 1.46 |
+| Boltzmann | 1.019 (1.010 to 1.048) | 0.98 | 1.07 to 1.62 | 0.99 to 1.52 |
+| particles | 1.028 (1.019 to 1.033) | 1.06 | 0.45 to 0.56 | 0.46 to 0.61 |
+| sweep | 1.012 (1.006 to 1.025) | 1.01 | 0.74 to 0.87 | 0.74 to 1.03 |
+
+Krylov and particles miss the 2%, and the stencil is at it. Whole runs cannot resolve it: 31 further pairs of short Krylov jobs on 8 workers gave
+0.48 to 2.13, with a geometric mean of 1.01 and a standard error of 0.07. Three of Krylov's eight pairs on one worker lost 9 to 15%, and the rest 3 to 4%.
+The cause was not found; where its arrays happen to lie in memory is a guess.
+
 ## What is left
 
 - State inside a package from an index, which only `check` finds.
-- A job with nested Numba typed lists gave the right answer, but had no checkpoint past iteration 4 for over 70 s on a busy machine. The cause was not found.
-- The rarer gaps that [the manual](../docs/jobs.md#variables) lists, such as thread-local C variables and stripped Cython modules.
+- The rarer gaps that [the manual](../docs/jobs.md#variables) lists, such as attributes set on a library's module.
 - Heap memory that a handle comes to point to after the build is seen only through the changed pointer, which stops the job.
 - At the start and after a crash, a worker's blocks are built one after another.
 - The source did not shrink. The detector and its helpers were 3,100 lines, and closing the prototype's gaps took more than that.
