@@ -51,6 +51,24 @@ Three versions of the rule were wrong:
 - It could yield for ever. Behind a link that somebody else keeps full, 256 MiB would have taken 268 s, and outlasted a
   preemption notice. The rate now never falls below what ends the part in a minute.
 
+### Would a plain rate limit do?
+
+Pacing takes about 200 lines, so we compared it with a sleep in the S3 upload of 10 MB/s a worker, chosen to suit eight
+workers on 1 Gbit/s. These are single runs of `benchmarks.slow_network` at b07f057, over 1 to 6 checkpoints, with 16 workers
+and 1 GiB. Sleep fills the compute. The workers and the store shared four cores of a busy host.
+
+| time lost to checkpoints | unpaced | paced | plain limit |
+| --- | --- | --- | --- |
+| `large-saves`, 1 Gbit/s | 1.7% | 1.1% | 1.3% |
+| `solver-saves`, 1 Gbit/s | 11.1% | 6.3% | 6.9% |
+| `solver-saves`, 400 Mbit/s | not run | 6.4% | no figure |
+
+At 400 Mbit/s the paced job ended in 224 s. With the plain limit it had not ended when we stopped it at 270 s. Three more runs
+with the plain limit are left out, because other work took their cores.
+
+So some limit matters to a job's time, and a plain one is about as good on the link that it was chosen for. But somebody would have to
+know each link's rate and how many workers share it. Pacing stays.
+
 ## An upload beside a move
 
 Pacing is not enough. A wave is sized for the whole link, and an upload takes most of a second to get out of its way.
