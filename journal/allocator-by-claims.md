@@ -47,12 +47,11 @@ Seeds 0 to 2999 then showed five more, the first in about one seed in 400. With 
 | 2852 | Machines were bought up to the quota | Each was meant for a held-back job, and another job spread onto it first. | Held-back jobs move first. |
 | 1704 | Memory was overbooked | A widened claim left out its serial part, and so no longer covered its memory. | It is counted. |
 | 2475 | A machine's claims came to 1.6 times its cores | A job gave up the worker of its serial phases, and kept that part of its claim. | It gives that part up too. |
+| 1476, mended later | Memory was overbooked | A job on its way back to whole cores gave up workers at a preemption, and the handoff was declined. Its claim then no longer covered its memory. | A wish states its memory even when it asks for whole cores. |
+| 20455, of 1,600 more | A worker left a machine and came back, for ever | It left because its serial phases overfilled the machine, and spreading saw room there without them. | A job is not spread to the machine of its serial phases. |
 
 ### What is left
 
-- Seed 1476 overbooks a machine's memory. A job that is on its way back to whole cores gives up workers at a preemption, and the
-  handoff is declined. Its claim then no longer covers its memory, and nothing else tells the allocator how much that is.
-  The remedy is for a wish to state its memory even when it asks for whole cores.
 - At the quota, an admitted job with whole cores can wait although enough cores are free, because they are in fractions.
 - Claims on a machine can exceed its cores after a declined handoff, since the cores that the job was leaving may have
   been granted to others. They can also do so by under a core for each job whose serial phases change machine. Cutting a

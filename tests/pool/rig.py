@@ -79,6 +79,7 @@ class Job:
         members = self.pending.workers if self.pending else self.members
         facts = (self.wants, members, self.held, self.coordinator, pinned, self.pending is not None)
         extra = {"arithmetic": self.arithmetic, "sharing": self.sharing, "claim": self.claim, **self.extra}
+        extra["memory_share"] = max(self.least_share, 1 / 16)
         return Demand(self.name, self.limits, self.stage, self.submitted_at, *facts, **extra)
 
 

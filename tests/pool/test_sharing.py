@@ -17,7 +17,7 @@ from tests.pool.rig import ROUNDING, SLOTS, Pool
 from tests.pool.storm import Storm
 
 
-@pytest.mark.parametrize("seed", [*range(24), 138, 1070, 1588, 1704, 2171, 2475, 2852])
+@pytest.mark.parametrize("seed", [*range(24), 138, 1070, 1476, 1588, 1704, 2171, 2475, 2852, 20455])
 def test_after_any_storm_every_job_is_served_and_nothing_moves(seed: int) -> None:
     Storm(seed).play()
 

@@ -117,7 +117,8 @@ class Adaptive:
             verdict += f"; it claims {sharing.claim:.1f} cores, and uses {self._trend.used:.1f} at its pace"
         reason = f"load {now:.2f}, thresholds {lower:.2f} and {upper:.2f}: {verdict}"
         size = max(situation.clamp(shape.workers), situation.memory_floor(load))
-        return Wish(size, reason, now, upper, lower, slack_s, load.slow_machines, load.pause_s, sharing)
+        memory = float(least_share(load, situation, load.size))
+        return Wish(size, reason, now, upper, lower, slack_s, load.slow_machines, load.pause_s, sharing, memory)
 
     def _smooth(self, load: Load, situation: Situation) -> None:
         before, self._seen = self._seen, load

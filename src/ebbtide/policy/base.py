@@ -61,6 +61,7 @@ class Wish(Struct, frozen=True):
     # What a move would cost it. Unless that is 0, the pool seldom moves it to save money while its slack cannot pay.
     pause_s: float = 0.0
     sharing: Sharing | None = None  # None asks for a whole core for each worker
+    memory_share: float = LEAST_SHARE  # of a slot, that each present worker takes until it has a whole core
 
 
 class Policy(Protocol):

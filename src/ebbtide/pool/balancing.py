@@ -118,7 +118,8 @@ class Balancer:
         """Moves the workers beyond the limit to other machines, whose jobs make room by moving the other way."""
         occupancy, workers, before = self._occupancy, tenant.workers, tenant.workers[source]
         emptiest = chain.from_iterable(occupancy.vacancies(tenant.demand.arithmetic).groups(-occupancy.cores[source]))
-        others = (m for m in emptiest if m in self._fills and m not in workers)
+        # A worker that went back to where its serial phases last ran would weigh more there than is counted here.
+        others = (m for m in emptiest if m in self._fills and m not in workers and m != tenant.sharing.serial_machine)
         own = (m for m, count in workers.items() if m in self._fills and count < limit)
         targets = [*own, *islice(others, SWAP_TRIES * -(-before // limit))]
         for target in sorted(targets, key=lambda m: (m not in workers, occupancy.crowding(tenant, m))):

@@ -34,6 +34,7 @@ def demand_of(
     demand.reason, demand.anchored, demand.claim = "its fixed size", anchored, claim
     if wish is not None:
         demand.slack_s, demand.pause_s, demand.avoid = wish.slack_s, wish.pause_s, wish.avoid
+        demand.memory_share = wish.memory_share
     if size is not None:
         demand.size, demand.exact, demand.reason = size, True, "the size that was asked for"
     elif wish is not None:

@@ -14,7 +14,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from ebbtide.arithmetic.fingerprint import Fingerprint
-from ebbtide.policy.base import LEAST_SHARE, Sharing
+from ebbtide.policy.base import Sharing
 from ebbtide.pool.machines import Machine
 from ebbtide.pool.plan import Demand, Stage
 from ebbtide.pool.vacancies import ROUNDING, Vacancies
@@ -33,8 +33,9 @@ class Tenant:
         self.size = sum(self.workers.values())
         self.reasons: list[str] = []  # why it gets a grant; empty if it gets none
         self.whole = demand.sharing is None and not (running and demand.claim)
-        # A job that asks for whole cores shares until they are free. Its claim is known to cover its memory.
-        self.sharing = demand.sharing or Sharing(math.inf, max((demand.claim or 0.0) / max(self.size, 1), LEAST_SHARE))
+        # A job that asks for whole cores shares until they are free. Until it states its memory, its claim covers that.
+        least = max((demand.claim or 0.0) / max(self.size, 1), demand.memory_share)
+        self.sharing = demand.sharing or Sharing(math.inf, least)
         self.least = 1.0 if self.whole else min(self.sharing.least_share, 1.0)
         self.wants = self.has = 1.0
         self.serial = 0.0  # its serial phases weigh as much as this many more workers on their machine

@@ -6,7 +6,7 @@ from enum import StrEnum
 from msgspec import Struct
 
 from ebbtide.arithmetic.fingerprint import Fingerprint
-from ebbtide.policy.base import Sharing
+from ebbtide.policy.base import LEAST_SHARE, Sharing
 from ebbtide.protocol.jobs import Limits
 
 Slots = Mapping[str, int]  # machine to a number of workers, never 0
@@ -38,6 +38,7 @@ class Demand(Struct):
     busy: bool = False  # an assignment is in flight, or the job is starting or ending: its workers stay where they are
     sharing: Sharing | None = None  # None if it wants a whole core for each worker
     claim: float | None = None  # the cores that it has been granted; None if each worker has a whole one
+    memory_share: float = LEAST_SHARE  # of a slot, that each worker takes while it waits for a whole core
     exact: bool = False  # a person asked for `size`: it is granted whole or not at all
     anchored: bool = False  # its policy moves nothing, so it leaves a machine only if that is draining
     slack_s: float = 0.0
