@@ -95,3 +95,33 @@ nevertheless stopped after five to seven minutes, each holding 11 to 13 machines
 | 3 | Four jobs stood still for 9 to 12 s at once, and all took whole cores. | Not traced. An urgent job's saved-up claim, spent on one machine, would explain it. | A job saves 2 s of its claim, not 5. A loss must last 30 s. |
 
 None of these appears in the simulator, whose jobs have one phase, start on time and move in 8 ms.
+
+Two further runs went side by side, and only their first eleven minutes were recorded. In one (cf79a78), jobs that wait often kept whole cores. In the other (fab98f1)
+they shared, on fewer machines. They had billed 112 and 117 machine-minutes. A shared stencil used 10 to 11.5 cores, where it needs 8 whole ones, so the first design stayed.
+
+## Whole runs
+
+These ran one after another on the same twelve VMs, which were not those of the references. Two of the twelve were about 1.5 times
+slower than the rest throughout, by the jobs' probes.
+
+### The first: 326 machine-minutes (b07f057)
+
+Whenever the pool stood still, it did as well as the simulator: six machines carried the sharing jobs, and 93% of their cores were in use. Those
+jobs ended at 0.96 to 1.01 of their baselines. The loss was in churn. Twenty machines were launched, and booting alone cost 21 machine-minutes.
+
+| what was seen | cause | change |
+| --- | --- | --- |
+| Eight launches landed on the two slow hosts, and most were replaced in turn. | The simulated cloud always picked the first free host by name, so it gave a slow machine straight back. | It picks the host that has rested longest. This changes the rig, not the policy, and did not help: see below. |
+| Sound machines were shunned for two minutes, and others launched in their place. | One job with a hot spot, and five blocks on each machine, called them slow. The truly slow ones were named by six to eight jobs. | Half of the jobs that share a machine must agree. |
+| Machines were launched when jobs wanted 73 cores and had 72, with a minute of slack in hand. | Claims are at least 4% above use, and the allocator added 2% more. | A shortfall of under 6%, and under 0.4 of a machine, launches nothing. Simulated, over 8 seeds: `desk` 259.1 to 257.4, four `sudden` jobs 385.0 to 383.3. |
+| All three jobs with whole cores moved blocks at their fifth iteration. | The first lesson took each core's speed for its blocks' weight. | At first, what most blocks differ by is put down to the cores. |
+
+The last change was tried on made-up timings of 8 cores that wander by 15 or 30%. It cut the moves in 200 iterations from 2.1-6.3 to 1.0-3.5, and
+the worst error of the baseline from -5.9% to -2.4%. Time was the same within 1.1%. Demanding a gain of half the cores' wander as well
+cut the moves further and cost up to 1.5% of time, so it was not kept.
+
+**A wrong guess:** I blamed those early moves for one stencil's running at 1.2 to 1.4 times its baseline. The next run showed the same in a job
+whose map was sound. Its machine had slowed as a whole, and by design only the first 10% of that counts as work.
+
+A run with the other three changes, but not yet the bearable shortfall (7f50904), was stopped after 16 minutes. It had billed 165, against the first run's 171.
+It had again launched a machine for a fraction of a core, and the rested hosts were mostly the slow ones.
