@@ -84,6 +84,7 @@ class Peak:
                 self._await_peak()
             else:
                 self._resize_all("grow", self._grow)
+            self.phases["before"] = {"slowest_pass_ms": slowest_pass_ms(self._cluster.directory.parent)}
             if kill:
                 self._strike()
             with self._measuring("after"):

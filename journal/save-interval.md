@@ -32,3 +32,21 @@ side: checkpoints that a coordinator replaces while no controller leads are not 
   jobs cannot go under 10 s, so their unused shares must be handed back, or one large job among 400 small ones waits ten times too
   long. We kept the rule that fits in a line. Its price is that a small job saves seldom while a large one runs.
 - **A change applies from a job's next checkpoint.** A job whose interval has just shrunk still waits out the old one, once.
+
+## Against real Garage
+
+`benchmarks/save_interval.py`: three nodes and etcd on one tmpfs, 1,066 MiB a node, and 48 MiB of state that changes in every step.
+Garage stores equal blocks once, so a constant ballast would have shown nothing.
+
+| | interval | free space | saving was refused for | most unsaved iterations, read each minute |
+| --- | --- | --- | --- | --- |
+| without the rule, 14 minutes | 10 s | none from minute 5 to 10, and then under 35 MiB | 396 s | 393 |
+| with it, 25 minutes, twice | 44 s, then 49 s | 300 MiB at the least | 0 s | 49 |
+
+All answers were right, and the leader's death did not change the interval.
+
+## What it cannot do
+
+It finds the interval that fits, which may be too long. `fleet.json` has 299,000 blocks, and each now saves 1,959 bytes of
+variables beside its 4 KiB of state, so a round is about 1.9 GB and no longer 1.2. By the formula, nodes of 24 GB give about 105 s, and
+even a disk filled to the brim would give 62 s. The yardstick excuses 30 s for a fault. An interval of 30 s needs about 60 GB a node.

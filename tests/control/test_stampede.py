@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from benchmarks import stampede_peak
 from benchmarks.stampede import Scene, run
 
 
@@ -11,3 +12,11 @@ def test_a_stampede_outlasts_its_controller(tmp_path: Path) -> None:
     assert figures["broken"] == []
     assert "queued" in figures["at_the_kill"]
     assert figures["before_any_job_ended"]["queued"] >= 2, "the cap has room for only ten"
+
+
+def test_widened_jobs_roll_back_once_when_the_leader_and_machines_die_together(tmp_path: Path) -> None:
+    figures = stampede_peak.run(tmp_path, jobs=12, share=True)
+    assert figures["broken"] == []
+    assert figures["widen"]["workers"] > 12 * 120 and figures["widen"]["machines_a_job"] > 10
+    assert figures["recovery"]["rollbacks"] == figures["recovery"]["jobs_hit"] > 2
+    assert max(figures["recovery"]["iterates_again_s"]) < 30

@@ -244,7 +244,7 @@ class Controller:
         """`step`, in slices. Between them the state may be read, but no event or tick may be passed in."""
         if now - self._ticked_at > 2 * self.tick_s:
             self.tick(now)
-        self._close_roll_calls(now)
+        yield from self._close_roll_calls(now)
         self.machines.close_if_idle(now, self.agents.all_idle)
         if self.planner.is_due(now):
             with self.outbox.containing("the allocator"):
@@ -396,7 +396,7 @@ class Controller:
                 job.lose_seat(order.seat, why)
                 self.review(now, job)
 
-    def _close_roll_calls(self, now: float) -> None:
+    def _close_roll_calls(self, now: float) -> Work[None]:
         ids, absent = self._calls.close(now)
         for machine in absent:
             self._doubt(machine)
@@ -406,6 +406,7 @@ class Controller:
                 job.roll_back(now)
                 self.review(now, job)
                 self.planner.urgent = True
+            yield
 
     def _compose(self) -> Work[None]:
         outbox = self.outbox
