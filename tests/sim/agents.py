@@ -14,19 +14,18 @@ MEMORY_BYTES = 16 << 30
 
 
 class Mistyped(Tangle):
-    def __init__(self, has_typo, **params):
-        super().__init__(**params)
-        self._has_typo = has_typo
+    has_typo = None  # is set after the constructor, whose arguments are searched: this reaches the whole world
 
     def result(self, block, state):
-        if self._has_typo():
+        if self.has_typo():
             raise NameError("a typo")
         return super().result(block, state)
 
 
 class Worker(WorkerShell):
     def __init__(self, agent, order, ticket):
-        job = Mistyped(lambda: order.job in agent.world.typos, **ticket.spec.params)
+        job = Mistyped(**ticket.spec.params)
+        job.has_typo = lambda: order.job in agent.world.typos
         super().__init__(agent.world.ground, agent.host, order, job)
         self.agent, self.speed = agent, agent.speed
         if order.seat % 5 == 2:
