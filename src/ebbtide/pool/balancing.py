@@ -16,7 +16,7 @@ from ebbtide.work import Work
 TOLERANCE = 0.015  # of its cores: a machine may be this much fuller than the mean, or just full if that is more
 UNDERFULL = 0.2  # a machine that is this much emptier than the mean draws workers from the others
 SWAP_TRIES = 12  # machines that are tried, for each that a job must spread to
-MOST_SPREAD_A_PASS = 1000  # workers, to bound a pass when very many jobs begin to share at once
+MOST_SPREAD_A_PASS = 3000  # workers. It bounds a pass, and must keep up with the seats that the controller grants.
 
 
 class Balancer:

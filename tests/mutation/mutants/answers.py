@@ -132,7 +132,11 @@ MUTANTS = [
         "layout-unsent",
         "An array that is not in C order travels with its layout",
         "tests/job/test_like_mpi4py.py::test_arrays_of_every_layout_and_type",
-        ("job/messages.py", "if not element or (buf.ndim > 1 and not buf.flags.c_contiguous):", "if not element:"),
+        (
+            "job/messages.py",
+            " not in PLAIN_KEYS or (buf.ndim > 1 and not buf.flags.c_contiguous):",
+            " not in PLAIN_KEYS:",
+        ),
     ),
     mutant(
         "unlike-dtypes",

@@ -11,7 +11,7 @@ from ebbtide.pool.allocator import Allocator
 from ebbtide.pool.plan import Grant, Wait
 from ebbtide.work import Work, each
 
-_SEATS_A_PASS = 4000  # no report is read while they are granted and ordered
+_SEATS_A_PASS = 8000  # no report is read while they are granted and ordered
 _SEATS_A_JOB = 4  # with many jobs a pass is dear in itself, and must get more done
 _BEHIND_PACE_S = 3.0  # between passes while reports or callers queue, since grants add to both
 
