@@ -126,7 +126,8 @@ switches, the module table took 3.2, the counts of names 2.7, the generators' pr
 
 So the time was sought in the calls. A small array is sent as bytes, a receive that is done reads no clock, and each block has its own code
 objects, which the interpreter specialises for its classes. Together those gained about 4%. Keeping the view of a receive buffer gained about 1% more,
-which is within the noise. Keeping it from the first use pinned fresh arrays in the heap, and cost the particle solver 9 MiB a worker.
+which is within the noise, and was taken out again: the view went stale if the array was resized or given another dtype in place, and the
+job then got a wrong answer. Keeping it from the first use had also pinned fresh arrays in the heap, at 9 MiB a worker for the particle solver.
 
 These are times over those of 0.3.0, on a 32-core AMD EPYC virtual machine that ran nothing else, but whose host had other tenants. The first column
 is the processor time of one worker of 8 blocks, with two processes taking short steps in turn on one core: the median and range of 8 such pairs.

@@ -99,6 +99,38 @@ def test_an_array_may_be_its_own_target(layout):
     assert each_block(2, swap)[0] == (numbers(1).ravel().tolist(), (numbers(0) + numbers(1)).ravel().tolist())
 
 
+def resized(block, array):
+    block.Sendrecv(np.ones(1), 1 - block.rank, recvbuf=array[:1], source=1 - block.rank)
+    array.resize(5000, refcheck=False)
+
+
+@pytest.mark.parametrize(
+    ("change", "dtype", "refusal"),
+    [
+        (resized, "f8", None),
+        (lambda _, array: setattr(array, "shape", (2, 3)), "f8", None),
+        (lambda _, array: setattr(array, "dtype", "i8"), "i8", None),
+        (lambda _, array: setattr(array, "dtype", "i8"), "f8", "but has a message"),
+        (lambda _, array: setattr(array, "dtype", ">f8"), "<f8", "same dtype"),
+        (lambda _, array: array.setflags(write=False), "f8", "read-only"),
+    ],
+)
+def test_a_receive_buffer_may_change_in_place_between_receives(change, dtype, refusal):
+    def receive(block):
+        array, other = np.zeros(6), 1 - block.rank
+        for _ in range(3):
+            block.Sendrecv(np.ones(6), other, recvbuf=array, source=other)
+        change(block, array)
+        block.Sendrecv(np.arange(6, dtype=dtype), other, recvbuf=array, source=other)
+        return array.ravel()[:6].tolist()
+
+    if refusal:
+        with pytest.raises(JobError, match=refusal):
+            each_block(2, receive)
+    else:
+        assert each_block(2, receive) == [list(range(6))] * 2
+
+
 def test_a_negative_color_is_refused():
     with pytest.raises(JobError, match="cannot be negative, as -1 is"):
         each_block(2, lambda block: block.Split(-1))

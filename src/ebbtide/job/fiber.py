@@ -95,7 +95,6 @@ class Fiber:
         self.loans: deque[Pending] = deque()
         self.open_receives = 0  # started by `Irecv`, and not yet waited for
         self.filling: set[int] = set()  # the ids of the arrays of those receives
-        self.targets: dict[int, tuple[int, memoryview]] = {}  # by id, for arrays that it fills often: key part, bytes
         self.lendings: set[Lending] = set()  # started by `Isend`, and not yet waited for
         self.contexts = 0  # the highest number that `Split` has given to a group of this block
         self.groups: list[Subgroup] = []
@@ -149,11 +148,8 @@ class Fiber:
         if not self.missing:
             heappush(self.board.ready, (self.calls, self.slot))
 
-    def claim(self, array: Array) -> bool:
-        """Notes an array that a call uses while other blocks run. No other block may use its memory in a call.
-
-        Returns whether this very array has been claimed before, in this hook.
-        """
+    def claim(self, array: Array) -> None:
+        """Notes an array that a call uses while other blocks run. No other block may use its memory in a call."""
         claims, key = self.board.claims, id(array if array.base is None else array.base)
         block, used = claims.get(key, (self.index, None))
         if block != self.index and used and array.flags.writeable and np.shares_memory(array, used()):
@@ -162,7 +158,6 @@ class Fiber:
                 "Does an installed package or `ebbtide.once` hold it? Make one for each block, in the constructor"
             )
         claims[key] = self.index, weakref.ref(array)
-        return used is not None and used() is array
 
     def receive(self, key: int, target: memoryview | Spans | None = None) -> Receive:
         receive = Receive(self, False, False, key, target)

@@ -28,7 +28,6 @@ if TYPE_CHECKING:
     from ebbtide.job.fiber import Fiber
 
 _SMALL_BYTES = 8 << 10  # for a smaller array, making a memoryview takes longer than copying it
-_MOST_TARGETS = 64  # small receive buffers, in repeated use, whose views a block keeps until its next hook
 
 
 class Messages(Group):
@@ -149,17 +148,13 @@ class Messages(Group):
             return SENT
         else:
             key = self._key(BYTES, tag) | origin
-        if known := fiber.targets.get(id(buf)):
-            receive = Receive(fiber, False, False, key | known[0], known[1], buf)
-        elif type(buf) is np.ndarray and buf.flags.carray and (element := PLAIN_KEYS.get(buf.dtype)):
-            receive = Receive(fiber, False, False, key | element, target := bytes_of(buf), buf)
-            if fiber.claim(buf) and 0 < len(target) < _SMALL_BYTES and len(fiber.targets) < _MOST_TARGETS:
-                fiber.targets[id(buf)] = element, target
+        if type(buf) is np.ndarray and buf.flags.carray and (element := PLAIN_KEYS.get(buf.dtype)):
+            receive = Receive(fiber, False, False, key | element, bytes_of(buf), buf)
         else:
             buf = writable(buf)
             key, elements = key | ELEMENT_KEYS.get(buf.dtype.num, 0), to_fill(as_it_travels(buf))
             receive = Receive(fiber, False, False, key, bytes_of(elements), buf, elements)
-            fiber.claim(buf)
+        fiber.claim(buf)
         fiber.open_receives += 1
         fiber.mailbox.start(receive)
         return receive
