@@ -10,6 +10,8 @@ from msgspec.structs import replace
 from benchmarks import yardstick
 from ebbtide.policy.base import PEAK_MEMORY, Situation, Wish
 from ebbtide.policy.registry import make_policy
+from ebbtide.pool.glue import demand_of
+from ebbtide.pool.plan import Stage
 from ebbtide.protocol.jobs import Limits
 from ebbtide.simulate.run import simulate
 from ebbtide.workload.format import Cloud, Fault, Job, Noise, Workload
@@ -130,6 +132,13 @@ def test_a_claim_covers_the_memory_of_the_workers():
     wishes = Advised(slot_memory_bytes=100 << 20).run(900)  # each worker takes 64 MiB
     assert all(wish.sharing.claim >= 0.6 * wish.size for wish in wishes if wish.sharing)
     assert any(wish.sharing for wish in wishes)
+
+
+def test_a_job_that_wants_whole_cores_tells_the_pool_its_memory():
+    advised = Advised(slot_memory_bytes=100 << 20, turn_s=0.0005)
+    wish = advised.run(100)[-1]
+    demand = demand_of("j", advised.solver.limits, Stage.RUNNING, 0.0, wish, {}, {}, None)
+    assert (demand.sharing, demand.memory_share) == (None, pytest.approx(0.64, rel=0.05))
 
 
 def test_a_restarted_policy_keeps_the_size_and_about_the_claim():

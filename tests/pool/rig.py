@@ -7,7 +7,7 @@ import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, ClassVar
 
 import msgspec
 
@@ -46,6 +46,7 @@ class Job:
     claim: float | None = None  # what it has
     least_share: float = 0.0  # of a core's memory, that each worker really takes
     declines: int = 0  # this many of its next handoffs fail
+    states_memory: ClassVar[bool] = True  # a policy that is still measuring does not
 
     def share(self, claim: float, least_share: float = 1 / 16, spread: float = 0.25, **more: Any) -> None:
         self.sharing, self.least_share = Sharing(claim, least_share, spread, **more), least_share
@@ -79,7 +80,8 @@ class Job:
         members = self.pending.workers if self.pending else self.members
         facts = (self.wants, members, self.held, self.coordinator, pinned, self.pending is not None)
         extra = {"arithmetic": self.arithmetic, "sharing": self.sharing, "claim": self.claim, **self.extra}
-        extra["memory_share"] = max(self.least_share, 1 / 16)
+        if self.states_memory:
+            extra["memory_share"] = max(self.least_share, 1 / 16)
         return Demand(self.name, self.limits, self.stage, self.submitted_at, *facts, **extra)
 
 

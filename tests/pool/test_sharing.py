@@ -13,12 +13,18 @@ from ebbtide.pool.machines import Sighting
 from ebbtide.pool.plan import Cause, Demand, Plan, Stage
 from ebbtide.pool.settings import PoolSettings
 from ebbtide.protocol.jobs import Limits
-from tests.pool.rig import ROUNDING, SLOTS, Pool
+from tests.pool.rig import ROUNDING, SLOTS, Job, Pool
 from tests.pool.storm import Storm
 
 
 @pytest.mark.parametrize("seed", [*range(24), 138, 1070, 1476, 1588, 1704, 2171, 2475, 2852, 20455])
 def test_after_any_storm_every_job_is_served_and_nothing_moves(seed: int) -> None:
+    Storm(seed).play()
+
+
+@pytest.mark.parametrize("seed", [*range(24), 138, 1070, 1588, 1704, 2171, 2475, 2852])
+def test_until_a_job_states_its_memory_its_claim_covers_that(seed: int, monkeypatch) -> None:
+    monkeypatch.setattr(Job, "states_memory", False)
     Storm(seed).play()
 
 
