@@ -30,7 +30,7 @@ MUTANTS = [
         "memory-ignored",
         "No machine holds more workers than its memory allows",
         STORM,
-        (OCCUPANCY, "min(self.sharing.least_share, 1.0)", "LEAST_SHARE"),
+        (OCCUPANCY, "min(self.sharing.least_share, 1.0)", "1 / 16"),
     ),
     mutant(
         "whole-too-soon",

@@ -26,7 +26,7 @@ MUTANTS = [
         (
             COMMANDS,
             "if job := self.vet(key, spec, code_checksum, from_job):",
-            "if self.vet(key, spec, code_checksum, from_job) and False:",
+            "if (job := self.vet(key, spec, code_checksum, from_job)) and False:",
         ),
     ),
     mutant(
