@@ -16,6 +16,7 @@ from pathlib import Path
 
 import msgspec
 
+from ebbtide.audit.capacity import refusals
 from ebbtide.client import ClientError
 from ebbtide.cloud.provider import CloudError
 from ebbtide.cloud.simulated import messages as m
@@ -44,6 +45,7 @@ ON_CONTROLLERS = ("kill_controller", "pause_controller")
 ON_STORES = ("kill", "pause", "empty", "old", "empty", "old", "outage")
 HANDOFF_STEPS = ("prepare", "change", "declined", "succeeded", "broken")  # the first begins a handoff; the rest end it
 FIRST_ORDER_S = 3.0  # the longest that a blow waits for a handoff that has been asked for
+DROUGHT_S, LONGEST_DROUGHT_S = 8.0, 60.0  # it goes on until the campaign has had a launch refused
 ON_HEARSAY = 0.25  # of the aimed blows go by the controller's report alone
 
 
@@ -190,6 +192,10 @@ class Injector:
                 events = msgspec.json.Decoder().decode_lines(path.read_bytes().rpartition(b"\n")[0])
                 found += [events[0] | event for event in events if event["e"] == kind and event["t"] > since]
         return sorted((event for event in found if facts.items() <= event.items()), key=lambda event: event["t"])
+
+    def was_refused(self) -> bool:
+        """Whether the cloud has yet refused a launch. Until then the audit's `keeps-running` has nothing to examine."""
+        return bool(refusals(self.recorded("cloud", "launch")))
 
     def files(self, role: str, **who: object) -> list[Path]:
         """The history's files whose first lines have these facts."""
@@ -374,7 +380,10 @@ class Storm:
                 injector.strike(m.FailBoot() if what == "fail_boot" else m.LoseReply())
             injector.record(what, at, None)
         if what == "drought":
-            self._over.wait(8.0)
+            self._over.wait(DROUGHT_S)
+            while self._local and not injector.was_refused() and time.time() < at + LONGEST_DROUGHT_S:
+                if self._over.wait(0.5):
+                    break
             with self._aiming():
                 injector.strike(m.SetCapacity(self._cluster.config.cloud.quota))
 

@@ -105,6 +105,14 @@ def test_a_job_that_redoes_the_work_of_an_outage_is_named(tmp_path, restored, is
     assert bool(unadopted(injector)) == is_wrong
 
 
+@pytest.mark.parametrize(("machines", "is_refused"), [(["a", "b"], False), (["a"], True)])
+def test_a_drought_has_been_tried_only_once_a_launch_falls_short(tmp_path, machines, is_refused):
+    lines = [{"e": "open", "t": 1}, {"e": "launch", "t": 5, "count": 2, "machines": machines}]
+    (tmp_path / "cloud-0.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(lines))
+    injector = Injector(SimpleNamespace(history=tmp_path, config=SimpleNamespace(speed=1)), None)
+    assert injector.was_refused() == is_refused
+
+
 def test_a_process_that_outlives_its_job_is_named(tmp_path, monkeypatch):
     monkeypatch.setattr(faults_leaks, "GRACE_S", 0.0)
     monkeypatch.setattr(faults_leaks, "LOOK_S", 0.01)
