@@ -156,6 +156,15 @@ def test_a_memory_bound_job_is_placed_beside_jobs_that_are_not() -> None:
         assert [sorted(grant.workers) for grant in grants if grant.job == "job"] == [expected]
 
 
+def test_a_job_gets_no_whole_cores_where_its_leaver_and_its_newcomer_would_leave_a_neighbour_none() -> None:
+    """The handoff has been settled, but the leaver's seat has not been freed."""
+    ledger, (first, second) = machines_up(2, slots=2)
+    job = replace(running("job", {first: 2}, claim=0.27), sharing=None, held={first: 2, second: 1})
+    neighbour = replace(running("neighbour", {second: 1}, claim=1.0, wants=0.46), busy=True)
+    for grant in Allocator().plan(1.0, ledger, [job, neighbour]).grants:
+        assert grant.claim is not None or second not in grant.workers
+
+
 def machines_up(count: int, slots: int = SLOTS) -> tuple[Ledger, list[str]]:
     ledger, names = Ledger(PoolSettings(slots, 2 * count), 0.0, "s"), [f"m{n}" for n in range(count)]
     ledger.carry_out(0.0, Plan(launch=count))

@@ -30,7 +30,7 @@ def claim_of(tenant: Tenant, occupancy: Occupancy) -> float | None:
     """The claim to record. A job that asks for whole cores gets them once each of its workers has one granted."""
     demand = tenant.demand
     if not tenant.whole and not demand.sharing and not demand.busy and tenant.has > 1 - ROUNDING:
-        held = {m: max(count, tenant.workers.get(m, 0)) for m, count in {**tenant.workers, **demand.held}.items()}
+        held = {machine: tenant.processes(machine) for machine in (*tenant.workers, *demand.held)}
         tied_up = {machine: occupancy.tied_up[machine] + count * (1 - tenant.least) for machine, count in held.items()}
         if all(cores <= occupancy.cores.get(machine, 0) + ROUNDING for machine, cores in tied_up.items()):
             occupancy.tied_up.update(tied_up)

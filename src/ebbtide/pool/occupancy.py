@@ -69,6 +69,12 @@ class Tenant:
         least = self.least if self.demand.sharing else 1.0
         return min(self.demand.size, math.floor(self.cores / least + ROUNDING))
 
+    def processes(self, machine: str) -> int:
+        """Its workers on a machine until the leavers have gone. A newcomer never takes over a leaver's process."""
+        held = self.demand.held.get(machine, 0)
+        members = min(self.demand.members.get(machine, 0), held)
+        return held + max(self.workers.get(machine, 0) - members, 0)
+
     def weights(self) -> list[tuple[str, float]]:
         """Its machines, with the number of workers' shares that it takes on each."""
         serial = [(self.sharing.serial_machine, self.serial)] if self.serial else []
@@ -118,7 +124,7 @@ class Occupancy:
 
     def shift(self, tenant: Tenant, machine: str, count: int) -> None:
         """Gives a tenant more workers on a machine, or fewer if `count` is negative."""
-        before, held = tenant.workers.get(machine, 0), tenant.demand.held.get(machine, 0)
+        before, processes = tenant.workers.get(machine, 0), tenant.processes(machine)
         if before + count:
             tenant.workers[machine] = before + count
         else:
@@ -126,7 +132,7 @@ class Occupancy:
         tenant.size += count
         self.planned[machine] += count * tenant.wants
         self.granted[machine] += count * tenant.has
-        self.tied_up[machine] += (max(before + count, held) - max(before, held)) * tenant.least
+        self.tied_up[machine] += (tenant.processes(machine) - processes) * tenant.least
         if tenant.sharing.memory_bound:
             self.streaming[machine] += count * tenant.wants
         for vacancies in self._vacancies.values():
