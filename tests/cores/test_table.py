@@ -107,3 +107,19 @@ async def test_a_suspension_in_a_wait_does_not_come_off_the_time_computed():
     table.suspended_s[1] += 1.0
     held_s, waited_s, *_ = turns.account(0)
     assert held_s >= 0.05 and waited_s >= 1.0
+
+
+async def test_a_priority_that_arrives_as_a_core_is_granted_does_not_move_the_start_of_the_turn():
+    cores = Cores.create(1, None)
+    other, table = (CoreTable(cores, History("worker")) for _ in range(2))
+    holder, turns = enqueue(other, 1, due_s=1), Turns(table, "job", speed=1)
+    turns.prioritise(Priority(10, 0), 1.0)
+    assert not turns.take(queued_at := time.perf_counter())
+    with other.changing():
+        other.release(holder)
+        released_at = time.perf_counter()
+    with mock.patch("ebbtide.runtime.worker.turns.perf_counter", return_value=queued_at):  # read just before the grant
+        turns.prioritise(Priority(10, 0), 1.0)
+    assert turns.take(time.perf_counter())
+    *_, [(began, _)] = turns.account(0)
+    assert began >= round(released_at, 6)

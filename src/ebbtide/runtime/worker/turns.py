@@ -49,7 +49,9 @@ class Turns:
         table.due_at[place] = now + priority.due_s if priority else WHOLE
         table.eligible_at[place] = now + priority.eligible_s if priority else 0.0
         saved_s = min(2 * self._held_s / share, self._burst_s)
-        table.share[place], table.charged_at[place] = share, now
+        table.share[place] = share
+        if not self.queued_since:  # for a waiter it is the time of its grant, which another process writes
+            table.charged_at[place] = now
         table.charged_until[place] = now - saved_s if priority else WHOLE
 
     def take(self, now: float) -> bool:
