@@ -127,3 +127,42 @@ A second reader found four of these looser than they need be:
 | The agent's `test_whatever_happens_no_seat_runs_twice_and_workers_fit_the_slots` | Two processes of one seat counted as one, seats that had ended earned room, and nothing reached the limit of 32 workers a core. | All three are checked. |
 | The campaign's `rank` jobs | They were 7% of the jobs, and a campaign with none passed. A job with a daemon could lose any variable. | `scratch` jobs carry the same variables, which makes 25%. One must be read after a restore. Only the daemon's handle may be lost. |
 | The drought test of `adaptive` | Its comparison with a control had become a bound of 1.06, on neighbours that run at 0.92. With claims overbooked they run at 1.02, within the bound. | The bound stays. They must also be within 3% of a run in which the late job gets its machines (0.93 with that fault). |
+
+## The last check before the release
+
+Two campaigns ran at a time, on eight cores each, and unit tests shared the cores of the `--large` one.
+
+| campaign, with `--faults 300` unless stated | code | faults | in mid-handoff | jobs checked | verdict |
+| --- | --- | --- | --- | --- | --- |
+| `--sharing --seed 76496` | 544ff19 | 302 | 176 | 31 | **failed**: `keeps-running` had nothing to examine; nothing was wrong |
+| `--large --seed 59648 --faults 250 --jobs 4 --gap 1.5` | 544ff19 | 251 | 171 | 21 | clean |
+| `--seed 72100` | 544ff19 | 300 | 214 | 46 | clean |
+| `--sharing --seed 10395` | 9dffa91 | 301 | 184 | 37 | clean |
+| `--sharing --seed 3924` | 4e5ef23 | 302 | 176 | 29 | clean |
+
+| simulation | code | seeds | failed |
+| --- | --- | --- | --- |
+| default, from 7307002 and 8780469 | 9dffa91 | 1,000 and 2,000 | 0 |
+| `--chatty`, from 8447661 | 9dffa91 | 1,000 | 0 |
+| `--sharing`, from 8756004 | 9dffa91 | 1,000 | **2**: 8756427 and 8756684 |
+| `--sharing`, from 4772532 | 9dffa91 | 2,000 | **2**: 4773730 and 4774207 |
+| default, from 6191267 | 4e5ef23 | 2,000 | 0 |
+| `--chatty`, from 7903386 | 4e5ef23 | 2,000 | 0 |
+| `--sharing`, from 6134004 and 4139807 | 4e5ef23 | 2,000 each | 0 |
+
+| symptom | found by | cause | fix |
+| --- | --- | --- | --- |
+| A receive gave a wrong answer, or wrote to freed memory. | Reading, and then a job | A block kept the view of a small buffer that it had filled twice. The array can be resized, made read-only or given another dtype in place. | The view is no longer kept. It had gained about 1%. |
+| More workers had whole cores than a machine has, or they left a sharing job none. | Seeds 8756427 and 4774207 | A settled handoff can still hold a leaver's seat. The pool let a newcomer of the same job use that core. | Newcomers and leavers are counted apart. |
+| Promise 5 was not tried. | Campaign 76496 | None of its 51 launches fell in its three droughts of 8 s. | A drought goes on, for up to 60 s, until some launch has been refused. |
+| The mutant `memory-ignored` was caught by a `NameError`. | Running it | It used a name that its file no longer imports. | It is mended, and no mutant may use an undefined name. |
+| The pool's fuzzer always told the allocator a job's memory. | Reading | `adaptive` does not while it is measuring. | The older seeds run both ways, and a test follows the figure from the policy to the pool. |
+
+Not fixed:
+
+- Seeds 8756684 and 4773730 raise a claim together with a move, which is then declined. The claim stays, and exceeds its machines: 5.0 cores
+  on 4, and 2.3 on 2. policies.md states that limit, but the judge does not allow it, and we left the judge as it is. Going back to the old
+  claim would not be enough, since others may have been granted the cores that the move was to free.
+- The fuzzer's seed 1476 overbooks a machine's memory if its jobs never state theirs.
+- A wall clock that steps is added to running jobs' time and cost at the next change of leader (see deploying.md).
+- NumPy refuses to resize an array in place while the check for shared buffers holds a weak reference to it (see porting.md).
