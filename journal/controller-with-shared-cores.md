@@ -45,7 +45,7 @@ The real core, in virtual time:
 | 12,000 and 5,000 | 10 | 0 | 1.2 s | 170 ms |
 
 **Raising the seats alone makes things worse,** so the two bounds must move together. With 8,000 and 3,000, two live runs widened the median job
-in 7 to 8 s and the slowest 1% in 14 to 15 s, with a quarter fewer moves, on 0.55 of a core. Those are now the bounds.
+in 7 to 8 s and the slowest 1% in 14 to 15 s, with a quarter fewer moves, on 0.55 of a core. Those are now the bounds. Three later runs took 0.66 to 0.71 of a core for those 15 s, where the old bounds took 0.47 to 0.59 for 35 s.
 
 ## What did not help
 

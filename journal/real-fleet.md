@@ -107,7 +107,7 @@ slower than the rest throughout, by the jobs' probes.
 ### The first: 326 machine-minutes (b07f057)
 
 Whenever the pool stood still, it did as well as the simulator: six machines carried the sharing jobs, and 93% of their cores were in use. Those
-jobs ended at 0.96 to 1.01 of their baselines. The loss was in churn. Twenty machines were launched, and booting alone cost 21 machine-minutes.
+jobs ended at 0.96 to 1.01 of their baselines. The loss was in churn. Twenty machines were launched, where ten would have served, and booting alone cost 21 machine-minutes.
 
 | what was seen | cause | change |
 | --- | --- | --- |
@@ -123,5 +123,28 @@ cut the moves further and cost up to 1.5% of time, so it was not kept.
 **A wrong guess:** I blamed those early moves for one stencil's running at 1.2 to 1.4 times its baseline. The next run showed the same in a job
 whose map was sound. Its machine had slowed as a whole, and by design only the first 10% of that counts as work.
 
-A run with the other three changes, but not yet the bearable shortfall (7f50904), was stopped after 16 minutes. It had billed 165, against the first run's 171.
+A run with the other three changes, but not yet the bearable shortfall (7f50904), was stopped after 16 minutes. It had billed 165, exactly as the first run had.
 It had again launched a machine for a fraction of a core, and the rested hosts were mostly the slow ones.
+
+### The second: 320 machine-minutes (1ca408d)
+
+That is 0.89 of `fixed`'s 359, against a target of 0.80. `fixed` was not run again on these VMs. The workers timed 211 machine-minutes of computing here,
+219 in the first run and 223 under `fixed`, so up to half of the difference between the bills may be faster machines. Per unit of timed computing, the bills are
+0.94 and 0.93 of `fixed`'s. That correction may be too harsh, since leaving slow machines is a real saving, but one run cannot tell.
+
+| where the 320 went | machine-minutes |
+| --- | --- |
+| Three jobs with whole cores, which saved nothing | 99, against 90 under `fixed` |
+| Booting: 16 machines | 17 |
+| The nine sharing jobs' machines | 204, against 251 of job time under `fixed` |
+
+The pool mostly held nine or ten machines. Six were still released as slow. With ten good hosts, a tenth machine was usually a slow one.
+
+**What would close the gap,** none of which was built:
+
+- **The jobs that wait often are 31% of the bill and all of the lateness.** They took 1.14, 1.14 and 1.23 times their own baselines. A profile of
+  their workers on the VMs is flat, with no line of the engine over 1%, polling aside. Cheaper calls need a native transport.
+- **A job alone on one machine cannot tell that it is a poor one.** `seismic` computed 1.26 times as long as under MPI, and `antenna` 0.90 times; in the first
+  run, on other hosts, 1.05 and 1.28. Each job's probes are compared only among its own machines. Comparing them across the fleet would find slow processors, but the
+  probe stays in cache, and these two are bound by memory.
+- Not replacing a slow machine was weighed and set aside. Keeping both slow hosts for 25 minutes wastes about 17 machine-minutes, which is as much as the churn did.
