@@ -114,7 +114,8 @@ async def test_a_priority_that_arrives_as_a_core_is_granted_does_not_move_the_st
     other, table = (CoreTable(cores, History("worker")) for _ in range(2))
     holder, turns = enqueue(other, 1, due_s=1), Turns(table, "job", speed=1)
     turns.prioritise(Priority(10, 0), 1.0)
-    assert not turns.take(queued_at := time.perf_counter())
+    queued_at = time.perf_counter()
+    assert not turns.take(queued_at)
     with other.changing():
         other.release(holder)
         released_at = time.perf_counter()
