@@ -55,6 +55,7 @@ class CoreUse:
     def _held(self, machine: str, pid: int, times: "array[float]") -> np.ndarray:
         """The worker's spans, without the parts in which its core had been taken from it."""
         spans, rests = np.array(times).reshape(-1, 2), []
+        spans = spans[spans[:, 0].argsort(kind="stable")]  # a pid may have been another worker's too, in another file
         moves = sorted(self._moves.get((machine, pid), ()))
         places, cut = spans[:, 0].searchsorted([at for at, _ in moves], "right") - 1, spans.copy()
         for (at, kind), place, (until, _) in zip(moves, places, [*moves[1:], (math.inf, "")], strict=False):
