@@ -166,3 +166,21 @@ Not fixed:
 - The fuzzer's seed 1476 overbooks a machine's memory if its jobs never state theirs.
 - A wall clock that steps is added to running jobs' time and cost at the next change of leader (see deploying.md).
 - NumPy refuses to resize an array in place while the check for shared buffers holds a weak reference to it (see porting.md).
+
+## Real partitions and power cuts
+
+`ebbtide replay workloads/desk.json --cluster` ran on eight VMs: the controllers and the cloud on one, the stores on three, and up to 40 machines on four of 6 cores.
+One fixed schedule cut off a worker host for 20 s, cut the power of a store host and of a worker host, paused a worker host for 4 s, cut off all controllers for 20 s,
+cut the power of all three store hosts, dropped one host's packets to the other workers for 15 s, and paused a host for 12 s. All 30 answers were right.
+
+| run | code | rollbacks | the audit | cause |
+| --- | --- | --- | --- | --- |
+| 1 | c993658 | 28 | **failed** widely | The set-up kept the hosts' histories on the disk that lost power. Exactly that host's six agents had empty files. The run proves only its answers. |
+| 2 | b0bbc4e | 30 | **failed** `cores-fit` once in 81,175 turns | A priority that arrived as a core was granted wrote an older time over the grant's, so the turn was recorded as beginning 1.6 ms early. Fixed in the worker (172d054). |
+| 3 | 172d054 | 28 | **failed** `cores-fit` on one machine; clean under the mended audit | A worker began a new span in the 0.6 ms before its `SIGSTOP` landed, and the audit discounted a suspension only within the span in which it began. |
+
+A replay on one host failed the same check for a third reason: two workers of a machine had had the same pid, and the audit assumed that a pid's spans were in order.
+Both changes to the audit have tests, and were read by someone who did not write them. None of the three was a worker computing without a core.
+
+In the second run the last job kept 24 machines for over two minutes, with 293 cores idle. It was late, and one move had taken 20 s during a partition, so it could not "afford" to be
+moved off them. That is not fixed.

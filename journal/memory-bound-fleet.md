@@ -40,3 +40,15 @@ Every answer was right, and every audit clean.
 All machines shared one memory bus, with each other and with other work (load average 11 to 26 on 32 cores). At speed 4 the system's own
 overheads count four times. One machine is a large step in so small a pool. The streamed buffer is not part of the job's state, so the policy did not know
 that these jobs were memory-bound, as it would of a solver with large arrays.
+
+## Again, on separate machines
+
+Three such jobs of 6 workers, 72 blocks and 300 iterations of `work_s` 6 ran at real speed, on four VMs of 6 cores (4e5ef23). By then the allocator launched no machine for a sliver of a claim.
+Each policy ran once, with every answer right and a clean audit. No MPI was run.
+
+| policy | machine-minutes | each job's time, s |
+| --- | --- | --- |
+| `fixed` | 24 | 290, 315, 586 |
+| `adaptive` | 24 | 377, 358, 365 |
+
+The bills were equal. One VM was twice as slow as the others, and sharing spread it over all three jobs. So they took 0.90 to 0.95 of the mean fixed-size time, but **1.14 to 1.20 of the median.**

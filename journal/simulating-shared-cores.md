@@ -32,3 +32,12 @@ in mid-block after 50 ms. Neither is modelled.
 - Workers of one job that run to their ends take two rounds when twelve share eight cores. Taking turns cut `thrash` by 1.9%, and was then added to the
   live scheduler.
 - Putting serial phases first gains nothing, so the live scheduler does not.
+
+## Against its targets
+
+**Speed.** `swings`, with about 400 jobs at once, took 953 s on a VM of 8 cores. A workload of eight hours of 400 jobs took 192 s for its first hour there,
+which would be about 25 minutes against a target of 15. It was never run to its end, nor on more cores.
+
+**The bill within 3% of a live run: missed.** A sleeping replay of nine small jobs billed 89 against 86. But `desk` billed 352 against 261, on 16 cores of a host with a load average of 30 to 77.
+Its 600 workers held their cores 12 to 24% longer than their blocks slept, and a change of size cost up to 10 s, where the simulator charges about 1% and 8 ms. The pool never fell below the fixed sizes' 23 machines
+until jobs ended. The release before billed 300 on 14 quiet cores, and 316 on an overloaded host. Widening doubles the processes, so a replay that sleeps needs far more real CPU than it did.

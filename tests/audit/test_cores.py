@@ -22,3 +22,14 @@ def test_a_suspension_counts_for_the_right_one_of_two_workers_with_the_same_pid(
     use.read(*worker(8, (2.0, 3.0), others=moves if is_suspended else ()))
     use.judge()
     assert checks["cores-fit"].expect.call_args.args[0] == is_suspended
+
+
+@pytest.mark.parametrize(("neighbour_ends", "fits"), [(3.0, True), (3.1, False)])
+def test_a_suspension_counts_though_a_new_span_began_before_its_signal_landed(neighbour_ends, fits):
+    moves = [{"e": "core_taken", "pid": 7, "at": 2.0}, {"e": "core_returned", "pid": 7, "at": 3.0}]
+    checks = {"on-a-core": mock.Mock(), "cores-fit": mock.Mock()}
+    use = CoreUse(checks)
+    use.read(*worker(7, (1.0, 2.001), (2.001, 4.0)))
+    use.read(*worker(8, (2.0, neighbour_ends), others=moves))
+    use.judge()
+    assert checks["cores-fit"].expect.call_args.args[0] == fits

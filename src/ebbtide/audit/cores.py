@@ -58,11 +58,15 @@ class CoreUse:
         spans = spans[spans[:, 0].argsort(kind="stable")]  # a pid may have been another worker's too, in another file
         moves = sorted(self._moves.get((machine, pid), ()))
         places, cut = spans[:, 0].searchsorted([at for at, _ in moves], "right") - 1, spans.copy()
+        taken_at = math.inf
         for (at, kind), place, (until, _) in zip(moves, places, [*moves[1:], (math.inf, "")], strict=False):
             if place >= 0 and at < spans[place, 1]:
-                cut[place, 1] = min(cut[place, 1], at)
+                # The signal takes a moment to land, in which the worker may have begun a new span.
+                lost_at = max(min(taken_at, at), spans[place, 0]) if kind == "core_returned" else at
+                cut[place, 1] = min(cut[place, 1], lost_at)
                 if kind == "core_returned":
                     rests.append((at, min(until, spans[place, 1])))
+            taken_at = at if kind == "core_taken" else math.inf
         return np.concatenate([cut, np.reshape(rests, (-1, 2))])
 
 
