@@ -33,3 +33,13 @@ def test_a_suspension_counts_though_a_new_span_began_before_its_signal_landed(ne
     use.read(*worker(8, (2.0, neighbour_ends), others=moves))
     use.judge()
     assert checks["cores-fit"].expect.call_args.args[0] == fits
+
+
+def test_a_worker_that_gets_a_core_as_it_loses_one_is_still_counted():
+    moves = [{"e": kind, "pid": 7, "at": at} for at in (2.0, 8.0) for kind in ("core_taken", "core_returned")]
+    checks = {"on-a-core": mock.Mock(), "cores-fit": mock.Mock()}
+    use = CoreUse(checks)
+    use.read(*worker(7, (1.0, 3.0), (5.0, 9.0)))
+    use.read(*worker(8, (6.0, 7.0), others=moves))
+    use.judge()
+    assert not checks["cores-fit"].expect.call_args.args[0]

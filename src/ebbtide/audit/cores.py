@@ -56,7 +56,8 @@ class CoreUse:
         """The worker's spans, without the parts in which its core had been taken from it."""
         spans, rests = np.array(times).reshape(-1, 2), []
         spans = spans[spans[:, 0].argsort(kind="stable")]  # a pid may have been another worker's too, in another file
-        moves = sorted(self._moves.get((machine, pid), ()))
+        # A worker can lose one core and get another in the same instant, in that order.
+        moves = sorted(self._moves.get((machine, pid), ()), key=lambda move: (move[0], move[1] == "core_returned"))
         places, cut = spans[:, 0].searchsorted([at for at, _ in moves], "right") - 1, spans.copy()
         taken_at = math.inf
         for (at, kind), place, (until, _) in zip(moves, places, [*moves[1:], (math.inf, "")], strict=False):
