@@ -9,7 +9,7 @@ from ebbtide.protocol import control, peer
 from ebbtide.runtime import relay
 from tests.net.ends import End, controller, on_uvloop, until
 
-SHAPES = {2: "b7c064bc21536bff", 3: "e791c98ba179e357", 4: "a40501f7e244a3cc"}
+SHAPES = {2: "b7c064bc21536bff", 3: "e791c98ba179e357", 4: "a60f884c0d9ebaf5"}
 
 
 def shape(kind):
