@@ -1,36 +1,31 @@
-#!/usr/bin/env python3
 """Measures the policies in virtual time, and scores them with yardstick.py.
 
-    policies.py                 every part
-    policies.py table unkind    some of them
+    table      `adaptive` on the sample workloads, against its targets
+    split      how the saving divides between sharing machines, rebalancing, resizing and lending
+    rivals     the other policies on `swings`: at their defaults, and at the best settings of a grid search
+    generated  `adaptive` on generated workloads with fresh seeds, against its targets
+    hopeless   `drought` with and without a job that cannot be on time
+    noisy      `adaptive` on `fleet`, with fresh seeds and the overheads of crowded hosts
 
-table    `adaptive` on the sample workloads, against its targets
-split    how the saving divides between sharing machines, rebalancing, resizing and lending
-rivals   the other policies on `swings`: at their defaults, and at the best settings that a grid search has found
-unkind   `adaptive` on generated workloads with fresh seeds, against its targets
-hopeless `drought` with and without a job that cannot be on time
-rough    `adaptive` on `fleet`, with fresh seeds and the overheads of crowded hosts
-
-It exits 1 if `adaptive` misses a target, or breaks a promise in any part but the last.
+It exits with 1 if `adaptive` misses a target, or breaks a promise in any part but the last.
 """
 
-import argparse
 import itertools
 import os
 import random
 import sys
 from concurrent.futures import Future, ProcessPoolExecutor
-from pathlib import Path
 
 import msgspec
-import yardstick
 
-from ebbtide.simulate.job import Charges
-from ebbtide.simulate.run import simulate
-from ebbtide.workload.format import Workload, load
-from ebbtide.workload.generate import FAMILIES, generate
+from benchmarks import yardstick
+from benchmarks.common import ROOT, add_parts, make_parser
+from ebbtide.lab.simulate.job import Charges
+from ebbtide.lab.simulate.run import simulate
+from ebbtide.lab.workload.format import Workload, load
+from ebbtide.lab.workload.generate import FAMILIES, generate
 
-WORKLOADS = Path(__file__).parent.parent / "workloads"
+WORKLOADS = ROOT / "workloads"
 SAMPLES = ("swings", "stampede", "drought", "thrash", "desk", "fleet")
 TARGETS = {
     "swings": {"over_oracle": 0.93},
@@ -48,7 +43,7 @@ RIVALS = [
 ]
 STEPS = [("fixed", {}), ("balanced", {}), ("adaptive", {"lend": 0}), ("adaptive", {})]  # each adds a way to save
 # Fitted to the run on 984 one-core hosts: overhead of 2.3% at the median and 11% at p99, pauses of 70 ms and 0.9 s.
-ROUGH = Charges(
+NOISY = Charges(
     iteration_s=0.0035,
     worker_s=0.00011,
     block_s=0.00013,
@@ -59,7 +54,7 @@ ROUGH = Charges(
     iteration_sigma=0.5,
     pause_sigma=0.8,
 )
-ROUGH_RUNS = 4
+NOISY_RUNS = 4
 PROCESSES_A_RUN = 3
 Options = dict[str, float]
 
@@ -123,7 +118,7 @@ def table(bench: Bench, title: str, workloads: dict[str, Workload]) -> list[str]
         misses += [f"{name}: {promise}" for promise in score["broken"]]
         if name == "parallel":
             row(f"{workload.name}, `fixed`", fixed := bench.score(workload, "fixed"))
-            misses += [f"{name}: it is dearer than `fixed`"] * (score["machine_minutes"] > fixed["machine_minutes"])
+            misses += [f"{name}: it costs more than `fixed`"] * (score["machine_minutes"] > fixed["machine_minutes"])
     return misses
 
 
@@ -148,10 +143,10 @@ def hopeless(bench: Bench, drought: Workload) -> list[str]:
     victim = max(drought.jobs, key=lambda job: job.workers)
     changes = {"work_s": [(0, 0.02 * victim.workers)], "serial_s": 0.0, "hot": None, "iterations": 60_000}
     jobs = [msgspec.structs.replace(job, **changes) if job is victim else job for job in drought.jobs]
-    spoilt = msgspec.structs.replace(drought, name="drought with a hopeless job", jobs=jobs)
-    bench.start(spoilt)
+    with_hopeless = msgspec.structs.replace(drought, name="drought with a hopeless job", jobs=jobs)
+    bench.start(with_hopeless)
     print("\n## Stretch\n\n| workload | that job | the others' median | their worst | late |\n" + "| --- " * 5 + "|")
-    for workload in (drought, spoilt):
+    for workload in (drought, with_hopeless):
         report, references = bench.start(workload).result(), bench.references(workload)
         stretch = {
             j["name"]: (j["finished_s"] - j["started_s"]) / references[j["name"]].fixed_s for j in report["jobs"]
@@ -162,34 +157,31 @@ def hopeless(bench: Bench, drought: Workload) -> list[str]:
     return ["a hopeless job makes others late"] * bool(late)
 
 
-def rough(bench: Bench, fleet: Workload, first_seed: int) -> None:
-    seeds = range(first_seed, first_seed + ROUGH_RUNS)
+def noisy(bench: Bench, fleet: Workload, first_seed: int) -> None:
+    seeds = range(first_seed, first_seed + NOISY_RUNS)
     workloads = [msgspec.structs.replace(fleet, name=f"fleet-{seed}", seed=seed) for seed in seeds]
     for workload in workloads:
         bench.start(workload)
-    heading("`adaptive` on rough hosts", "workload and seed")
+    heading("`adaptive` on noisy hosts", "workload and seed")
     for workload in workloads:
         row(workload.name, bench.score(workload))
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("parts", nargs="*", metavar="PART")
+    parser = make_parser("policies", __doc__)
+    add_parts(parser, ["table", "split", "rivals", "generated", "hopeless", "noisy"])
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the generated workloads")
     parser.add_argument("--jobs", type=int, default=100, help="in each generated workload")
     args = parser.parse_args()
-    known = ["table", "split", "rivals", "unkind", "hopeless", "rough"]
-    if unknown := set(args.parts) - set(known):
-        parser.error(f"unknown part {unknown.pop()!r}; choose from {', '.join(known)}")
-    parts = args.parts or known
+    parts = args.parts
     samples = {name: load(WORKLOADS / f"{name}.json") for name in SAMPLES}
-    fresh = {family: generate(family, args.seed, args.jobs) for family in FAMILIES if "unkind" in parts}
+    fresh = {family: generate(family, args.seed, args.jobs) for family in FAMILIES if "generated" in parts}
     wanted = {
         "table": [(workload, "adaptive", {}) for workload in samples.values()],
         "split": [(workload, *step) for workload in samples.values() for step in STEPS],
         "rivals": [(samples["swings"], *rival) for rival in RIVALS],
-        "unkind": [(workload, "adaptive", {}) for workload in fresh.values()],
+        "generated": [(workload, "adaptive", {}) for workload in fresh.values()],
     }
     with ProcessPoolExecutor(max(args.processes // PROCESSES_A_RUN, 1)) as pool:
         bench, misses = Bench(pool), []
@@ -197,7 +189,7 @@ def main() -> None:
             bench.start(*run)
         if "table" in parts:
             misses += table(bench, "`adaptive` on the samples", samples)
-        if "unkind" in parts:
+        if "generated" in parts:
             misses += table(bench, "`adaptive` on generated workloads", fresh)
         if "hopeless" in parts:
             misses += hopeless(bench, samples["drought"])
@@ -205,8 +197,8 @@ def main() -> None:
             split(bench, samples)
         if "rivals" in parts:
             rivals(bench, samples["swings"])
-        if "rough" in parts:
-            rough(Bench(pool, ROUGH), samples["fleet"], args.seed)
+        if "noisy" in parts:
+            noisy(Bench(pool, NOISY), samples["fleet"], args.seed)
     sys.exit("\n".join(f"missed: {miss}" for miss in misses) or None)
 
 

@@ -22,11 +22,11 @@ from pathlib import Path
 import msgspec
 
 from benchmarks import yardstick
-from ebbtide.job.environment import ENVIRONMENT
-from ebbtide.workload import synthetic
-from ebbtide.workload.costs import Costs
-from ebbtide.workload.format import Job
-from ebbtide.workload.spending import Computer
+from ebbtide.job.process.environment import ENVIRONMENT
+from ebbtide.lab.workload import synthetic
+from ebbtide.lab.workload.compute import ComputeSpender
+from ebbtide.lab.workload.costs import Costs
+from ebbtide.lab.workload.format import Job
 
 RUNS = 3
 
@@ -38,7 +38,7 @@ def run_rank(job: Job, seed: int, speed: float) -> None:
     comm = MPI.COMM_WORLD
     spans = [range(rank * job.blocks // comm.size, (rank + 1) * job.blocks // comm.size) for rank in range(comm.size)]
     owner = {block: rank for rank, span in enumerate(spans) for block in span}
-    partners, costs, computer = synthetic.partners_of(job, seed), Costs(job, seed), Computer(speed, job.kind)
+    partners, costs, computer = synthetic.partners_of(job, seed), Costs(job, seed), ComputeSpender(speed, job.kind)
     states = {block: synthetic.first_state(job, seed, block) for block in spans[comm.rank]}
     ranks = {owner[partner] for block in states for partner in partners[block]} - {comm.rank}
     borders = {rank: [block for block in states if rank in map(owner.get, partners[block])] for rank in ranks}

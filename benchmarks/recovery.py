@@ -1,6 +1,6 @@
 """How long recovery takes, at real speed, read from the recorded history: `python -m benchmarks.recovery [PART...]`.
 
-    kill     from a SIGKILL until the next term has finished an iteration
+    kill     from a SIGKILL until the next attempt has finished an iteration
     silence  the same, from a machine being cut off or frozen, with a spare machine at hand
     standby  from the leader's death or pause until another leads, and the longest iteration meanwhile
     leak     from the leader's death until its successor has ended a stray machine, or adopted one whose reply was lost
@@ -10,67 +10,63 @@
 Jobs have small state and iterations of about 30 ms, which are sleep. Boots are short unless they are being measured.
 """
 
-import argparse
 import contextlib
+import functools
 import os
 import random
 import statistics
-import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from msgspec import structs
 
-from benchmarks.faults_blows import Injector
-from benchmarks.faults_load import churn
-from ebbtide.cloud.provider import Enlistment
+from benchmarks import common
+from benchmarks.common import add_parts, make_parser, temporary_cluster
+from ebbtide.base.history import History
 from ebbtide.cloud.simulated import messages as m
-from ebbtide.cluster import CloudConfig, ClusterConfig, up
+from ebbtide.cluster import CloudConfig
 from ebbtide.cluster.deployment import AUTHORITY
-from ebbtide.history import History
-from ebbtide.net.authority import Authority
+from ebbtide.protocol.agent_settings import Bootstrap
+from ebbtide.transport.authority import Authority
+from tests.campaign.clients import churn
+from tests.campaign.injector import Injector
 
 Figures = Iterator[tuple[str, float]]
 
 
-def until(look: Callable, timeout_s: float = 200.0):
-    deadline = time.monotonic() + timeout_s
-    while not (found := look()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"nothing happened in {timeout_s:g} s")
-        time.sleep(0.05)
-    return found
+until = functools.partial(common.until, "the cluster", every_s=0.05)
 
 
 class Rig:
+    """A cluster, with the means to inject a fault and to time what follows from its history."""
+
     def __init__(self, cluster) -> None:
         self.cluster, self.client = cluster, cluster.client()
         self.injector = Injector(cluster, History("injector", cluster.history))
 
     def submit(self, workers: int, iterations: int = 10**9) -> str:
-        order = churn(iterations, workers)
-        order.params["blocks"] = max(12, 3 * workers)
-        job = order.submit(self.client, 0.01)
+        plan = churn(iterations, workers)
+        plan.params["blocks"] = max(12, 3 * workers)
+        job = plan.submit(self.client, 0.01)
         until(lambda: self.client.job(job).saved)
         return job
 
     def member(self, job: str, role: str):
         time.sleep(random.uniform(1.0, 2.0))  # so that faults fall evenly between heartbeats
         until(lambda: self.client.job(job).phase == "running")
-        return random.choice([seat for seat in self.client.seats(job) if (seat.role, seat.state) == (role, "member")])
+        return random.choice([task for task in self.client.seats(job) if (task.role, task.state) == (role, "member")])
 
     def first(self, role: str, kind: str, since: float, /, **facts: object) -> float:
         """Seconds from `since` to the first such line."""
         return until(lambda: self.injector.recorded(role, kind, since, **facts))[0]["t"] - since
 
     def outage(self, fault: str, job: str, role: str) -> float:
-        seat, term, at = self.member(job, role), self.client.job(job).term, time.time()
-        assert self.injector.seat(fault, job, seat, for_s=60.0)
+        task, attempt, at = self.member(job, role), self.client.job(job).term, time.time()
+        assert self.injector.task(fault, job, task, for_s=60.0)
         time.sleep(1.0)  # looking would compete with the recovery
-        return self.first("coordinator", "iteration", at, term=term + 1)
+        return self.first("coordinator", "iteration", at, term=attempt + 1)
 
     def spare(self, count: int) -> None:
         self.client.set_pool(spare_machines=count)
@@ -93,15 +89,9 @@ class Rig:
 
 @contextlib.contextmanager
 def started(replicated: bool = True, **cloud: object) -> Iterator[Rig]:
-    with tempfile.TemporaryDirectory(prefix="ebbtide-recovery-") as folder:
-        config = ClusterConfig(
-            directory=str(Path(folder, "cluster")),
-            history=str(Path(folder, "history")),
-            replicated=replicated,
-            cloud=structs.replace(CloudConfig(boot_s=(0.2, 0.5)), **cloud),
-        )
-        with up(config) as cluster:
-            yield Rig(cluster)
+    config = structs.replace(CloudConfig(boot_s=(0.2, 0.5)), **cloud)
+    with temporary_cluster(history=True, replicated=replicated, cloud=config) as cluster:
+        yield Rig(cluster)
 
 
 def kill(trials: int) -> Figures:
@@ -143,7 +133,7 @@ def leak(trials: int) -> Figures:
             rig.first("cloud", "reply_lost", since)
             leader.kill()
             at, token = time.time(), f"stray-{trial}"  # a launch that arrives after its ledger has forgotten it
-            (stray,) = rig.injector.cloud(lambda cloud: cloud.launch(token, 1, Enlistment([], identity, 1.0)))  # noqa: B023
+            (stray,) = rig.injector.cloud(lambda cloud: cloud.launch(token, 1, Bootstrap([], identity, 1.0)))  # noqa: B023
             yield "with a standby: a machine whose reply was lost is adopted", rig.first("controller", "launched", at)
             yield "with a standby: a stray machine is ended", rig.first("cloud", "ended", at, machine=stray.id)
             leader.start()
@@ -168,11 +158,11 @@ def alone(trials: int) -> Figures:
                     rig.spare(1)
             rig.cluster.leader().kill()
             at = time.time()
-            assert rig.injector.seat("kill_coordinator", job, coordinator)
+            assert rig.injector.task("kill_coordinator", job, coordinator)
             ends = {kind: rig.first("cloud", "ended", at, machine=machine) for machine, kind in kinds.items()}
             return [(f"with no controller: a machine {kind} is ended", took_s) for kind, took_s in ends.items()]
 
-    return at_once(trial, trials)
+    return in_parallel(trial, trials)
 
 
 def stalled(trials: int) -> Figures:
@@ -182,10 +172,10 @@ def stalled(trials: int) -> Figures:
         with started(replicated=False, slots_per_machine=2) as rig:
             job = rig.submit(4, 600 if "last" in how else 10**9)
             home = rig.member(job, "coordinator").machine
-            other = next(seat for seat in rig.client.seats(job) if seat.machine != home)
+            other = next(task for task in rig.client.seats(job) if task.machine != home)
             rig.cluster.leader().kill()
             if "last" not in how:
-                assert rig.injector.seat("kill_worker" if "worker" in how else "pause_machine", job, other, 3600.0)
+                assert rig.injector.task("kill_worker" if "worker" in how else "pause_machine", job, other, 3600.0)
             machines = [home] if "frozen" in how else [home, other.machine]
             try:
                 ended_at = max(rig.first("cloud", "ended", 0.0, machine=machine) for machine in machines)
@@ -194,11 +184,11 @@ def stalled(trials: int) -> Figures:
             took_s = ended_at - rig.injector.recorded("coordinator", "iteration")[-1]["t"]
             return [(f"with no controller: a job that {how} is off the bill", took_s)]
 
-    return at_once(trial, 3 * max(1, trials // 3))
+    return in_parallel(trial, 3 * max(1, trials // 3))
 
 
-def at_once(trial: Callable[[int], list[tuple[str, float]]], trials: int) -> Figures:
-    """These mostly wait, each on a cluster of its own."""
+def in_parallel(trial: Callable[[int], list[tuple[str, float]]], trials: int) -> Figures:
+    """Runs the trials at once, each on a cluster of its own, since they mostly wait."""
     with ThreadPoolExecutor(trials) as threads:
         for figures in threads.map(trial, range(trials)):
             yield from figures
@@ -208,13 +198,11 @@ PARTS = {part.__name__: part for part in (kill, silence, standby, leak, alone, s
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("parts", nargs="*", metavar="PART", help="by default, all")
+    parser = make_parser("recovery", __doc__)
+    add_parts(parser, PARTS)
     parser.add_argument("--trials", type=int, default=10, help="of each kind; three times as many of killed workers")
     given = parser.parse_args()
-    if unknown := set(given.parts) - set(PARTS):
-        parser.error(f"there is no part {min(unknown)!r}; choose from {', '.join(PARTS)}")
-    for name in given.parts or PARTS:
+    for name in given.parts:
         figures, load = defaultdict(list), []
         for what, seconds in PARTS[name](given.trials):
             figures[what].append(seconds)

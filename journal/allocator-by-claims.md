@@ -6,7 +6,7 @@ whole cores. This is what a fuzzer then found, and what it cost to make the pass
 
 ## The fuzzer
 
-`python -m tests.pool.storm FIRST COUNT` runs the real ledger and allocator for 300 s of random trouble, 500 s of calm
+`python -m tests.scheduler.storm FIRST COUNT` runs the real ledger and allocator for 300 s of random trouble, 500 s of calm
 and 130 s in which nothing may move. Its machines have 1, 2, 8 or 16 cores. Every second it checks that no claim is cut,
 and that neither cores nor memory are overbooked. At the end, only the quota may keep a job waiting.
 
@@ -82,3 +82,44 @@ The controller's load, on the same busy cores, one run each, with stand-ins for 
 | the same, steady: cores, `status` p99 | 0.28, 14 ms | 0.29, 23 ms |
 | `controller_scale --share`, steady on 639 machines, 12.7 a job | | 0.26, 45 ms |
 | `stampede`, both at once: all served, slowest pass, cores, `status` p99 | 140 s, 128 ms, 0.26, 73 ms | 143 s, 174 ms, 0.29, 59 ms |
+
+## Claims and declined moves
+
+Simulation seeds 8756684 and 4773730 raised a claim together with a move, which was then declined. The claim stayed, on machines too small for it.
+
+| option | why not, or why |
+| --- | --- |
+| Go back to the old claim on a decline | Other claims may have risen into the cores that the move was to free, and a cut breaks the guarantee. Not built. |
+| Reserve both layouts for every placement | Two full machines could never swap workers, which is how jobs are spread. Not built. |
+| **A claim rises only into cores that are free whichever way each handoff ends** | A claim that needs a move comes one handoff later. |
+
+Workers can still be *placed* into cores that a sharing job is leaving, so half of a swap that is declined overfills a machine until the next moves.
+
+The fuzzer's seed 1476 was the same fault reversed: a claim was cut for a shrink that was declined, and no longer covered the job's memory. A job
+that wants whole cores and has not stated its memory now counts as a whole slot for each worker, and `adaptive` states it while it measures too.
+
+## A late job that held idle machines
+
+One pause of 20 s, in a partition, became a job's expected pause. A job without slack is moved once in 100 pauses, and only a move corrects the
+estimate. Now one pause counts for at most ten times the expected one, unless the next is as long. That cannot help if the first pause is the long one,
+so a job that is far behind is also moved when much of the pool is idle.
+
+A wrong guess: that any job which is behind by more than a pause is late anyway. Most such jobs catch up. With pauses of a second on rough hosts, over 15
+seeds of `desk`, that rule made 14 jobs late where there had been 10. So the job must be 60 s behind. Over 40 such seeds:
+
+| | mean bill | runs with a late job | late jobs |
+| --- | --- | --- | --- |
+| before | 363.4 | 9 | 10 |
+| claims that fit declined moves | 362.1 | 8 | 14 |
+| and both remedies for idle machines | 357.5 | 8 | 15 |
+
+Two of the runs have four late jobs each, with either change. At the usual prices no job was late, before or after:
+
+| workload | bill before | after |
+| --- | --- | --- |
+| `desk`, mean of four seeds | 256.5 | 256.5 |
+| `thrash` | 8,557 | 8,557 |
+| 50 jobs of `fleet`; on rough hosts | 1,042; 1,135 | 1,044; 1,140 |
+| 100 jobs of `stampede` | 5,417 | 5,425 |
+| `drought` | 21,583 | 21,591 |
+| 20 fresh jobs, `sudden`; `scalable` | 1,402; 3,594 | 1,401; 3,611 |

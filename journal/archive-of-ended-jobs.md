@@ -21,7 +21,7 @@ Only the first and the last were built and measured. The others were rejected on
 | A copy-on-write B+ tree whose root is a record | One mechanism for five orders. The record store's fencing covers it for free | 18 small writes to archive one job among 100,000 |
 
 With the tree and 100,000 jobs, a controller led in 1.6 s (0.5 to 1.0 s when empty; it reads nothing of the archive, so
-we put the difference down to the load) with 71 MiB. `docs/archive.md` has the times of calls.
+we put the difference down to the load) with 71 MiB. [The measurements](measurements.md#the-archive) have the times of calls.
 
 Page size, with 100,000 jobs in a store in memory. Writes count both copies.
 
@@ -62,6 +62,34 @@ keys go.
   final because an end was. The same would have let a refused `delete` fire later, so such refusals are now recorded.
 - A failed update on a nearly full store would leave its objects, and try again every 5 s until no room was left. It now
   deletes what it wrote.
+
+## Reconsidered: the catalogue as rows in the record store
+
+A review of 0.3.0 noted that we keep a B+ tree of our own beside two ordered stores, and estimated that 550 lines would go
+if the catalogue's rows lay in the record store, read by range and never loaded at a takeover. We kept the tree. The rows
+were not built: the lines that would go were counted at cafb5b1, and the lines that would come are estimates.
+
+| would go | lines | would come | lines |
+| --- | --- | --- | --- |
+| `store/tree.py` | 124 | Range reads, backwards and with a limit, in SQLite, etcd and their interface; a load that skips a prefix | 50 |
+| Tombstones, the three-part commit and collecting pages, in `archiver.py` | 53 | The read half of the tree, for the migration | 40 |
+| Rebuilding and collecting, in `catalogue.py` | 24 | A migration that resumes after a crash, with lookups in both places meanwhile | 60 |
+| Their requests and records | 13 | | |
+| Branches in their callers (estimated) | 50 | | |
+| | **264** | | **150** |
+
+So it saves about 110 lines, not 550. Most of `archiver.py` stays either way: a job's own object is still stored in the
+background, may change meanwhile, and is restored for a command, and a name can still mean a job in either place.
+
+It would also cost what the archive was built for, a record store that does not grow with the cluster's history:
+
+- The five rows of each of 100,000 jobs (one real entry, with its id, name and times varied) are 83 MiB, and make a SQLite
+  file of 128 MiB. A successor to a paused leader copies that file: 0.33 to 0.38 s in three runs, against 3 to 5 ms when
+  empty, and it needs that much free disk. An etcd member with an empty disk would fetch the rows before it serves.
+- Reads share a thread (SQLite) or a lock (etcd) with commits. A cost report would delay recoveries, or need a second path.
+
+Migrating with `Catalogue.rebuild` would spare the old tree's reader, but it drops a job whose own object is damaged, and
+can list a deleted job again (see below). That is acceptable after losing both copies of a page, and not in an upgrade.
 
 ## Left as it is
 

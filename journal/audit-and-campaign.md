@@ -165,7 +165,7 @@ passed a key that was never written. Since 23e2480 it does neither.
 ## Runs on the way
 
 None of these had a wrong answer, a stuck job or a broken check; [two others failed](#two-campaigns-that-failed).
-The current runs are in [promises.md](../docs/promises.md#measured).
+The current runs are in [the measurements](measurements.md#fault-campaigns-and-recovery).
 
 | campaign | commit | faults | in mid-handoff | jobs |
 | --- | --- | --- | --- | --- |

@@ -44,7 +44,7 @@ reads it later as the first values now sees it change, as under MPI. No rule can
 | Stop resolving the job's folder for each line of `/proc/self/maps`, and compile each module once. Measured together; the first took most in the profile | 25 ms | 5.5 ms a build |
 | Declare the mesh's halo buffers as scratch | 13.7 kB | 4.2 kB of variables |
 
-[Performance](../docs/performance.md#what-a-blocks-variables-cost) has the solvers' figures. Whole runs on a shared host varied by more than the 2% that was to be
+[The page of measurements](measurements.md#what-a-blocks-variables-cost) has the solvers' figures. Whole runs on a shared host varied by more than the 2% that was to be
 shown. Alternating short steps in one process resolved it: six solvers lose 1.3% or less, and Krylov, which switches three times in 120 µs of
 computing, loses 3.0%. So Krylov misses the target. Six pairs of whole runs on 4 workers, side by side with 0.3.0 on a busy machine, gave it
 0.99 to 1.40 times the time, with a median of 1.07. That also holds the core scheduler and the checks of arrays' layouts, which were not measured apart.
@@ -146,6 +146,18 @@ The second is the time of an iteration under `python -m benchmarks.solvers.footp
 Krylov and particles miss the 2%, and the stencil is at it. Whole runs cannot resolve it: 31 further pairs of short Krylov jobs on 8 workers gave
 0.48 to 2.13, with a geometric mean of 1.01 and a standard error of 0.07. Three of Krylov's eight pairs on one worker lost 9 to 15%, and the rest 3 to 4%.
 The cause was not found; where its arrays happen to lie in memory is a guess.
+
+## A number taken for the process id
+
+On a fleet of small machines, a job of 1,404 blocks failed at a move: "self.blocks holds something that was not built again". A build takes any int
+that equals its process id, a descriptor that it has opened or a mapped address for a name of something in the process, and left it behind.
+Process ids on a fresh machine are that small, and a test that makes the id 1,404 gives the same error. Had the number been drawn at random, the
+block would silently have got the next build's. Now the value is saved too, and is replaced only if the next build's number in that place is also
+such a name. So a mistake needs the same accident in two builds in a row, with two different values.
+
+That accident is likely in a list of small numbers drawn without a seed: of a hundred digits, one will equal a descriptor in the same place in both
+builds. So in a collection of more than eight numbers, a small one counts as a descriptor only if they all do. A number is also kept when the next
+build has nothing in its place; it used to be dropped from its list. A single drawn number, or one in a short collection, can still be mistaken.
 
 ## What is left
 

@@ -5,7 +5,7 @@ The campaigns use sleep for compute.
 
 ## What is promised, and what checks it
 
-The six old promises stand, with the checks in [promises.md](../docs/promises.md). These are new:
+The six old promises stand, with the checks in [the audit](../docs/simulating.md#the-audit). These are new:
 
 | promise | checked by |
 | --- | --- |
@@ -123,7 +123,7 @@ A second reader found four of these looser than they need be:
 
 | test | what it let through | now |
 | --- | --- | --- |
-| The judge's rule that claims fit | It summed all jobs and machines, so room on one machine hid a crowd on another. It skipped the seeds with single writes. | It holds for every group of jobs, on that group's machines. `tests/pool` checks each machine. |
+| The judge's rule that claims fit | It summed all jobs and machines, so room on one machine hid a crowd on another. It skipped the seeds with single writes. | It holds for every group of jobs, on that group's machines. `tests/scheduler` checks each machine. |
 | The agent's `test_whatever_happens_no_seat_runs_twice_and_workers_fit_the_slots` | Two processes of one seat counted as one, seats that had ended earned room, and nothing reached the limit of 32 workers a core. | All three are checked. |
 | The campaign's `rank` jobs | They were 7% of the jobs, and a campaign with none passed. A job with a daemon could lose any variable. | `scratch` jobs carry the same variables, which makes 25%. One must be read after a restore. Only the daemon's handle may be lost. |
 | The drought test of `adaptive` | Its comparison with a control had become a bound of 1.06, on neighbours that run at 0.92. With claims overbooked they run at 1.02, within the bound. | The bound stays. They must also be within 3% of a run in which the late job gets its machines (0.93 with that fault). |
@@ -184,3 +184,41 @@ Both changes to the audit have tests, and were read by someone who did not write
 
 In the second run the last job kept 24 machines for over two minutes, with 293 cores idle. It was late, and one move had taken 20 s during a partition, so it could not "afford" to be
 moved off them. That is not fixed.
+
+## After the restructuring
+
+The source had been reshaped, and gained a cluster clock, a back-off after failed starts and single copies of simultaneous submissions.
+Three campaigns ran at a time, on a host of 32 cores with a load of 30 to 50. No seed was run twice.
+
+| campaign, with `--faults 300` | code | faults | in mid-handoff | jobs checked | verdict |
+| --- | --- | --- | --- | --- | --- |
+| `--seed 104762` | 2b14b81 | 301 | 221 | 36 | clean |
+| `--sharing --seed 104763` | 2b14b81 | 301 | 179 | 24 | **failed** `on-a-core` once, as below |
+| `--large --seed 104764` | 2b14b81 | 300 | 216 | 21 | clean |
+| `--sharing --seed 522721` | c061a58 | 300 | 191 | 29 | clean |
+| `--seed 607582` | the source of 391d8cf | 300 | 206 | 32 | clean |
+| `--sharing --seed 628974` | the source of 391d8cf | 300 | 181 | 38 | **failed**: the clients lost `Ellipsis`, so eight jobs went unchecked; the audit was clean |
+| `--sharing --seed 717818` | a1ab462, with both fixes | 300 | 199 | 35 | **failed**: `keeps-running` had nothing to examine; nothing was wrong |
+
+On 2b14b81 the simulation passed 2,700 default seeds from 104761000, and 5,000 with `--sharing` from 104762000.
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| A worker computed for 0.68 s in an iteration, and had a core for 0.31 s. | If a wait ended within the engine's slice, the engine ran the next block although the core scheduler had refused, or had not been asked. The gap in the spans matches block 0's serial phase of 0.4 s. | The driver interrupts the engine (`tests/cores/test_driver.py`, and a mutant). |
+| `NameError: name 'Ellipsis' is not defined`, in every later read of an array. | `...` marks an absent entry when a constructor's changes are undone, and unchanged entries that held it were deleted too. A constructor that adds a builtin reproduces it. In the campaign another thread probably added one; we did not see which. | Only changed entries are deleted (`tests/ranks/test_ellipsis.py`). |
+
+Both are older than the restructuring. An entry that a constructor itself changes to or from `...` is still taken for absent.
+
+By hand, on 2b14b81:
+
+| fault | outcome |
+| --- | --- |
+| A sound job's machine is killed in every start, and the controller is restarted midway. | It failed at the twelfth, after ten minutes, holding no machine. `resume` gave the right answer. |
+| One of its workers is killed in every start. | It failed at the fiftieth. `resume` gave the right answer. |
+| All controllers are killed or paused amid four copies of a submission with a 96 MB input, 53 times, on embedded and replicated stores. In 18 of them two clients are killed too. | Always one job, which read the right bytes. Uploads of killed clients remain, and `storage` counts them. |
+
+Not fixed: the job that failed after the restart was said to be 16 times late, when its time was over 300 times its baseline. A new leader
+keeps the recorded sentence until the job reports its load again.
+
+Every check of the audit had facts in the first six campaigns. We did not find out why the last one missed a check. No run here dropped packets or unsynced writes, or tried the 1.10 or the undoing of
+a controller's failed change. A step of the wall clock was tried only without other faults.

@@ -39,7 +39,7 @@ same VM, each commit adding to the one above. The time lost is in milliseconds.
 | 8f345c2 | the interval counts the CPU of storing too | 1,225 | 170-344, half as often | 2.6% |
 
 What is left there is mostly the first checkpoint's pages, in a run of one minute. The figures from a quiet VM are in
-`docs/performance.md`.
+[the measurements](measurements.md#checkpoints-and-memory).
 
 **The thread gains nothing without a spare core.** With one, or with sleep, it hides the copy behind the step's first
 phase. On a quiet VM a copy's iteration fell from 250 ms lost to 70 for `heavy-0`, and from 415 to 120-170 for `heavy-1`

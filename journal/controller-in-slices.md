@@ -65,7 +65,7 @@ links dropped, and 30,000 workers vanish from the count, which we take for false
 
 With those (4835962), 13 times finished with no rollback, though on a quieter host. So did ten times with the controller
 held to half a core for 70 s, through a queue of 7.5 s and dropped links. The same commit spaces batches by 5 µs a link; we
-did not measure that alone. The comparison on the quiet machine was not repeated. [The API's page](../docs/api.md#capacity)
+did not measure that alone. The comparison on the quiet machine was not repeated. [The page of measurements](measurements.md#the-controllers-capacity)
 has that commit's figures.
 
 ## What did not help

@@ -5,7 +5,7 @@
 The target is 1,000 machines, 400 jobs and 48,000 workers on under half a core, with `status` under 100 ms at p99 in a
 stampede, and room for ten times that. This page is the first round. It met the load, missed the latency in two of five
 harsh runs, and missed both by far at ten times. [The second](controller-in-slices.md) replaced its pacing of handshakes,
-and built the queue that it rejects below. Today's numbers are in [the API's page](../docs/api.md#capacity).
+and built the queue that it rejects below. Today's numbers are in [the measurements](measurements.md#the-controllers-capacity).
 
 Figures here are from `python -m benchmarks.controller_scale`: a real controller on SQLite, and stand-ins for agents and
 coordinators on TLS sockets. The host had 32 cores and other work throughout; we have no run on a quiet one.

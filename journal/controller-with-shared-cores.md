@@ -4,7 +4,7 @@
 
 The controller's load had been measured with whole cores only. A job that shares has twice the workers on five times the machines,
 and changes its claim every few seconds while its load moves. `benchmarks/stampede_peak.py` runs 400 such jobs on 1,000 stand-in
-machines, and [the API's page](../docs/api.md#jobs-that-share-cores-and-failures-at-the-peak) has today's figures. Every run shared
+machines, and [the page of measurements](measurements.md#jobs-that-share-cores-and-failures-at-the-peak) has today's figures. Every run shared
 its host with other work, so processor times differ by a quarter between runs.
 
 The rig's first version pinned the jobs and then unpinned them, and none widened. A pinned job's policy goes on deciding, so it had

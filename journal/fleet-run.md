@@ -84,7 +84,7 @@ of 3.3 s done twice, and 70 s below its size, since so small a pool had no free 
 
 A large pool always has slots for the survivors, so it gained nothing, and we left the policy alone.
 
-**984 hosts of one core** (`4835962`; figures in `docs/fleet.md`). Nothing broke that we had feared: no machine was
+**984 hosts of one core** (`4835962`; figures in [the measurements](measurements.md#the-fleet-workload)). Nothing broke that we had feared: no machine was
 declared dead wrongly, and the controller, the stores and the cloud all kept up. But **seven jobs were late**, the worst
 at 1.119, and no fault had hit any of them. The rehearsal had not shown it, because overhead there was at most 3.4% of
 a job. Here it was 2.3% at the median and over 10% at p99. We did not know why; the likely cause is in [frayed maps](frayed-maps.md).
@@ -116,7 +116,7 @@ It was indeed not enough: the seven jobs, run alone on hosts of one core, [were 
 cause was that as the fleet ends, the pool empties machine after machine, and such a move cost a job up to 0.8 s here. The
 pool [now asks whether the job has the slack](packing-and-draining.md).
 
-**38 hosts of 8 cores** (`339556b`; figures in `docs/fleet.md`), after fresh maps, the cushion and the cheaper resizes. Against the
+**38 hosts of 8 cores** (`339556b`; figures in [the measurements](measurements.md#the-fleet-workload)), after fresh maps, the cushion and the cheaper resizes. Against the
 46 hosts, the bill fell from 9,547 to 9,433, the worst stretch from 1.092 to 1.089, and a resize's pause from 12 and 267 ms (median
 and p99) to 5 and 55. That is one run each on other hosts, and these were quick: the busiest was 61% busy at its peak.
 

@@ -39,7 +39,7 @@ sleeps 6 s in its first step, grown from 2 to 4 workers, had an estimate of 38.2
 
 ## What is wrong with it
 
-The figures are in [performance.md](../docs/performance.md#real-solvers-beside-mpiexec). The target of 3% is missed.
+The figures are in [the measurements](measurements.md#real-solvers-beside-mpiexec). The target of 3% is missed.
 
 - **It takes the job's own code as it is.** In eight small blocks the Krylov solver's NumPy calls cost half as much again, and
   lattice Boltzmann's cost far less. The estimate follows, and the MPI program with one large block does not. Nothing in a

@@ -7,7 +7,7 @@ to make up for it. That keeps replayed jobs on crowded hosts on time beside an i
 But real solvers live in that range: relax waits for its neighbours for 12 to 25% of an iteration. More workers make it
 wait more, and on a full memory bus they gain nothing.
 
-All figures here are from made-up timings (`tests/policy/rig.py`) or simulation. The job has 96 blocks of 1 MiB, a fixed
+All figures here are from made-up timings (`tests/autoscale/rig.py`) or simulation. The job has 96 blocks of 1 MiB, a fixed
 size of 8 and a largest of 16, and 10% noise. It runs for half an hour, with four seeds. Each cell has the worst time and
 the mean worker time, both over those of the fixed-size run with its communication.
 

@@ -148,3 +148,22 @@ The pool mostly held nine or ten machines. Six were still released as slow. With
   run, on other hosts, 1.05 and 1.28. Each job's probes are compared only among its own machines. Comparing them across the fleet would find slow processors, but the
   probe stays in cache, and these two are bound by memory.
 - Not replacing a slow machine was weighed and set aside. Keeping both slow hosts for 25 minutes wastes about 17 machine-minutes, which is as much as the churn did.
+
+### Both policies on the same VMs: 323 against 362
+
+The first comparison could have owed half of its saving to faster machines. So `fixed` (cafb5b1) and then `adaptive` (about 5f64a3e, with
+[the changes for slow moves](one-core-hosts.md)) ran on one set of twelve VMs, with default settings. The ratio was again 0.89. This time there was no churn: ten machines at
+the most, 12 machine-minutes of boots as under `fixed`, and 3 with no worker against 6. Every answer was right.
+
+| `adaptive` over `fixed` | time | baseline | computing |
+| --- | --- | --- | --- |
+| the nine jobs that share: mean (range) | 1.06 (0.96 to 1.15) | 1.10 (1.04 to 1.17) | 1.11 (1.01 to 1.18) |
+| the three with whole cores | 0.76, 0.83, 1.30 | 0.74, 0.84, 1.28 | 0.76, 0.86, 1.26 |
+
+The second row is the luck of the host. The first is not, since all nine point one way: **code runs about 11% slower on a machine that is 90% busy than on one that is 60% busy.** We did not find out
+why. The VMs' cores may be threads of shared physical cores, or jobs may evict each other's caches. That loss is most of the gap to the target: by a rough estimate the nine would otherwise have
+cost 22 machine-minutes less, and the bill would have been 0.83.
+
+**The baseline followed the slowdown,** which it should not. By design the first 10% of a machine's slowing counts as work, and that is the whole allowance. The jobs believed that they had 7% in hand, and
+by the `fixed` run they had 4% on average; one was at 1.15. Against the MPI references, which ran on other VMs, five jobs were late under `adaptive` and four under `fixed`.
+A fix must tell a neighbour's effect from a heavier phase of the job. One way, not built, is to give a job whole cores for a few iterations now and then, and time them.

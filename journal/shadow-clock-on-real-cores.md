@@ -33,7 +33,7 @@ iteration gave four faults, and a lesson about measuring.
 | relax:8, on one machine, fell to 0.77 of the true clock while its blocks ran at 0.92, and grew to 15 workers to catch up. | By all signs, the microseconds that follow a reduction were taken for a serial phase, and their wobble for a slow machine. | A serial phase vouches for a machine only if it is 1% of an iteration. |
 | At fixed size, integrate's shadow clock ran 5% ahead of its own wall clock. | With no collective, workers run an iteration ahead, so not every slowest worker is waited for. | The clock is scaled by the measured ratio, when that is under 1. |
 
-`tests/policy/test_real_cores.py` plays each back with made-up timings, and each test fails without its change. With
+`tests/autoscale/test_real_cores.py` plays each back with made-up timings, and each test fails without its change. With
 24 cores that wander by 15% at a correlation of 0.8, 600 iterations had 119 rebalances and a shadow error of -13%; now
 they have 4 and -1%. The price is paid where a core stays slow for a hundred iterations: there rebalancing used to gain
 8%, and now gains 4%. On eleven simulated workloads (8 jobs or so of each, run alone) no cost moved by over 0.03%.

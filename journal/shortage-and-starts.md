@@ -43,6 +43,6 @@ The allocator keeps no list of reservations. Each pass compares what all jobs wi
 That one sum gives launches, releases and the withdrawal of a queued request, and a successor has nothing to rebuild.
 Its weakness is a handoff that never ends, whose slots would be counted on for ever; after 60 s they are not.
 
-A seeded storm of kills, drains, restarts and droughts (`tests/pool`) failed on 2 of its first 12 seeds: a recovery
+A seeded storm of kills, drains, restarts and droughts (`tests/scheduler`) failed on 2 of its first 12 seeds: a recovery
 that had taken extra slots on one of its old machines then claimed a negative number there. Since the fix, 400 seeds
 pass.

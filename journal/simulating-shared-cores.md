@@ -38,6 +38,9 @@ in mid-block after 50 ms. Neither is modelled.
 **Speed.** `swings`, with about 400 jobs at once, took 953 s on a VM of 8 cores. A workload of eight hours of 400 jobs took 192 s for its first hour there,
 which would be about 25 minutes against a target of 15. It was never run to its end, nor on more cores.
 
-**The bill within 3% of a live run: missed.** A sleeping replay of nine small jobs billed 89 against 86. But `desk` billed 352 against 261, on 16 cores of a host with a load average of 30 to 77.
+**The bill within 3% of a live run: at first missed.** A sleeping replay of nine small jobs billed 89 against 86. But `desk` billed 352 against 261, on 16 cores of a host with a load average of 30 to 77.
 Its 600 workers held their cores 12 to 24% longer than their blocks slept, and a change of size cost up to 10 s, where the simulator charges about 1% and 8 ms. The pool never fell below the fixed sizes' 23 machines
 until jobs ended. The release before billed 300 on 14 quiet cores, and 316 on an overloaded host. Widening doubles the processes, so a replay that sleeps needs far more real CPU than it did.
+
+That was the host. On four quiet VMs of 8 cores, `desk` billed 265 against the simulator's 259 (both at cafb5b1), with a worst stretch of 1.001 and a clean audit. Its changes of size
+still cost up to 7 s, part of it waits for cores. The simulator has no model of a host's CPU, so it is far out [where that runs short](one-core-hosts.md).

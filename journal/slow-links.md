@@ -9,7 +9,7 @@ grown (0.8 s against 0.63 s). That was one run, and `heavy-0`'s answer was not c
 `benchmarks/slow_network` rebuilds the case on one host: a namespace for each machine, a token bucket with a 50 ms queue
 each way, CUBIC, and no added delay. It showed the same things at once: growths of 67, 441, 981 and 2,772 ms, of which
 the three large ones met an upload, and `heavy-0` going from 0.65 s to 0.77 s. Sleep fills the compute throughout. The
-figures here are single runs on six cores of a busy host; those of a quiet one are in `docs/performance.md`.
+figures here are single runs on six cores of a busy host; those of a quiet one are in [the measurements](measurements.md#across-machines).
 
 ## Uploads
 
@@ -68,6 +68,29 @@ with the plain limit are left out, because other work took their cores.
 
 So some limit matters to a job's time, and a plain one is about as good on the link that it was chosen for. But somebody would have to
 know each link's rate and how many workers share it. Pacing stays.
+
+That verdict leant on a run that never ended, so we repeated the comparison at f8faee9, meaning to delete the pacing if it
+did not hold. The plain limit was again 10 MB/s a worker, as a sleep between the slices of 1 MiB that `S3Blobs.put` feeds to its client. Each
+row is one run of `python -m benchmarks.slow_network solver-saves --iterations 200 --mbit N`, over 1 to 3 cycles, on eight cores
+that other work also used (load 9 to 57 on 32 cores). Sleep fills the compute.
+
+| link | upload | mean overhead: quiet, uploading, ms | copy to saved, median, s | time lost |
+| --- | --- | --- | --- | --- |
+| 400 Mbit/s | paced | 180, 252 | 32 | 4.0% |
+| | paced | 638, 345 | 33 | spoilt |
+| | paced, at 219e05e | 268, 295 | 18 | 1.6% |
+| | plain limit | 188, 1,109 | 25 | 18.3% |
+| | plain limit | 332, 1,197 | 24 | 14.9% |
+| 1 Gbit/s | paced | 247, 288 | 17 | 2.8% |
+| | paced | 855, 627 | 22 | spoilt |
+| | plain limit | 196, 404 | 15 | 7.6% |
+| | plain limit | 177, 360 | 14 | 5.2% |
+
+In the two spoilt runs, other work made the quiet iterations slower than the uploading ones, and the time lost came out below zero.
+The same noise may flatter the other paced runs. It cannot explain the gap at 400 Mbit/s, where an uploading iteration lost 0.25-0.35 s in
+all three paced runs and over 1.1 s in both plain ones. There the plain limit alone takes more than the 10% that a job is allowed. It did worse
+at 1 Gbit/s too, perhaps because the client still sends each part of 8 MiB in one burst. A lower limit would suit the slower link, and would
+slow the saves on every faster one; we did not run that. So pacing stays, now in one module, `transport/pacing.py`.
 
 ## An upload beside a move
 

@@ -56,7 +56,7 @@ Under the new timing, with the two commits alternating on one VM, as median / wo
 | 86e397c | 27 | 5.7 / 15 | 13.1 / 33 | 24 | 2.6 / 15 | 4.8 / 21 |
 | da85411 | 109 | 3.9 / 12 | 7.5 / 36 | 105 | 2.6 / 16 | 4.2 / 24 |
 
-So most of the gain is the code's, and little is the timing's. [docs/performance.md](../docs/performance.md) has the method.
+So most of the gain is the code's, and little is the timing's. [The page of measurements](measurements.md#resizes) has the method.
 
 ## Wrong guesses
 

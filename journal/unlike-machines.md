@@ -65,6 +65,18 @@ own. Three loops had to be closed, and each has a test:
 In simulation, a one-machine job with no match buys 24 machines over 23 hours, and then no more. A pool of one arithmetic skips
 all of this: `desk-faults` and `drought` simulate to the same bills and moves as before.
 
+## Libraries that a job never uses
+
+Installing Numba on the machines changed their fingerprint, and stranded a suspended job that never imported it. Dropping the
+optional libraries from the fingerprint would let an upgraded SciPy change an answer. Comparing only the loaded ones at all times
+would put a running job on machines that differ in a library that it may import in its next step. So the workers of one attempt
+stay exactly alike, and only a job without workers may change to machines that differ in libraries that it has not used.
+
+Each manifest lists the *unused* libraries, so an older checkpoint, which lists none, is bound as before. A failed import counts as
+a use, since a job that falls back on NumPy computes differently once the library is there. The list travels with a moving block
+and from each checkpoint to the next, because the worker or attempt that did the import may be gone. Not covered: what a child
+process imports, and a running job, which cannot grow onto the changed machines until it is suspended and resumed.
+
 ## Machines that are merely bad
 
 Recovery claimed a job's old slots before it looked at the machines to avoid, and the list of those was ignored for `fixed`

@@ -46,8 +46,8 @@ def _own_ports() -> None:
 
 def quick_cluster(folder: Path, **settings: Any) -> "Cluster":
     """Starts a cluster under `folder`. `settings` are keys of a cluster file, as in `cloud={"quota": 2}`."""
+    from ebbtide.base.tomlfile import from_table
     from ebbtide.cluster import ClusterConfig, up
-    from ebbtide.cluster.tomlfile import from_table
 
     cloud = {"slots_per_machine": 4, "boot_s": [0.1, 0.3], **settings.pop("cloud", {})}
     table = {"directory": str(folder / "cluster"), "history": str(folder / "history"), "cloud": cloud, **settings}

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from ebbtide.diskspace import is_full
+from ebbtide.base.diskspace import is_full
 
 _INSIDE = "EBBTIDE_TEST_MOUNT_NAMESPACE"
 

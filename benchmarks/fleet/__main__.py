@@ -6,7 +6,7 @@
     python -m benchmarks.fleet probe                      # this machine's processor and speed
 
 `run` needs a cluster that is up, whose simulated cloud has 8 slots a machine, a quota of 16 or more, and a host of 8
-cores for each machine (docs/simulated-cloud.md). It takes over half an hour, and shows every job twice a minute.
+cores for each machine (docs/simulating.md). It takes over half an hour, and shows every job twice a minute.
 It exits with 1 if a job is late or its answer differs from MPI's. `--minutes` runs only the beginning of the fleet.
 
 The times in references.jsonl hold only for the hardware that it names. On other hardware, run `mpi` three times for

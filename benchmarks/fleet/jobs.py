@@ -14,6 +14,8 @@ MINUTES = 30
 
 @dataclass(frozen=True)
 class FleetJob:
+    """One job of the fleet: its solver, its size, and how its load varies."""
+
     name: str
     solver: type[solvers.Solver]
     iterations_a_minute: int  # on average, under mpiexec on the machines of the references

@@ -7,6 +7,8 @@ import ebbtide
 
 
 class Solve(ebbtide.Job):
+    """Runs one of the fleet's jobs, with a block for each tile."""
+
     def __init__(self, name, iterations):
         self.name, self.iterations, self.blocks = name, iterations, JOBS[name].tiles
 

@@ -14,6 +14,8 @@ from solvers import Messages
 
 
 class TimedMessages:
+    """Passes calls on to `Messages`, and adds up the time spent in them."""
+
     def __init__(self, comm):
         self._messages, self.waited_s = Messages(comm), 0.0
 

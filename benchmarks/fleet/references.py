@@ -16,7 +16,7 @@ import numpy as np
 from msgspec import Struct
 
 from benchmarks.fleet.jobs import WORKERS
-from ebbtide.job.environment import ENVIRONMENT
+from ebbtide.job.process.environment import ENVIRONMENT
 
 HERE = Path(__file__).parent
 TOLERANCE = 1e-9  # sums are taken in another order when there are more blocks than ranks

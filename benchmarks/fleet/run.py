@@ -20,6 +20,8 @@ SETTLE_S = 120.0  # after the last job, for the machines to go
 
 
 class JobRun(Struct):
+    """What was measured of one job."""
+
     name: str
     minutes: int
     state: str
@@ -34,6 +36,8 @@ class JobRun(Struct):
 
 
 class FleetRun(Struct):
+    """What was measured of the whole fleet under one policy."""
+
     policy: str
     machine_minutes: int
     booting_minutes: float
@@ -44,7 +48,7 @@ class FleetRun(Struct):
     jobs: list[JobRun]
 
 
-async def read_books(cluster: Cluster) -> Statement:
+async def read_statement(cluster: Cluster) -> Statement:
     cloud = SimulatedProvider(cluster.provider, cluster.name)
     try:
         return await cloud.statement()
@@ -87,7 +91,7 @@ def describe(client: Client, status: api.JobStatus, minutes: int) -> JobRun:
 
 def run_fleet(cluster: Cluster, policy: str, minutes: dict[str, int]) -> FleetRun:
     """`minutes` has the length of each job to run. The cluster must hold no machine, so that every boot is paid."""
-    earlier = asyncio.run(read_books(cluster)).machines
+    earlier = asyncio.run(read_statement(cluster)).machines
     if any(machine.ended_s is None for machine in earlier):
         raise SystemExit("the cluster still holds machines; wait until `ebbtide machines` lists none")
     ids: dict[str, str] = {}
@@ -100,12 +104,12 @@ def run_fleet(cluster: Cluster, policy: str, minutes: dict[str, int]) -> FleetRu
                     params = {"name": job.name, "iterations": minutes[job.name] * job.iterations_a_minute}
                     sizes = {"workers": WORKERS, "max_workers": job.max_workers}
                     ids[job.name] = client.submit(TARGET, params, name=job.name, policy=policy, **sizes).id
-            jobs, books = [client.job(id) for id in ids.values()], asyncio.run(read_books(cluster))
-            ours = books.machines[len(earlier) :]
+            jobs, statement = [client.job(id) for id in ids.values()], asyncio.run(read_statement(cluster))
+            ours = statement.machines[len(earlier) :]
             held = {machine.id: machine for machine in ours if machine.ended_s is None}
             views = [view for view in client.machines() if view.id in held]
             used = {view.id for view in views if any(view.jobs.values())}
-            now, billed = time.time(), sum(machine.minutes(books.now_s) for machine in ours)
+            now, billed = time.time(), sum(machine.minutes(statement.now_s) for machine in ours)
             empty_s += (now - looked_at) * sum(m.up_s is not None and id not in used for id, m in held.items())
             looked_at, most_machines = now, max(most_machines, len(held))
             if now >= shown_at + SHOW_S:
@@ -119,7 +123,7 @@ def run_fleet(cluster: Cluster, policy: str, minutes: dict[str, int]) -> FleetRu
         return FleetRun(
             policy=policy,
             machine_minutes=billed,
-            booting_minutes=sum((m.up_s or m.ended_s or books.now_s) - m.requested_s for m in ours) / 60,
+            booting_minutes=sum((m.up_s or m.ended_s or statement.now_s) - m.requested_s for m in ours) / 60,
             empty_minutes=empty_s / 60,
             uncharged_minutes=sum(line.machine_minutes for line in client.cost(since=began).lines if not line.job),
             most_machines=most_machines,

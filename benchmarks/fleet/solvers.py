@@ -81,6 +81,8 @@ def write_output(messages, array):
 
 
 class Solver:
+    """The base of the solvers. An instance computes the tiles of one rank or block."""
+
     def __init__(self, job, index, parts):
         self.job = job
         self.tiles = range(index * job.tiles // parts, (index + 1) * job.tiles // parts)

@@ -10,7 +10,7 @@ import numpy as np
 from stencil import SHAPES, Pacer, digest, initial, now, row_hashes, span, sweep
 
 import ebbtide
-from ebbtide.workload.synthetic import Synthetic
+from ebbtide.lab.workload.synthetic import Synthetic
 
 WITNESSES = 8  # blocks that note when each iteration ends
 
@@ -25,13 +25,14 @@ class Watched(ebbtide.Job):
     def cache(self, block):
         # A worker's blocks share nothing but its process, so that is where they keep what they have in common.
         vars(sys).setdefault(
-            "benchmark", {"name": secrets.token_hex(6), "empty": memory_bytes("VmRSS"), "pacer": Pacer()}
+            "benchmark", {"name": secrets.token_hex(6), "empty": memory_bytes("VmRSS"), "pacer": Pacer(), "spare": {}}
         )
-        return {"new": True}
+        return {"worker": None}
 
     def step(self, block, state):
         stop = self.advance(block, state)
-        if block.cache.pop("new", False):
+        if block.cache["worker"] != sys.benchmark["name"]:  # the cache moves with its block
+            block.cache["worker"] = sys.benchmark["name"]
             block.emit(sys.benchmark["name"])
         if block.index % max(1, self.blocks // WITNESSES) == 0:
             block.emit((sys.benchmark["name"], now(), time.time(), time.process_time()))
@@ -47,7 +48,6 @@ class Stencil(Watched):
         self.rows, self.cols = SHAPES[size]
         self.blocks, self.iterations, self.cost_s = blocks, iterations, cost_s
         self.sweeps, self.reductions = sweeps, reductions
-        self.spare = {}
 
     def setup(self, block):
         return {"strip": initial(*span(self.rows, self.blocks, block.index), self.cols)}
@@ -59,10 +59,10 @@ class Stencil(Watched):
                 self.exchange(block, state["strip"])
             since = self.clock()
             if sweeping:
-                old = state["strip"]
-                new = self.spare.pop(old.shape) if old.shape in self.spare else np.zeros(old.shape)
+                old, spare = state["strip"], sys.benchmark["spare"]
+                new = spare.pop(old.shape) if old.shape in spare else np.zeros(old.shape)
                 change = float(sweep(old, new))
-                state["strip"], self.spare[old.shape] = new, old
+                state["strip"], spare[old.shape] = new, old
             self.fill(block.iteration, self.cost_s / self.reductions, since)
             block.allreduce(change, "max")
         return block.iteration + 1 == self.iterations
@@ -92,6 +92,8 @@ class Busy(Stencil):
 
 
 class Replayed(Watched):
+    """A workload's synthetic job, which also emits its blocks' workers and clocks."""
+
     def __init__(self, job, seed):
         self.inner = Synthetic(job, seed, 1.0)
         self.blocks, self.advance = self.inner.blocks, self.inner.step

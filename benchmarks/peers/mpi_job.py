@@ -1,6 +1,10 @@
-"""mpi_job.py MODE DIR SIZE ARG. Modes: busy, sleep, restart, restart-fsync (ARG = iterations);
-spawn, prespawn (ARG = size to grow to; the job then shrinks back);
-solver (ARG = iterations, each of $SWEEPS sweeps and $REDUCTIONS reductions)."""
+"""The stencil as an MPI program: `mpi_job.py MODE DIR SIZE ARG`. The modes are:
+
+sleep     ARG iterations
+solver    ARG iterations, each of $SWEEPS sweeps and $REDUCTIONS reductions
+restart   ARG iterations from the last checkpoint in DIR, and then a new checkpoint
+prespawn  grows to ARG ranks, which were started beforehand, and shrinks back
+"""
 
 import os
 import sys
@@ -43,7 +47,7 @@ def iterate(c, a, done, count):
     b, out = np.zeros(a.shape), np.zeros(2)
     for k in range(done + 1, done + count + 1):
         exchange(c, a)
-        c.Allreduce(np.array(compute(a, b, mode == "busy")), out, MPI.MAX)
+        c.Allreduce(np.array(compute(a, b)), out, MPI.MAX)
         a, b = b, a
         if r == 0:
             log(d, k=k, n=n, t=now(), compute=out[1])
@@ -69,20 +73,15 @@ def finish(c, a, k):
 
 
 w, parent = MPI.COMM_WORLD, MPI.Comm.Get_parent()
-if mode in ("spawn", "prespawn"):
+if mode == "prespawn":
     child = parent != MPI.COMM_NULL
     if child:
         inter, small, a, k = parent, parent.remote_size, np.zeros((2, cols)), PHASE
-        if mode == "prespawn":
-            inter.Barrier()
+        inter.Barrier()
     else:
-        small = w.size
-        if mode == "prespawn":
-            inter = w.Spawn(sys.executable, sys.argv, arg - w.size)
-            inter.Barrier()
+        small, inter = w.size, w.Spawn(sys.executable, sys.argv, arg - w.size)
+        inter.Barrier()
         a, k = iterate(w, load(d, shape, small, w.rank)[1], 0, PHASE)
-        if mode == "spawn":
-            inter = w.Spawn(sys.executable, sys.argv, arg - w.size)
     big = inter.Merge(child)
     a, k = iterate(big, redistribute(big, a, small, arg), k, PHASE)
     a = redistribute(big, a, arg, small)
@@ -96,8 +95,8 @@ elif mode == "solver":
 else:
     k, a = load(d, shape, w.size, w.rank)
     a, k = iterate(w, a, k, arg)
-    if mode.startswith("restart") and k < 3 * arg:
-        save(d, k, w.rank, a, mode == "restart-fsync")
+    if mode == "restart" and k < 3 * arg:
+        save(d, k, w.rank, a)
         w.Barrier()
         if w.rank == 0:
             commit(d, k, w.size)

@@ -1,22 +1,22 @@
-"""run.py OUT LABEL KIND SIZE SMALL BIG [RUNS]: appends one JSON line a run to OUT. Start it with box.sh.
-KIND: busy sleep solver restart restart-fsync spawn prespawn torch dask. Extra torchrun flags: $TORCHRUN."""
+"""Runs one peer several times, and appends a JSON line for each run to OUT: `run.py OUT KIND SIZE SMALL BIG RUNS`.
 
-import itertools
+KIND is a mode of mpi_job.py, or torch. `benchmarks.resize` starts it, with the peer's settings in the environment.
+"""
+
 import json
 import os
 import shutil
-import signal
 import subprocess as sp
 import sys
 import tempfile
 import time
 from pathlib import Path
 
-from stencil import T, log, now
+from stencil import T, now
 
-out, label, kind, size = sys.argv[1:5]
-small, big, runs = map(int, ([*sys.argv[5:], "3"])[:3])
-LIMIT = float(os.environ.get("LIMIT", 60))
+out, kind, size = sys.argv[1:4]
+small, big, runs = map(int, sys.argv[4:])
+LIMIT = 60.0  # seconds, for any one stage
 
 
 def read(d):
@@ -29,13 +29,13 @@ def mpi(d, n, arg):
 
 
 def torch(d, port):
-    """A node is one agent with BIG-SMALL workers. Start at BIG, shrink, grow, SIGKILL one worker."""
+    """A node is one agent with BIG-SMALL workers. Start at BIG, shrink, grow."""
     per, agents = big - small, []
 
     def agent():
         i = len(agents)
         conf = ",".join(filter(None, [f"is_host={int(i == 0)}", os.environ.get("RDZV")]))
-        with open(f"{out}.{label}.{size}.agent{i}.err", "w") as errors:
+        with open(f"{out}.{size}.agent{i}.err", "w") as errors:
             agents.append(
                 sp.Popen(
                     [
@@ -78,10 +78,6 @@ def torch(d, port):
         settled(small, "shrink")
         agent()
         settled(big, "grow")
-        if not os.environ.get("NOKILL"):
-            log(d, killed=now())
-            os.kill(int(Path(d, "pid3").read_text()), signal.SIGKILL)
-            settled(big, "kill")
         Path(d, "stop").touch()
         until(lambda lines: "final" in lines[-1], "stop")
     finally:
@@ -95,35 +91,21 @@ def torch(d, port):
 
 
 for i in range(runs):
-    d, err, t0 = tempfile.mkdtemp(dir=None if kind == "restart-fsync" else "/dev/shm"), None, now()
+    d, err = tempfile.mkdtemp(dir="/dev/shm"), None
     try:
-        if kind in ("busy", "sleep", "solver"):
+        if kind in ("sleep", "solver"):
             mpi(d, big, 10)
-        elif kind.startswith("restart"):
+        elif kind == "restart":
             for n in (small, big, small):
                 mpi(d, n, 3)
         elif kind == "torch":
             torch(d, 29500 + i)
-        elif kind == "dask":
-            sp.run([sys.executable, "dask_job.py", d, size, str(small), str(big)], check=True, timeout=LIMIT)
         else:
             mpi(d, small, big)
     except (sp.SubprocessError, TimeoutError) as e:
         err = f"{type(e).__name__}: {str(e)[-40:]}"
-    lines = read(d)
     with open(out, "a") as f:
-        f.write(json.dumps(dict(label=label, kind=kind, size=size, small=small, big=big, err=err, log=lines)) + "\n")
+        f.write(json.dumps({"err": err, "log": read(d)}) + "\n")
     shutil.rmtree(d)
-    it = [e for e in lines if "t" in e]
-    print(
-        label,
-        size,
-        small,
-        big,
-        err,
-        f"{now() - t0:.0f}s",
-        *(f"{b['n']}:{b['t'] - a['t']:.3f}" for a, b in itertools.pairwise(it)),
-        flush=True,
-    )
     if err:
         break

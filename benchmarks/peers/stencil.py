@@ -1,4 +1,4 @@
-"""Shared job: Jacobi 5-point stencil, float64, row strips, zero boundary."""
+"""The job that Ebbtide and its peers all run: a five-point Jacobi stencil on strips of rows, with a zero boundary."""
 
 import hashlib
 import json
@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
-SHAPES = {"8M": (1024, 1024), "128M": (4096, 4096), "1G": (16384, 8192), "2G": (32768, 8192)}
+SHAPES = {"8M": (1024, 1024), "1G": (16384, 8192), "2G": (32768, 8192)}
 T = 0.5  # seconds of compute an iteration
 now = time.monotonic  # one clock for all processes of a Linux machine
 
@@ -40,16 +40,13 @@ def sweep(a, b):
     return res
 
 
-def compute(a, b, busy=False, extra=None):
-    """A real sweep, then fill up to T: by repeating it (busy) or by sleeping."""
+def compute(a, b, extra=None):
+    """One real sweep, then `extra`, then sleep until `T` has passed. Returns the largest change, and the time taken."""
     t0 = now()
     res = sweep(a, b)
     if extra:
         extra()
-    while busy and now() - t0 < T:
-        sweep(a, b)
-    if not busy:
-        time.sleep(max(0, t0 + T - now()))
+    time.sleep(max(0, t0 + T - now()))
     return res, now() - t0
 
 
@@ -79,11 +76,9 @@ def log(d, **kw):
         f.write(json.dumps(kw) + "\n")
 
 
-def save(d, k, r, a, sync=False):
+def save(d, k, r, a):
     fd = os.open(f"{d}/ck{k % 3}.{r}", os.O_WRONLY | os.O_CREAT)
     assert os.write(fd, a[1:-1]) == a[1:-1].nbytes
-    if sync:
-        os.fsync(fd)
     os.close(fd)
 
 

@@ -12,8 +12,6 @@ from stencil import SHAPES, commit, compute, digest, load, log, now, row_hashes,
 d, shape = sys.argv[1], SHAPES[sys.argv[2]]
 dist.init_process_group("gloo")
 r, n = dist.get_rank(), dist.get_world_size()
-with open(f"{d}/pid{r}", "w") as f:
-    f.write(str(os.getpid()))
 k, a = load(d, shape, n, r)
 b, t = np.zeros(a.shape), torch.from_numpy
 while True:

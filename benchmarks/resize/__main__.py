@@ -1,66 +1,70 @@
-"""Measures Ebbtide and its peers on the same stencil, and checks every answer: `python -m benchmarks.resize`."""
+"""Measures resizes, iterations and checkpoints, beside MPI on the same stencil, and checks every answer.
+
+Steps sleep, except in `busy-checkpoints`. All the rows together need the dev extras and about 25 GiB of memory.
+With --slow-network each machine is a network namespace behind a rate-limited link. That needs `unshare`, `ip` and `tc`,
+and touches none of the host's own interfaces.
+"""
 
 import argparse
 import contextlib
+import itertools
 import json
-import subprocess
-import sys
-import tempfile
-from collections.abc import Callable, Iterator, Sequence
+import math
+import os
+from collections.abc import Callable, Iterator
 from dataclasses import asdict
 from functools import partial
-from pathlib import Path
 from statistics import median
 
 import numpy as np
+import uvloop
 
+from benchmarks.common import ROOT, add_parts, make_parser, show, warm_cluster
+from benchmarks.network import namespaces
 from benchmarks.peers.stencil import SHAPES, T, initial, span
-from benchmarks.resize import mpi
-from benchmarks.resize.drive import Outcome, Trial, drive, replayed, stencil
+from benchmarks.resize import idle, peers
+from benchmarks.resize.drive import JOBS, Outcome, Trial, checked_run, drive, replayed, stencil
+from benchmarks.resize.saves import describe_saves, show_saves
 from ebbtide.client import Client
-from ebbtide.cluster import CloudConfig, ClusterConfig, up
-from ebbtide.cluster.config import PoolConfig
-from ebbtide.workload.format import load
+from ebbtide.lab.workload.format import Job, load
 
-ROOT = Path(__file__).parent.parent.parent
 SLOTS = 16
 
 
-def show(what: str, seconds: Sequence[float], remark: str = "") -> None:
-    if len(seconds):
-        figures = " / ".join(f"{figure * 1e3:.1f}" for figure in np.percentile(seconds, [50, 99, 100]))
-        print(f"  {what}: {figures} (n={len(seconds)}){remark}", flush=True)
+def heavy_job(index: int, sizes: tuple[int, int], iterations: int) -> Trial:
+    workload = load(ROOT / "workloads" / "heavy.json")
+    return replayed(workload.jobs[index], workload.seed, sizes, iterations)
 
 
 class Table:
+    """Has a method for each kind of row, which runs it and prints its figures."""
+
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
 
     def resize(self, size: str, blocks: int, small: int, big: int) -> None:
         self._pauses(stencil(size, blocks, (small, big), self.options.iterations))
-        peers = {"prespawn": ("MPI, ranks started", {})}
+        kinds = {"prespawn": ("MPI, ranks started", {})}
         if self.options.restart:
-            peers["restart"] = "MPI restart", {}
+            kinds["restart"] = "MPI restart", {}
         if self.options.torchrun:
-            peers["torch"] = "torchrun, tuned", mpi.TORCH
-        for kind, (name, settings) in peers.items():
+            kinds["torch"] = "torchrun, tuned", peers.TORCH
+        for kind, (name, settings) in kinds.items():
             logs = self._peer(kind, size, small, big, settings)
-            show(f"{name} {small}->{big}", mpi.pauses_s(logs, growing=True))
-            show(f"{name} {big}->{small}", mpi.pauses_s(logs, growing=False))
+            show(f"{name} {small}->{big}", peers.pauses_s(logs, growing=True))
+            show(f"{name} {big}->{small}", peers.pauses_s(logs, growing=False))
 
-    def heavy(self, index: int) -> None:
-        workload = load(ROOT / "workloads" / "heavy.json")
-        job = workload.jobs[index]
-        self._pauses(replayed(job, workload.seed, (job.workers, job.workers * 3 // 2), self.options.iterations))
+    def heavy(self, index: int, sizes: tuple[int, int]) -> None:
+        self._pauses(heavy_job(index, sizes, self.options.iterations))
 
     def overhead(self) -> None:
         self._steady(stencil("8M", 960, (120, 120), self.options.iterations // 4))
-        show("MPI over TCP", mpi.overheads_s(self._peer("sleep", "8M", 120, 120, mpi.TCP)))
+        show("MPI over TCP", peers.overheads_s(self._peer("sleep", "8M", 120, 120, peers.TCP)))
 
     def solver(self, sweeps: int) -> None:
         outcome = self._steady(stencil("8M", 256, (32, 32), self.options.iterations // 4, sweeps, 50))
-        settings = {**mpi.TCP, "SWEEPS": str(sweeps), "REDUCTIONS": "50"}
-        if theirs := mpi.overheads_s(self._peer("solver", "8M", 32, 32, settings)):
+        settings = {**peers.TCP, "SWEEPS": str(sweeps), "REDUCTIONS": "50"}
+        if theirs := peers.overheads_s(self._peer("solver", "8M", 32, 32, settings)):
             ratio = median(one.wall_s for one in outcome.iterations) / (T + median(theirs))
             show("MPI over TCP", theirs, f"; Ebbtide takes {ratio:.3f}x its time")
 
@@ -73,8 +77,40 @@ class Table:
         peak = outcome.peak_bytes / (32 * initial(*span(rows, 256, 0), cols).nbytes)
         print(f"  {outcome.checkpoints} saved; all above the median: {share:.2%} of the time; peak memory {peak:.2f}x")
 
-    def idle(self) -> None:
-        subprocess.run([sys.executable, "-m", "benchmarks.agent"], cwd=ROOT, check=True)
+    def saves(self, make_trial: Callable[[int], Trial]) -> None:
+        show_saves(self._run(make_trial(self.options.iterations)))
+
+    def busy_checkpoints(self) -> None:
+        """The whole cluster is kept to 8 cores and then to 16, and iterations are filled with arithmetic."""
+        usable, trial = sorted(os.sched_getaffinity(0)), stencil("2G", 256, (8, 8), self.options.iterations)
+        trial.entry = "Busy"
+        for cores in (cores for cores in (8, 16) if cores <= len(usable)):
+            os.sched_setaffinity(0, usable[:cores])
+            with warm_cluster(1, 8, history=True) as cluster, cluster.client() as client:
+                drive(client, trial, 0)
+                (path,) = cluster.history.glob("coordinator-*.jsonl")
+                print(f"  on {cores} cores: {describe_saves(list(map(json.loads, path.read_text().splitlines())))}")
+        os.sched_setaffinity(0, usable)
+
+    def wide(self) -> None:
+        """On whole cores the job fills its machines. Left to `adaptive`, it shares cores on four times as many."""
+        iterations = self.options.iterations * 3 // 10
+        for workers, policy in itertools.product((120, 240), ("balanced", "adaptive")):
+            sizes = {"workers": workers, "min_workers": workers, "max_workers": workers}
+            costs = {"block_bytes": 4096, "work_s": [(0, 0.6 * workers)], "serial_s": 0.4}
+            spec = Job("wide", "stencil", 0, iterations=iterations, blocks=8 * workers, **sizes, **costs)
+            trial = replayed(spec, 1, (workers, workers), iterations)
+            machines = math.ceil(workers * (4 if policy == "adaptive" else 1) / SLOTS)
+            with warm_cluster(machines, SLOTS) as cluster, cluster.client() as client:
+                job = client.submit(f"{JOBS}:{trial.entry}", trial.params, policy=policy, stretch=2.0, **sizes).id
+                while not (status := client.job(job, 1.0)).has_stopped and status.iteration < iterations * 3 // 4:
+                    pass
+                run, _ = checked_run(client, job, trial)
+            steady = [one for one in run[iterations // 2 :] if not one.moved]
+            cores = "whole cores" if status.claim is None else f"a claim of {status.claim:.0f} cores"
+            what = f"{workers} workers on {len(status.machines)} machines, {cores}"
+            cpu_ms = median(one.cpu_s for one in steady) * 1e3
+            show(what, [one.overhead_s for one in steady], f"; a worker's CPU {cpu_ms:.1f}")
 
     def _steady(self, trial: Trial) -> Outcome:
         outcome = self._run(trial)
@@ -114,56 +150,72 @@ class Table:
 
     @contextlib.contextmanager
     def _client(self, trial: Trial) -> Iterator[Client]:
-        if self.options.cluster:
-            with Client.connect(self.options.cluster) as client:
+        options = self.options
+        if options.cluster:
+            with Client.connect(options.cluster) as client:
                 yield client
             return
-        # Spare machines, since a simulated boot would take this host's cores from the job, and a real one would not.
-        machines = -(-max(trial.sizes) // SLOTS)
-        cloud = CloudConfig(slots_per_machine=SLOTS, boot_s=(0, 0))
-        pool = PoolConfig(max_machines=machines, spare_machines=machines)
-        with (
-            tempfile.TemporaryDirectory() as folder,
-            up(ClusterConfig(directory=folder + "/cluster", cloud=cloud, pool=pool)) as cluster,
-            cluster.client() as client,
-        ):
+        if options.slow_network:
+            links = namespaces.Links(options.mbit, options.queue_ms, options.congestion, options.mtu)
+            starting = namespaces.cluster(math.ceil(max(trial.sizes) / namespaces.SLOTS), links)
+        else:
+            starting = warm_cluster(math.ceil(max(trial.sizes) / SLOTS), SLOTS)
+        with starting as cluster, cluster.client() as client:
             yield client
 
-    def _peer(self, kind: str, size: str, small: int, big: int, settings: dict[str, str]) -> list[mpi.Log]:
-        runs = 0 if self.options.cluster else self.options.peer_runs
-        return mpi.run(kind, size, small, big, runs, settings) if runs else []
+    def _peer(self, kind: str, size: str, small: int, big: int, settings: dict[str, str]) -> list[peers.Log]:
+        runs = 0 if self.options.cluster or self.options.slow_network else self.options.peer_runs
+        return peers.run(kind, size, small, big, runs, settings) if runs else []
 
 
 ROWS: dict[str, tuple[str, Callable[[Table], None]]] = {
     "small": ("96 <-> 120 workers, 8 MiB", partial(Table.resize, size="8M", blocks=960, small=96, big=120)),
     "large": ("8 <-> 16 workers, 1 GiB", partial(Table.resize, size="1G", blocks=128, small=8, big=16)),
-    "heavy-0": ("heavy.json's first job, 16 <-> 24 workers, 4 GiB", partial(Table.heavy, index=0)),
-    "heavy-1": ("heavy.json's second job, 32 <-> 48 workers, 8 GiB", partial(Table.heavy, index=1)),
+    "heavy-0": ("heavy.json's first job, 16 <-> 24 workers, 4 GiB", partial(Table.heavy, index=0, sizes=(16, 24))),
+    "heavy-1": ("heavy.json's second job, 32 <-> 48 workers, 8 GiB", partial(Table.heavy, index=1, sizes=(32, 48))),
     "overhead": ("120 workers, 8 blocks each", Table.overhead),
     "reductions": ("32 workers, 50 reductions and 1 exchange an iteration", partial(Table.solver, sweeps=1)),
     "krylov": ("32 workers, 50 reductions and 25 exchanges an iteration", partial(Table.solver, sweeps=25)),
     "checkpoints": ("8 workers, 256 MiB each", Table.checkpoints),
-    "idle": ("idle workers", Table.idle),
+    "busy-checkpoints": ("8 workers, 256 MiB each, computing for real", Table.busy_checkpoints),
+    "large-saves": ("16 workers, 1 GiB", lambda table: table.saves(partial(stencil, "1G", 128, (16, 16)))),
+    "heavy-saves": ("16 workers, 4 GiB", lambda table: table.saves(partial(heavy_job, 0, (16, 16)))),
+    "solver-saves": (
+        "16 workers, 1 GiB, 50 reductions an iteration",
+        lambda table: table.saves(partial(stencil, "1G", 128, (16, 16), reductions=50)),
+    ),
+    "wide": ("120 and 240 workers, on whole and on shared cores", Table.wide),
+    "idle": ("idle workers", lambda _: uvloop.run(idle.measure())),
 }
+OWN_CLUSTER = {"busy-checkpoints", "wide", "idle"}
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="python -m benchmarks.resize", description=__doc__)
-    parser.add_argument("rows", nargs="*", metavar="ROW", help=f"any of {', '.join(ROWS)}; by default all")
-    parser.add_argument("--iterations", type=int, default=200, help="of a job; a quarter of it where nothing changes")
+    parser = make_parser("resize", __doc__)
+    add_parts(parser, ROWS, "ROW")
+    parser.add_argument("--iterations", type=int, default=200, help="of a job; fewer in rows where nothing changes")
     parser.add_argument("--quiet", type=int, default=20, help="iterations between one resize and the next request")
     parser.add_argument("--peer-runs", type=int, default=3, help="0 leaves the peers out")
     parser.add_argument("--restart", action="store_true", help="also resize MPI by restarting it")
     parser.add_argument("--torchrun", action="store_true", help="also torchrun, which needs torch")
-    parser.add_argument("--cluster", help="the directory or client.json of a cluster that is up; no peers run")
     parser.add_argument("--out", help="append every iteration and pause to this file, as JSON lines")
+    place = parser.add_mutually_exclusive_group()
+    place.add_argument("--cluster", help="the directory or client.json of a cluster that is up; no peers run")
+    place.add_argument("--slow-network", action="store_true", help="machines of 8 cores on slow links; no peers run")
+    links = parser.add_argument_group("with --slow-network")
+    links.add_argument("--mbit", type=float, default=1000, help="of each machine's link, each way")
+    links.add_argument("--queue-ms", type=float, default=50, help="that a link holds before it drops packets")
+    links.add_argument("--congestion", default="cubic", help="TCP's congestion control")
+    links.add_argument("--mtu", type=int, default=9000)
     options = parser.parse_args()
-    if unknown := set(options.rows) - ROWS.keys():
-        parser.error(f"there is no row {min(unknown)!r}")
     if options.quiet < 3 or options.iterations < 16:
         parser.error("it takes --quiet 3 and --iterations 16 at the least")
+    if (options.cluster or options.slow_network) and (local := OWN_CLUSTER.intersection(options.parts)):
+        parser.error(f"name the rows to run: {min(local)} goes with neither --cluster nor --slow-network")
+    if options.slow_network:
+        namespaces.isolate()
     print("ms, as median / p99 / worst")
-    for name in options.rows or ROWS:
+    for name in options.parts:
         title, measure = ROWS[name]
         print(f"{name}: {title}", flush=True)
         measure(Table(options))

@@ -16,10 +16,10 @@ from benchmarks.peers.stencil import T
 from benchmarks.resize import trace
 from benchmarks.resize.answers import stencil_answer
 from ebbtide.client import Client
+from ebbtide.lab.workload.costs import Costs
+from ebbtide.lab.workload.format import Job
+from ebbtide.lab.workload.synthetic import Synthetic
 from ebbtide.protocol.api import ENDED
-from ebbtide.workload.costs import Costs
-from ebbtide.workload.format import Job
-from ebbtide.workload.synthetic import Synthetic
 
 JOBS = Path(__file__).parent.parent / "peers" / "ebbtide_job.py"
 POLL_S = 0.5
@@ -28,6 +28,8 @@ LAST_REQUEST = 8  # iterations before the end
 
 @dataclass
 class Trial:
+    """A job of `peers/ebbtide_job.py` to measure: its two sizes, its stated costs and its right answer."""
+
     entry: str
     params: dict[str, Any]
     blocks: int
@@ -40,6 +42,8 @@ class Trial:
 
 @dataclass
 class Outcome:
+    """What one run of a `Trial` measured."""
+
     iterations: list[trace.Iteration]
     pauses: list[trace.Pause]
     checkpoints: int
@@ -75,7 +79,7 @@ def drive(client: Client, trial: Trial, quiet: int) -> Outcome:
     """Asks for the other size whenever the job has been left alone for `quiet` iterations."""
     size, other = trial.sizes
     limits = {"workers": size, "min_workers": min(trial.sizes), "max_workers": max(trial.sizes)}
-    # This policy deals blocks as the default one does, and leaves the size to us.
+    # This policy assigns blocks as the default one does, and leaves the size to us.
     job = client.submit(f"{JOBS}:{trial.entry}", trial.params, policy="balanced", **limits).id
     asked_at, saves, due = [], {}, quiet + 2
     try:
@@ -91,11 +95,17 @@ def drive(client: Client, trial: Trial, quiet: int) -> Outcome:
     except KeyboardInterrupt:
         client.cancel(job)
         raise
+    run, result = checked_run(client, job, trial)
+    pauses = [pause for pause in trace.pauses(run, asked_at, saves) if sorted(pause.sizes) == sorted(trial.sizes)]
+    return Outcome(run, pauses, len(saves), result.get("peak_bytes"), saves)
+
+
+def checked_run(client: Client, job: str, trial: Trial) -> tuple[list[trace.Iteration], dict[str, Any]]:
+    """Waits for the job, insists on the right answer and no rollback, and returns its iterations and its result."""
+    status = client.wait(job)
     if status.state != "completed" or status.rollbacks:
         raise SystemExit(f"job {job} is {status.state} after {status.rollbacks} rollbacks: {status.error}")
     result = client.result(job)
     if result["answer"] != trial.answer():
         raise SystemExit(f"job {job} gave a wrong answer")
-    run = trace.iterations(client.outputs(job), trial.blocks, trial.costs, trial.serial_s)
-    pauses = [pause for pause in trace.pauses(run, asked_at, saves) if sorted(pause.sizes) == sorted(trial.sizes)]
-    return Outcome(run, pauses, len(saves), result.get("peak_bytes"), saves)
+    return trace.iterations(client.outputs(job), trial.blocks, trial.costs, trial.serial_s), result

@@ -15,6 +15,8 @@ USUAL_OVER = 20  # iterations before a change
 
 @dataclass
 class Iteration:
+    """The timings of one iteration."""
+
     ended_at: float  # Unix time
     wall_s: float
     overhead_s: float  # wall time, less the serial time and the busiest worker's stated costs
@@ -25,6 +27,8 @@ class Iteration:
 
 @dataclass
 class Pause:
+    """What one resize cost."""
+
     sizes: tuple[int, int]
     longest_s: float  # the peers' measure: the longest overhead around the moves, less the median one
     total_s: float  # all extra overhead from the request on. Signed, so that noise cancels instead of adding up

@@ -17,9 +17,10 @@ import time
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
-from benchmarks.slow_network import rig
+from benchmarks.common import add_parts, make_parser
+from benchmarks.network import namespaces
 from benchmarks.solvers.sites import Site, one_machine, several_hosts
-from ebbtide.agent.__main__ import ENVIRONMENT
+from ebbtide.job.process.environment import ENVIRONMENT
 
 HERE = Path(__file__).parent
 SOLVERS = ["transpose", "spectral", "krylov", "stencil", "boltzmann", "particles", "sweep"]
@@ -106,8 +107,8 @@ def print_table(runs: list[Run]) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser("python -m benchmarks.solvers", description=__doc__)
-    parser.add_argument("solvers", nargs="*", metavar="SOLVER", help=f"default: {' '.join(SOLVERS)}")
+    parser = make_parser("solvers", __doc__)
+    add_parts(parser, SOLVERS, "SOLVER")
     parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--hosts", type=int, default=1, help="more than one are network namespaces on 10 Gbit/s links")
     parser.add_argument("--blocks", type=int, nargs="+", default=[1, 8], choices=[1, 2, 4, 8], help="for each worker")
@@ -116,17 +117,15 @@ def main() -> None:
     parser.add_argument("--scale", type=float, default=1.0, help="of the problems' sides")
     parser.add_argument("--json", type=Path, help="a file for every run's figures")
     options = parser.parse_args()
-    if unknown := set(options.solvers) - set(SOLVERS):
-        parser.error(f"there is no solver {unknown.pop()}; choose from {', '.join(SOLVERS)}")
     if options.workers > (cores := len(os.sched_getaffinity(0))):
         parser.error(f"{options.workers} workers need a core each, and there are {cores}")
     if options.workers % options.hosts:
         parser.error("--workers must be a multiple of --hosts")
     if options.hosts > 1:
-        rig.isolate()
+        namespaces.isolate()
     place = one_machine(options.workers) if options.hosts == 1 else several_hosts(options.workers, options.hosts)
     with place as site:
-        runs = [run for solver in options.solvers or SOLVERS for run in measure(site, solver, options)]
+        runs = [run for solver in options.parts for run in measure(site, solver, options)]
     if options.json:
         options.json.write_text(json.dumps([asdict(run) for run in runs]))
     print_table(runs)

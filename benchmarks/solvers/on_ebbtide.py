@@ -6,6 +6,8 @@ import ebbtide
 
 
 class Solve(ebbtide.Job):
+    """Runs one of the solvers as an Ebbtide job."""
+
     def __init__(self, solver, workers, blocks, iterations, scale=1.0):
         self.kind, self.workers, self.scale = SOLVERS[solver], workers, scale
         self.blocks, self.iterations = blocks, iterations

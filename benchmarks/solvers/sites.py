@@ -8,11 +8,11 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from benchmarks.slow_network import rig
-from ebbtide.cluster import CloudConfig, Cluster, ClusterConfig, up
-from ebbtide.cluster.config import PoolConfig
+from benchmarks.common import warm_cluster
+from benchmarks.network import namespaces
+from ebbtide.cluster import Cluster
 
-LINKS = rig.Links(mbit=10_000, queue_ms=5, congestion="cubic", mtu=9000)
+LINKS = namespaces.Links(mbit=10_000, queue_ms=5, congestion="cubic", mtu=9000)
 
 # MPICH's launcher calls this in place of ssh. A host has a name and shared memory of its own, and its share of cores.
 ENTER_HOST = """#!/bin/sh
@@ -37,10 +37,8 @@ def _mpiexec(ranks: int, *options: str) -> list[str]:
 def one_machine(workers: int) -> Iterator[Site]:
     """Each MPI rank is bound to a core."""
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-workers:]))
-    with tempfile.TemporaryDirectory(prefix="ebbtide-solvers-") as folder:
-        cloud = CloudConfig(slots_per_machine=workers, quota=1, boot_s=(0, 0))
-        with up(ClusterConfig(folder, pool=PoolConfig(spare_machines=1), cloud=cloud)) as cluster:
-            yield Site(cluster, _mpiexec(workers, "-bind-to", f"user:{cores}"))
+    with warm_cluster(1, workers) as cluster:
+        yield Site(cluster, _mpiexec(workers, "-bind-to", f"user:{cores}"))
 
 
 @contextlib.contextmanager
@@ -49,7 +47,7 @@ def several_hosts(workers: int, hosts: int) -> Iterator[Site]:
     slots, cores = workers // hosts, sorted(os.sched_getaffinity(0))[-workers:]
     shares = [cores[host * slots :][:slots] for host in range(hosts)]
     with (
-        rig.deployment(hosts, LINKS, slots=slots, bucket=False, cores=shares) as cluster,
+        namespaces.cluster(hosts, LINKS, slots=slots, bucket=False, cores=shares) as cluster,
         tempfile.TemporaryDirectory() as folder,
     ):
         for host, share in enumerate(shares):
@@ -57,6 +55,6 @@ def several_hosts(workers: int, hosts: int) -> Iterator[Site]:
         launcher = Path(folder, "enter-host")
         launcher.write_text(ENTER_HOST.format(folder=folder))
         launcher.chmod(0o755)
-        options = ["-hosts", ",".join(f"host{host}:{slots}" for host in range(hosts)), "-localhost", rig.HUB]
+        options = ["-hosts", ",".join(f"host{host}:{slots}" for host in range(hosts)), "-localhost", namespaces.HUB]
         options += ["-launcher", "rsh", "-launcher-exec", str(launcher), "-genv", "UCX_TLS", "tcp,self"]
         yield Site(cluster, _mpiexec(workers, *options))

@@ -1,8 +1,10 @@
 """Ebbtide grows and shrinks the worker pools of running iterative parallel jobs."""
 
 import importlib
+import sys
 from typing import TYPE_CHECKING, Any
 
+from ebbtide.base.old_names import OldNameFinder
 from ebbtide.job.api import PROC_NULL, Block, Group, Job, JobError, Request
 
 if TYPE_CHECKING:
@@ -34,6 +36,8 @@ __all__ = [
     "scratch",
     "scratch_library",
 ]
+
+sys.meta_path.insert(0, OldNameFinder())
 
 # Every process of a cluster imports this package, and most need neither NumPy nor an HTTP client.
 _LAZY = {

@@ -1,3 +1,5 @@
+"""The fixture that the agent's tests share."""
+
 import pytest
 
 from tests.agent.rig import Rig

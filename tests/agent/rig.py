@@ -14,15 +14,16 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from ebbtide.agent.settings import Settings, Timeouts
-from ebbtide.cloud.provider import Enlistment
-from ebbtide.job import loader, values
-from ebbtide.net import link, sockets
-from ebbtide.net.authority import Authority
-from ebbtide.protocol.control import MachineReport, Orders, Role, SeatOrder, SeatStatus, Ticket
-from ebbtide.protocol.jobs import JobSpec, Limits
+from ebbtide.job import values
+from ebbtide.job.spec import JobSpec, Limits
+from ebbtide.protocol.agent_settings import Bootstrap, Settings, Timeouts
+from ebbtide.protocol.control import LaunchSpec, MachineReport, Orders, Role, TaskOrder, TaskStatus
 from ebbtide.store import directory
 from ebbtide.store.blobs import open_blobs
+from ebbtide.transport import link, sockets
+from ebbtide.transport.authority import Authority
+from ebbtide.transport.network import Network
+from tests import bundles
 
 T = TypeVar("T")
 
@@ -34,7 +35,7 @@ class Probe(ebbtide.Job):
     blocks = 4
     def setup(self, block): ...
     def step(self, block, state): ...
-    def act(self, seat):
+    def act(self, context):
 {act}
 """
 
@@ -54,9 +55,9 @@ class Rig:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self.authority = Authority.create()
-        self.blobs = directory.found(folder / "blobs")
-        self.tickets: dict[str, Ticket] = {}
-        self.seats: list[SeatOrder] = []
+        self.blobs = directory.create(folder / "blobs")
+        self.launch_specs: dict[str, LaunchSpec] = {}
+        self.tasks: list[TaskOrder] = []
         self.serial = 0
         self.answering = True
         self.report: MachineReport | None = None
@@ -65,13 +66,14 @@ class Rig:
         self._reported = asyncio.Event()
 
     async def start(
-        self, slots: int = 4, entry: str = "tests.agent.seats:run", cpus: list[int] | None = None, **timeouts: float
+        self, slots: int = 4, entry: str = "tests.agent.tasks:run", cpus: list[int] | None = None, **timeouts: float
     ) -> None:
         listener = sockets.listen("127.0.0.1")
-        enlistment = Enlistment([sockets.address_of(listener)], self.authority.issue("launch-1"))
+        bootstrap = Bootstrap([sockets.address_of(listener)], self.authority.issue("launch-1"))
         self.server = link.Server(
             listener,
             self.authority.issue("controller"),
+            Network(),
             target="controller",
             secret_for=self.authority.secret_for,
             on_link=self._on_link,
@@ -82,10 +84,10 @@ class Rig:
             slots=slots,
             cpus=cpus,
             directory=str(self.folder / "machine"),
-            enlistment=enlistment,
+            bootstrap=bootstrap,
             history=str(self.folder / "history"),
             timeouts=Timeouts(**timeouts),
-            seat_entry=entry,
+            task_entry=entry,
         )
         (self.folder / "agent.json").write_bytes(msgspec.json.encode(settings))
         command = [sys.executable, "-m", "ebbtide.agent", str(self.folder / "agent.json")]
@@ -102,27 +104,27 @@ class Rig:
     def add_job(self, name: str = "j", act: str = "pass", on_import: str = "", **spec: Any) -> None:
         source = self.folder / f"{name}.py"
         source.write_text(JOB.format(on_import=on_import, act=textwrap.indent(textwrap.dedent(act), " " * 8)))
-        archive, entry = loader.bundle(f"{source}:Probe")
+        archive, entry = bundles.bundle(f"{source}:Probe")
         key = f"jobs/{name}/code.zip"
         open_blobs(self.blobs).put(key, [archive])
         job = JobSpec(name, entry, {}, 4, Limits(2, 1, 4), "fixed", **spec)
         identity = self.authority.issue(f"job-{name}")
-        self.tickets[name] = Ticket(job, identity, self.blobs, key, values.checksum([archive]))
+        self.launch_specs[name] = LaunchSpec(job, identity, self.blobs, key, values.checksum([archive]))
 
-    def order(self, *seats: int | tuple[str, int], role: Role = "worker") -> None:
-        pairs = [("j", seat) if isinstance(seat, int) else seat for seat in seats]
-        self.seats = [SeatOrder(job, 1, seat, role) for job, seat in pairs]
+    def order(self, *tasks: int | tuple[str, int], role: Role = "worker") -> None:
+        pairs = [("j", task) if isinstance(task, int) else task for task in tasks]
+        self.tasks = [TaskOrder(job, 1, task, role) for job, task in pairs]
         self.serial += 1
         self._send_orders()
 
-    def seat(self, number: int) -> SeatStatus | None:
-        return next((seat for seat in self.report.seats if seat.seat == number), None) if self.report else None
+    def task(self, number: int) -> TaskStatus | None:
+        return next((task for task in self.report.tasks if task.task == number), None) if self.report else None
 
-    async def running(self, number: int) -> SeatStatus:
-        return await self.until(lambda: (seat := self.seat(number)) and seat.port and seat)
+    async def running(self, number: int) -> TaskStatus:
+        return await self.until(lambda: (task := self.task(number)) and task.port and task)
 
     async def ended(self, number: int) -> str:
-        return await self.until(lambda: (seat := self.seat(number)) and seat.ended)
+        return await self.until(lambda: (task := self.task(number)) and task.ended)
 
     async def until(self, condition: Callable[[], T | None], timeout_s: float = 40) -> T:
         deadline = time.monotonic() + timeout_s
@@ -157,12 +159,14 @@ class Rig:
     def _on_report(self, frame: bytes) -> None:
         self.report = msgspec.msgpack.decode(frame, type=MachineReport)
         for chunk in self.report.logs:
-            self.logs[chunk.seat] = self.logs.get(chunk.seat, "") + chunk.text
+            self.logs[chunk.task] = self.logs.get(chunk.task, "") + chunk.text
         self._send_orders()
         self._reported.set()
 
     def _send_orders(self) -> None:
         if self.link and self.report and self.answering:
-            lacking = {order.job for order in self.seats} - set(self.report.tickets)
-            tickets = {job: self.tickets[job] for job in lacking}
-            self.link.send(msgspec.msgpack.encode(Orders(1, self.serial, self.report.incarnation, self.seats, tickets)))
+            lacking = {order.job for order in self.tasks} - set(self.report.launch_specs)
+            launch_specs = {job: self.launch_specs[job] for job in lacking}
+            self.link.send(
+                msgspec.msgpack.encode(Orders(1, self.serial, self.report.incarnation, self.tasks, launch_specs))
+            )

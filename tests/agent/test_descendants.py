@@ -21,9 +21,9 @@ STARTS_PROGRAMS = r"""
 """
 
 
-async def printed(rig, seat, label, count):
+async def printed(rig, task, label, count):
     def words():
-        found = [line.split()[1] for line in rig.logs.get(seat, "").splitlines() if line.startswith(f"{label} ")]
+        found = [line.split()[1] for line in rig.logs.get(task, "").splitlines() if line.startswith(f"{label} ")]
         return found if len(found) == count else None
 
     return await rig.until(words)
@@ -31,9 +31,9 @@ async def printed(rig, seat, label, count):
 
 ENDS = {
     "dismissed": lambda rig: rig.order(2),
-    "worker killed": lambda rig: os.kill(rig.seat(1).pid, signal.SIGKILL),
-    "keeper killed": lambda rig: os.kill(parent_of(rig.seat(1).pid), signal.SIGKILL),
-    "keeper stopped": lambda rig: (os.kill(parent_of(rig.seat(1).pid), signal.SIGSTOP), rig.order(2)),
+    "worker killed": lambda rig: os.kill(rig.task(1).pid, signal.SIGKILL),
+    "supervisor killed": lambda rig: os.kill(parent_of(rig.task(1).pid), signal.SIGKILL),
+    "supervisor stopped": lambda rig: (os.kill(parent_of(rig.task(1).pid), signal.SIGSTOP), rig.order(2)),
     "agent killed": lambda rig: rig.agent.kill(),
     "power cut": lambda rig: os.killpg(rig.agent.pid, signal.SIGKILL),
 }
@@ -44,7 +44,7 @@ async def test_children_grandchildren_daemons_and_files_end_with_their_worker(ri
     rig.add_job(act=STARTS_PROGRAMS)
     await rig.start()
     rig.order(1, 2)
-    own, others = [[int(pid) for pid in await printed(rig, seat, "pid", 3)] for seat in (1, 2)]
+    own, others = [[int(pid) for pid in await printed(rig, task, "pid", 3)] for task in (1, 2)]
     files = await printed(rig, 1, "file", 2)
     assert all(map(is_running, own + others)) and all(map(os.path.exists, files))
 
@@ -54,8 +54,8 @@ async def test_children_grandchildren_daemons_and_files_end_with_their_worker(ri
     if end in ("agent killed", "power cut"):
         await rig.until(lambda: not any(map(is_running, others)))
     else:
-        await rig.until(lambda: not rig.seat(1) or rig.seat(1).ended)
-        assert all(map(is_running, others)) and not rig.seat(2).ended
+        await rig.until(lambda: not rig.task(1) or rig.task(1).ended)
+        assert all(map(is_running, others)) and not rig.task(2).ended
 
 
 async def test_shared_memory_that_a_killed_worker_made_is_removed(rig):

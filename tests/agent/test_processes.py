@@ -1,10 +1,11 @@
-"""The agent as a real process, with real templates and seats."""
+"""The agent as a real process, with real templates and tasks."""
 
 import asyncio
 import contextlib
 import os
 import random
 import re
+import resource
 import signal
 import socket
 import textwrap
@@ -13,31 +14,31 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from ebbtide.agent.logs import SEAT_BYTES
-from ebbtide.agent.settings import ENLISTED_FILE, PREEMPTED_FILE
+from ebbtide.agent.logs import TASK_BYTES
+from ebbtide.protocol.agent_settings import ENLISTED_FILE, PREEMPTED_FILE
 from ebbtide.protocol.control import Orders
 
 
-async def test_seats_start_listen_and_leave_with_their_orders(rig):
-    rig.add_job(on_import="print('loading')", act="print(seat.order.role, seat.machine, os.listdir())")
+async def test_tasks_start_listen_and_leave_with_their_orders(rig):
+    rig.add_job(on_import="print('loading')", act="print(context.order.role, context.machine, os.listdir())")
     await rig.start(linger_s=1)
     rig.order(1, 2)
     first, second = await rig.running(1), await rig.running(2)
     socket.create_connection(("127.0.0.1", first.port)).close()
-    await rig.until(lambda: all("worker m-1 [" in rig.logs.get(seat, "") for seat in (1, 2)))
+    await rig.until(lambda: all("worker m-1 [" in rig.logs.get(task, "") for task in (1, 2)))
     assert "j.py" in rig.logs[2]
     assert "".join(rig.logs.values()).count("loading") == 2
     assert (rig.folder / "machine" / ENLISTED_FILE).exists()
 
     rig.order(2)
-    await rig.until(lambda: not rig.seat(1))
+    await rig.until(lambda: not rig.task(1))
     assert rig.family("ebb-worker") == [second.pid]
     assert [(entry["seat"], entry["why"]) for entry in rig.history("seat_ended")] == [
         (1, "dismissed by the controller")
     ]
 
     rig.order()
-    await rig.until(lambda: not rig.report.tickets and not rig.family("ebb-template"))
+    await rig.until(lambda: not rig.report.launch_specs and not rig.family("ebb-template"))
     await rig.until(lambda: not list((rig.folder / "machine" / "jobs").iterdir()))
 
     (rig.folder / "machine" / PREEMPTED_FILE).touch()
@@ -45,7 +46,7 @@ async def test_seats_start_listen_and_leave_with_their_orders(rig):
 
 
 async def figure(rig, act, label):
-    """The number that a seat prints after `label` when it runs `act`."""
+    """The number that a task prints after `label` when it runs `act`."""
     rig.add_job(act=textwrap.dedent(act))
     await rig.start()
     rig.order(1)
@@ -53,7 +54,7 @@ async def figure(rig, act, label):
     return int(rig.logs[1].removeprefix(label))
 
 
-async def test_a_fresh_seat_keeps_the_pages_of_its_temporaries(rig):
+async def test_a_fresh_task_keeps_the_pages_of_its_temporaries(rig):
     act = """
         import numpy, resource
         for _ in range(3):
@@ -64,7 +65,7 @@ async def test_a_fresh_seat_keeps_the_pages_of_its_temporaries(rig):
     assert await figure(rig, act, "faults") < 100, "the arrays fill 23,000 pages"
 
 
-async def test_a_seats_threads_reuse_the_memory_that_its_other_threads_freed(rig):
+async def test_a_tasks_threads_reuse_the_memory_that_its_other_threads_freed(rig):
     act = """
         import numpy, resource, threading
         filled, over = threading.Semaphore(0), threading.Event()
@@ -82,30 +83,30 @@ async def test_a_seats_threads_reuse_the_memory_that_its_other_threads_freed(rig
     assert await figure(rig, act, "grew") < 48_000, "each of the eight arrays takes 16,000 kB"
 
 
-async def test_row_09_a_signal_ends_only_the_worker_that_gets_it(rig):
+async def test_a_signal_ends_only_the_worker_that_gets_it(rig):
     """SIGINT, SIGTERM and SIGKILL each go to one worker. That one goes and is reported, and nothing else changes."""
     rig.add_job(on_import="signal.signal(signal.SIGTERM, signal.SIG_IGN)")
     await rig.start()
     rig.order(1, 2, 3, 4)
-    for seat, number in enumerate([signal.SIGINT, signal.SIGTERM, signal.SIGKILL], start=1):
-        os.kill((await rig.running(seat)).pid, number)
-        assert await rig.ended(seat) == f"killed by {number.name}"
+    for task, number in enumerate([signal.SIGINT, signal.SIGTERM, signal.SIGKILL], start=1):
+        os.kill((await rig.running(task)).pid, number)
+        assert await rig.ended(task) == f"killed by {number.name}"
     assert rig.family("ebb-worker") == [(await rig.running(4)).pid]
     assert len(rig.history("seat_started")) == 4
 
 
-async def test_seats_outlive_their_template_and_the_base_and_new_ones_still_start(rig):
+async def test_tasks_outlive_their_template_and_the_base_and_new_ones_still_start(rig):
     rig.add_job()
     await rig.start()
     rig.order(1)
     first = await rig.running(1)
-    # The go-between that forked the seat has its template's name, and may be just about to exit.
+    # The go-between that forked the task has its template's name, and may be just about to exit.
     (template,), (base,) = (rig.family(name, parent=rig.agent.pid) for name in ("ebb-template", "ebb-base"))
     for pid in (template, base):
         os.kill(pid, signal.SIGKILL)
     rig.order(1, 2)
     await rig.running(2)
-    assert rig.seat(1) == first
+    assert rig.task(1) == first
     os.kill(first.pid, signal.SIGKILL)
     assert await rig.ended(1) == "killed by SIGKILL"
 
@@ -126,7 +127,7 @@ async def test_a_stopped_worker_or_template_is_ended_but_a_frozen_machine_loses_
     rig.order(1, 2, 3)
     assert "stayed stopped" in await rig.ended(2)
     await rig.running(3)
-    assert rig.seat(1) == first
+    assert rig.task(1) == first
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM])
@@ -158,12 +159,12 @@ async def test_a_worker_that_dies_or_stalls_as_it_loads_is_reported_with_the_lin
     rig.order(1)
     first, *_, last = (await rig.ended(1)).splitlines()
     assert (first, last) == (f"{cause} in the job's import or constructor", '  File "j.py", line 4, in <module>')
-    assert (rig.seat(1).blame, rig.seat(1).port) == ("job", 0)
+    assert (rig.task(1).blame, rig.task(1).port) == ("job", 0)
 
 
 async def test_a_damaged_bundle_is_never_run(rig):
     rig.add_job(on_import="print('it ran')")
-    rig.tickets["j"] = msgspec.structs.replace(rig.tickets["j"], code_checksum="0" * 32)
+    rig.launch_specs["j"] = msgspec.structs.replace(rig.launch_specs["j"], code_checksum="0" * 32)
     await rig.start()
     rig.order(1)
     await rig.ended(1)
@@ -179,7 +180,7 @@ async def test_the_bundle_is_fetched_once_the_store_is_back(rig):
     await rig.start()
     rig.order(1)
     await rig.until(lambda: "trying again" in rig.logs.get(1, ""))
-    assert rig.seat(1).pid == 0
+    assert rig.task(1).pid == 0
     stored.rmdir()
     (rig.folder / "aside").rename(stored)
     assert (await rig.running(1)).ended is None
@@ -208,7 +209,7 @@ async def test_a_worker_inherits_no_credentials_but_its_jobs_and_no_other_socket
     assert found == ["job-j"]
 
 
-async def test_a_chatty_job_is_not_held_up_and_its_last_words_arrive(rig):
+async def test_a_chatty_job_is_not_held_up_and_its_last_output_arrives(rig):
     rig.add_job(
         act="for _ in range(2000): print('x' * 10_000)\nprint('last words', file=sys.stderr)\nraise OSError('boom')"
     )
@@ -217,11 +218,11 @@ async def test_a_chatty_job_is_not_held_up_and_its_last_words_arrive(rig):
     assert await rig.ended(1) == "exited with status 1: OSError('boom')"
     assert "last words" in rig.logs[1]
     assert "bytes of output dropped" in rig.logs[1]
-    assert len(rig.logs[1]) < 20 * SEAT_BYTES
+    assert len(rig.logs[1]) < 20 * TASK_BYTES
 
 
 async def test_an_abandoned_machine_stays_up_only_while_it_serves_a_job(rig):
-    rig.add_job(act="while True: seat.serving(); time.sleep(0.1)")
+    rig.add_job(act="while True: context.serving(); time.sleep(0.1)")
     await rig.start(abandoned_s=4)
     rig.order(1)
     pid = (await rig.running(1)).pid
@@ -259,20 +260,31 @@ async def test_reports_stay_true_while_orders_change_and_processes_are_killed_at
     rig.add_job()
     await rig.start(slots=4)
     await rig.until(lambda: rig.report)
-    seats = [0, 1, 2, 3]
-    for seat in range(4, 60):
-        seats[chance.randrange(4)] = seat
-        rig.order(*seats)
+    tasks = [0, 1, 2, 3]
+    for task in range(4, 60):
+        tasks[chance.randrange(4)] = task
+        rig.order(*tasks)
         await asyncio.sleep(chance.choice([0, 0.002, 0.01, 0.05]))
         for pid in rig.family("ebb-template") + rig.family("ebb-worker"):
             if chance.random() < 0.1:
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(pid, signal.SIGKILL)
-    rig.tickets["fresh"] = rig.tickets["j"]  # "j" may by now count as a job that dies while loading
-    last = [("fresh", seat) for seat in range(200, 204)]
+    rig.launch_specs["fresh"] = rig.launch_specs["j"]  # "j" may by now count as a job that dies while loading
+    last = [("fresh", task) for task in range(200, 204)]
     rig.order(*last)
-    pids = [(await rig.running(seat)).pid for _, seat in last]
+    pids = [(await rig.running(task)).pid for _, task in last]
     assert sorted(rig.family("ebb-worker")) == sorted(pids)
-    assert len(rig.report.seats) == 4
+    assert len(rig.report.tasks) == 4
     started = [entry["seat"] for entry in rig.history("seat_started")]
     assert len(started) == len(set(started)) == len(rig.history("seat_ended")) + 4
+
+
+async def test_an_agent_that_fails_gives_its_tasks_the_cause(rig):
+    await rig.start()
+    rig.add_job()
+    rig.order(1)
+    await rig.running(1)
+    resource.prlimit(rig.agent.pid, resource.RLIMIT_NOFILE, (3, 3))
+    rig.order(1, 2)
+    assert await rig.ended(1) == await rig.ended(2)
+    assert "the agent failed: [Errno 24] Too many open files" in rig.task(1).ended

@@ -49,3 +49,61 @@ def test_a_job_stays_off_an_unlike_host_until_its_owner_says_otherwise(site, tmp
     site.host("own")
     site.client.set_pool(spare_machines=2)
     assert site.digest(heir) == right
+
+
+LIBRARY_USER = """
+import contextlib, os, time
+import ebbtide
+
+class Job(ebbtide.Job):
+    blocks = 2
+
+    def __init__(self, brake, tries):
+        self.brake, self.tries = brake, tries
+
+    def setup(self, block):
+        if self.tries and block.index == 1:  # on one worker, and in the first attempt alone
+            with contextlib.suppress(ImportError):
+                import pyfftw
+        return {}
+
+    def step(self, block, state):
+        time.sleep(0.05)
+        return not os.path.exists(self.brake)
+"""
+
+
+def test_installing_a_library_strands_only_the_jobs_that_have_tried_to_import_it(site, tmp_path):
+    client, before = site.client, site.host("before")
+    (tmp_path / "job" / "user.py").write_text(LIBRARY_USER)
+    site.brake.touch()
+
+    def saved_job(tries, **options):
+        params = {"brake": str(site.brake), "tries": tries}
+        job = client.submit(f"{tmp_path}/job/user.py:Job", params, workers=2, policy="fixed", **options).id
+        return job if options else save_again(job)
+
+    def save_again(job):
+        saved = client.job(job).saved or 0
+        eventually(lambda: (client.job(job).saved or 0) > saved)
+        client.suspend(job)
+        eventually(lambda: client.job(job).state == "suspended")
+        return job
+
+    plain, user = saved_job(False), saved_job(True)
+    client.resume(user)
+    save_again(user)
+    assert "scipy" not in client.job(plain).arithmetic
+
+    before.terminate()
+    installed = tmp_path / "installed" / "pyfftw-9.9.dist-info"
+    installed.mkdir(parents=True)
+    (installed / "METADATA").write_text("Name: pyfftw\nVersion: 9.9\n")
+    eventually(lambda: all(machine.state != "up" for machine in client.machines()))
+    site.host("after", {"PYTHONPATH": str(installed.parent)})
+    heir = saved_job(False, from_job=plain)
+    for job in plain, user:
+        client.resume(job)
+    site.brake.unlink()
+    assert [client.wait(job, 90).state for job in (plain, heir)] == ["completed"] * 2
+    assert "pyfftw is 9.9, not " in site.waits_for_a_match(user)

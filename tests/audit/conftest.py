@@ -6,10 +6,10 @@ from pathlib import Path
 
 import pytest
 
-from benchmarks.faults_blows import Injector
-from benchmarks.faults_load import churn
-from benchmarks.faults_reads import differences
-from ebbtide.history import History
+from ebbtide.base.history import History
+from tests.campaign.clients import churn
+from tests.campaign.compare import differences
+from tests.campaign.injector import Injector
 from tests.conftest import eventually, quick_cluster
 
 
@@ -18,36 +18,36 @@ def recorded(tmp_path_factory) -> Path:
     cloud = {"quota": 8, "capacity": [[0, 2]]}
     folder = tmp_path_factory.mktemp("recorded")
     with quick_cluster(folder, speed=20, cloud=cloud, controllers={"count": 2}) as cluster, cluster.client() as client:
-        history, order = History("injector", cluster.history), churn(500, workers=3)
+        history, plan = History("injector", cluster.history), churn(500, workers=3)
         injector = Injector(cluster, history)
-        job = order.submit(client, block_s=0.006)
+        job = plan.submit(client, block_s=0.006)
 
         def scale(workers, key):
             assert client.wait_scaled(job, client.scale(job, workers, key=key).key, 60).state == "granted"
 
-        def saves(times):
+        def await_checkpoint(times):
             for _ in range(times):
                 before = client.job(job).saved or 0
                 eventually(lambda before=before: (client.job(job).saved or 0) > before)
 
-        saves(1)
+        await_checkpoint(1)
         scale(8, "grow")
         client.scale(job, 12, key="too-many")
         eventually(lambda: b'"machines":[]' in next(cluster.history.glob("cloud-*")).read_bytes())
         scale(3, "shrink")
         client.scale(job, 8, key="grow")
-        saves(2)
-        member = next(seat for seat in client.seats(job) if (seat.role, seat.state) == ("worker", "member"))
-        assert injector.seat("kill_worker", job, member)
+        await_checkpoint(2)
+        member = next(task for task in client.seats(job) if (task.role, task.state) == ("worker", "member"))
+        assert injector.task("kill_worker", job, member)
         eventually(lambda: client.job(job).rollbacks)
-        saves(1)
+        await_checkpoint(1)
         injector.service("kill_controller", cluster.leader(), 0.0)
         scale(6, "again")
         assert client.cancel(job).state == "cancelled"
         assert client.job(job).state == "cancelled"
         client.resume(job)
         assert client.wait(job, 120).state == "completed"
-        expected = order.reference()
+        expected = plan.reference()
         assert differences(client, job, expected) == []
         with contextlib.closing(history):
             history.note("expected", job=job, digest=expected.digest)

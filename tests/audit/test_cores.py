@@ -4,7 +4,7 @@ from unittest import mock
 
 import pytest
 
-from ebbtide.audit.cores import CoreUse
+from ebbtide.lab.audit.cores import CoreUse
 
 
 def worker(pid, *spans, others=()):
@@ -25,7 +25,7 @@ def test_a_suspension_counts_for_the_right_one_of_two_workers_with_the_same_pid(
 
 
 @pytest.mark.parametrize(("neighbour_ends", "fits"), [(3.0, True), (3.1, False)])
-def test_a_suspension_counts_though_a_new_span_began_before_its_signal_landed(neighbour_ends, fits):
+def test_a_suspension_counts_though_a_new_interval_began_before_its_signal_landed(neighbour_ends, fits):
     moves = [{"e": "core_taken", "pid": 7, "at": 2.0}, {"e": "core_returned", "pid": 7, "at": 3.0}]
     checks = {"on-a-core": mock.Mock(), "cores-fit": mock.Mock()}
     use = CoreUse(checks)

@@ -8,16 +8,16 @@ import random
 import shutil
 from pathlib import Path
 
-import ebbtide.audit
-from ebbtide.audit import audit
-from ebbtide.audit.blows import handoffs, tally
-from ebbtide.audit.records import JobRecord
-from ebbtide.audit.terms import Term
+import ebbtide.lab.audit
+from ebbtide.lab.audit import audit
+from ebbtide.lab.audit.attempts import Attempt
+from ebbtide.lab.audit.faults import count_faults, handoffs
+from ebbtide.lab.audit.records import JobRecord
 from tests.conftest import run_command
 
 
 def test_it_imports_nothing_from_what_it_judges():
-    for path in Path(ebbtide.audit.__file__).parent.glob("*.py"):
+    for path in Path(ebbtide.lab.audit.__file__).parent.glob("*.py"):
         for node in ast.walk(ast.parse(path.read_text())):
             if isinstance(node, ast.ImportFrom):
                 assert node.level == 1 or (node.level == 0 and not node.module.startswith("ebbtide")), path
@@ -60,31 +60,31 @@ def test_a_leader_may_die_between_a_commit_and_its_note(forgery):
 
 
 def test_a_fault_counts_as_in_mid_handoff_only_if_the_coordinator_says_so(forgery):
-    blow, job = forgery.first("injector", "fault"), forgery.first("coordinator", "open")["job"]
-    began, named, ended = (
+    fault, job = forgery.first("injector", "fault"), forgery.first("coordinator", "open")["job"]
+    began, announced, ended = (
         forgery.first("coordinator", "prepare")["t"],
         forgery.first("coordinator", "epoch", number=1)["t"],
         forgery.first("coordinator", "change")["t"],
     )
     for at, by, counts in [
-        (began, named, (1, 0)),
-        (named, ended, (1, 1)),
-        (began - 0.001, named, (0, 0)),
-        (named, ended + 0.001, (0, 0)),
+        (began, announced, (1, 0)),
+        (announced, ended, (1, 1)),
+        (began - 0.001, announced, (0, 0)),
+        (announced, ended + 0.001, (0, 0)),
     ]:
-        blow.update(at=at, by=by, handoff=job)
+        fault.update(at=at, by=by, handoff=job)
         faults = audit(forgery.write()).faults
         assert (faults.in_handoff, faults.in_switch) == counts
-        assert faults.handoff_blows_at == [at] * faults.in_handoff
+        assert faults.handoff_faults_at == [at] * faults.in_handoff
 
 
-def test_a_handoff_that_was_cut_short_lasts_until_its_coordinator_died_or_its_term_closed():
-    term, record = Term("1", 1), JobRecord()
-    term.coordinators[9] = {"machine": "m"}, [{"e": "prepare", "t": 79.9}]
+def test_a_handoff_that_was_cut_short_lasts_until_its_coordinator_died_or_its_attempt_ended():
+    attempt, record = Attempt("1", 1), JobRecord()
+    attempt.coordinators[9] = {"machine": "m"}, [{"e": "prepare", "t": 79.9}]
     record.closed[1] = 82
     struck = [{"what": "kill_worker", "handoff": "1", "at": at, "by": at + 0.1} for at in (75, 80, 81.5, 83)]
     for deaths, inside in [({}, [80, 81.5]), ({("1", 9): 81}, [80])]:
-        assert tally(struck, {"1": list(handoffs(term, record, deaths))}).handoff_blows_at == inside
+        assert count_faults(struck, {"1": list(handoffs(attempt, record, deaths))}).handoff_faults_at == inside
 
 
 def test_the_command_exits_with_1_on_a_broken_promise_and_2_with_no_history(forgery, tmp_path):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from ebbtide.audit import CHECKS, audit
+from ebbtide.lab.audit import CHECKS, audit
 
 FORGERIES = {}
 
@@ -19,8 +19,8 @@ def leaver(h):
     return h.file_of(h.first("worker", "enter", blocks=[]))[0]
 
 
-def release_of(h, seat):
-    return next(event for event in h.all("coordinator", "released") if seat in event["seats"])
+def release_of(h, task):
+    return next(event for event in h.all("coordinator", "released") if task in event["seats"])
 
 
 def delay(h, since, seconds):
@@ -53,7 +53,7 @@ def an_agents_file_is_missing(h):
 
 
 @caught_by("complete")
-def every_seats_file_is_missing(h):
+def every_tasks_file_is_missing(h):
     for head in h.all("worker", "open") + h.all("coordinator", "open"):
         h.drop_file(head)
 
@@ -108,7 +108,7 @@ def an_iteration_ends_without_a_leaver(h):
 
 
 @caught_by("one-leader")
-def two_controllers_share_a_spell(h):
+def two_controllers_share_a_leader_term(h):
     h.all("controller", "leading")[1]["leader"] = h.first("controller", "leading")["leader"]
 
 
@@ -131,7 +131,7 @@ def a_checkpoint_is_recorded_and_was_never_stored(h):
 
 
 @caught_by("saved-forward")
-def an_old_term_saves(h):
+def an_old_attempt_saves(h):
     term = h.first("controller", "term")
     h.put_after(term, h.first("controller", "saved") | {"iteration": 10_000, "leader": term["leader"]})
 
@@ -143,7 +143,7 @@ def a_late_manifest_winds_the_job_back(h):
 
 
 @caught_by("rollback")
-def a_term_goes_back_past_the_last_checkpoint(h):
+def an_attempt_goes_back_past_the_last_checkpoint(h):
     h.first("controller", "term")["restore"] = h.first("controller", "saved")
 
 
@@ -153,7 +153,7 @@ def one_worker_restores_another_checkpoint(h):
 
 
 @caught_by("kept")
-def an_old_term_deletes_what_the_next_restores(h):
+def an_old_attempt_deletes_what_the_next_restores(h):
     h.first("coordinator", "sweep")["keep_from"] = h.first("controller", "term")["restore"]["iteration"] + 1
 
 
@@ -189,23 +189,23 @@ def a_leaver_goes_unacknowledged(h):
 
 @caught_by("released-after")
 def a_leaver_is_let_go_before_the_word_comes(h):
-    seat = leaver(h)["seat"]
-    cleared, released = h.all("coordinator", "cleared", seat=seat)[-1], release_of(h, seat)
+    task = leaver(h)["seat"]
+    cleared, released = h.all("coordinator", "cleared", seat=task)[-1], release_of(h, task)
     h.drop(cleared)
     h.put_after(released, cleared)
 
 
 @caught_by("released-after")
 def a_leaver_goes_with_its_part_unstored(h):
-    seat = leaver(h)["seat"]
-    last = h.all("worker", "computed", seat=seat)[-1]
+    task = leaver(h)["seat"]
+    last = h.all("worker", "computed", seat=task)[-1]
     h.put_after(last, {"e": "copied", "t": last["t"], "iteration": 10_000, "blocks": [0]})
 
 
 @caught_by("released-after")
 def the_controller_frees_a_member_on_its_own(h):
-    seat = leaver(h)["seat"]
-    release_of(h, seat)["seats"].remove(seat)
+    task = leaver(h)["seat"]
+    release_of(h, task)["seats"].remove(task)
 
 
 @caught_by("dismissed-after")
@@ -270,7 +270,7 @@ def an_assignment_is_applied_twice(h):
 
 
 @caught_by("seat-once")
-def a_seat_is_started_twice(h):
+def a_task_is_started_twice(h):
     started = h.first("agent", "seat_started")
     h.put_after(started, dict(started))
 
@@ -293,7 +293,7 @@ def a_released_machine_runs_on(h):
 
 
 @caught_by("no-leak")
-def the_clouds_books_are_missing(h):
+def the_clouds_statement_is_missing(h):
     h.drop_file(h.first("cloud", "open"))
 
 
@@ -363,18 +363,18 @@ def a_running_job_is_reopened(h):
 
 
 @caught_by("rollback")
-def an_ended_job_gets_a_term_without_being_reopened(h):
+def an_ended_job_gets_an_attempt_without_being_reopened(h):
     h.drop(h.first("controller", "reopened"))
 
 
 @caught_by("told")
-def a_client_is_told_that_an_ended_term_runs(h):
+def a_client_is_told_that_an_ended_attempt_runs(h):
     cancelled = h.first("client", "status", state="cancelled")
     h.put_after(cancelled, cancelled | {"state": "running", "asked": cancelled["t"] + 1e-6, "t": cancelled["t"] + 2e-6})
 
 
 @caught_by("saved-whole")
-def a_term_takes_steps_after_the_last(h):
+def an_attempt_takes_steps_after_the_last(h):
     h.first("controller", "term", term=3)["restore"]["stopped"] = True
 
 

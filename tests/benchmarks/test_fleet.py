@@ -13,7 +13,7 @@ from benchmarks.fleet.__main__ import report
 from benchmarks.fleet.jobs import JOBS
 from benchmarks.fleet.references import HERE, TOLERANCE, Hardware, MpiRun
 from benchmarks.fleet.run import FleetRun, JobRun
-from ebbtide.job.environment import ENVIRONMENT
+from ebbtide.job.process.environment import ENVIRONMENT
 
 # Runs a script of the fleet's after making every job small.
 SHRUNK = """

@@ -12,7 +12,7 @@ import pytest
 from click.testing import CliRunner
 
 from ebbtide.cli.main import COMMANDS, cli
-from ebbtide.workload import format as workloads
+from ebbtide.lab.workload import format as workloads
 from tests.conftest import eventually, run_command
 
 TALLY = f"{Path(__file__).with_name('tally.py')}:Tally"
@@ -63,7 +63,7 @@ def test_a_repeated_submission_makes_one_job(ebbtide):
     assert [job["name"] for job in json.loads(ebbtide("list", "--json"))].count("once") == 1
 
 
-def test_steering_a_running_job(ebbtide, tmp_path):
+def test_a_running_job_is_scaled_pinned_limited_and_suspended(ebbtide, tmp_path):
     def status():
         return json.loads(ebbtide("status", job, "--json"))
 
@@ -161,7 +161,7 @@ def test_every_command_has_help_and_is_in_the_manual():
 
 def test_everyday_commands_import_nothing_heavy():
     script = (
-        "import sys, ebbtide.cli.main, ebbtide.cli.inspect, ebbtide.cli.steer, ebbtide.cli.pool\n"
+        "import sys, ebbtide.cli.main, ebbtide.cli.status, ebbtide.cli.manage, ebbtide.cli.pool\n"
         "print(*sorted({'numpy', 'scipy', 'aiohttp', 'rich', 'cryptography', 'asyncio'} & sys.modules.keys()))"
     )
     assert subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stdout == "\n"

@@ -5,17 +5,17 @@ import time
 
 import pytest
 
-from ebbtide.cli.demo import demo
-from ebbtide.cli.demo_run import Trial, iterations_for, make_plan
+from ebbtide.cli.demo.command import demo
+from ebbtide.cli.demo.run import PolicyRun, iterations_for, make_plan
 from ebbtide.cluster.cluster import up
 from tests.conftest import run_command
 
 
 def test_the_demo_checks_its_answers_and_says_that_time_is_shortened(tmp_path):
     done = run_command("demo", "--seconds", 4, "--cores", 2, "--json", cwd=tmp_path)
-    findings = json.loads(done.stdout)
-    assert all(job["same_bits"] and job["accurate"] for job in findings["jobs"])
-    assert findings["machine_minutes"] > 0 and findings["fixed_machine_minutes"] > 0
+    comparison = json.loads(done.stdout)
+    assert all(job["same_bits"] and job["accurate"] for job in comparison["jobs"])
+    assert comparison["machine_minutes"] > 0 and comparison["fixed_machine_minutes"] > 0
     assert "shortened" in done.stderr
 
 
@@ -32,15 +32,15 @@ def test_the_default_policy_grows_and_shrinks_the_job_of_a_four_core_demo(tmp_pa
     seconds = next(option.default for option in demo.params if option.name == "seconds")
     pilot = make_plan(4, {})
     with up(pilot.cluster(tmp_path / "cluster")) as cluster, cluster.client() as client:
-        timed = Trial(cluster, client, pilot, "fixed")
+        timed = PolicyRun(cluster, client, pilot, "fixed")
         while not timed.over:
             time.sleep(0.25)
-            timed.look()
-        trial = Trial(cluster, client, make_plan(4, iterations_for(timed.finish(), seconds / 2)), "adaptive")
+            timed.poll()
+        policy_run = PolicyRun(cluster, client, make_plan(4, iterations_for(timed.finish(), seconds / 2)), "adaptive")
         grew = shrank = False
         while not (grew and shrank):
-            assert not trial.over, client.explain(trial.jobs[0].id).decisions
+            assert not policy_run.over, client.explain(policy_run.jobs[0].id).decisions
             time.sleep(0.25)
-            trial.look()
-            steps = [resize.to_workers - resize.from_workers for resize in client.resizes(trial.jobs[0].id)]
+            policy_run.poll()
+            steps = [resize.to_workers - resize.from_workers for resize in client.resizes(policy_run.jobs[0].id)]
             grew, shrank = any(step > 0 for step in steps), any(step < 0 for step in steps)

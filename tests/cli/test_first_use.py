@@ -36,7 +36,7 @@ def client(shared_cluster):
         yield connected
 
 
-def test_a_long_result_is_not_poured_out_and_outputs_save_as_columns(shell, tmp_path):
+def test_a_long_result_is_not_printed_and_outputs_save_as_columns(shell, tmp_path):
     (tmp_path / "probe.py").write_text(PROBE)
     done = shell("submit", "probe.py:Probe", "--wait")
     assert done.stdout == "" and "Print it with `ebbtide result " in done.stderr
@@ -76,7 +76,7 @@ def test_explain_keeps_every_request(client, tmp_path):
     assert "1 to 4 workers, and" in told and "1 to 3 workers, and" in told
 
 
-def test_cost_says_when_it_widens_a_span_and_dashboard_speaks_json(shell):
+def test_cost_says_when_it_widens_a_span_and_dashboard_prints_json(shell):
     assert "whole periods" in shell("cost", "--since", "2020-01-01T09:30").stderr
     assert shell("cost", "--since", "2020-01-01").stderr == ""
     assert "#token=" in json.loads(shell("dashboard", "--json").stdout)["url"]
@@ -102,7 +102,7 @@ def test_a_file_named_like_a_standard_module_needs_its_suffix():
     ("content", "fix"),
     [('target = "a.py:A"\nsteps = 3', r"under \[params\]"), (r'target = "src\a.py:A"', "no backslash")],
 )
-def test_slips_in_a_job_file(tmp_path, content, fix):
+def test_mistakes_in_a_job_file(tmp_path, content, fix):
     (tmp_path / "job.toml").write_text(content)
     with pytest.raises(ConfigError, match=fix):
         load_job_config(str(tmp_path / "job.toml"))

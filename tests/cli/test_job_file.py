@@ -6,10 +6,10 @@ from pathlib import Path
 import click
 import pytest
 
-from ebbtide.cli.options import assignments
+from ebbtide.cli.options import parse_key_values
 from ebbtide.client.submission import JobConfig, load_job_config, prepare
 from ebbtide.cluster import ConfigError
-from ebbtide.protocol.jobs import Limits
+from ebbtide.job.spec import Limits
 
 TALLY = Path(__file__).with_name("tally.py")
 TARGET = f"{TALLY}:Tally"
@@ -57,7 +57,7 @@ def test_an_installed_module_is_shipped_as_a_file():
 
 def test_parameters_are_read_as_people_write_them():
     pairs = ("n=512", "tol=1e-6", "a=false", "b=False", "shape=[4,4]", "tag=007", "path=/a=b", 'text="1"', "none=")
-    assert assignments(None, None, pairs) == {
+    assert parse_key_values(None, None, pairs) == {
         "n": 512,
         "tol": 1e-6,
         "a": False,
@@ -69,4 +69,4 @@ def test_parameters_are_read_as_people_write_them():
         "none": "",
     }
     with pytest.raises(click.BadParameter, match="KEY=VALUE"):
-        assignments(None, None, ("size",))
+        parse_key_values(None, None, ("size",))

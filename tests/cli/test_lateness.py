@@ -1,5 +1,6 @@
 """A job that is late says so wherever its owner may look."""
 
+from ebbtide.cli.output import duration
 from tests.conftest import eventually, run_command
 
 SLOW = """
@@ -31,3 +32,28 @@ def test_a_job_pinned_far_below_its_size_is_called_late(start_cluster, tmp_path)
             assert "times its fixed-size time" in said(*words), words
         assert "fewer or slower workers" in client.job(job).late
         assert "ebbtide_jobs_ended_late 1.0" in client.metrics()
+
+
+def test_list_status_wait_and_cost_agree_about_a_late_job_that_was_suspended_and_cancelled(start_cluster, tmp_path):
+    cluster = start_cluster(speed=20, cloud={"boot_s": [1, 3]})
+    (tmp_path / "slow.py").write_text(SLOW.replace("60", "100_000"))
+
+    def said(*words):
+        done = run_command(*words, "-C", cluster.directory, cwd=tmp_path, status=None)
+        return done.stdout + done.stderr
+
+    with cluster.client() as client:
+        job = client.submit(f"{tmp_path}/slow.py:Slow", workers=8, min_workers=1).id
+        client.scale(job, 1)
+        eventually(lambda: (client.job(job).late or "").startswith("late"))
+        assert f"ebbtide resume {job}" in said("suspend", job, "--wait")
+        said("resume", job, "--wait")
+        said("cancel", job)
+        status = client.job(job)
+    for words in (["wait", job], ["status", job], ["list"]):
+        text = said(*words)
+        for fact in (f" {duration(status.time_s)}", status.late, f"{status.saved} iterations saved; go on with"):
+            assert fact in text, words
+    figures = [f"{status.machine_minutes:.2f}", f"{status.fixed_machine_minutes:.2f}"]
+    line = next(line.split() for line in said("cost").splitlines() if job in line)
+    assert line[2:4] == figures and f"a saving of {line[4]}" in said("status", job)

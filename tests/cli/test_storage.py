@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from ebbtide.audit import audit
+from ebbtide.lab.audit import audit
 from tests.conftest import eventually, quick_cluster, run_command
 from tests.small_disk import SmallDisk, may_mount
 

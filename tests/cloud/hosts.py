@@ -30,7 +30,7 @@ class Braked(ConjugateGradients):
 
 
 class Site:
-    """A cluster whose machines, of two slots each, run only on hosts that the test adds."""
+    """A cluster whose machines run only on hosts that the test adds."""
 
     def __init__(self, cluster, folder, stack):
         self.cluster, self.client, self._folder, self._stack = cluster, cluster.client(), folder, stack
@@ -78,8 +78,8 @@ class Site:
 
 
 @contextlib.contextmanager
-def open_site(start_cluster, folder):
-    cluster = start_cluster(speed=20, cloud={"local_machines": False, "slots_per_machine": 2})
+def open_site(start_cluster, folder, slots=2):
+    cluster = start_cluster(speed=20, cloud={"local_machines": False, "slots_per_machine": slots})
     with contextlib.ExitStack() as stack:
         yield Site(cluster, folder, stack)
         cluster.down()

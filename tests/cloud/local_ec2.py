@@ -50,7 +50,7 @@ class LocalEc2:
         return (refusal("InternalError") if error == "lost" else response)(environ, start_response)
 
     def _answer(self, request, form):
-        if form.get("Action") == "DescribeInstanceStatus":
+        if form.get("Action") == "DescribeInstanceStatus" and self.checks:
             return self._statuses(form)
         if form.get("Action") != "RunInstances":
             return self._forward(request, form)
@@ -67,10 +67,11 @@ class LocalEc2:
         return self._tokens[token][1]
 
     def _statuses(self, form):
-        """In moto every check passes."""
+        """In moto every check passes, and these filters are ignored."""
         filters = {name: form[key.replace("Name", "Value.1")] for key, name in form.items() if key.endswith(".Name")}
+        check = "<{0}Status><details><item><name>reachability</name><status>{1}</status></item></details></{0}Status>"
         items = "".join(
-            f"<item><instanceId>{id}</instanceId></item>"
+            f"<item><instanceId>{id}</instanceId>{''.join(check.format(*each) for each in checks.items())}</item>"
             for id, checks in self.checks.items()
             if filters.items() <= {f"{kind}-status.reachability": result for kind, result in checks.items()}.items()
         )

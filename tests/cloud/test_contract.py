@@ -33,7 +33,7 @@ class Simulated:
 
     async def launch_healthy(self, provider, token):
         await self.cloud.set_terms(messages.Terms((0, 0), [(0, ROOM)], seed=0))
-        return await provider.launch(token, 1, self.bench.enlistment)
+        return await provider.launch(token, 1, self.bench.bootstrap)
 
     async def freeze_and_cut_off(self, frozen, cut_off):
         for id in (frozen, cut_off):
@@ -56,7 +56,7 @@ class Ec2:
         self.ec2.errors["RunInstances"] += [None, "RequestLimitExceeded"]
 
     async def launch_healthy(self, provider, token):
-        (instance,) = await provider.launch(token, 1, self.bench.enlistment)
+        (instance,) = await provider.launch(token, 1, self.bench.bootstrap)
         self.ec2.client.create_tags(Resources=[instance.id], Tags=[{"Key": ENLISTED_TAG, "Value": "true"}])
         return [instance]
 
@@ -76,7 +76,7 @@ async def cloud(request, tmp_path):
             stack.push_async_callback(opened.close)
             return opened
 
-        cloud.provider, cloud.enlistment = provider, cloud.bench.enlistment
+        cloud.provider, cloud.bootstrap = provider, cloud.bench.bootstrap
         yield cloud
 
 
@@ -96,9 +96,9 @@ async def lists(provider, expected):
 
 async def test_a_launch_is_listed_with_its_token_and_time_and_repeats_nothing(cloud):
     provider = cloud.provider()
-    launched = await provider.launch("t-1", 2, cloud.enlistment)
+    launched = await provider.launch("t-1", 2, cloud.bootstrap)
     assert len(launched) == 2
-    assert ids(await cloud.provider().launch("t-1", 2, cloud.enlistment)) == ids(launched)
+    assert ids(await cloud.provider().launch("t-1", 2, cloud.bootstrap)) == ids(launched)
     for instance in [*launched, *await lists(provider, launched)]:
         assert (instance.token, instance.enlisted) == ("t-1", False)
         assert abs(instance.launched_at - time.time()) < 50
@@ -106,21 +106,21 @@ async def test_a_launch_is_listed_with_its_token_and_time_and_repeats_nothing(cl
 
 async def test_a_launch_is_granted_in_part_and_then_refused(cloud):
     provider = cloud.provider()
-    launched = await provider.launch("t-1", ROOM + 3, cloud.enlistment)
+    launched = await provider.launch("t-1", ROOM + 3, cloud.bootstrap)
     assert len(launched) == ROOM
     with pytest.raises(NoCapacityError):
-        await provider.launch("t-2", 1, cloud.enlistment)
+        await provider.launch("t-2", 1, cloud.bootstrap)
     await lists(provider, launched)
 
 
-async def test_row_15_a_launch_whose_reply_was_lost_is_repeated_without_a_second_machine(cloud):
+async def test_a_launch_whose_reply_was_lost_is_repeated_without_a_second_machine(cloud):
     """The cloud carries out a launch but the caller never hears. Asking again with the token finds the one machine."""
     provider = cloud.provider()
     await cloud.lose_reply()
     with pytest.raises(CloudError) as lost:
-        await provider.launch("t-1", 1, cloud.enlistment)
+        await provider.launch("t-1", 1, cloud.bootstrap)
     assert not isinstance(lost.value, ThrottledError | NoCapacityError)
-    launched = await provider.launch("t-1", 1, cloud.enlistment)
+    launched = await provider.launch("t-1", 1, cloud.bootstrap)
     assert len(await lists(provider, launched)) == 1
 
 
@@ -129,14 +129,14 @@ async def test_throttling_is_told_apart_from_other_errors(cloud):
     provider = cloud.provider()
     with pytest.raises(ThrottledError):
         for number in range(10):
-            await provider.launch(f"t-{number}", 1, cloud.enlistment)
+            await provider.launch(f"t-{number}", 1, cloud.bootstrap)
 
 
-async def test_row_18_only_the_named_machines_of_this_deployment_end(cloud):
+async def test_only_the_named_machines_of_this_deployment_end(cloud):
     """A release names its machines, some of them unknown or another deployment's, and is retried. No other one ends."""
     ours, theirs = cloud.provider(), cloud.provider("ours-too")
-    first, *rest = await ours.launch("t-1", 3, cloud.enlistment)
-    (other,) = await theirs.launch("t-1", 1, cloud.enlistment)
+    first, *rest = await ours.launch("t-1", 3, cloud.bootstrap)
+    (other,) = await theirs.launch("t-1", 1, cloud.bootstrap)
     await lists(ours, [first, *rest])
     for _ in range(2):
         await ours.terminate([first.id, other.id, "i-0123456789abcdef0", "nonsense", "*"])
@@ -147,8 +147,8 @@ async def test_row_18_only_the_named_machines_of_this_deployment_end(cloud):
 
 async def test_the_reaper_ends_only_our_machine_that_never_came_up(cloud):
     ours, theirs = cloud.provider(), cloud.provider("theirs")
-    failed = await ours.launch("t-1", 1, cloud.enlistment)
-    others = await theirs.launch("t-1", 1, cloud.enlistment)
+    failed = await ours.launch("t-1", 1, cloud.bootstrap)
+    others = await theirs.launch("t-1", 1, cloud.bootstrap)
     healthy = await cloud.launch_healthy(ours, "t-2")
 
     async def marked():
@@ -173,3 +173,10 @@ async def test_the_reaper_ends_a_frozen_machine_and_spares_one_that_is_cut_off(c
     cloud.bench.spawn("ebbtide.cloud.reaper", "reaper", reaper.Settings(cloud.spec, "ours", every_s=0.2, frozen_s=1.5))
     await lists(ours, [cut_off])
     assert cut_off.id not in await ours.frozen()
+
+
+async def test_the_cloud_tells_the_time_by_which_it_dates_launches(cloud):
+    provider = cloud.provider()
+    before = await provider.now()
+    (instance,) = await provider.launch("t", 1, cloud.bootstrap)
+    assert before - 1 <= instance.launched_at <= await provider.now() + 1

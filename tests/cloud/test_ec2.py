@@ -14,15 +14,17 @@ from aiohttp.test_utils import TestServer as LocalServer
 
 from ebbtide.cloud.ec2 import provider as ec2_provider
 from ebbtide.cloud.ec2.launch import AFTER_REBOOT, GuestSettings, user_data
-from ebbtide.cloud.provider import CloudError, Enlistment, NoCapacityError, RejectedError
+from ebbtide.cloud.provider import CloudError, NoCapacityError, RejectedError
 from ebbtide.cloud.spec import Ec2Spec, open_provider
-from ebbtide.net import link, sockets
+from ebbtide.protocol.agent_settings import Bootstrap
 from ebbtide.protocol.control import MachineReport
+from ebbtide.transport import link, sockets
+from ebbtide.transport.network import Network
 from tests.cloud.local_ec2 import DUMMY, REGION, local_ec2
 from tests.cloud.test_simulated import AUTHORITY, Bench, until
 from tests.conftest import eventually
 
-ENLISTMENT = Enlistment(["127.0.0.1:1"], AUTHORITY.issue("launch-t"))  # never dialled
+BOOTSTRAP = Bootstrap(["127.0.0.1:1"], AUTHORITY.issue("launch-t"))  # never dialled
 
 
 @pytest.fixture
@@ -43,7 +45,7 @@ async def opened(spec, deployment="ours"):
 async def test_one_call_tags_a_machine_and_makes_its_power_off_final(ec2):
     async with opened(ec2.spec(spot=True, tags={"team": "cfd"})) as provider:
         ec2.calls.clear()
-        await provider.launch("t", 2, ENLISTMENT)
+        await provider.launch("t", 2, BOOTSTRAP)
     (call,) = ec2.calls
     assert call["InstanceInitiatedShutdownBehavior"] == "terminate"
     assert call["InstanceMarketOptions.MarketType"] == "spot"
@@ -58,8 +60,8 @@ async def test_one_call_tags_a_machine_and_makes_its_power_off_final(ec2):
 
 async def test_a_token_repeated_under_changed_settings_finds_its_machines(ec2):
     async with opened(ec2.spec()) as before, opened(ec2.spec(instance_type="c6i.8xlarge")) as after:
-        launched = await before.launch("t", 1, ENLISTMENT)
-        assert await after.launch("t", 1, ENLISTMENT) == launched
+        launched = await before.launch("t", 1, BOOTSTRAP)
+        assert await after.launch("t", 1, BOOTSTRAP) == launched
 
 
 @pytest.mark.parametrize(
@@ -75,7 +77,7 @@ async def test_an_error_names_its_cause_and_is_not_retried_behind_the_callers_ba
     ec2.errors["RunInstances"].append(code)
     async with opened(ec2.spec()) as provider:
         with pytest.raises(CloudError, match=code) as raised:
-            await provider.launch("t", 1, ENLISTMENT)
+            await provider.launch("t", 1, BOOTSTRAP)
         assert type(raised.value) is kind
         assert await provider.instances() == []
 
@@ -84,7 +86,7 @@ async def test_listing_and_ending_go_by_pages_and_one_protected_machine_shields_
     monkeypatch.setattr(ec2_provider, "PAGE_SIZE", 5)
     monkeypatch.setattr(ec2_provider, "IDS_A_CALL", 4)
     async with opened(ec2.spec()) as provider, opened(ec2.spec(), "*") as wildcard:
-        ids = [(await provider.launch(f"t-{number}", 1, ENLISTMENT))[0].id for number in range(7)]
+        ids = [(await provider.launch(f"t-{number}", 1, BOOTSTRAP))[0].id for number in range(7)]
         assert sorted(instance.id for instance in await provider.instances()) == sorted(ids)
         assert await wildcard.instances() == []
         ec2.client.modify_instance_attribute(InstanceId=ids[0], DisableApiTermination={"Value": True})
@@ -110,7 +112,7 @@ def test_user_data_starts_the_guest_or_else_powers_off(tmp_path, starts):
     (tools / "install").write_text(f'#!/bin/sh\nprintf "%s\\n" "$@"\n{shutil.which("cat")} > {tmp_path}/installed\n')
     (tools / "install").chmod(0o755)
     # The script can find no program but those four.
-    run = subprocess.run(["/bin/sh", "-c", user_data(spec, ENLISTMENT)], env={"PATH": str(tools)}, capture_output=True)
+    run = subprocess.run(["/bin/sh", "-c", user_data(spec, BOOTSTRAP)], env={"PATH": str(tools)}, capture_output=True)
     words = run.stdout.decode().splitlines()
     assert words[words.index("ebbtide.cloud.ec2.guest") + 1] == str(home / "guest.json")
     assert ("poweroff" in words) != starts
@@ -118,7 +120,7 @@ def test_user_data_starts_the_guest_or_else_powers_off(tmp_path, starts):
     after_reboot = subprocess.run(["/bin/sh", tmp_path / "installed"], env={"PATH": str(tools)}, capture_output=True)
     assert after_reboot.stdout.split() == [b"poweroff", b"-f"]
     assert (home / "guest.json").stat().st_mode & 0o077 == 0
-    assert msgspec.json.decode((home / "guest.json").read_bytes(), type=GuestSettings).enlistment == ENLISTMENT
+    assert msgspec.json.decode((home / "guest.json").read_bytes(), type=GuestSettings).bootstrap == BOOTSTRAP
 
 
 def mock_metadata(machine, notice):
@@ -148,18 +150,18 @@ async def test_a_guest_marks_its_machine_before_it_takes_work_and_passes_on_a_sp
 
     async with contextlib.AsyncExitStack() as stack:
         listener = sockets.listen("127.0.0.1")
-        enlistment = Enlistment([sockets.address_of(listener)], ENLISTMENT.identity)
+        bootstrap = Bootstrap([sockets.address_of(listener)], BOOTSTRAP.identity)
         controller = AUTHORITY.issue("controller")
         server = link.Server(
-            listener, controller, target="controller", secret_for=AUTHORITY.secret_for, on_link=on_link
+            listener, controller, Network(), target="controller", secret_for=AUTHORITY.secret_for, on_link=on_link
         )
         stack.callback(server.close)
         provider = await stack.enter_async_context(opened(ec2.spec()))
-        (instance,) = await provider.launch("t", 1, enlistment)
+        (instance,) = await provider.launch("t", 1, bootstrap)
         metadata = await stack.enter_async_context(mock_metadata(instance.id, notice))
         ec2.errors["CreateTags"] += ["InvalidInstanceID.NotFound", "RequestLimitExceeded"]
         settings = GuestSettings(
-            enlistment=enlistment,
+            bootstrap=bootstrap,
             slots=3,
             directory=str(tmp_path),
             metadata_url=f"http://127.0.0.1:{metadata.port}",
@@ -191,3 +193,18 @@ def test_a_missing_permission_is_shown_and_mending_it_buys_only_what_is_still_wa
         assert len(eventually(client.machines)) == 1
         assert ec2.room == 1000 - 1
         assert client.fleet().trouble is None
+
+
+async def test_a_refusal_tells_the_time_too(ec2):
+    ec2.errors["DescribeInstances"].append("RequestExpired")
+    async with opened(ec2.spec()) as provider:
+        assert await provider.now() == pytest.approx(datetime.now(UTC).timestamp(), abs=5)
+    assert not ec2.errors["DescribeInstances"]
+
+
+async def test_a_healthy_machine_is_not_frozen_though_the_server_ignores_the_filters(ec2):
+    async with opened(ec2.spec()) as provider:
+        await provider.launch("t", 1, BOOTSTRAP)
+        filters = [{"Name": "instance-status.reachability", "Values": ["failed"]}]
+        assert ec2.client.describe_instance_status(Filters=filters)["InstanceStatuses"]
+        assert await provider.frozen() == []

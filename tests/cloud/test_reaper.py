@@ -1,7 +1,9 @@
+"""The reaper ends machines that never boot or that freeze, and no healthy ones."""
+
 import pytest
 
 from ebbtide.cloud.provider import Instance
-from ebbtide.cloud.reaper import Freezes, Reaper, Settings
+from ebbtide.cloud.reaper import BootTimer, FreezeTimer, Settings
 from ebbtide.cloud.spec import SimulatedSpec
 
 DEFAULTS = Settings(SimulatedSpec("", ""), "ours")
@@ -10,7 +12,7 @@ LAUNCHED_AT = 1_800_000_000.0
 
 def first_overdue(listing_at, skew_s=0.0, start=-30):
     """The age at which the reaper first ends machine "m", given what each listing shows."""
-    reaper = Reaper(DEFAULTS.boot_s, DEFAULTS.lag_s)
+    reaper = BootTimer(DEFAULTS.boot_s, DEFAULTS.lag_s)
     for age in range(start, 1000, int(DEFAULTS.every_s)):
         if reaper.overdue(listing_at(age), 5000.0 + age, LAUNCHED_AT + age + skew_s):
             return age
@@ -32,7 +34,7 @@ def test_a_wrong_clock_neither_ends_a_booting_machine_nor_spares_a_dead_one(skew
     assert first_overdue(lambda age: shown(False) if age >= 0 else [], skew_s) <= 112
 
 
-def test_row_16_a_lagging_listing_ends_no_healthy_machine():
+def test_a_lagging_listing_ends_no_healthy_machine():
     """The slowest healthy boot shows its mark late, and later listings drop the mark or the whole machine."""
 
     def listing_at(age):
@@ -44,7 +46,7 @@ def test_row_16_a_lagging_listing_ends_no_healthy_machine():
 
 
 def ended_at(frozen_at, moments=range(0, 1000, 3)):
-    freezes = Freezes(DEFAULTS.frozen_s)
+    freezes = FreezeTimer(DEFAULTS.frozen_s)
     return next((at for at in moments if freezes.overdue(["m"] if frozen_at(at) else [], at)), None)
 
 

@@ -14,15 +14,16 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from ebbtide.cloud.provider import CloudError, Enlistment, NoCapacityError, ThrottledError
+from ebbtide.base.service import ServiceError
+from ebbtide.cloud.provider import CloudError, NoCapacityError, ThrottledError
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.client import SimulatedProvider
-from ebbtide.cloud.simulated.rack import divide_cpus
+from ebbtide.cloud.simulated.runner import divide_cpus
 from ebbtide.cloud.simulated.settings import HostSettings, Settings, host_token
 from ebbtide.cloud.spec import SimulatedSpec
-from ebbtide.net.authority import Authority
-from ebbtide.replay.collect import collect_history
-from ebbtide.service import ServiceError
+from ebbtide.lab.replay.collect import collect_history
+from ebbtide.protocol.agent_settings import Bootstrap
+from ebbtide.transport.authority import Authority
 
 TOKEN = "a-token-for-the-tests"
 AUTHORITY = Authority.create()
@@ -47,7 +48,7 @@ class Bench:
         self.folder, self._stack = folder, stack
         nobody = stack.enter_context(socket.socket())
         nobody.bind(("127.0.0.1", 0))  # never listens: the agents' dials are refused
-        self.enlistment = Enlistment([f"127.0.0.1:{nobody.getsockname()[1]}"], AUTHORITY.issue("launch-t"))
+        self.bootstrap = Bootstrap([f"127.0.0.1:{nobody.getsockname()[1]}"], AUTHORITY.issue("launch-t"))
 
     def spawn(self, module, name, settings):
         path = self.folder / f"{name}.json"
@@ -94,7 +95,7 @@ class Bench:
         await until(enough)
 
     async def entry(self, id, field):
-        """Waits for the books to fill in this field of a machine."""
+        """Waits for the inventory to fill in this field of a machine."""
 
         async def filled():
             return [
@@ -104,7 +105,7 @@ class Bench:
         return (await until(filled))[0]
 
     async def boot(self, token, count):
-        ids = [instance.id for instance in await self.cloud.launch(token, count, self.enlistment)]
+        ids = [instance.id for instance in await self.cloud.launch(token, count, self.bootstrap)]
         for id in ids:
             await self.entry(id, "up_s")
         return ids
@@ -168,7 +169,7 @@ async def test_a_machine_boots_enlists_and_goes_with_its_disk(bench):
 
     assert await until(listed) == ["t"]
     with pytest.raises(NoCapacityError):
-        await cloud.launch("more", 1, bench.enlistment)
+        await cloud.launch("more", 1, bench.bootstrap)
     stranger = bench.client("theirs")
     await stranger.terminate([id])
     assert not await stranger.strike(m.KillMachine(id)) and await stranger.instances() == []
@@ -190,8 +191,8 @@ async def test_a_lost_reply_and_a_failed_boot_are_still_billed(bench):
     await cloud.strike(m.LoseReply())
     await cloud.strike(m.FailBoot())
     with pytest.raises(CloudError, match="no answer"):
-        await cloud.launch("t", 2, bench.enlistment)
-    failed, booted = await cloud.launch("t", 2, bench.enlistment)
+        await cloud.launch("t", 2, bench.bootstrap)
+    failed, booted = await cloud.launch("t", 2, bench.bootstrap)
     await bench.entry(booted.id, "up_s")
     statement = await cloud.statement()
     assert [(machine.up_s is None, machine.ended_s) for machine in statement.machines] == [(True, None), (False, None)]
@@ -203,24 +204,24 @@ async def test_refusals_name_their_cause(bench):
     cloud = await bench.start(speed=0.001, boot_s=(60, 60))
     for token in ("wrong-token-of-some-length", host_token(TOKEN)):
         with pytest.raises(CloudError, match="does not accept this token"):
-            await bench.client(token=token).launch("t", 1, bench.enlistment)
+            await bench.client(token=token).launch("t", 1, bench.bootstrap)
     with pytest.raises(CloudError, match="count"):
-        await cloud.launch("t", 0, bench.enlistment)
+        await cloud.launch("t", 0, bench.bootstrap)
     for call in range(5):
-        await cloud.launch(f"t{call}", 1, bench.enlistment)
+        await cloud.launch(f"t{call}", 1, bench.bootstrap)
     with pytest.raises(ThrottledError):
-        await cloud.launch("sixth", 1, bench.enlistment)
+        await cloud.launch("sixth", 1, bench.bootstrap)
     host = bench.host("stranger", token="wrong")
     assert await until(host.poll) == 1
     assert "does not accept this host's token" in (bench.folder / "stranger.log").read_text()
 
 
-def test_it_will_not_listen_off_loopback_without_tls():
+def test_the_cloud_will_not_listen_off_loopback_without_tls():
     with pytest.raises(ValueError, match="needs an `identity`"):
         Settings(directory="d", port=1, token=TOKEN, host="0.0.0.0")
 
 
-async def test_spells_overlap_and_end_by_themselves(bench):
+async def test_timed_faults_overlap_and_end_by_themselves(bench):
     cloud = await bench.start()
     (id,) = await bench.boot("t", 1)
     agent, home = bench.agent(id), bench.home(id)
@@ -234,7 +235,7 @@ async def test_spells_overlap_and_end_by_themselves(bench):
     await until(lambda: switches() == (False, b"\0", 2))
 
 
-async def test_the_books_say_why_each_machine_ended(bench):
+async def test_the_statement_says_why_each_machine_ended(bench):
     cloud = await bench.start()
     killed, crashed, preempted = await bench.boot("t", 3)
     assert not await cloud.strike(m.KillWorker(killed, bench.agent(crashed))), "that is another machine's process"
@@ -287,7 +288,7 @@ class Relay:
 async def test_a_partitioned_host_runs_on_and_then_reconciles(bench):
     cloud = await bench.start(tls=True, local=False)
     with pytest.raises(NoCapacityError, match="room for 0"):
-        await cloud.launch("t", 1, bench.enlistment)
+        await cloud.launch("t", 1, bench.bootstrap)
     relay = Relay(bench.port)
     async with await asyncio.start_server(relay.serve, "127.0.0.1", 0) as server:
         bench.host("far", machines=3, url=f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}")
@@ -343,14 +344,14 @@ async def test_of_two_hosts_with_one_name_the_older_stops_and_says_why(bench):
 
 
 async def test_a_restarted_cloud_does_not_honour_a_token_twice(bench):
-    await (await bench.start(boot_s=(60, 60))).launch("t", 2, bench.enlistment)
+    await (await bench.start(boot_s=(60, 60))).launch("t", 2, bench.bootstrap)
     bench.process.kill()
     bench.process.wait()
     cloud = await bench.start(boot_s=(60, 60))
     with pytest.raises(NoCapacityError, match="before the cloud restarted"):
-        await cloud.launch("t", 2, bench.enlistment)
+        await cloud.launch("t", 2, bench.bootstrap)
     assert (await cloud.statement()).machines == []
-    assert len(await bench.client("theirs").launch("t", 1, bench.enlistment)) == 1
+    assert len(await bench.client("theirs").launch("t", 1, bench.bootstrap)) == 1
 
 
 @pytest.mark.parametrize("block", [Path.touch, lambda path: path.symlink_to("an-unmounted-disk")], ids=["file", "link"])
@@ -358,7 +359,7 @@ async def test_a_launch_that_cannot_be_recorded_is_refused_and_costs_nothing(ben
     cloud = await bench.start(boot_s=(60, 60))
     block(obstacle := bench.folder / "cloud" / "receipts")
     with pytest.raises(NoCapacityError, match="cannot record"):
-        await cloud.launch("t", 2, bench.enlistment)
+        await cloud.launch("t", 2, bench.bootstrap)
     assert (await cloud.statement()).machines == []
     obstacle.unlink()
-    assert len(await cloud.launch("t", 2, bench.enlistment)) == 2
+    assert len(await cloud.launch("t", 2, bench.bootstrap)) == 2

@@ -2,12 +2,19 @@
 
 import re
 import stat
+import subprocess
+import sys
 from pathlib import Path
 
+import msgspec
 import pytest
 
+from ebbtide.base.tomlfile import _all_keys
+from ebbtide.client import Client
+from ebbtide.client.access import CLUSTER_FILE_KEYS, find_cluster
 from ebbtide.client.submission import load_job_config
 from ebbtide.cluster import ConfigError, configure, load_config
+from ebbtide.cluster.config import ClusterConfig
 
 SPREAD = """
 replicated = true
@@ -110,3 +117,39 @@ def test_the_manuals_files_load(load, tmp_path, page):
             load_job_config(str(tmp_path / "job.toml"))
         else:
             load(example)
+
+
+@pytest.mark.parametrize("text", ["", 'directory = "elsewhere/../ours"'])
+def test_a_client_finds_the_directory_that_the_cluster_uses(tmp_path, text):
+    (file := tmp_path / "cluster.toml").write_text(text)
+    assert find_cluster(file) == Path(load_config(file).directory)
+
+
+@pytest.mark.parametrize("command", ["down", "list"])
+def test_a_misspelt_directory_does_not_send_a_command_to_the_default_cluster(tmp_path, command):
+    (file := tmp_path / "cluster.toml").write_text('directroy = "ours"')
+    done = subprocess.run([sys.executable, "-m", "ebbtide", command, "--cluster", file], capture_output=True, text=True)
+    assert done.returncode and "did you mean `directory`?" in done.stderr
+
+
+@pytest.mark.parametrize(
+    ("text", "named"),
+    [
+        ('directroy = "ours"', "did you mean `directory`"),
+        ('folder = "ours"', "unknown key `folder`"),
+        ('[cloud]\ndirectory = "ours"', "`cloud.directory`.*top of the file"),
+        ('[stores.s3]\ndirectroy = "ours"', "`stores.s3.directroy`.*top of the file"),
+    ],
+)
+def test_a_misspelt_or_misplaced_directory_does_not_send_a_client_to_the_default_cluster(tmp_path, text, named):
+    (file := tmp_path / "cluster.toml").write_text(text)
+    with pytest.raises(ConfigError, match=named):
+        Client.connect(file)
+
+
+def test_the_client_accepts_every_key_of_a_cluster_file(tmp_path):
+    keys = _all_keys(msgspec.inspect.type_info(ClusterConfig), "")
+    assert set(CLUSTER_FILE_KEYS) <= set(keys)
+    leaves = [key for key in keys if key != "directory" and not any(other.startswith(f"{key}.") for other in keys)]
+    (file := tmp_path / "cluster.toml").write_text("\n".join(f"{key} = 0" for key in leaves))
+    assert find_cluster(file) == tmp_path / ".ebbtide"

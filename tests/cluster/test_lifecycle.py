@@ -14,6 +14,7 @@ from msgspec import structs
 from ebbtide.cluster import ClusterConfig, ClusterError, attach, configure, shutdown, up
 from ebbtide.cluster.config import CloudConfig, ControllersConfig
 from ebbtide.cluster.processes import identify, marked
+from ebbtide.cluster.services import Service
 from tests.conftest import eventually, run_command
 
 TALLY = f"{Path(__file__).parents[1] / 'cli' / 'tally.py'}:Tally"
@@ -79,13 +80,13 @@ def test_the_cloud_alone_is_enough_to_end_machines_and_its_silence_is_reported(s
         job = start_job(client, tmp_path / "never")
         machines, workers = list(client.job(job).machines), [identify(seat.pid) for seat in client.seats(job)]
     cluster.service("controller-0").kill()
-    outcome = shutdown.Shutdown()
-    assert shutdown.sweep_machines(cluster, outcome) == []
-    assert set(machines) <= set(outcome.terminated) and not any(worker.alive for worker in workers)
+    terminated, left = shutdown.sweep_machines(cluster)
+    assert left == []
+    assert set(machines) <= set(terminated) and not any(worker.alive for worker in workers)
 
     cluster.service("cloud").kill()
     monkeypatch.setattr(shutdown, "SILENT_CLOUD_S", 0.5)
-    (left,) = shutdown.sweep_machines(cluster, outcome)
+    _, (left,) = shutdown.sweep_machines(cluster)
     assert f"any machines tagged {cluster.name}" in left
 
 
@@ -152,3 +153,16 @@ def test_services_run_in_the_foreground_with_machines_on_a_host_that_signs_up(tm
             "already running" in run_command("serve", "cloud", "-C", cluster.directory, cwd=tmp_path, status=1).stderr
         )
     assert [process.wait(30) for process in launched.values()] == [0] * len(launched)
+
+
+def test_an_interrupt_as_a_service_starts_leaves_nothing_in_the_way_of_the_next_up(tmp_path, monkeypatch):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    config = ClusterConfig(directory=str(tmp_path / "cluster"))
+    with configure(config) as cluster:
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(Service, "_record_process", interrupt)
+            up(config)
+        eventually(lambda: not marked(cluster.name), 5)
+        assert up(config).client().jobs() == []

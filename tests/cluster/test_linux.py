@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from ebbtide import linux
+from ebbtide.base import linux
 
 
 def test_a_process_is_signalled_through_its_descriptor_until_it_is_gone():
@@ -26,6 +26,6 @@ def test_a_file_in_memory_is_not_handed_to_other_programs():
         assert not os.get_inheritable(file.fileno())
 
 
-def test_nothing_relies_on_pythons_own_versions():
+def test_nothing_relies_on_pythons_own_wrappers_of_these_calls():
     sources = Path(linux.__file__).parent.rglob("*.py")
     assert [file for file in sources if re.search(r"\b(os|signal)\.(memfd|pidfd)_", file.read_text())] == []

@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from ebbtide.service import log_loop_error
+from ebbtide.base.service import log_loop_error
 
 
 @pytest.mark.parametrize(

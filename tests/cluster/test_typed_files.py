@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from ebbtide.cluster import ConfigError, load_config
-from ebbtide.workload import format as workloads
+from ebbtide.lab.workload import format as workloads
 
 BUCKET = """[stores.s3]
 endpoints = ["https://s3.invalid"]
@@ -44,7 +44,7 @@ secret_key = "word"
     ],
     ids=lambda value: ascii(value[:30]),
 )
-def test_a_slip_in_a_cluster_file_is_named(text, complaint, tmp_path):
+def test_a_mistake_in_a_cluster_file_is_named(text, complaint, tmp_path):
     (tmp_path / "cluster.toml").write_text(text, encoding="utf-8")
     with pytest.raises(ConfigError, match=f"cluster.toml: .*{re.escape(complaint)}"):
         load_config(tmp_path / "cluster.toml")
@@ -76,7 +76,7 @@ def test_a_path_that_the_locale_cannot_spell_is_refused_with_its_key(folder, tex
         ('{"faults": [{"at_s": 1, "what": "KILL_WORKER"}]}', "choose from kill_worker, "),
     ],
 )
-def test_a_slip_in_a_workload_is_named(text, complaint, tmp_path):
+def test_a_mistake_in_a_workload_is_named(text, complaint, tmp_path):
     (tmp_path / "w.json").write_text(text, encoding="utf-8")
     with pytest.raises(workloads.WorkloadError, match=re.escape(complaint)):
         workloads.load(tmp_path / "w.json")

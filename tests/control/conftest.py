@@ -1,3 +1,5 @@
+"""The fixture that the controller's tests share."""
+
 from collections.abc import AsyncIterator
 from pathlib import Path
 

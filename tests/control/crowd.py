@@ -8,15 +8,17 @@ from pathlib import Path
 
 import msgspec
 
-from ebbtide.cloud.provider import Enlistment, Instance
+from ebbtide.cloud.provider import Instance
 from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.control.settings import PoolSettings, Settings
-from ebbtide.net.authority import Authority
-from ebbtide.net.identity import Identity
-from ebbtide.net.sockets import address_of, listen
-from ebbtide.net.uplink import Uplink
-from ebbtide.protocol.control import BEAT_S, Directive, Orders, SeatOrder
+from ebbtide.protocol.agent_settings import Bootstrap
+from ebbtide.protocol.control import HEARTBEAT_S, Directive, Orders, TaskOrder
 from ebbtide.store import directory, sqlite
+from ebbtide.transport.authority import Authority
+from ebbtide.transport.identity import Identity
+from ebbtide.transport.network import Network
+from ebbtide.transport.sockets import address_of, listen
+from ebbtide.transport.uplink import Uplink
 from tests.control.standins import StandInAgent, StandInCloud, StandInCoordinator
 
 TOKEN = "a-token"
@@ -43,8 +45,8 @@ def settings_for(folder: Path, count: int, pool: PoolSettings, link_host: str = 
             controllers=addresses[1::2],
             authority=str(folder / "authority"),
             token=TOKEN,
-            records=sqlite.found(folder / "records"),
-            blobs=directory.found(folder / "blobs"),
+            records=sqlite.create(folder / "records"),
+            blobs=directory.create(folder / "blobs"),
             provider=SimulatedSpec("", ""),
             pool=pool,
         )
@@ -58,12 +60,12 @@ class CrowdProvider:
         self.hangs = False
         self._post, self._boot_s = post, boot_s
 
-    async def launch(self, token: str, count: int, enlistment: Enlistment) -> list[Instance]:
+    async def launch(self, token: str, count: int, bootstrap: Bootstrap) -> list[Instance]:
         await self._answer()
         repeated = token in self.cloud.by_token
         instances = self.cloud.launch(time.time(), token, count)
         for instance in [] if repeated else instances:
-            asyncio.get_running_loop().call_later(random.uniform(*self._boot_s), self._boot, instance, enlistment)
+            asyncio.get_running_loop().call_later(random.uniform(*self._boot_s), self._boot, instance, bootstrap)
         return instances
 
     async def instances(self) -> list[Instance]:
@@ -76,13 +78,17 @@ class CrowdProvider:
         for machine in ids:
             self._post(machine, "stop", machine)
 
+    async def now(self) -> float:
+        await self._answer()
+        return time.time()
+
     async def close(self) -> None:
         pass
 
-    def _boot(self, instance: Instance, enlistment: Enlistment) -> None:
+    def _boot(self, instance: Instance, bootstrap: Bootstrap) -> None:
         """Not at the launch: posting thousands at once would hold up the controller, whose process this shares."""
         if instance.id in self.cloud.live:
-            self._post(instance.id, "boot", instance, enlistment.identity, 0.0)
+            self._post(instance.id, "boot", instance, bootstrap.identity, 0.0)
 
     async def _answer(self) -> None:
         while self.hangs:
@@ -90,14 +96,14 @@ class CrowdProvider:
 
 
 class _Caller:
-    """Reports on every change and every beat."""
+    """Reports on every change and every heartbeat."""
 
     def __init__(
         self, controllers: list[str], identity: Identity, hear: Callable[..., bool], report: Callable[[], object]
     ) -> None:
         self._hear, self._report = hear, report
-        self._uplink = Uplink(controllers, identity, "", self._receive, self.send)
-        self._timer = asyncio.get_running_loop().call_later(random.uniform(0, BEAT_S), self._beat)
+        self._uplink = Uplink(controllers, identity, Network(), "", self._receive, self.send)
+        self._timer = asyncio.get_running_loop().call_later(random.uniform(0, HEARTBEAT_S), self._heartbeat)
 
     def send(self) -> None:
         self._uplink.send(_encode(self._report()))
@@ -108,12 +114,12 @@ class _Caller:
 
     def _receive(self, frame: bytes) -> None:
         message = _decode(frame)
-        self._uplink.beats = message.beats
+        self._uplink.set_report_every(message.report_every)
         if self._hear(message):
             self.send()
 
-    def _beat(self) -> None:
-        self._timer = asyncio.get_running_loop().call_later(BEAT_S * self._uplink.beats, self._beat)
+    def _heartbeat(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(HEARTBEAT_S * self._uplink.report_every, self._heartbeat)
         self.send()
 
 
@@ -132,8 +138,8 @@ class Crowd:
     def boot(self, instance: Instance, identity: Identity, boot_s: float) -> None:
         self._callers[instance.id] = asyncio.get_running_loop().call_later(boot_s, self._enlist, instance, identity)
 
-    def coordinate(self, order: SeatOrder, identity: Identity) -> None:
-        key = order.job, order.seat
+    def coordinate(self, order: TaskOrder, identity: Identity) -> None:
+        key = order.job, order.task
         coordinator = self.coordinators[key] = StandInCoordinator(order, self.coordinators, self._save_every)
 
         def hear(directive: Directive) -> bool:
@@ -149,9 +155,9 @@ class Crowd:
 
     def stop(self, key: str | tuple[str, int]) -> None:
         gone = (self.agents if isinstance(key, str) else self.coordinators).pop(key, None)
-        for seat, order in gone.seats.items() if isinstance(gone, StandInAgent) else ():
+        for task, order in gone.tasks.items() if isinstance(gone, StandInAgent) else ():
             if order.role == "coordinator":
-                self.post(order.job, "stop", seat)
+                self.post(order.job, "stop", task)
         caller = self._callers.pop(key, None)
         if caller is not None:
             caller.close() if isinstance(caller, _Caller) else caller.cancel()
@@ -165,12 +171,12 @@ class Crowd:
         identities: dict[str, Identity] = {}
 
         def hear(orders: Orders) -> bool:
-            before = agent.seats
-            identities.update((job, ticket.identity) for job, ticket in orders.tickets.items())
+            before = agent.tasks
+            identities.update((job, launch_spec.identity) for job, launch_spec in orders.launch_specs.items())
             for order in agent.obey(orders):
                 if order.role == "coordinator":
                     self.post(order.job, "coordinate", order, identities[order.job])
-            for key in before.keys() - agent.seats.keys() if agent.changed else ():
+            for key in before.keys() - agent.tasks.keys() if agent.changed else ():
                 if before[key].role == "coordinator":
                     self.post(key[0], "stop", key)
             return agent.changed

@@ -19,8 +19,8 @@ from ebbtide.client.access import read_access
 from ebbtide.client.submission import JobConfig, prepare
 from ebbtide.cluster import Cluster
 from ebbtide.control.shell.routes import ROUTES
-from ebbtide.net.sockets import split_address
 from ebbtide.protocol import api
+from ebbtide.transport.sockets import split_address
 from tests.conftest import quick_cluster
 from tests.control.crowd import TOKEN
 from tests.control.odd_requests import Requests

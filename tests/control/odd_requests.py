@@ -11,7 +11,7 @@ from urllib.parse import quote
 
 from msgspec import inspect
 
-from ebbtide.policy.registry import POLICIES
+from ebbtide.autoscale.registry import POLICIES
 from ebbtide.protocol import api, data
 
 # As JSON text, since Python's own encoder would refuse or mend some of them.

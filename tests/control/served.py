@@ -13,8 +13,8 @@ import msgspec
 
 from ebbtide.control.settings import PoolSettings, Settings
 from ebbtide.control.shell.server import serve
+from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol import api
-from ebbtide.protocol.jobs import JobSpec, Limits
 from tests.control.crowd import TOKEN, Crowd, CrowdProvider, settings_for
 
 SPEC = JobSpec("plume", "job.py:Job", {}, 64, Limits(4, 1, 16), "fixed")

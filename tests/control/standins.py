@@ -6,7 +6,8 @@ import numpy as np
 from msgspec import structs
 
 from ebbtide.cloud.provider import Instance, NoCapacityError
-from ebbtide.policy.load import Curve, Load
+from ebbtide.job.spec import CheckpointRef
+from ebbtide.model.load import Curve, Load
 from ebbtide.protocol.control import (
     Assignment,
     Blame,
@@ -17,10 +18,9 @@ from ebbtide.protocol.control import (
     MachineReport,
     Orders,
     Phase,
-    SeatOrder,
-    SeatStatus,
+    TaskOrder,
+    TaskStatus,
 )
-from ebbtide.protocol.jobs import CheckpointRef
 
 _SIZES = np.arange(1, 241, dtype="<u2")
 CURVE = Curve(_SIZES.tobytes(), (1 / _SIZES).astype("<f4").tobytes())
@@ -30,9 +30,9 @@ HEAD_START_S = 200.0
 class StandInAgent:
     def __init__(self, machine: str, token: str, slots: int, incarnation: str = "first") -> None:
         self.machine, self.name, self.slots, self.incarnation = machine, f"launch-{token}", slots, incarnation
-        self.seats: dict[tuple[str, int], SeatOrder] = {}
+        self.tasks: dict[tuple[str, int], TaskOrder] = {}
         self.ended: dict[tuple[str, int], tuple[str, Blame]] = {}
-        self.tickets: list[str] = []
+        self.launch_specs: list[str] = []
         self.preempted = False
         self.changed = True
         self._newest = (0, 0)
@@ -42,21 +42,21 @@ class StandInAgent:
     def claimed(self) -> bool:
         return self._newest > (0, 0)
 
-    def obey(self, orders: Orders) -> list[SeatOrder]:
-        """Returns the seats that it starts."""
+    def obey(self, orders: Orders) -> list[TaskOrder]:
+        """Returns the tasks that it starts."""
         if orders.incarnation != self.incarnation or (orders.leader, orders.serial) <= self._newest:
             return []
         self._newest, self.changed = (orders.leader, orders.serial), True
-        before, self.seats = self.seats, {(order.job, order.seat): order for order in orders.seats}
-        jobs = {order.job for order in orders.seats}
-        self.tickets = sorted(jobs & {*self.tickets, *orders.tickets})
-        return [order for key, order in self.seats.items() if key not in before]
+        before, self.tasks = self.tasks, {(order.job, order.task): order for order in orders.tasks}
+        jobs = {order.job for order in orders.tasks}
+        self.launch_specs = sorted(jobs & {*self.launch_specs, *orders.launch_specs})
+        return [order for key, order in self.tasks.items() if key not in before]
 
     def report(self) -> MachineReport:
         self._serial += 1
         self.changed = False
-        seats = [
-            SeatStatus(job, n, 20000 + n % 40000, 1000 + n, *self.ended.get((job, n), ())) for job, n in self.seats
+        tasks = [
+            TaskStatus(job, n, 20000 + n % 40000, 1000 + n, *self.ended.get((job, n), ())) for job, n in self.tasks
         ]
         return MachineReport(
             self.machine,
@@ -65,8 +65,8 @@ class StandInAgent:
             "10.0.0.1",
             self.slots,
             1 << 36,
-            seats,
-            self.tickets,
+            tasks,
+            self.launch_specs,
             self.preempted,
         )
 
@@ -75,7 +75,7 @@ class StandInCoordinator:
     """Runs one iteration a second. `peers` is how it finds a successor."""
 
     def __init__(
-        self, order: SeatOrder, peers: dict[tuple[str, int], "StandInCoordinator"], save_every: int = 5
+        self, order: TaskOrder, peers: dict[tuple[str, int], "StandInCoordinator"], save_every: int = 5
     ) -> None:
         self.order, self.name = order, f"job-{order.job}"
         self.directive: Directive | None = None
@@ -124,7 +124,7 @@ class StandInCoordinator:
         directive = self.directive
         if directive is None or self.broken:
             return
-        if self.phase == "waiting" and directive.founder == self.order.seat:
+        if self.phase == "waiting" and directive.founder == self.order.task:
             self.phase, self.iteration = "starting", directive.restore.iteration if directive.restore else 0
         if self.phase == "succeeded" and directive.assignment.coordinator in directive.lost:
             self.broken = Broken("its successor was lost")
@@ -148,14 +148,14 @@ class StandInCoordinator:
         return JobReport(
             job=self.order.job,
             term=self.order.term,
-            seat=self.order.seat,
+            task=self.order.task,
             serial=self._serial,
             phase=self.phase,
             seen=self.seen,
             settled=self.settled,
             declined=self.declined,
             members=self.members,
-            holding=sorted({*self.members, *pending, self.order.seat}),
+            holding=sorted({*self.members, *pending, self.order.task}),
             iteration=self.iteration,
             running_s=now - self._began if self.members else None,
             load=self._load if self._load.iterations else None,
@@ -173,7 +173,7 @@ class StandInCoordinator:
         named = {*assignment.workers, assignment.coordinator}
         declined = "a newcomer was lost" if named & set(directive.lost) else self.decline if self.members else None
         successor = self._peers.get((self.order.job, assignment.coordinator), self)
-        ready = named <= directive.addresses.keys() and successor.order.seat == assignment.coordinator
+        ready = named <= directive.addresses.keys() and successor.order.task == assignment.coordinator
         if declined is None and not (ready and successor.directive):
             return
         self.phase, self.settled, self.declined, self._pending = "running", assignment.number, declined, None
@@ -201,7 +201,7 @@ class StandInCoordinator:
             size=size,
             samples=count,
             settled=count,
-            shadow_s=self.iteration,
+            baseline_s=self.iteration,
             wall_s=count,
             busy_s=self._load.busy_s + self.busy,
             used_s=used_s + size * self.busy,
@@ -212,11 +212,11 @@ class StandInCoordinator:
             curve=CURVE,
         )
         if self.cores is not None:
-            # As a real gauge's do, these totals outlast a rollback.
+            # As a real performance model's do, these totals outlast a rollback.
             self._load = structs.replace(
                 self._load,
                 samples=self.iteration,
-                shadow_s=self.iteration + HEAD_START_S,
+                baseline_s=self.iteration + HEAD_START_S,
                 calibrating=self.calibrating,
                 used_s=used_s + self.cores,
                 work_s=self.cores,

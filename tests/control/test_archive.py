@@ -2,22 +2,23 @@
 
 import math
 import random
+import weakref
 
 import pytest
 from msgspec import structs
 
 from ebbtide.control.archive.catalogue import Catalogue
-from ebbtide.control.background import perform
-from ebbtide.control.core import chores, records
+from ebbtide.control.core import records, store_requests
 from ebbtide.control.core.archiver import READERS_S
 from ebbtide.control.core.commands import BusyError, ConflictError, UnknownError
-from ebbtide.control.core.diary import Archive
+from ebbtide.control.core.job_log import LogSnapshot
 from ebbtide.control.core.outbox import Discard
 from ebbtide.control.core.storage import tightest
+from ebbtide.control.store_io import perform
 from ebbtide.protocol.api import LogLine, job_id
 from ebbtide.store.blobs import Space
-from ebbtide.store.redundancy import FILES_SUFFIX, Documents
-from tests.control.lending import archived_entry
+from ebbtide.store.bundle import FILES_SUFFIX
+from tests.control.archived import archived_entry
 from tests.control.world import World
 
 
@@ -36,7 +37,7 @@ def archive(world, *jobs):
 
 
 def listed(world):
-    entries = Catalogue(Documents(world.blobs)).by_submission(world.core.archiver.view())
+    entries = Catalogue(world.blobs).by_submission(world.core.archiver.view())
     return [*(entry.id for entry in entries), *world.core.jobs]
 
 
@@ -45,7 +46,7 @@ def delete(world, name, key=None):
 
 
 def resume(world, job):
-    with world.lending(job):
+    with world.restoring(job):
         world.commands.resume(world.now, world.key(), job)
 
 
@@ -69,7 +70,7 @@ def saved_and_cancelled(world):
 
 def test_an_ended_job_leaves_with_two_checkpoints_and_reads_the_same_a_year_later(world):
     job, keys = saved_and_cancelled(world)
-    before, diary, cost = world.status(job), world.core.jobs[job].diary.archive(), world.cost()
+    before, log, cost = world.status(job), world.core.jobs[job].log.snapshot(), world.cost()
     archive(world, job)
     assert [key for key in world.store if job in key] == []
     assert [key in world.blobs.objects for key in keys] == [False, True, True]
@@ -80,23 +81,23 @@ def test_an_ended_job_leaves_with_two_checkpoints_and_reads_the_same_a_year_late
     live = dict.fromkeys(["stored_bytes", "request", "load", "upper", "lower", "slack_s"])
     assert structs.replace(after, **live) == structs.replace(before, **live)
     assert after.stored_bytes == sum(len(world.blobs.objects[key]) for key in objects(world, job))
-    with world.lending("job"):
-        assert world.commands.find("job").diary.archive() == diary
+    with world.restoring("job"):
+        assert world.commands.find("job").log.snapshot() == log
     assert world.cost()["job"] == cost["job"] > 0
     assert not world.core.jobs
 
 
 def test_an_archived_job_resumes_with_its_log_and_is_listed_once(world):
     job, _ = saved_and_cancelled(world)
-    saved, resizes = world.status(job).saved, world.core.jobs[job].diary.archive().resizes
+    saved, resizes = world.status(job).saved, world.core.jobs[job].log.snapshot().resizes
     archive(world, job)
     resume(world, job)
     assert listed(world) == [job] and world.core.archiver.totals.jobs == 0
     world.run(0.1)
     world.take_over()
     world.until(lambda: world.status(job).saved > saved)
-    diary = world.core.jobs[job].diary.archive()
-    assert diary.resizes == resizes != [] and any("cancelled" in line.text for _, line in diary.lines)
+    log = world.core.jobs[job].log.snapshot()
+    assert log.resizes == resizes != [] and any("cancelled" in line.text for _, line in log.lines)
     world.commands.cancel(world.now, world.key(), job)
     archive(world, job)
     assert listed(world) == [job] and world.status(job).saved > saved
@@ -207,7 +208,7 @@ def test_an_upload_that_a_deletion_has_erased_makes_no_job(world, failover):
 
 def test_a_deleted_jobs_id_is_not_reused_while_a_machine_that_was_cut_off_may_run_it(world):
     job = world.start()
-    world.silent.add(world.seats(job)[0].machine)
+    world.silent.add(world.tasks(job)[0].machine)
     world.terminate_fails = True
     world.commands.cancel(world.now, world.key(), job)
     world.until(lambda: world.status(job).state == "cancelled", 200)
@@ -222,8 +223,11 @@ def test_a_deleted_jobs_id_is_not_reused_while_a_machine_that_was_cut_off_may_ru
     assert world.submit(key="key-0") == job
 
 
-@pytest.mark.parametrize("held", [chores.ListUnneeded, chores.DeleteKeys, chores.UpdateArchive, chores.CollectPages])
-def test_the_late_chores_of_a_deposed_leader_harm_nothing(world, held):
+@pytest.mark.parametrize(
+    "held",
+    [store_requests.ListUnneeded, store_requests.DeleteKeys, store_requests.UpdateArchive, store_requests.CollectPages],
+)
+def test_the_late_store_requests_of_a_deposed_leader_harm_nothing(world, held):
     """Its successor deletes a job and is sent the same submission again, before the old leader's threads go on."""
     archive(world, first := ended(world, "first"))
     world.hold = held
@@ -239,25 +243,29 @@ def test_the_late_chores_of_a_deposed_leader_harm_nothing(world, held):
     world.blobs.put(new := f"jobs/{job}/output/2", [b"saved work"])
     archive(world, third := ended(world, "third"))
     while late:
-        chore = late.pop()
-        deposed.chore_done(world.now, chore, perform(world.blobs, chore))
+        request = late.pop()
+        deposed.store_request_done(world.now, request, perform(world.blobs, request))
         batch = deposed.step(world.now)
-        if isinstance(chore, chores.ListUnneeded) and any(isinstance(one, chores.DeleteKeys) for one in batch.chores):
+        if isinstance(request, store_requests.ListUnneeded) and any(
+            isinstance(one, store_requests.DeleteKeys) for one in batch.store_requests
+        ):
             assert "pulse" in {key for step in batch.steps for key in step}
-        late += [] if batch.steps else batch.chores  # it can commit nothing, so a batch with writes is never released
+        late += (
+            [] if batch.steps else batch.store_requests
+        )  # it can commit nothing, so a batch with writes is never released
     assert new in world.blobs.objects
     assert [world.status(name).id for name in ("first", "second", "third")] == [first, second, third]
 
 
 @pytest.mark.parametrize("change", [resume, delete])
-@pytest.mark.parametrize("held", [chores.ListUnneeded, chores.UpdateArchive])
+@pytest.mark.parametrize("held", [store_requests.ListUnneeded, store_requests.UpdateArchive])
 def test_a_job_that_changes_on_its_way_to_the_archive_does_not_arrive(world, held, change):
     job = ended(world)
     world.hold = held
     world.until(lambda: world.held)
     change(world, job)
     world.run(10)
-    world.release_chores()
+    world.release_store_requests()
     world.run(10)
     world.take_over()
     assert world.core.archiver.record.totals.jobs == 0
@@ -313,15 +321,15 @@ def test_a_catalogue_that_lost_both_copies_of_a_page_is_rebuilt(world):
 def test_a_job_that_ended_before_there_was_an_archive_moves_there(world, old_log):
     job = ended(world)
     world.flush()
-    old = Archive([(1, LogLine(0.0, 1, "printed long ago\n"))], [], [], [])
-    world.blobs.put(diary := f"jobs/{job}/diary-1-1", [records.encode(old)[: None if old_log == "whole" else 20]])
-    world.store[f"jobs/{job}"] = records.encode(structs.replace(world.core.jobs[job].record, archive=diary))
+    old = LogSnapshot([(1, LogLine(0.0, 1, "printed long ago\n"))], [], [], [])
+    world.blobs.put(log := f"jobs/{job}/diary-1-1", [records.encode(old)[: None if old_log == "whole" else 20]])
+    world.store[f"jobs/{job}"] = records.encode(structs.replace(world.core.jobs[job].record, archive=log))
     del world.store[f"notes/{job}"]
     world.take_over()
     archive(world, job)
-    with world.lending(job):
-        assert list(world.commands.find(job).diary.lines) == (old.lines if old_log == "whole" else [])
-    assert diary not in world.blobs.objects
+    with world.restoring(job):
+        assert list(world.commands.find(job).log.lines) == (old.lines if old_log == "whole" else [])
+    assert log not in world.blobs.objects
 
 
 @pytest.mark.parametrize("store_is_full", [False, True])
@@ -361,3 +369,10 @@ def test_the_reserve_holds_two_more_checkpoints_of_each_running_job(world):
     assert world.core.storage.reserve_bytes(20_000) == 600 + 1000
     assert tightest(Space(10, 2**40), 1.0, 2**29) == Space(10, 2**40)
     assert tightest(None, 1.0, 2**29) == Space(2**29, 2**30)
+
+
+def test_jobs_that_end_faster_than_they_are_measured_do_not_stay_in_memory(world):
+    ids = [world.submit() for _ in range(300)]
+    jobs = [weakref.ref(world.commands.cancel(world.now, world.key(), id)) for id in ids]
+    archive(world, *ids)
+    assert sum(job() is not None for job in jobs) <= 1  # one may be being measured

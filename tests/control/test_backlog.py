@@ -8,32 +8,31 @@ from collections.abc import Callable
 import msgspec
 import pytest
 
-from ebbtide.control.core import beats
-from ebbtide.control.core.beats import Beats
-from ebbtide.control.core.hearing import TICK_S, Hearing, Silence
+from ebbtide.base.work import Work, each, finish
+from ebbtide.control.core import failure_detector
+from ebbtide.control.core.failure_detector import TICK_S, FailureDetector, Heartbeats, Silence
 from ebbtide.control.settings import Tuning
-from ebbtide.control.shell.switchboard import Switchboard
-from ebbtide.control.shell.turns import Inbox, in_slices
+from ebbtide.control.shell.connections import PeerConnections
+from ebbtide.control.shell.slicing import Inbox, in_slices
 from ebbtide.protocol import api
 from ebbtide.protocol.control import Directive, Orders
-from ebbtide.work import Work, each, finish
 from tests.control.world import World
 
 OTHERS = [f"m{n}" for n in range(9)]
 
 
-class Ear:
+class Listener:
     """Ten machines and a job, long after a takeover. "victim" and the job were last heard at time 0."""
 
     def __init__(self, peers: int = 0) -> None:
         tuning = Tuning()
-        rate = Beats(tuning)
+        rate = Heartbeats(tuning)
         rate.follow(peers)
         self.now = -30.0
-        self.hearing = Hearing(tuning, rate, self.now)
+        self.detector = FailureDetector(tuning, rate, self.now)
         self.run(30)
-        self.hearing.heard(self.now, "victim")
-        self.hearing.expect_job("job", self.now + tuning.coordinator_s)
+        self.detector.heard(self.now, "victim")
+        self.detector.expect_job("job", self.now + tuning.coordinator_s)
 
     def run(self, seconds: float, before_each: Callable[[float], object] = lambda now: None) -> Silence:
         """Returns the last check."""
@@ -41,76 +40,76 @@ class Ear:
             self.now += TICK_S
             before_each(self.now)
             for machine in OTHERS:
-                self.hearing.heard(self.now, machine)
-            silence = self.hearing.check(self.now)
+                self.detector.heard(self.now, machine)
+            silence = self.detector.check(self.now)
         return silence
 
     def lag(self, seconds: float) -> Callable[[float], None]:
-        return lambda now: setattr(self.hearing, "unread_since", now - seconds)
+        return lambda now: self.detector.set_backlog(now - seconds)
 
 
-def test_a_verdict_waits_for_the_reports_that_are_queued_and_no_longer() -> None:
-    ear = Ear()
-    assert not ear.run(6.25, ear.lag(1.5)).machines
-    assert ear.run(0.25, ear.lag(1.5)).machines == ["victim"]
-    assert not ear.run(9.75, ear.lag(1.5)).jobs
-    assert ear.run(0.25, ear.lag(1.5)).jobs == ["job"]
+def test_declaring_a_failure_waits_for_the_reports_that_are_queued_and_no_longer() -> None:
+    listener = Listener()
+    assert not listener.run(6.25, listener.lag(1.5)).machines
+    assert listener.run(0.25, listener.lag(1.5)).machines == ["victim"]
+    assert not listener.run(9.75, listener.lag(1.5)).jobs
+    assert listener.run(0.25, listener.lag(1.5)).jobs == ["job"]
 
 
 def test_a_queue_so_long_that_peers_hang_up_excuses_them_as_a_pause_does() -> None:
-    ear = Ear()
-    ear.run(4, ear.lag(3))
-    ear.hearing.unread_since = math.inf
-    assert not ear.run(14).machines
-    assert ear.run(1).machines == ["victim"]
+    listener = Listener()
+    listener.run(4, listener.lag(3))
+    listener.detector.set_backlog(math.inf)
+    assert not listener.run(14).machines
+    assert listener.run(1).machines == ["victim"]
 
 
 def test_a_crowd_of_callers_excuses_only_those_who_have_to_dial() -> None:
-    frozen, redialling = Ear(), Ear()
-    assert frozen.run(5, frozen.hearing.crowded).machines == ["victim"]
-    redialling.hearing.hung_up("victim")
-    assert redialling.run(30, redialling.hearing.crowded) == redialling.run(14.75) == Silence()
+    frozen, redialling = Listener(), Listener()
+    assert frozen.run(5, frozen.detector.crowded).machines == ["victim"]
+    redialling.detector.hung_up("victim")
+    assert redialling.run(30, redialling.detector.crowded) == redialling.run(14.75) == Silence()
     assert redialling.run(0.25) == Silence(machines=["victim"], jobs=["job"])
 
 
 def test_a_tick_that_waited_for_a_long_step_is_no_pause_but_a_real_one_is_not_forgotten() -> None:
-    hearing = Ear().hearing
+    detector = Listener().detector
     for tick in range(1, 21):
-        hearing.awake(tick * TICK_S)
-    assert hearing.is_fresh(5.0) and not hearing.check(5.0).paused
-    hearing.awake(8.0)
-    hearing.awake(8.25)
-    assert not hearing.is_fresh(8.25) and hearing.check(8.25).paused and hearing.is_fresh(8.25)
+        detector.awake(tick * TICK_S)
+    assert detector.is_fresh(5.0) and not detector.check(5.0).paused
+    detector.awake(8.0)
+    detector.awake(8.25)
+    assert not detector.is_fresh(8.25) and detector.check(8.25).paused and detector.is_fresh(8.25)
 
 
 def test_a_report_may_be_as_late_in_a_large_fleet_as_in_a_small_one() -> None:
-    ear = Ear(peers=14_000)
-    assert not ear.run(2.75).quiet
-    assert ear.run(0.25).quiet == ["victim"]
-    assert not ear.run(2.75).machines
-    assert ear.run(0.25).machines == ["victim"]
+    listener = Listener(peers=14_000)
+    assert not listener.run(2.75).quiet
+    assert listener.run(0.25).quiet == ["victim"]
+    assert not listener.run(2.75).machines
+    assert listener.run(0.25).machines == ["victim"]
 
 
 def test_a_roll_call_is_not_closed_on_answers_that_are_queued(world: World) -> None:
     job = world.start(8)
-    coordinator = world.seats(job, "coordinator")[0]
+    coordinator = world.tasks(job, "coordinator")[0]
     world.silent = set(world.agents) - {coordinator.machine}
-    world.core.hearing.unread_since = world.now
-    world.kill_seat(job, coordinator)
+    world.unread_since = world.now
+    world.kill_task(job, coordinator)
     world.run(1)
     assert world.status(job).term == 1
-    world.silent, world.core.hearing.unread_since = set(), math.inf
+    world.silent, world.unread_since = set(), math.inf
     world.until(lambda: world.status(job).term == 2)
-    assert len(world.seats(job)) == 8
+    assert len(world.tasks(job)) == 8
 
 
-def test_the_beat_follows_the_size_of_the_fleet(world: World, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_the_heartbeat_follows_the_size_of_the_fleet(world: World, monkeypatch: pytest.MonkeyPatch) -> None:
     def told() -> tuple[set[int], ...]:
         messages = world._frames.values()
-        return tuple({m.beats for m in messages if isinstance(m, kind)} for kind in (Directive, Orders))
+        return tuple({m.report_every for m in messages if isinstance(m, kind)} for kind in (Directive, Orders))
 
-    monkeypatch.setattr(beats, "_JOBS_SLOW_FROM", 4)
-    monkeypatch.setattr(beats, "_MACHINES_SLOW_FROM", 6)
+    monkeypatch.setattr(failure_detector, "_JOBS_SLOW_FROM", 4)
+    monkeypatch.setattr(failure_detector, "_MACHINES_SLOW_FROM", 6)
     world.start()
     assert told() == ({1}, {1})
     second = world.start()
@@ -127,8 +126,8 @@ def test_the_beat_follows_the_size_of_the_fleet(world: World, monkeypatch: pytes
     assert told() == ({1}, {1})
 
 
-def test_the_beat_stays_quick_where_the_settings_leave_no_time_for_a_slow_one() -> None:
-    rate = Beats(Tuning(coordinator_s=8))
+def test_the_heartbeat_stays_quick_where_the_settings_leave_no_time_for_a_slow_one() -> None:
+    rate = Heartbeats(Tuning(coordinator_s=8))
     rate.follow(14_000)
     assert (rate.machines, rate.jobs) == (1, 1)
 
@@ -141,10 +140,10 @@ def test_no_job_is_shown_as_recorded_between_the_slices_of_the_step_that_writes_
     assert not world.core.is_being_recorded(world.now, jobs[0])
     work = world.core.stepping(world.now)
     assert not any([world.core.is_recorded(world.now, jobs[0]) for _ in work])
-    assert len(world.seats(jobs[0])) == 3 and not world.core.is_recorded(world.now, jobs[0])
+    assert len(world.tasks(jobs[0])) == 3 and not world.core.is_recorded(world.now, jobs[0])
     assert world.core.is_being_recorded(world.now, jobs[0])
     assert not world.core.is_being_recorded(world.now + 1, jobs[0]), "a pause must be ruled out by a later commit"
-    world.core.outbox.committed()
+    world.core.committed()
     assert world.core.is_recorded(world.now, jobs[0])
 
 
@@ -159,18 +158,18 @@ def test_a_link_has_only_so_much_queued_and_after_a_long_wait_only_its_newest_is
     world.start()
     (agent,), link, queue = world.agents.values(), Link(), list[Callable[[], None]]()
     link.name = agent.name
-    switchboard = Switchboard(world.core, lambda: world.now, lambda: None, queue.append)
-    switchboard.connect(link)
+    connections = PeerConnections(world.core, lambda: world.now, lambda: None, queue.append)
+    connections.connect(link)
     for _ in range(5000):
         link.on_frame(msgspec.msgpack.encode(agent.report()))
-    assert switchboard.reports == 0 and len(queue) == 1
+    assert connections.reports == 0 and len(queue) == 1
     queue.pop()()
-    assert 100 < (read := switchboard.reports) < 1024
+    assert 100 < (read := connections.reports) < 1024
     for _ in range(3):
         link.on_frame(msgspec.msgpack.encode(report := agent.report()))
     world.now += 2
     queue.pop()()
-    assert (switchboard.reports, world.core.agents.known[agent.machine].serial) == (read + 1, report.serial)
+    assert (connections.reports, world.core.agents.known[agent.machine].serial) == (read + 1, report.serial)
 
 
 async def test_the_inbox_keeps_its_order_gives_way_and_outlives_an_error() -> None:

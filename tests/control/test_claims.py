@@ -3,12 +3,12 @@
 import msgspec
 import pytest
 
+from ebbtide.autoscale.adaptive import FIRST_SAMPLES
+from ebbtide.autoscale.policy import Recommendation, Sharing, Situation
+from ebbtide.base.work import finish
 from ebbtide.control.core import views
-from ebbtide.policy.adaptive import FIRST_SAMPLES
-from ebbtide.policy.base import Sharing, Situation, Wish
-from ebbtide.policy.load import Load
+from ebbtide.model.load import Load
 from ebbtide.protocol import api
-from ebbtide.work import finish
 from tests.control.world import SLOTS, World
 
 
@@ -16,10 +16,10 @@ class Told:
     rebalances = True
 
     def __init__(self, workers: int, claim: float | None) -> None:
-        self._wish = Wish(workers, "as told", sharing=Sharing(claim) if claim else None)
+        self._recommendation = Recommendation(workers, "as told", sharing=Sharing(claim) if claim else None)
 
-    def decide(self, load: Load, situation: Situation) -> Wish:
-        return self._wish
+    def decide(self, load: Load, situation: Situation) -> Recommendation:
+        return self._recommendation
 
 
 def ask(world: World, job: str, workers: int, claim: float | None) -> None:
@@ -35,11 +35,11 @@ def cores_charged(world: World, job: str, seconds: float = 20.0) -> float:
 
 def test_a_new_claim_reaches_the_coordinator_and_moves_no_worker(world: World) -> None:
     job = world.start(4, policy="adaptive")
-    seats = world.seats(job)
+    tasks = world.tasks(job)
     ask(world, job, 4, 2.5)
     world.run(1)
     assert world.coordinator(job).directive.claim == 2.5
-    assert world.seats(job) == seats
+    assert world.tasks(job) == tasks
     assert [(note["claim"], note["had_cores"], note["wanted_cores"]) for note in world.noted("claim")] == [
         (2.5, 4, 2.5)
     ]
@@ -60,17 +60,17 @@ def test_a_new_leader_keeps_a_claim_and_its_workers(world: World) -> None:
     job = world.start(4, policy="adaptive")
     ask(world, job, 10, 3.0)
     world.run(FIRST_SAMPLES + 2)
-    seats = world.seats(job)
+    tasks = world.tasks(job)
     world.take_over()
     world.run(1.5)
-    assert (world.status(job).claim, world.seats(job)) == (pytest.approx(3.0), seats)
+    assert (world.status(job).claim, world.tasks(job)) == (pytest.approx(3.0), tasks)
     assert len(world.cloud.ever) == 1
 
 
 def test_a_job_recovers_with_its_claim(world: World) -> None:
     job = world.start(4, policy="adaptive")
     ask(world, job, 10, 3.0)
-    world.kill_seat(job, world.seats(job)[0])
+    world.kill_task(job, world.tasks(job)[0])
     world.until(lambda: world.status(job).rollbacks and world.status(job).state == "running")
     assert (world.status(job).workers, world.status(job).claim) == (10, pytest.approx(3.0))
     assert len(world.cloud.ever) == 1
@@ -109,7 +109,7 @@ def test_the_series_has_the_claim_and_a_sample_from_before_claims_is_read(world:
     job = world.start(4, policy="adaptive")
     ask(world, job, 4, 2.5)
     world.run(20)
-    sample = world.core.jobs[job].diary.archive().samples[-1]
+    sample = world.core.jobs[job].log.snapshot().samples[-1]
     assert sample.claim == 2.5
     old = {field: value for field, value in msgspec.structs.asdict(sample).items() if field != "claim"}
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(old), type=api.Sample).claim is None

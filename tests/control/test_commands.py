@@ -5,14 +5,14 @@ import math
 import pytest
 from msgspec import structs
 
+from ebbtide.base.work import finish
 from ebbtide.control.core import views
 from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError
-from ebbtide.control.core.diary import LOG_CHARS, lines_after
-from ebbtide.control.core.thinned import SAMPLES
+from ebbtide.control.core.job_log import LOG_CHARS, lines_after
+from ebbtide.control.core.time_series import SAMPLES
+from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol.api import LimitsChange, PoolChange
 from ebbtide.protocol.control import LogChunk
-from ebbtide.protocol.jobs import JobSpec, Limits
-from ebbtide.work import finish
 from tests.control.world import World
 
 SPEC = JobSpec("job", "job.py:Job", {}, 64, Limits(4, 1, 16), "fixed")
@@ -179,22 +179,22 @@ def test_costs_add_up_to_the_clouds_bill_across_a_takeover() -> None:
     assert periods.machine_minutes == bill
 
 
-def test_a_long_jobs_diary_stays_bounded_and_outlives_its_controller(world: World) -> None:
+def test_a_long_jobs_log_stays_bounded_and_outlives_its_controller(world: World) -> None:
     job = world.start()
-    agent, diary = world.agents[world.seats(job)[0].machine], world.core.jobs[job].diary
+    agent, log = world.agents[world.tasks(job)[0].machine], world.core.jobs[job].log
     world.scale(job, 3)
     for second in range(700):
         report = structs.replace(agent.report(), logs=[LogChunk(job, 1, f"{second:>999}\n", second)])
         world.core.machine_report(world.now, agent.name, report)
         world.run(1)
-    before = diary.archive()
+    before = log.snapshot()
     assert sum(len(line.text) for _, line in before.lines) <= LOG_CHARS
     assert SAMPLES // 2 <= len(before.samples) <= SAMPLES
     assert before.samples[0].iteration < 5 and before.samples[-1].iteration > 690
     world.take_over()
-    diary = world.core.jobs[job].diary
-    after = diary.archive()
+    log = world.core.jobs[job].log
+    after = log.snapshot()
     assert (after.resizes, after.decisions) == (before.resizes, before.decisions)
     assert after.samples[-1].iteration > 630 and int(after.lines[-1][1].text) > 630
-    diary.log(world.now, 1, "new\n")
-    assert [line.text for _, line in lines_after(diary.lines, before.lines[-1][0])] == ["new\n"]
+    log.append(world.now, 1, "new\n")
+    assert [line.text for _, line in lines_after(log.lines, before.lines[-1][0])] == ["new\n"]

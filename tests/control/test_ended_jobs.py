@@ -5,8 +5,8 @@ import asyncio
 import msgspec
 import pytest
 
-from ebbtide.control.core import archiver, clearing
-from ebbtide.history import DIRECTORY_VARIABLE
+from ebbtide.base.history import DIRECTORY_VARIABLE
+from ebbtide.control.core import archiver, garbage
 from ebbtide.protocol import api
 from ebbtide.store.blobs import Space
 from ebbtide.store.directory import DirectoryBlobs
@@ -19,7 +19,7 @@ def _quick_and_with_a_history(monkeypatch, tmp_path):
     monkeypatch.setattr(archiver, "LINGER_S", 0.0)
     monkeypatch.setattr(archiver, "_UPDATE_EVERY_S", 0.0)
     monkeypatch.setattr(archiver, "RETRY_S", 0.1)
-    monkeypatch.setattr(clearing, "RETRY_S", 0.1)
+    monkeypatch.setattr(garbage, "RETRY_S", 0.1)
 
 
 async def archived(rig, tmp_path, count):
@@ -52,6 +52,7 @@ async def test_archived_jobs_are_listed_in_pages_found_and_resumed(rig, tmp_path
     page = msgspec.convert(await rig.ok("GET", "/v1/jobs?limit=2"), list[api.JobSummary])
     assert [job.id for job in page] == ids[3:] and page[0].stored_bytes > 0
     assert await ids_of(rig, f"limit=2&before={api.list_position(page[0])}") == ids[1:3]
+    assert await ids_of(rig, f"limit=1&match={ids[0].upper()}") == ids[:1]
     assert await ids_of(rig, "state=queued,failed") == [ids[2]]
     assert (await rig.ok("GET", "/v1/jobs/plume"))["id"] == ids[-1]
     assert "cancelled" in (await rig.ok("GET", f"/v1/jobs/{ids[0]}/logs"))["lines"][-1]["text"]

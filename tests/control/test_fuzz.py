@@ -8,9 +8,9 @@ import json
 import msgspec
 import pytest
 
+from ebbtide.autoscale.registry import POLICIES
 from ebbtide.control.core.commands import InvalidError
-from ebbtide.policy.registry import POLICIES
-from ebbtide.protocol.jobs import JobSpec, Limits
+from ebbtide.job.spec import JobSpec, Limits
 from tests.control.fuzz import fuzz, fuzz_cluster
 from tests.control.served import SUBMISSION
 from tests.control.world import World
@@ -56,5 +56,5 @@ def test_a_job_that_is_accepted_with_extreme_options_runs(policy):
         with contextlib.suppress(InvalidError):
             job = world.commands.submit(world.now, "key", spec, "sum").id
             world.until(lambda world=world, job=job: world.status(job).saved == 15)
-            for view in (world.status(job), world.core.jobs[job].diary.archive()):
+            for view in (world.status(job), world.core.jobs[job].log.snapshot()):
                 msgspec.json.decode(msgspec.json.encode(view), type=type(view))

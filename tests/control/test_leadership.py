@@ -4,10 +4,11 @@ import random
 
 import pytest
 
+from ebbtide.control.core import records
 from ebbtide.control.core.outbox import Batch
-from ebbtide.pool.machines import State
 from ebbtide.protocol.api import ENDED
-from tests.control.world import World
+from ebbtide.scheduler.ledger_records import State
+from tests.control.world import SLOTS, World
 
 
 def undisturbed(world: World, job: str) -> bool:
@@ -46,7 +47,7 @@ def test_a_silent_machine_is_replaced_within_eight_seconds_and_released(world: W
     job = world.start(12)
     world.take_over()
     world.run(2)
-    machine = world.seats(job)[-1].machine
+    machine = world.tasks(job)[-1].machine
     world.silent.add(machine)
     assert 4 <= world.until(lambda: (world.status(job).term, world.status(job).state) == (2, "running")) < 6.5
     assert machine not in world.cloud.live
@@ -55,7 +56,7 @@ def test_a_silent_machine_is_replaced_within_eight_seconds_and_released(world: W
 def test_a_short_silence_costs_nothing(world: World) -> None:
     job = world.start(12)
     world.run(20)
-    world.silent.add(world.seats(job)[-1].machine)
+    world.silent.add(world.tasks(job)[-1].machine)
     world.run(3.5)
     world.silent.clear()
     world.run(10)
@@ -79,7 +80,7 @@ def test_a_controller_that_wakes_to_some_reports_does_not_blame_the_rest(world: 
 def test_a_new_leader_waits_for_slow_diallers(world: World) -> None:
     job = world.start(12)
     world.take_over()
-    world.silent.add(world.seats(job)[-1].machine)
+    world.silent.add(world.tasks(job)[-1].machine)
     world.run(12)
     world.silent.clear()
     world.run(10)
@@ -126,7 +127,7 @@ def test_after_a_power_loss_every_job_resumes_from_its_last_save(world: World, m
 
 
 @pytest.mark.parametrize("lead_s", [-2.0, -0.3, -0.05, 0.0, 0.05, 0.3])
-def test_row_06_a_placement_races_the_release_of_an_idle_machine(lead_s: float) -> None:
+def test_a_placement_races_the_release_of_an_idle_machine(lead_s: float) -> None:
     """A job arrives just as an empty machine is due to go. It keeps that machine or gets another, never a dying one."""
 
     def idle_world() -> World:
@@ -148,7 +149,7 @@ def test_row_06_a_placement_races_the_release_of_an_idle_machine(lead_s: float) 
 
 
 @pytest.mark.parametrize("trouble", ["cloud_hangs", "paused"])
-def test_row_11_a_hung_cloud_call_or_a_paused_controller_kills_nobody(world: World, trouble: str) -> None:
+def test_a_hung_cloud_call_or_a_paused_controller_kills_nobody(world: World, trouble: str) -> None:
     """The cloud stops answering, or the controller is frozen, for far longer than the heartbeat's timeout."""
     job = world.start(12)
     world.scale(job, 4)
@@ -158,7 +159,7 @@ def test_row_11_a_hung_cloud_call_or_a_paused_controller_kills_nobody(world: Wor
     if trouble == "cloud_hangs":
         assert world.status(job).saved > 100
     setattr(world, trouble, False)
-    world.silent = {world.seats(job)[0].machine}  # it takes a while to redial
+    world.silent = {world.tasks(job)[0].machine}  # it takes a while to redial
     world.run(4)
     world.silent = set()
     world.run(70)
@@ -168,10 +169,10 @@ def test_row_11_a_hung_cloud_call_or_a_paused_controller_kills_nobody(world: Wor
 
 @pytest.mark.parametrize("committed", [False, True])
 @pytest.mark.parametrize("crash_at", range(8))
-def test_row_12_the_controller_dies_at_each_step_of_a_release(world: World, crash_at: int, committed: bool) -> None:
+def test_the_controller_dies_at_each_step_of_a_release(world: World, crash_at: int, committed: bool) -> None:
     """The leader dies before or after each commit of a drain. Its successor finishes or forgets it, and can resize."""
     job = world.start(8)
-    machine = world.seats(job, "coordinator")[0].machine
+    machine = world.tasks(job, "coordinator")[0].machine
     world.commands.drain(world.now, world.key(), machine)
     commits = iter(range(1000))
 
@@ -190,10 +191,10 @@ def test_row_12_the_controller_dies_at_each_step_of_a_release(world: World, cras
     assert undisturbed(world, job)
 
 
-def test_row_13_a_woken_leader_must_commit_before_it_has_any_effect(world: World) -> None:
+def test_a_woken_leader_must_commit_before_it_has_any_effect(world: World) -> None:
     """A paused leader wakes after a takeover. Its first batch holds a write, which the store will refuse."""
     job = world.start()
-    old, last_orders = world.core, world.core.agents.orders(world.seats(job)[0].machine, lambda _: None)
+    old, last_orders = world.core, world.core.agents.orders(world.tasks(job)[0].machine, lambda _: None)
     world.take_over()
     world.scale(job, 2)
     world.until(lambda: world.status(job).workers == 2)
@@ -206,7 +207,7 @@ def test_row_13_a_woken_leader_must_commit_before_it_has_any_effect(world: World
 
 
 @pytest.mark.parametrize("state", [State.BOOTING, State.UP, State.DRAINING, State.RELEASING])
-def test_row_14_a_machine_vanishes_in_each_state(world: World, state: State) -> None:
+def test_a_machine_vanishes_in_each_state(world: World, state: State) -> None:
     """A machine disappears from the cloud unasked. Its record closes, and the other jobs go on resizing."""
     bystander, job = world.start(4), world.submit(4)
     world.until(lambda: world.core.ledger.by_state[State.BOOTING])
@@ -226,10 +227,10 @@ def test_row_14_a_machine_vanishes_in_each_state(world: World, state: State) -> 
     assert world.status(bystander).term == 1
 
 
-def test_row_14_an_error_over_one_job_stops_no_other(world: World) -> None:
+def test_an_error_over_one_job_stops_no_other(world: World) -> None:
     """One job's policy raises on every call. It keeps its size and goes on saving, and its neighbour resizes."""
     bad, good = world.start(2), world.start(2)
-    errors: list[str] = []
+    errors = world.errors = []
 
     class Faulty:
         rebalances = False
@@ -237,13 +238,7 @@ def test_row_14_an_error_over_one_job_stops_no_other(world: World) -> None:
         def decide(self, *_: object) -> None:
             raise ZeroDivisionError
 
-    def step(now: float, real=world.core.step) -> Batch:
-        batch = real(now)
-        errors.extend(batch.errors)
-        batch.errors.clear()
-        return batch
-
-    world.core.jobs[bad].sizing.policy, world.core.step = Faulty(), step
+    world.core.jobs[bad].sizing.policy = Faulty()
     world.scale(good, 6)
     world.run(20)
     assert (world.status(good).workers, world.status(bad).workers, world.status(bad).saved) == (6, 2, 20)
@@ -258,12 +253,12 @@ def storm(seed: int) -> World:
         if not world.running:
             world.take_over()
         job, machine = draw.choice(jobs), draw.choice([*world.agents, None])
-        seats = world.seats(job, draw.choice(["worker", "coordinator"]))
+        tasks = world.tasks(job, draw.choice(["worker", "coordinator"]))
         match draw.randrange(12):
             case 0 | 1 | 2:
                 world.scale(job, draw.randint(2, 10))
-            case 3 if seats:
-                world.kill_seat(job, draw.choice(seats))
+            case 3 if tasks:
+                world.kill_task(job, draw.choice(tasks))
             case 4 if machine:
                 world.kill_machine(machine, closing=draw.random() < 0.5, listed=draw.random() < 0.5)
             case 5 if machine in world.cloud.live:
@@ -288,7 +283,7 @@ def storm(seed: int) -> World:
     for job in jobs:
         world.commands.resume(world.now, world.key(), job)
         world.scale(job, 5)
-    world.until(lambda: all(len(world.seats(j)) == 5 and world.status(j).state == "running" for j in jobs), 400)
+    world.until(lambda: all(len(world.tasks(j)) == 5 and world.status(j).state == "running" for j in jobs), 400)
     world.run(30)
     for job in jobs:
         world.until(lambda job=job: world.status(job).phase == "running", 200)
@@ -307,3 +302,21 @@ def test_after_a_storm_of_faults_every_job_ends_and_no_machine_is_left(seed: int
 
 def test_a_seeded_run_repeats_exactly() -> None:
     assert storm(99).notes == storm(99).notes
+
+
+def test_a_slot_is_recorded_as_free_no_later_than_as_granted_to_another_job(monkeypatch: pytest.MonkeyPatch) -> None:
+    """One batch of several commits ends a job and gives its slots to another, whose record was written first."""
+    monkeypatch.setattr("ebbtide.control.core.outbox.MAX_STEP_WRITES", 1)
+    world = World(max_machines=2)
+    growing, leaving = world.start(SLOTS), world.start(SLOTS)
+    world.scale(growing, 2 * SLOTS)
+    coordinator = world.coordinator(leaving)
+    coordinator.failed = "a typo"
+    world.core.job_report(world.now, coordinator.name, coordinator.report(world.now))
+    store, workers_after_each_commit = dict(world.store), []
+    for step in world.core.step(world.now).steps:
+        store |= step
+        held = [records.decode(job, store[f"seats/{job}"], records.TasksRecord).seats for job in (growing, leaving)]
+        workers_after_each_commit.append([sum(task.role == "worker" for task in tasks.values()) for tasks in held])
+    assert workers_after_each_commit[-1] == [2 * SLOTS, 0]
+    assert max(map(sum, workers_after_each_commit)) == 2 * SLOTS

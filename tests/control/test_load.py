@@ -12,15 +12,15 @@ import pytest
 
 from ebbtide.cluster import Cluster
 from ebbtide.control.core import planning, records, uploads
-from ebbtide.control.core.chores import Measure
 from ebbtide.control.core.commands import BusyError
 from ebbtide.control.core.outbox import Adopt, Discard
-from ebbtide.control.shell.switchboard import _Line
-from ebbtide.net.acceptor import Acceptor
-from ebbtide.net.sockets import listen
+from ebbtide.control.core.store_requests import Measure
+from ebbtide.control.shell.connections import _Connection
+from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol.api import job_id
-from ebbtide.protocol.control import SeatOrder
-from ebbtide.protocol.jobs import JobSpec, Limits
+from ebbtide.protocol.control import TaskOrder
+from ebbtide.transport.acceptor import Acceptor
+from ebbtide.transport.sockets import listen
 from tests.conftest import eventually
 from tests.control.standins import StandInAgent
 from tests.control.world import World
@@ -30,8 +30,8 @@ SPEC = JobSpec("job", "job.py:Job", {}, 64, Limits(4, 1, 16), "fixed")
 
 
 def test_grants_that_do_not_fit_one_pass_follow_in_the_next(world: World, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(planning, "_SEATS_A_PASS", 1)
-    monkeypatch.setattr(planning, "_SEATS_A_JOB", 0)
+    monkeypatch.setattr(planning, "_TASKS_A_PASS", 1)
+    monkeypatch.setattr(planning, "_TASKS_A_JOB", 0)
     jobs = [world.submit() for _ in range(5)]
     world.until(lambda: world.noted("assignment"))
     assert len(world.noted("assignment")) == 1
@@ -41,10 +41,10 @@ def test_grants_that_do_not_fit_one_pass_follow_in_the_next(world: World, monkey
 
 def test_no_recovery_waits_for_a_later_pass(world: World, monkeypatch: pytest.MonkeyPatch) -> None:
     jobs = [world.start(1) for _ in range(3)]
-    monkeypatch.setattr(planning, "_SEATS_A_PASS", 1)
-    monkeypatch.setattr(planning, "_SEATS_A_JOB", 0)
+    monkeypatch.setattr(planning, "_TASKS_A_PASS", 1)
+    monkeypatch.setattr(planning, "_TASKS_A_JOB", 0)
     for job in jobs:
-        world.kill_seat(job, *world.seats(job, "coordinator"))
+        world.kill_task(job, *world.tasks(job, "coordinator"))
     world.until(lambda: world.noted("term"))
     assert [facts["term"] for facts in world.noted("assignment")] == [1, 1, 1, 2, 2, 2]
 
@@ -61,10 +61,10 @@ def test_jobs_do_not_all_save_their_series_at_once_after_a_takeover(world: World
     assert saved_in.total() >= len(jobs) and max(saved_in.values()) <= 4
 
 
-def test_a_report_reads_the_same_whether_or_not_its_seats_have_changed() -> None:
-    agent, line = StandInAgent("m", "t", 4), _Line(None, 0.0)  # type: ignore[arg-type]
-    for seats in ([], [1], [1], [1, 2], [1], [1]):
-        agent.seats = {("j", n): SeatOrder("j", 1, n, "worker") for n in seats}
+def test_a_report_reads_the_same_whether_or_not_its_tasks_have_changed() -> None:
+    agent, line = StandInAgent("m", "t", 4), _Connection(None, 0.0)  # type: ignore[arg-type]
+    for tasks in ([], [1], [1], [1, 2], [1], [1]):
+        agent.tasks = {("j", n): TaskOrder("j", 1, n, "worker") for n in tasks}
         report = agent.report()
         assert msgspec.structs.astuple(line.read(msgspec.msgpack.encode(report))) == msgspec.structs.astuple(report)
 
@@ -104,7 +104,7 @@ def test_only_an_abandoned_bundle_is_deleted_even_after_a_takeover(
     world.run(15)
     world.blobs.down = False
     world.run(30)
-    assert [chore for chore in world.chores if not isinstance(chore, Measure | Adopt)] == [
+    assert [request for request in world.store_requests if not isinstance(request, Measure | Adopt)] == [
         Discard(job, abandoned, records.code_key(job, abandoned))
     ] * 2
     assert not [key for key in world.store if key.startswith("uploads/")]
@@ -121,7 +121,7 @@ def test_a_bundle_that_was_given_up_makes_no_job(world: World, monkeypatch: pyte
 
 def test_nobody_is_blamed_while_the_fleet_is_still_dialling_a_new_leader(world: World) -> None:
     job = world.start(16)
-    coordinators = world.seats(job, "coordinator")[0].machine
+    coordinators = world.tasks(job, "coordinator")[0].machine
     world.silent = set(world.agents)
     world.take_over()
     world.silent.remove(coordinators)
@@ -150,10 +150,10 @@ def test_a_slower_heartbeat_reaches_real_agents_and_coordinators(
         assert client.job(job).term == 1
 
 
-def test_a_wide_jobs_seats_are_recorded_small_and_plain_records_still_open() -> None:
-    seats = records.SeatsRecord({n: records.SeatRecord(f"machine-{n // 12}", "worker", 1) for n in range(240)})
-    plain, stored = msgspec.msgpack.encode(seats), records.encode(seats)
+def test_a_wide_jobs_tasks_are_recorded_small_and_plain_records_still_open() -> None:
+    tasks = records.TasksRecord({n: records.TaskRecord(f"machine-{n // 12}", "worker", 1) for n in range(240)})
+    plain, stored = msgspec.msgpack.encode(tasks), records.encode(tasks)
     assert len(stored) < len(plain) / 5
-    assert [records.decode("seats/j", data, records.SeatsRecord) for data in (plain, stored)] == [seats, seats]
+    assert [records.decode("seats/j", data, records.TasksRecord) for data in (plain, stored)] == [tasks, tasks]
     with pytest.raises(ValueError, match="seats/j is damaged"):
-        records.decode("seats/j", stored[:-9], records.SeatsRecord)
+        records.decode("seats/j", stored[:-9], records.TasksRecord)

@@ -3,8 +3,9 @@
 import pytest
 from msgspec import structs
 
-from ebbtide.agent.logs import RESENT_BEATS, SEAT_BYTES, UNSENT_CHARS, Logs
-from ebbtide.control.core.diary import DURABLE_LOG_CHARS
+from ebbtide.agent.logs import RESENT_HEARTBEATS, TASK_BYTES, UNSENT_CHARS, Logs
+from ebbtide.control.core.job_log import DURABLE_LOG_CHARS
+from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.control import LogChunk
 from tests.control.world import World
 
@@ -17,12 +18,12 @@ def send(world: World, agent, job: str, numbers: range) -> None:
 
 
 def printed(world: World, job: str) -> list[str]:
-    return [line.text for _, line in world.core.jobs[job].diary.lines if line.seat is not None]
+    return [line.text for _, line in world.core.jobs[job].log.lines if line.seat is not None]
 
 
 def test_the_next_leader_has_every_line_once_though_the_job_has_ended(world: World) -> None:
     job = world.start()
-    agent = world.agents[world.seats(job)[0].machine]
+    agent = world.agents[world.tasks(job)[0].machine]
     send(world, agent, job, range(80))
     assert sum(map(len, printed(world, job))) > DURABLE_LOG_CHARS
     world.coordinator(job).ends_at = 3
@@ -41,9 +42,9 @@ def test_the_next_leader_has_every_line_once_though_the_job_has_ended(world: Wor
     assert f"logs/{job}" not in world.store
 
 
-def test_a_teardown_releases_a_machine_only_after_its_seats_last_lines(world: World) -> None:
+def test_a_teardown_releases_a_machine_only_after_its_tasks_last_lines(world: World) -> None:
     job = world.start()
-    machine = world.seats(job)[0].machine
+    machine = world.tasks(job)[0].machine
     agent = world.agents[machine]
     world.commands.tear_down(world.now, world.key(), save=False)
     world.silent.add(machine)
@@ -55,37 +56,37 @@ def test_a_teardown_releases_a_machine_only_after_its_seats_last_lines(world: Wo
     assert printed(world, job) == LINES[:3]
 
 
-@pytest.mark.parametrize("seats_end", [True, False])
-def test_a_release_waits_for_the_last_lines_but_not_for_ever(world: World, seats_end: bool) -> None:
+@pytest.mark.parametrize("tasks_end", [True, False])
+def test_a_release_waits_for_the_last_lines_but_not_for_ever(world: World, tasks_end: bool) -> None:
     job = world.start()
-    machine = world.seats(job)[0].machine
+    machine = world.tasks(job)[0].machine
     agent, ledger = world.agents[machine], world.core.ledger
-    agent.obey = lambda orders: []  # so it goes on listing its seats
+    agent.obey = lambda orders: []  # so it goes on listing its tasks
     world.until(lambda: ledger.paid_s(world.now, ledger.machines[machine]) < 3, 61)
     world.commands.drain(world.now, world.key(), machine)
-    world.core.jobs[job].end(world.now, "completed")
-    world.core.review(world.now, world.core.jobs[job])
+    world.core.jobs[job].record_checkpoint(world.now, CheckpointRef(100, 1, f"jobs/{job}/100", "sum", final=True))
+    world.core.follow_up(world.now, world.core.jobs[job])
     world.run(2.5)
     assert machine in world.cloud.live
-    if seats_end:
-        agent.seats.clear()
+    if tasks_end:
+        agent.tasks.clear()
         send(world, agent, job, range(3))
         assert printed(world, job) == LINES[:3]
-    world.until(lambda: machine not in world.cloud.live, 0.3 if seats_end else 3)
+    world.until(lambda: machine not in world.cloud.live, 0.3 if tasks_end else 3)
 
 
 def test_an_agent_keeps_lines_for_the_next_controller_and_repeats_the_latest() -> None:
-    logs, line = Logs(), b"x" * SEAT_BYTES
-    for beat in range(25):
+    logs, line = Logs(), b"x" * TASK_BYTES
+    for tick in range(25):
         logs.add("j", 1, line)
-        assert len(logs.take(beat=True, connected=beat < 20)) == (beat < 20)
+        assert len(logs.take(heartbeat=True, connected=tick < 20)) == (tick < 20)
     logs.resend()
-    chunks = logs.take(beat=False)
-    assert [chunk.number for chunk in chunks] == list(range(21 - RESENT_BEATS, 26))
+    chunks = logs.take(heartbeat=False)
+    assert [chunk.number for chunk in chunks] == list(range(21 - RESENT_HEARTBEATS, 26))
     assert {chunk.text for chunk in chunks} == {line.decode()}
 
     for _ in range(1000):
         logs.add("j", 1, line)
-        logs.take(beat=True, connected=False)
-    text = "".join(chunk.text for chunk in logs.take(beat=True))
-    assert len(text) < UNSENT_CHARS + 2 * SEAT_BYTES and "bytes of output dropped" in text
+        logs.take(heartbeat=True, connected=False)
+    text = "".join(chunk.text for chunk in logs.take(heartbeat=True))
+    assert len(text) < UNSENT_CHARS + 2 * TASK_BYTES and "bytes of output dropped" in text

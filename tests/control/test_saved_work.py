@@ -4,12 +4,12 @@ import math
 
 import pytest
 
-from ebbtide.control.core import adoption
+from ebbtide.control.core import checkpoint_search
 from ebbtide.control.core.commands import ConflictError, InvalidError
 from ebbtide.control.core.outbox import Adopt
+from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
 from ebbtide.protocol import api
 from ebbtide.protocol.control import Broken
-from ebbtide.protocol.jobs import CheckpointRef, JobSpec, Limits
 from ebbtide.store.blobs import StoreFullError
 from tests.control.world import World
 
@@ -23,15 +23,15 @@ def run_past_a_checkpoint(world: World, job: str) -> None:
     assert world.status(job).saved == 10
 
 
-def break_next_term(world: World, job: str, blow) -> None:
+def break_next_attempt(world: World, job: str, blow) -> None:
     reach(world, job, "running", 120)
     term = world.status(job).term
-    blow(world.seats(job)[0])
+    blow(world.tasks(job)[0])
     world.until(lambda: world.status(job).term > term or world.status(job).state == "failed")
 
 
 def searches(world: World) -> list[Adopt]:
-    return [chore for chore in world.chores if isinstance(chore, Adopt)]
+    return [request for request in world.store_requests if isinstance(request, Adopt)]
 
 
 def test_a_cancelled_job_saves_first_even_across_a_takeover_and_resumes_from_there(world: World) -> None:
@@ -110,27 +110,27 @@ def test_a_completed_job_cannot_be_resumed(world: World) -> None:
 def test_lost_machines_never_fail_a_job_and_it_waits_longer_each_time(world: World) -> None:
     job = world.start()
     for _ in range(70):
-        break_next_term(world, job, lambda seat: world.kill_machine(seat.machine))
+        break_next_attempt(world, job, lambda task: world.kill_machine(task.machine))
         assert world.status(job).state == "recovering"
     assert "pauses before each new one" in world.status(job).reason
     assert 30 < reach(world, job, "running", 120) < 60
     assert world.coordinator(job).directive.save_every_s < 0.1
     world.until(lambda: world.status(job).saved)
-    break_next_term(world, job, lambda seat: world.kill_seat(job, seat))
+    break_next_attempt(world, job, lambda task: world.kill_task(job, task))
     assert reach(world, job, "running") < 3
     assert world.coordinator(job).directive.save_every_s == world.setup.tuning.save_every_s
 
 
-@pytest.mark.parametrize(("blame", "terms", "cause"), [("job", 10, "10 rollbacks"), ("kill", 50, "killed 50 times")])
-def test_crashes_fail_a_job_soon_and_kills_much_later(world: World, blame, terms: int, cause: str) -> None:
+@pytest.mark.parametrize(("blame", "attempts", "cause"), [("job", 10, "10 rollbacks"), ("kill", 50, "killed 50 times")])
+def test_crashes_fail_a_job_soon_and_kills_much_later(world: World, blame, attempts: int, cause: str) -> None:
     job = world.start()
-    for _ in range(terms):
+    for _ in range(attempts):
         assert world.status(job).state != "failed"
-        break_next_term(world, job, lambda seat: world.kill_seat(job, seat, blame))
+        break_next_attempt(world, job, lambda task: world.kill_task(job, task, blame))
     assert world.status(job).state == "failed"
     assert cause in world.status(job).error
     world.commands.resume(world.now, world.key(), job)
-    break_next_term(world, job, lambda seat: world.kill_seat(job, seat, blame))
+    break_next_attempt(world, job, lambda task: world.kill_task(job, task, blame))
     assert world.status(job).state == "recovering"
 
 
@@ -233,36 +233,36 @@ def test_retries_on_a_full_store_do_not_flood_the_log(world: World) -> None:
         world.coordinator(job).trouble = str(StoreFullError(f"cannot write object {attempt}"))
         world.run(2)
     assert world.status(job).save_trouble.endswith("object 4")
-    assert str(world.core.jobs[job].diary.lines).count("saving is delayed") == 1
+    assert str(world.core.jobs[job].log.lines).count("saving is delayed") == 1
 
 
 def test_the_store_is_not_searched_while_the_coordinator_is_heard(world: World) -> None:
     job = world.start()
-    break_next_term(world, job, lambda seat: world.kill_seat(job, seat))
+    break_next_attempt(world, job, lambda task: world.kill_task(job, task))
     assert not searches(world)
 
 
-def test_a_term_outlasts_a_failing_search_but_not_for_ever(world: World) -> None:
+def test_an_attempt_outlasts_a_failing_search_but_not_for_ever(world: World) -> None:
     job = world.start()
     run_past_a_checkpoint(world, job)
     world.blobs.down = True
-    world.kill_machine(world.seats(job)[0].machine)
-    assert adoption.PATIENCE_S < reach(world, job, "recovering", 90) < adoption.PATIENCE_S + 10
+    world.kill_machine(world.tasks(job)[0].machine)
+    assert checkpoint_search.PATIENCE_S < reach(world, job, "recovering", 90) < checkpoint_search.PATIENCE_S + 10
     assert len(searches(world)) > 20
 
 
-@pytest.mark.parametrize("found", ["its own", "another job's", "an older term's"])
-def test_only_a_checkpoint_of_the_jobs_current_term_is_adopted(world: World, found: str) -> None:
+@pytest.mark.parametrize("found", ["its own", "another job's", "an older attempt's"])
+def test_only_a_checkpoint_of_the_jobs_current_attempt_is_adopted(world: World, found: str) -> None:
     job = world.start()
-    break_next_term(world, job, lambda seat: world.kill_seat(job, seat))
+    break_next_attempt(world, job, lambda task: world.kill_task(job, task))
     run_past_a_checkpoint(world, job)
     world.blobs.down = True
-    world.kill_machine(world.seats(job)[0].machine)
+    world.kill_machine(world.tasks(job)[0].machine)
     world.until(lambda: searches(world))
-    owner, term = "jother" if found == "another job's" else job, 1 if found == "an older term's" else 2
+    owner, term = "jother" if found == "another job's" else job, 1 if found == "an older attempt's" else 2
     ref = CheckpointRef(40, term, f"jobs/{owner}/state/x", "sum")
-    world.core.jobs[job].adopt(world.now, searches(world)[0], ref, None)
-    world.core.review(world.now, world.core.jobs[job])
+    world.core.jobs[job].search_done(world.now, searches(world)[0], ref, None)
+    world.core.follow_up(world.now, world.core.jobs[job])
     reach(world, job, "recovering", 2)
     assert world.status(job).saved == (40 if found == "its own" else 10)
 

@@ -10,11 +10,11 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from ebbtide.control.shell.server import serve
-from ebbtide.net.authority import Authority
-from ebbtide.net.identity import client_context
-from ebbtide.net.sockets import split_address
 from ebbtide.protocol import api
 from ebbtide.store import sqlite
+from ebbtide.transport.authority import Authority
+from ebbtide.transport.identity import client_context
+from ebbtide.transport.sockets import split_address
 from tests.control.crowd import TOKEN
 from tests.control.served import SUBMISSION, Rig
 
@@ -62,8 +62,8 @@ async def test_a_job_is_steered_and_every_view_matches_its_type(rig: Rig) -> Non
     watching = asyncio.create_task(rig.ok("GET", "/v1/handoff?wait=30&resize=1"))
     await rig.job(lambda status: status["saved"])
     await rig.ok("POST", "/v1/jobs/plume/scale", {"workers": 6}, key="grow")
-    handoff = msgspec.convert(await watching, api.Handoff)
-    assert (handoff.job, handoff.to_workers, [seat.state for seat in handoff.parties[:2]]) == (job, 6, ["joining"] * 2)
+    handoff = msgspec.convert(await watching, api.HandoffView)
+    assert (handoff.job, handoff.to_workers, [task.state for task in handoff.parties[:2]]) == (job, 6, ["joining"] * 2)
     coordinator.frozen = False
     assert (await rig.ok("GET", "/v1/jobs/plume/scale/grow?wait=30"))["state"] == "granted"
     for path, kind in {
@@ -71,7 +71,7 @@ async def test_a_job_is_steered_and_every_view_matches_its_type(rig: Rig) -> Non
         "jobs/plume/explain": api.Explanation,
         "jobs/plume/series": api.Series,
         "jobs/plume/resizes": list[api.Resize],
-        "jobs/plume/seats": list[api.SeatView],
+        "jobs/plume/seats": list[api.TaskView],
         "machines": list[api.MachineView],
         "pool": api.PoolLimits,
         "cost?period=3600": api.Cost,
@@ -107,7 +107,7 @@ async def test_a_log_is_followed_to_its_end_and_read_again_from_the_archive(rig:
     assert (whole["lines"], whole["ended"]) == ([*begun["lines"], line], True)
 
 
-async def test_row_13_a_second_controller_stands_by_until_the_first_steps_down(rig: Rig) -> None:
+async def test_a_second_controller_stands_by_until_the_first_steps_down(rig: Rig) -> None:
     """Two controllers run at once. The second refuses all work, and then takes over with no effect on the job."""
     first, second = rig.settings
     await rig.start(second, leading=False)
@@ -124,7 +124,7 @@ async def test_row_13_a_second_controller_stands_by_until_the_first_steps_down(r
     assert (after["term"], after["workers"], len(rig.provider.cloud.ever)) == (1, 4, 1)
 
 
-async def test_row_11_a_hung_cloud_holds_up_no_resize(rig: Rig) -> None:
+async def test_a_hung_cloud_holds_up_no_resize(rig: Rig) -> None:
     """Every call to the cloud hangs. Requests are still answered, and a shrink still happens."""
     await rig.running()
     rig.provider.hangs = True
@@ -136,13 +136,13 @@ async def test_row_11_a_hung_cloud_holds_up_no_resize(rig: Rig) -> None:
 
 async def test_no_answer_leaves_before_its_commit(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
     await rig.running()
-    disk_works, commit = asyncio.Event(), sqlite._Spell.commit
+    disk_works, commit = asyncio.Event(), sqlite._LeaderTerm.commit
 
-    async def slow_commit(self: sqlite._Spell, *parts: dict[str, bytes | None]) -> None:
+    async def slow_commit(self: sqlite._LeaderTerm, *parts: dict[str, bytes | None]) -> None:
         await disk_works.wait()
         await commit(self, *parts)
 
-    monkeypatch.setattr(sqlite._Spell, "commit", slow_commit)
+    monkeypatch.setattr(sqlite._LeaderTerm, "commit", slow_commit)
     write = asyncio.create_task(rig.ok("POST", "/v1/jobs/plume/cancel"))
     await asyncio.sleep(0.5)
     read = asyncio.create_task(rig.ok("GET", "/v1/jobs/plume"))

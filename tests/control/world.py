@@ -7,26 +7,25 @@ from itertools import count
 
 import msgspec
 
+from ebbtide.autoscale.policy import LEAST_SHARE
 from ebbtide.cloud.provider import CloudError
 from ebbtide.control.archive.catalogue import Catalogue
-from ebbtide.control.background import perform
 from ebbtide.control.core import records, views
 from ebbtide.control.core.commands import Commands
 from ebbtide.control.core.controller import Controller, Setup
-from ebbtide.control.core.outbox import Batch, Chore, Peer
+from ebbtide.control.core.outbox import Batch, Peer, StoreRequest
 from ebbtide.control.settings import PoolSettings, Tuning
-from ebbtide.net.identity import Identity
-from ebbtide.policy.base import LEAST_SHARE
-from ebbtide.pool.machines import MACHINES
+from ebbtide.control.store_io import perform
+from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol import api
-from ebbtide.protocol.control import BEAT_S, Blame, Directive, Orders, SeatOrder
-from ebbtide.protocol.jobs import JobSpec, Limits
+from ebbtide.protocol.control import HEARTBEAT_S, Blame, Directive, Orders, TaskOrder
+from ebbtide.scheduler.ledger_records import MACHINES
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.records import split
-from ebbtide.store.redundancy import Documents
-from tests.control.lending import lending
+from ebbtide.transport.identity import Identity
+from tests.control.archived import restoring
 from tests.control.standins import StandInAgent, StandInCloud, StandInCoordinator
-from tests.sim.seats import MemoryBlobs
+from tests.sim.tasks import MemoryBlobs
 
 STEP_S = 0.05
 BOOT_S = 3.0
@@ -45,16 +44,18 @@ class World:
         self.coordinators: dict[tuple[str, int], StandInCoordinator] = {}
         self.notes: list[tuple[str, dict[str, object]]] = []
         self.blobs = MemoryBlobs()
-        self.chores: list[Chore] = []
-        self.hold: type[Chore] | tuple[()] = ()  # chores of this kind wait in `held`
-        self.held: list[Chore] = []
+        self.store_requests: list[StoreRequest] = []
+        self.hold: type[StoreRequest] | tuple[()] = ()  # store_requests of this kind wait in `held`
+        self.held: list[StoreRequest] = []
         self.silent: set[str] = set()  # machines that neither hear nor are heard
         self.paused = self.store_down = self.cloud_hangs = self.terminate_fails = False
         self.crash_when: Callable[[Batch], int | None] | None = None  # how many of a batch's steps land first
+        self.unread_since = math.inf  # what the core is told of its backlog of reports
+        self.errors: list[str] | None = None  # set to a list to collect the errors that the core contains
         self.leader = 0
         self.running = False
         self._booted: set[str] = set()
-        self._beat_at: dict[Peer, float] = {}
+        self._reported_at: dict[Peer, float] = {}
         self._started: set[tuple[str, int]] = set()
         self._saved: dict[str, int] = {}
         self._keys = count()
@@ -87,37 +88,37 @@ class World:
         return self.commands.scale(self.now, key or self.key(), job, workers)
 
     def status(self, job: str) -> api.JobStatus:
-        with self.lending(job):
+        with self.restoring(job):
             return views.status(self.core, self.now, self.commands.find(job))
 
-    def lending(self, job: str) -> AbstractContextManager[None]:
+    def restoring(self, job: str) -> AbstractContextManager[None]:
         """Commands within it find the job even if it is archived."""
-        return lending(self.core, self.blobs, self.now, job)
+        return restoring(self.core, self.blobs, self.now, job)
 
     def report(self, period_s: int | None = None) -> api.Cost:
-        archived = Catalogue(Documents(self.blobs)).spending(self.core.archiver.view(), 0)
+        archived = Catalogue(self.blobs).spending(self.core.archiver.view(), 0)
         return self.core.accounts.statement(self.now, self.core.jobs.values()).cost(0, math.inf, period_s, archived)
 
     def cost(self) -> dict[str, float]:
         return {line.name: line.machine_minutes for line in self.report().lines}
 
-    def release_chores(self) -> None:
+    def release_store_requests(self) -> None:
         held, self.hold, self.held = self.held, (), []
-        for chore in held:
-            self.core.chore_done(self.now, chore, perform(self.blobs, chore))
+        for request in held:
+            self.core.store_request_done(self.now, request, perform(self.blobs, request))
 
-    def seats(self, job: str, role: str = "worker") -> list[api.SeatView]:
-        return [seat for seat in views.seats(self.core, self.core.jobs[job]) if seat.role == role]
+    def tasks(self, job: str, role: str = "worker") -> list[api.TaskView]:
+        return [task for task in views.tasks(self.core, self.core.jobs[job]) if task.role == role]
 
     def coordinator(self, job: str) -> StandInCoordinator:
-        return self.coordinators[job, self.core.jobs[job].seating.record.in_charge]
+        return self.coordinators[job, self.core.jobs[job].tasks.record.in_charge]
 
     def noted(self, event: str) -> list[dict[str, object]]:
         return [facts for name, facts in self.notes if name == event]
 
-    def kill_seat(self, job: str, seat: api.SeatView, blame: Blame = "kill") -> None:
-        if agent := self.agents.get(seat.machine):
-            agent.ended[job, seat.seat], agent.changed = ("killed by signal 9", blame), True
+    def kill_task(self, job: str, task: api.TaskView, blame: Blame = "kill") -> None:
+        if agent := self.agents.get(task.machine):
+            agent.ended[job, task.seat], agent.changed = ("killed by signal 9", blame), True
 
     def kill_machine(self, machine: str, closing: bool = True, listed: bool = False) -> None:
         if self.agents.pop(machine, None) and closing and self.running:
@@ -148,7 +149,7 @@ class World:
                 self._booted.add(machine)
                 self.agents[machine] = StandInAgent(machine, instance.token, SLOTS)
         self.agents = {machine: agent for machine, agent in self.agents.items() if machine in self.cloud.live}
-        alive = {key: m for m, agent in self.agents.items() for key in agent.seats if key not in agent.ended}
+        alive = {key: m for m, agent in self.agents.items() for key in agent.tasks if key not in agent.ended}
         for key in [key for key in self.coordinators if key not in alive]:
             del self.coordinators[key]
         for coordinator in self.coordinators.values():
@@ -157,7 +158,7 @@ class World:
             return
         if self.now - self._ticked_at >= self.core.tick_s - 1e-3:
             self._ticked_at = self.now
-            self.core.tick(self.now)
+            self.core.tick(self.now, self.unread_since)
         for machine, agent in self.agents.items():
             if machine not in self.silent and self._speaks(machine, agent.changed):
                 accepted = self.core.machine_report(self.now, agent.name, agent.report())
@@ -170,11 +171,14 @@ class World:
 
     def flush(self) -> None:
         if self._uncommitted is None and self.core.pending:
-            self._uncommitted = self.core.step(self.now)
+            self._uncommitted = self.core.step(self.now, self.unread_since)
         batch = self._uncommitted
         if batch is None or (self.store_down and batch.steps):
             return
-        assert not batch.errors, batch.errors[0]
+        if self.errors is None:
+            assert not batch.errors, batch.errors[0]
+        else:
+            self.errors += batch.errors
         self._uncommitted = None
         landed = self.crash_when(batch) if self.crash_when else None
         for step in batch.steps[:landed]:
@@ -186,8 +190,8 @@ class World:
             self._release(batch)
 
     def _speaks(self, peer: Peer, changed: bool) -> bool:
-        if changed or self.now - self._beat_at.get(peer, 0.0) >= BEAT_S - 1e-3:
-            self._beat_at[peer] = self.now
+        if changed or self.now - self._reported_at.get(peer, 0.0) >= HEARTBEAT_S - 1e-3:
+            self._reported_at[peer] = self.now
             return True
         return False
 
@@ -214,12 +218,12 @@ class World:
             self._check(peer, message)
             self._frames[peer] = message
             self._deliver(peer, message)
-        for chore in batch.chores:
-            self.chores.append(chore)
-            if isinstance(chore, self.hold):
-                self.held.append(chore)
+        for request in batch.store_requests:
+            self.store_requests.append(request)
+            if isinstance(request, self.hold):
+                self.held.append(request)
             else:
-                self.core.chore_done(self.now, chore, perform(self.blobs, chore))
+                self.core.store_request_done(self.now, request, perform(self.blobs, request))
         for machine in batch.terminate:
             assert b'"releasing"' in next(
                 v for k, v in self.store.items() if k.startswith("pool/") and k.endswith(f"/{machine}")
@@ -245,53 +249,53 @@ class World:
 
     def _check(self, peer: Peer, message: Orders | Directive) -> None:
         if isinstance(message, Directive):
-            job, seats = (
+            job, tasks = (
                 self._stored(f"jobs/{peer[0]}", records.JobRecord),
-                self._stored(f"seats/{peer[0]}", records.SeatsRecord),
+                self._stored(f"seats/{peer[0]}", records.TasksRecord),
             )
-            assert (message.term, message.assignment) == (job.term, seats.assignment)
-            assert message.claim == seats.claim
+            assert (message.term, message.assignment) == (job.term, tasks.assignment)
+            assert message.claim == tasks.claim
             assert message.saved == (job.checkpoints[-1] if job.checkpoints else None)
             return
         if message.released:
-            assert b'"releasing"' in self.store[f"{MACHINES}{peer}"] and not message.seats
+            assert b'"releasing"' in self.store[f"{MACHINES}{peer}"] and not message.tasks
             return
         assert message.incarnation == self._stored(f"agents/{peer}", records.AgentRecord).incarnation
-        workers = [order.job for order in message.seats if order.role == "worker"]
-        claims = [self._stored(f"seats/{job}", records.SeatsRecord).claim for job in workers]
+        workers = [order.job for order in message.tasks if order.role == "worker"]
+        claims = [self._stored(f"seats/{job}", records.TasksRecord).claim for job in workers]
         assert sum(1 if claim is None else LEAST_SHARE for claim in claims) <= SLOTS
-        for order in message.seats:
-            assert self._stored(f"seats/{order.job}", records.SeatsRecord).seats[order.seat].machine == peer
+        for order in message.tasks:
+            assert self._stored(f"seats/{order.job}", records.TasksRecord).seats[order.task].machine == peer
             assert self._stored(f"jobs/{order.job}", records.JobRecord).term == order.term
 
     def _deliver(self, peer: Peer, message: Orders | Directive | None) -> None:
         if isinstance(message, Directive) and not isinstance(peer, str):
             if peer in self.coordinators and not any(
-                peer in self.agents[m].seats for m in self.silent if m in self.agents
+                peer in self.agents[m].tasks for m in self.silent if m in self.agents
             ):
                 self.coordinators[peer].obey(self.now, message)
         elif isinstance(message, Orders) and isinstance(peer, str) and peer in self.agents and peer not in self.silent:
-            before = self.agents[peer].seats
+            before = self.agents[peer].tasks
             for order in self.agents[peer].obey(message):
                 self._start(order)
-            for key in before.keys() - self.agents[peer].seats.keys():
+            for key in before.keys() - self.agents[peer].tasks.keys():
                 self._check_not_needed(before[key])
 
-    def _start(self, order: SeatOrder) -> None:
-        assert (order.job, order.seat) not in self._started, "a seat was started twice"
-        self._started.add((order.job, order.seat))
+    def _start(self, order: TaskOrder) -> None:
+        assert (order.job, order.task) not in self._started, "a task was started twice"
+        self._started.add((order.job, order.task))
         if order.role == "coordinator":
-            self.coordinators[order.job, order.seat] = StandInCoordinator(order, self.coordinators)
+            self.coordinators[order.job, order.task] = StandInCoordinator(order, self.coordinators)
 
-    def _check_not_needed(self, order: SeatOrder) -> None:
-        """Promise 3: a live member's process is ended only once its term is over."""
+    def _check_not_needed(self, order: TaskOrder) -> None:
+        """Promise 3: a live member's process is ended only once its attempt is over."""
         if f"jobs/{order.job}" not in self.store:
             return
-        job, seats = (
+        job, tasks = (
             self._stored(f"jobs/{order.job}", records.JobRecord),
-            self._stored(f"seats/{order.job}", records.SeatsRecord),
+            self._stored(f"seats/{order.job}", records.TasksRecord),
         )
-        if job.term == order.term and job.state not in api.ENDED and order.seat not in seats.seats:
+        if job.term == order.term and job.state not in api.ENDED and order.task not in tasks.seats:
             for (name, _), coordinator in self.coordinators.items():
                 if name == order.job and coordinator.order.term == order.term and coordinator.in_charge:
-                    assert order.seat not in coordinator.members, "a member's seat was taken away"
+                    assert order.task not in coordinator.members, "a member's task was taken away"

@@ -6,17 +6,18 @@ from pathlib import Path
 
 import msgspec
 
-from ebbtide.audit.cores import CoreUse
-from ebbtide.audit.reading import Archive
-from ebbtide.audit.verdict import new_checks
-from ebbtide.job import loader, values
-from ebbtide.policy.load import Load
-from ebbtide.protocol.control import Assignment, Directive, JobReport, SeatOrder, Ticket
-from ebbtide.protocol.jobs import CheckpointRef, JobSpec, Limits
+from ebbtide.job import values
+from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
+from ebbtide.lab.audit.checks import new_checks
+from ebbtide.lab.audit.cores import CoreUse
+from ebbtide.lab.audit.reading import HistoryFiles
+from ebbtide.model.load import Load
+from ebbtide.protocol.control import Assignment, Directive, JobReport, LaunchSpec, TaskOrder
 from ebbtide.store.blobs import open_blobs
-from ebbtide.store.checkpoint import Shelf
+from ebbtide.store.checkpoint import CheckpointStore
+from tests import bundles
 from tests.agent.rig import Rig
-from tests.sim.seats import published
+from tests.sim.tasks import published
 
 BUSY = f"{Path(__file__).with_name('jobs.py')}:Busy"
 
@@ -58,27 +59,27 @@ class SharedMachine(Rig):
     ):
         params = params or {}
         blocks = blocks or params.get("blocks", 8)
-        archive, entry = loader.bundle(target)
+        archive, entry = bundles.bundle(target)
         open_blobs(self.blobs).put(key := f"jobs/{name}/code.zip", [archive])
         limits = Limits(fixed or workers, 1, blocks)
         spec = JobSpec(name, entry, params, blocks, limits, "fixed", stall_s=stall_s)
         identity = self.authority.issue(f"job-{name}")
-        self.tickets[name] = Ticket(spec, identity, self.blobs, key, values.checksum([archive]), speed)
-        coordinator, *seats = itertools.islice(self._numbers, workers + 1)
-        job = self.jobs[name] = Running(coordinator, seats, claim, lag_s)
-        self._order([SeatOrder(name, 1, seat, "worker") for seat in seats])
-        self._order([SeatOrder(name, 1, coordinator, "coordinator")])
+        self.launch_specs[name] = LaunchSpec(spec, identity, self.blobs, key, values.checksum([archive]), speed)
+        coordinator, *tasks = itertools.islice(self._numbers, workers + 1)
+        job = self.jobs[name] = Running(coordinator, tasks, claim, lag_s)
+        self._order([TaskOrder(name, 1, task, "worker") for task in tasks])
+        self._order([TaskOrder(name, 1, coordinator, "coordinator")])
         return job
 
     def cancel(self, name):
-        self.seats = [order for order in self.seats if order.job != name]
+        self.tasks = [order for order in self.tasks if order.job != name]
         self._order([])
 
     async def result(self, name):
         job = self.jobs[name]
         await self.until(lambda: job.report.failed or job.report.broken or (job.saved and job.saved.final))
         assert not job.report.failed and not job.report.broken, job.report
-        return published(Shelf(open_blobs(self.blobs), name), job.saved)[0]
+        return published(CheckpointStore(open_blobs(self.blobs), name), job.saved)[0]
 
     async def advance(self, job, iterations):
         goal = job.report.iteration + iterations
@@ -95,7 +96,7 @@ class SharedMachine(Rig):
 
     def audit_cores(self):
         checks = new_checks(())
-        archive, use = Archive(self.folder / "history", checks["readable"]), CoreUse(checks)
+        archive, use = HistoryFiles(self.folder / "history", checks["readable"]), CoreUse(checks)
         for file in archive.by_role["worker"] + archive.by_role["agent"]:
             use.read(file.head, archive.read(file))
         use.judge()
@@ -103,7 +104,7 @@ class SharedMachine(Rig):
             assert checks[name].facts and not checks[name].examples, checks[name]
 
     def _order(self, more):
-        self.seats, self.serial = self.seats + more, self.serial + 1
+        self.tasks, self.serial = self.tasks + more, self.serial + 1
         self._send_orders()
 
     def _on_link(self, new):
@@ -116,7 +117,7 @@ class SharedMachine(Rig):
         job = self.jobs[report.job]
         job.report, self.serial = report, self.serial + 1
         job.saved = report.offer or job.saved
-        seats = [seat for seat in self.report.seats if seat.job == report.job]
+        tasks = [task for task in self.report.tasks if task.job == report.job]
         directive = Directive(
             leader=1,
             serial=self.serial,
@@ -124,11 +125,11 @@ class SharedMachine(Rig):
             founder=job.coordinator,
             restore=None,
             assignment=Assignment(1, dict.fromkeys(job.workers, "m-1"), job.coordinator),
-            addresses={seat.seat: f"127.0.0.1:{seat.port}" for seat in seats if seat.port},
-            lost=[seat.seat for seat in seats if seat.ended],
+            addresses={task.task: f"127.0.0.1:{task.port}" for task in tasks if task.port},
+            lost=[task.task for task in tasks if task.ended],
             saved=job.saved,
             keep_from=0,
-            limits=self.tickets[report.job].spec.limits,
+            limits=self.launch_specs[report.job].spec.limits,
             rebalance=False,
             claim=job.claim,
             lag_s=job.lag_s,

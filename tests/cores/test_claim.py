@@ -1,12 +1,15 @@
 """The priority that a coordinator sends with each iteration, in virtual time."""
 
+from functools import partial
+
 import pytest
 from msgspec import structs
 
 from ebbtide.protocol import peer
-from ebbtide.runtime.worker.core import Worker
+from ebbtide.runtime.worker.core import Host, Worker
 from tests.cores.jobs import Busy
 from tests.runtime.stage import Stage
+from tests.sim import tasks
 
 
 @pytest.fixture
@@ -15,10 +18,10 @@ def heard(monkeypatch):
     heard, on_message = [], Worker.on_message
 
     def record(worker, sender, message):
-        worker.add_usage = lambda done: (structs.replace(done, used_s=1.0), ())
         heard.extend([message] if isinstance(message, peer.Go) else [])
         on_message(worker, sender, message)
 
+    monkeypatch.setattr(tasks, "Host", partial(Host, add_usage=lambda done: (structs.replace(done, used_s=1.0), ())))
     monkeypatch.setattr(Worker, "on_message", record)
     return heard
 
@@ -28,7 +31,7 @@ def test_a_job_with_no_claim_keeps_whole_cores(heard):
     assert {go.priority for go in heard} == {None}
 
 
-def test_a_debt_for_cores_outlasts_a_change_of_coordinator(heard):
+def test_use_of_cores_beyond_the_claim_outlasts_a_change_of_coordinator(heard):
     stage = Stage(Busy(block_s=0), 2, claim=0.01)
     stage.run_to(3)
     stage.resize(2, move_coordinator=True)

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 import ebbtide
-from ebbtide.workload import synthetic
+from ebbtide.lab.workload import synthetic
 from tests.agent.rig import is_running
 from tests.cores.jobs import Busy
 from tests.cores.rig import SharedMachine
@@ -95,19 +95,19 @@ async def test_a_suspended_replay_sleeps_its_whole_cost_on_a_core_and_is_no_stal
     machine.audit_cores()
 
 
-@pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=lambda blow: blow.name)
-async def test_others_finish_when_the_holders_of_every_core_are_killed_or_stopped(machine, blow):
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=lambda fault: fault.name)
+async def test_others_finish_when_the_holders_of_every_core_are_killed_or_stopped(machine, fault):
     victim = machine.submit("victim", 2, 1.0, {"slow_from": 1, "slow_s": 1e3, "helper": "sleep"})
     await machine.until(lambda: machine.events("iteration", "victim"))
     await asyncio.sleep(0.1)
-    for seat in victim.workers:
+    for task in victim.workers:
         with contextlib.suppress(ProcessLookupError):
-            os.kill(machine.seat(seat).pid, blow)
+            os.kill(machine.task(task).pid, fault)
     for name in ("a", "b"):
         machine.submit(name, 4, 0.5, {"iterations": 40}, lag_s=RELAXED)
     assert [await machine.result(name) for name in ("a", "b")] == [right(40)] * 2
     cause = await machine.ended(victim.workers[0])
-    assert ("stayed stopped" if blow == signal.SIGSTOP else "SIGKILL") in cause
+    assert ("stayed stopped" if fault == signal.SIGSTOP else "SIGKILL") in cause
     machine.audit_cores()
 
 
@@ -136,13 +136,13 @@ async def test_suspended_workers_end_with_their_agent_and_its_restart_has_every_
     endless = machine.submit("endless", 2, 0.2, {"slow_from": 1, "slow_s": 1e3, "helper": "sleep"}, lag_s=RELAXED)
     await machine.until(lambda: machine.events("iteration", "endless"))
     machine.submit("whole", 2, None, {"helper": "sleep"})
-    pids = {machine.seat(seat).pid for seat in endless.workers}
+    pids = {machine.task(task).pid for task in endless.workers}
     await machine.until(lambda: pids <= {event["pid"] for event in machine.events("core_taken")})
     family, incarnation = machine.family(), machine.report.incarnation
     machine.agent.kill()
     machine.agent.wait()
     await machine.until(lambda: not any(map(is_running, family)))
-    machine.seats = []
+    machine.tasks = []
     machine.agent = subprocess.Popen(machine.agent.args, cwd=Path(__file__).parents[2], start_new_session=True)
     await machine.until(lambda: machine.report.incarnation != incarnation)
     machine.submit("next", 2, None, {"iterations": 40})

@@ -8,9 +8,9 @@ from unittest import mock
 
 import pytest
 
-from ebbtide import linux
-from ebbtide.history import History
-from ebbtide.policy.priority import Priority
+from ebbtide.autoscale.priority import Priority
+from ebbtide.base import linux
+from ebbtide.base.history import History
 from ebbtide.runtime.core_table import Cores, CoreTable
 from ebbtide.runtime.worker.turns import Turns
 from tests.conftest import eventually
@@ -24,17 +24,17 @@ def enqueue(table, job, due_s, eligible_s=0.0):
     return place
 
 
-def fail_in_the_lock(cores, blow):
+def fail_in_the_lock(cores, fault):
     table = CoreTable(cores, History("worker"))
     enqueue(table, 1, due_s=100)
     with table.changing():
-        os.kill(os.getpid(), blow)
+        os.kill(os.getpid(), fault)
 
 
-@pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=lambda blow: blow.name)
-def test_a_holder_that_fails_inside_the_lock_loses_the_lock_and_its_core(blow):
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=lambda fault: fault.name)
+def test_a_holder_that_fails_inside_the_lock_loses_the_lock_and_its_core(fault):
     cores = Cores.create(1, None)
-    holder = multiprocessing.get_context("spawn").Process(target=fail_in_the_lock, args=(cores, blow))
+    holder = multiprocessing.get_context("spawn").Process(target=fail_in_the_lock, args=(cores, fault))
     holder.start()
     try:
         os.waitid(os.P_PID, holder.pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT)
@@ -124,3 +124,43 @@ async def test_a_priority_that_arrives_as_a_core_is_granted_does_not_move_the_st
     assert turns.take(time.perf_counter())
     *_, [(began, _)] = turns.account(0)
     assert began >= round(released_at, 6)
+
+
+def test_a_core_is_not_handed_over_as_of_a_time_at_which_its_last_holder_still_had_it():
+    """The process that hands out the cores loses its own CPU in the middle, as on a starved machine."""
+    cores, history, held_until = Cores.create(1, None), mock.Mock(), []
+    first, second = CoreTable(cores, history), CoreTable(cores, history)
+    holder = enqueue(first, 1, due_s=100)
+    time.sleep(0.1)
+
+    def outranks(*_):
+        time.sleep(0.05)
+        held_until.append(time.perf_counter())
+        return True
+
+    with mock.patch.object(second, "outranks", outranks), mock.patch.object(linux, "is_running", return_value=False):
+        waiter = enqueue(second, 2, due_s=1)
+    assert second.core_of(waiter) == 0 and second.core_of(holder) is None
+    (taken,) = (call.kwargs["at"] for call in history.note.call_args_list if call.args == ("core_taken",))
+    assert held_until[0] <= taken + 1e-6 <= second.charged_at[waiter] + 2e-6
+
+
+def toggle_waiting(cores):
+    waiting = CoreTable(cores, History("worker")).waiting
+    while True:
+        for place in range(1, len(waiting)):
+            waiting[place] = 1.0 - waiting[place]
+
+
+def test_choosing_a_waiter_survives_a_process_that_changes_the_table_after_losing_the_lock():
+    cores = Cores.create(64, None)
+    table = CoreTable(cores, History("worker"))
+    other = multiprocessing.get_context("spawn").Process(target=toggle_waiting, args=(cores,))
+    other.start()
+    try:
+        eventually(lambda: any(table.waiting))
+        chosen = {table._find_best_waiter(0.0) for _ in range(20_000)}
+        assert len(chosen) > 1 and max(chosen) < len(table.waiting)
+    finally:
+        other.kill()
+        other.join()

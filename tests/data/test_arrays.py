@@ -7,7 +7,7 @@ import scipy.sparse
 
 import ebbtide
 from ebbtide.client import ClientError, files
-from ebbtide.job import gathering, tiles, values
+from ebbtide.job import grid, tiles, values
 from ebbtide.job.check import check
 from ebbtide.job.tiles import Tile, TiledArray, as_slices, bytes_reader
 from ebbtide.store.published import StoredValue
@@ -99,7 +99,7 @@ def test_an_input_reads_npy_hdf5_and_raw_files_alike(tmp_path):
     assert ebbtide.Input(tmp_path / "raw.bin")[2:4].tobytes() == b"cd"
 
 
-def test_slips_with_inputs_are_named(tmp_path):
+def test_mistakes_with_inputs_are_named(tmp_path):
     np.save(tmp_path / "a.npy", WHOLE)
     (tmp_path / "cut.npy").write_bytes((tmp_path / "a.npy").read_bytes()[:-8])
     with h5py.File(tmp_path / "a.h5", "w") as file:
@@ -112,9 +112,9 @@ def test_slips_with_inputs_are_named(tmp_path):
             ebbtide.Input(tmp_path / "a.npy")[index]
 
 
-@pytest.mark.parametrize("round_cells", [gathering.ROUND_CELLS, 100, 7])
+@pytest.mark.parametrize("round_cells", [grid.ROUND_CELLS, 100, 7])
 def test_a_local_run_assembles_what_blocks_write_and_gather(tmp_path, monkeypatch, round_cells):
-    monkeypatch.setattr(gathering, "ROUND_CELLS", round_cells)
+    monkeypatch.setattr(grid, "ROUND_CELLS", round_cells)
     np.save(tmp_path / "field.npy", np.random.default_rng(0).random((20, 31)))
     job = jobs.Smooth(tmp_path / "field.npy")
     outcome = ebbtide.run(job)
@@ -133,7 +133,7 @@ def test_a_local_run_assembles_what_blocks_write_and_gather(tmp_path, monkeypatc
         (lambda block: ("u", np.zeros(2), slice(0, 2), 4 + block.index), r"the shapes \(4,\) and \(5,\)"),
     ],
 )
-def test_slips_in_writing_are_named(arguments, cause):
+def test_mistakes_in_writing_are_named(arguments, cause):
     class Slip(jobs.Shipped):
         blocks = 2
 

@@ -9,8 +9,8 @@ import pytest
 
 from ebbtide import JobError
 from ebbtide.client import ClientError, upload
-from ebbtide.job import loader
 from ebbtide.job.inputs import InputFile
+from ebbtide.job.loading import project, shipping
 
 
 def rewrite(path):
@@ -36,7 +36,7 @@ def test_a_shipped_file(change, tmp_path):
     np.save(table, np.zeros(1 << 20))
     (tmp_path / "job.py").touch()
     with pytest.raises(JobError, match=r"table\.npy changed"):
-        loader.write(loader.plan(f"{tmp_path}/job.py:Job", ["table.npy"]), Changing())
+        shipping.write(project.plan(f"{tmp_path}/job.py:Job", ["table.npy"]), Changing())
 
 
 @pytest.mark.parametrize("change", [rewrite, rewrite_under_the_old_time])

@@ -6,7 +6,8 @@ import shutil
 import h5py
 import pytest
 
-from ebbtide.client import ClientError, relay
+from ebbtide.client import ClientError
+from ebbtide.client import objects as relay
 from ebbtide.client.errors import DamagedDataError
 from ebbtide.cluster import up
 from ebbtide.store.chunks import Span
@@ -17,8 +18,8 @@ from tests.conftest import eventually, run_command
 from tests.data import writers
 
 
-def stored(name, seat, term=1, modified_ns=0, size=1):
-    return StoredFile(name, seat, term, modified_ns, f"{seat}-{size}", Span("key", size, 0, size, b""))
+def stored(name, task, term=1, modified_ns=0, size=1):
+    return StoredFile(name, task, term, modified_ns, f"{task}-{size}", Span("key", size, 0, size, b""))
 
 
 def test_the_last_written_keeps_a_name_and_no_other_is_overwritten():

@@ -4,7 +4,7 @@ import pytest
 
 from ebbtide.store import checkpoint
 from ebbtide.store.redundancy import COPY_SUFFIX, DamagedError
-from tests.sim.seats import MemoryBlobs
+from tests.sim.tasks import MemoryBlobs
 
 DATA = bytes(range(256)) * 4
 
@@ -13,12 +13,12 @@ def test_a_large_piece_is_checked_before_a_range_of_it_is_read(monkeypatch):
     monkeypatch.setattr(checkpoint, "READ_BYTES", 100)
     monkeypatch.setattr(checkpoint, "CHUNK_BYTES", 100)
     blobs = MemoryBlobs()
-    shelf, piece = checkpoint.Shelf(blobs, "j"), checkpoint.Piece("constant", 0, memoryview(DATA))
-    _, manifest = shelf.commit(checkpoint.Draft(1, 1, [piece], [], None, b"", False))
+    checkpoints, piece = checkpoint.CheckpointStore(blobs, "j"), checkpoint.Piece("constant", 0, memoryview(DATA))
+    _, manifest = checkpoints.commit(checkpoint.Draft(1, 1, [piece], [], None, b"", False))
     (extent,) = manifest.extents
 
     blobs.objects[extent.key] = DATA[:-1] + b"x"
-    assert shelf.ranges_of(extent)(1000, 24) == DATA[1000:]
+    assert checkpoints.ranges_of(extent)(1000, 24) == DATA[1000:]
     blobs.objects[extent.key + COPY_SUFFIX] = b"x" + DATA[1:]
     with pytest.raises(DamagedError, match="no intact copy"):
-        shelf.ranges_of(extent)
+        checkpoints.ranges_of(extent)

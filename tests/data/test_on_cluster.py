@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
 
 import h5py
@@ -14,9 +15,11 @@ import pytest
 from numpy.testing import assert_array_equal
 
 import ebbtide
-from ebbtide.client import ClientError, RefusedError, relay, upload
+from ebbtide.client import ClientError, RefusedError, upload
+from ebbtide.client import objects as relay
 from ebbtide.client.access import read_access
 from ebbtide.client.errors import DamagedDataError
+from ebbtide.client.submission import JobConfig, as_target, prepare
 from ebbtide.job import values
 from tests.conftest import eventually, quick_cluster, run_command
 from tests.data import jobs
@@ -177,9 +180,41 @@ def test_a_repeated_submission_whose_job_is_deleted_meanwhile_is_refused(site, m
     assert site.complete(jobs.Smooth, params, submission_id="raced") == job
 
 
+def test_simultaneous_copies_of_a_submission_store_its_input_and_its_origin_once(site):
+    def submit_four(key, **options):
+        config = JobConfig(as_target(jobs.Smooth), params={"path": site.field, "iterations": 2}, workers=2, **options)
+        with ThreadPoolExecutor(4) as threads:
+            (job,) = {job.id for job in threads.map(site.client.send, [prepare(config)] * 4, [key] * 4)}
+        assert len(list(site.store.glob(f"jobs/{job}/code*.files"))) == 1
+        assert site.client.wait(job, 120).state == "completed"
+        return job
+
+    heir = submit_four("copies-from", from_job=submit_four("copies"))
+    assert len(list(site.store.glob(f"jobs/{heir}/origin/*/*"))) == 1
+
+
+def test_a_stalled_upload_shows_in_storage_is_overtaken_and_is_then_deleted(site, monkeypatch):
+    client, params, store = site.client, {"path": site.field, "iterations": 2}, upload._store
+    (draft := site.store / ".drafts" / "of-a-killed-writer").write_bytes(bytes(5 << 20))
+
+    def store_and_stall(*arguments):
+        monkeypatch.undo()
+        index = store(*arguments)
+        assert client.storage().unfinished_bytes >= (5 << 20) + 300 * 401 * 8
+        site.complete(jobs.Smooth, params, submission_id="stalled")
+        return index
+
+    monkeypatch.setattr(upload, "_store", store_and_stall)
+    job = site.complete(jobs.Smooth, params, submission_id="stalled")
+    eventually(lambda: len(list(site.store.glob(f"jobs/{job}/code*.files"))) == 1)
+    os.utime(draft, (0, 0))
+    eventually(lambda: client.storage().unfinished_bytes == 0)
+    assert not draft.exists()
+
+
 def test_an_upload_that_fails_leaves_nothing(site, monkeypatch):
     versions, before = iter(range(9)), set(site.store.glob("jobs/*/code*/*"))
-    monkeypatch.setattr(upload.loader, "version_of", lambda path: path == site.field and next(versions))
+    monkeypatch.setattr(upload.shipping, "version_of", lambda path: path == site.field and next(versions))
     with pytest.raises(ClientError, match="changed while it was being uploaded"):
         site.client.submit(jobs.Smooth, {"path": site.field})
     eventually(lambda: set(site.store.glob("jobs/*/code*/*")) == before)
@@ -208,9 +243,9 @@ def test_output_is_published_once_through_moves_and_a_crash(site):
     job = client.submit(jobs.Smooth, params, workers=2, policy="fixed").id
     for workers in (5, 1, 3):
         client.wait_scaled(job, client.scale(job, workers).key, 60)
-    for seat in client.seats(job):
-        if seat.role == "worker" and seat.pid:
-            os.kill(seat.pid, signal.SIGKILL)
+    for task in client.seats(job):
+        if task.role == "worker" and task.pid:
+            os.kill(task.pid, signal.SIGKILL)
             break
     assert client.wait(job, 120).rollbacks == 1
     assert_as_local(client, job, ebbtide.run(jobs.Smooth(**params | {"nap_s": 0})))

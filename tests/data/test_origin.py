@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 
 from ebbtide.store.blobs import StoreFullError
-from ebbtide.store.checkpoint import Draft, Piece, Shelf
+from ebbtide.store.checkpoint import CheckpointStore, Draft, Piece
 from ebbtide.store.chunks import CHUNK_BYTES
 from ebbtide.store.origin import copy_states, size_of_copy
 from ebbtide.store.redundancy import DamagedError
-from tests.sim.seats import MemoryBlobs
+from tests.sim.tasks import MemoryBlobs
 
 SIZES = [5, 2 * CHUNK_BYTES + 3, 300_000, 1]
 STATES = {block: np.random.default_rng(block).bytes(size) for block, size in enumerate(SIZES)}
@@ -22,12 +22,12 @@ def blobs():
 @pytest.fixture
 def source(blobs):
     pieces = [Piece("state", block, memoryview(data)) for block, data in STATES.items()]
-    return Shelf(blobs, "old").commit(Draft(7, 1, pieces, [], None, b"", False))[0]
+    return CheckpointStore(blobs, "old").commit(Draft(7, 1, pieces, [], None, b"", False))[0]
 
 
 def states(blobs, ref):
-    shelf = Shelf(blobs, "new")
-    return {piece.block: bytes(piece.data) for piece in shelf.read(shelf.manifest(ref).extents)}
+    checkpoints = CheckpointStore(blobs, "new")
+    return {piece.block: bytes(piece.data) for piece in checkpoints.read(checkpoints.manifest(ref).extents)}
 
 
 def test_any_one_object_of_a_copy_can_be_lost(blobs, source):
@@ -38,7 +38,7 @@ def test_any_one_object_of_a_copy_can_be_lost(blobs, source):
         lost = blobs.objects.pop(key)
         assert states(blobs, ref) == STATES
         assert states(blobs, copy_states(blobs, ref, "newer", "1", False)) == STATES
-        Shelf(blobs, "newer").erase()
+        CheckpointStore(blobs, "newer").erase()
         blobs.objects[key] = lost
 
 
@@ -51,7 +51,7 @@ def test_a_large_state_is_never_read_whole(blobs, source, monkeypatch):
 
 @pytest.mark.parametrize("block", [1, 2])
 def test_a_damaged_state_is_not_copied(blobs, source, block):
-    extent = Shelf(blobs, "old").manifest(source).find("state", block)
+    extent = CheckpointStore(blobs, "old").manifest(source).find("state", block)
     damaged = bytearray(blobs.objects[extent.key])
     damaged[extent.offset + extent.length - 1] ^= 1
     blobs.objects[extent.key] = bytes(damaged)

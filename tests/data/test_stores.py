@@ -8,7 +8,7 @@ import numpy as np
 from numpy.testing import assert_array_equal
 
 import ebbtide
-from ebbtide.client import relay
+from ebbtide.client import objects as relay
 from ebbtide.store import directory
 from tests.conftest import eventually, quick_cluster
 from tests.data import jobs
@@ -22,14 +22,14 @@ def peak_mib(pid):
 def test_s3_carries_inputs_and_arrays_through_a_change_of_leader(start_cluster, tmp_path, monkeypatch):
     cluster, params = start_cluster(replicated=True), {"path": str(tmp_path / "field.npy"), "iterations": 2}
     np.save(params["path"], np.random.default_rng(0).random((1500, 1500)))
-    local, put = ebbtide.run(jobs.Smooth(**params)), relay.Relay.put
+    local, put = ebbtide.run(jobs.Smooth(**params)), relay.ControllerObjects.put
 
     def put_after_a_crash(self, key, parts):
         if key == "input-0.1":
             os.kill(cluster.health(cluster.leader()).pid, signal.SIGKILL)
         put(self, key, parts)
 
-    monkeypatch.setattr(relay.Relay, "put", put_after_a_crash)
+    monkeypatch.setattr(relay.ControllerObjects, "put", put_after_a_crash)
     with cluster.client() as client:
         job = client.wait(client.submit(jobs.Smooth, params, workers=2).id, 120).id
         assert_array_equal(client.result(job), local.result)
@@ -44,7 +44,7 @@ def test_snapshots_pile_up_in_no_process(start_cluster, tmp_path, monkeypatch):
     with cluster.client() as client:
         job = client.submit(jobs.Snapshots, {"count": 96, "until": str(end)}, workers=1).id
         eventually(lambda: client.job(job).iteration > 96, 120)
-        assert max(peak_mib(seat.pid) for seat in client.seats(job)) < 384
+        assert max(peak_mib(task.pid) for task in client.seats(job)) < 384
         end.touch()
         client.save(client.wait(job, 120).id, tmp_path / "all.npy", outputs=True)
         assert peak_mib(cluster.health(cluster.leader()).pid) < 384
@@ -55,7 +55,7 @@ def test_snapshots_pile_up_in_no_process(start_cluster, tmp_path, monkeypatch):
 @may_mount
 def test_a_job_completes_in_a_store_with_room_for_two_checkpoints_but_not_three(tmp_path):
     with quick_cluster(tmp_path, tuning={"save_every_s": 0.3}) as cluster, cluster.client() as client:
-        directory.found(SmallDisk(cluster.directory / "checkpoints", 100).folder)
+        directory.create(SmallDisk(cluster.directory / "checkpoints", 100).folder)
         job, saves = client.submit(jobs.Heavy, {"until": str(tmp_path / "end")}, workers=2).id, set()
         eventually(lambda: saves.add(client.job(job).saved) or len(saves - {None}) >= 3, 120)
         (tmp_path / "end").touch()

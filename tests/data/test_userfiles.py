@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from ebbtide.userfiles import replacing, write_bytes
+from ebbtide.base.userfiles import replacing, write_bytes
 
 
 @pytest.fixture
@@ -22,7 +22,7 @@ def contents(folder):
 
 
 def run(script, *arguments):
-    script = f"import os, resource, signal, sys\nfrom ebbtide.userfiles import *\n{script}"
+    script = f"import os, resource, signal, sys\nfrom ebbtide.base.userfiles import *\n{script}"
     return subprocess.run([sys.executable, "-c", script, *map(str, arguments)], capture_output=True, text=True)
 
 

@@ -8,7 +8,8 @@ from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
 MANUAL = sorted(f"docs/{page.name}" for page in (ROOT / "docs").glob("*.md"))
-PAGES = ["README.md", "CHANGELOG.md", *MANUAL]
+JOURNAL = sorted(f"journal/{entry.name}" for entry in (ROOT / "journal").glob("*.md"))
+PAGES = ["README.md", "CHANGELOG.md", "CONTRIBUTING.md", "tests/mutation/README.md", *MANUAL]
 FENCE = re.compile(r"^```(\w*)\n(.*?)^```", re.S | re.M)
 
 

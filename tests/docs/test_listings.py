@@ -64,7 +64,7 @@ def test_configuring_several_hosts_writes_what_the_steps_copy(tmp_path):
     def here(text):
         return text.replace("/var/lib/ebbtide", f"{tmp_path}/ebbtide").replace("/opt/ebbtide/bin/", "")
 
-    (tmp_path / "cluster.toml").write_text(here(*listings("docs/deploying.md", "toml")))
+    (tmp_path / "cluster.toml").write_text(here(listings("docs/deploying.md", "toml")[0]))
     (configure,), (copy, install, enable), _ = (typed(here(each)) for each in listings("docs/deploying.md", "console"))
     assert "ops-b" in shell(configure, tmp_path)
     # The other steps reach other hosts, so only the files that they name are looked for.
@@ -74,9 +74,9 @@ def test_configuring_several_hosts_writes_what_the_steps_copy(tmp_path):
 
 
 def test_planning_the_stores_by_hand(tmp_path):
-    (tmp_path / "plan.py").write_text(*listings("docs/stores.md", "python"))
+    (tmp_path / "plan.py").write_text(*listings("docs/deploying.md", "python"))
     assert "store-c" in shell("python plan.py", tmp_path)
-    for line in listings("docs/stores.md", "sh")[0].splitlines():
+    for line in listings("docs/deploying.md", "sh")[0].splitlines():
         assert (tmp_path / "stores" / line.split()[-1]).is_file()
 
 
@@ -85,24 +85,24 @@ async def test_striking_a_machine(start_cluster):
     with cluster.client() as client:
         (machine,) = eventually(lambda: [machine.id for machine in client.machines() if machine.state == "up"])
     names = {}
-    exec(*listings("docs/simulated-cloud.md", "python"), names)
+    exec(*listings("docs/simulating.md", "python"), names)
     assert await names["freeze"](cluster, machine) is True
 
 
 def test_simulating_the_example_workload(checkout):
-    (checkout / "workloads" / "desk.json").write_text(*listings("docs/workloads.md", "json"))
-    simulate, judge = listings("docs/workloads.md", "sh")[0].splitlines()
+    (checkout / "workloads" / "desk.json").write_text(*listings("docs/simulating.md", "json"))
+    simulate, judge = listings("docs/simulating.md", "sh")[0].splitlines()
     assert "1/1" in shell(simulate, checkout)
     assert "dedicated" in shell(judge, checkout)
 
 
 def test_replaying(checkout):
     (checkout / "workloads" / "desk.json").write_text(json.dumps(SHORT))
-    first, _, answers, _ = listings("docs/replay.md", "sh")
+    _, first, answers, _ = listings("docs/simulating.md", "sh")
     shell(answers, checkout, XDG_CACHE_HOME=str(checkout))
     replay, judge = first.splitlines()
     shell(f"{replay} --speed 4 --directory kept", checkout, XDG_CACHE_HOME=str(checkout))
     # Its verdict on times depends on how busy this host is.
     assert "dedicated" in shell(f"{judge} || true", checkout)
-    audit = re.search(r"^ebbtide audit DIR", "".join(listings("docs/promises.md", "sh")), re.M)[0]
+    audit = re.search(r"^ebbtide audit DIR", "".join(listings("docs/simulating.md", "sh")), re.M)[0]
     assert "No promise was broken" in shell(audit.replace("DIR", "kept/history"), checkout)

@@ -1,8 +1,10 @@
 """Whatever a page names exists, even if it is too slow to run: links, commands, options, scripts and keys."""
 
+import ast
 import importlib.util
 import json
 import re
+import tomllib
 
 import click
 import pytest
@@ -10,7 +12,7 @@ import pytest
 from ebbtide.cli.main import cli
 from ebbtide.client.submission import load_job_config
 from ebbtide.cluster.config import load_config
-from tests.docs.pages import MANUAL, PAGES, ROOT, listings, prose, text
+from tests.docs.pages import JOURNAL, MANUAL, PAGES, ROOT, listings, prose, text
 
 each_page = pytest.mark.parametrize("page", PAGES)
 
@@ -26,7 +28,7 @@ def command_lines(page):
     return [*blocks.splitlines(), *(" ".join(span.split()) for span in re.findall(r"`([^`]+)`", prose(page)))]
 
 
-@each_page
+@pytest.mark.parametrize("page", [*PAGES, *JOURNAL])
 def test_links_resolve(page):
     broken = []
     for link in re.findall(r"\]\((?!https?:)([^)\s]+)\)", prose(page)):
@@ -39,6 +41,12 @@ def test_links_resolve(page):
 
 def test_the_readme_lists_every_page():
     assert [page for page in MANUAL if f"]({page})" not in text("README.md")] == []
+
+
+def test_pages_that_the_source_names_exist():
+    files = [file for folder in ("src", "benchmarks") for file in (ROOT / folder).rglob("*.py")]
+    named = {page for file in files for page in re.findall(r"\b(?:docs|journal)/[\w-]+\.md", file.read_text())}
+    assert named and [page for page in sorted(named) if not (ROOT / page).exists()] == []
 
 
 @each_page
@@ -57,6 +65,33 @@ def test_scripts_and_modules_exist(page):
             assert importlib.util.find_spec(module), line
         for path in re.findall(r"(?<![\w/.])(?:benchmarks|scripts|tests|workloads|src)/[\w./-]+(?![\w*{<./-])", line):
             assert (ROOT / path).exists() or any(map(str.isupper, path)), line  # capitals are for the reader to fill in
+
+
+def defines(file, dotted_name):
+    """Whether the Python file defines a top-level name, or `Class.method`."""
+    scope = ast.parse(file.read_text())
+    for name in dotted_name.split("."):
+        by_name = {getattr(node, "name", None): node for node in scope.body}
+        by_name |= {node.target.id: node for node in scope.body if isinstance(node, ast.AnnAssign)}
+        if (scope := by_name.get(name)) is None:
+            return False
+    return True
+
+
+def test_the_code_and_the_tests_that_the_architecture_names_exist():
+    named = re.findall(r"`(\w+/[\w/]+\.py)(?::[: ]([^`]+))?`", prose("docs/architecture.md"))
+    assert named
+    for path, names in named:
+        file = ROOT / path if path.startswith("tests/") else ROOT / "src" / "ebbtide" / path
+        assert file.exists(), path
+        assert [name for name in names.replace(",", " ").split() if not defines(file, name)] == [], path
+
+
+def test_the_architecture_shows_the_layers_that_are_enforced():
+    (contract,) = tomllib.loads(text("pyproject.toml"))["tool"]["importlinter"]["contracts"]
+    rows = re.findall(r"^\| (`[^|]+) \|", text("docs/architecture.md"), re.M)
+    shown = [row.replace("`", "").replace(",", " |") for row in rows]
+    assert shown == [layer for layer in contract["layers"] if layer != "__main__"]
 
 
 @each_page
@@ -79,4 +114,4 @@ def test_the_changelog_has_every_format_at_its_version():
     }
     listed = set(re.findall(r"\| (\d+) \|.*\| `(\S+\.py)` \|$", text("CHANGELOG.md"), re.M))
     # The audit declares the history's format again, so as to share no code with what it judges.
-    assert declared - {("1", "audit/reading.py")} == listed - {("1", "protocol/api.py")}
+    assert declared - {("1", "lab/audit/reading.py")} == listed - {("1", "protocol/api.py")}

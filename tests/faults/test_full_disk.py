@@ -5,9 +5,9 @@ import json
 import pytest
 
 import ebbtide
-from ebbtide.audit import audit
 from ebbtide.client import RefusedError
 from ebbtide.cluster import shutdown
+from ebbtide.lab.audit import audit
 from tests.conftest import eventually, quick_cluster, run_command
 from tests.live import chain
 from tests.small_disk import SmallDisk, may_mount
@@ -97,6 +97,7 @@ def test_down_says_that_the_store_is_full_and_does_not_wait_long_for_room(tmp_pa
         eventually(lambda: client.job(job).saved)
         with disk.kept_full():
             eventually(lambda: (status := client.job(job)).save_trouble and status.iteration > status.saved + 50)
+            assert "store is full" in run_command("list", "-C", cluster.directory, cwd=tmp_path).stdout
             outcome = cluster.down(report=said.append)
     assert any("store is full. Make room" in line for line in said)
     assert "store is full" in outcome.unsaved[job]

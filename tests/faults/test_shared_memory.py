@@ -5,7 +5,7 @@ import signal
 import time
 from pathlib import Path
 
-from benchmarks import faults_load
+from tests.campaign import clients
 from tests.conftest import eventually
 from tests.job import calls
 
@@ -17,29 +17,29 @@ def rings_of(pid):
         return set()
 
 
-def test_a_job_ends_right_and_leaves_no_shared_memory(stage, monkeypatch):
-    monkeypatch.setattr(faults_load, "JOBS", calls.__file__)
+def test_a_job_ends_right_and_leaves_no_shared_memory(start_scenario, monkeypatch):
+    monkeypatch.setattr(clients, "JOBS", calls.__file__)
     params = {"blocks": 12, "iterations": 200, "sizes": [3, 9000]}
-    scene, seen = stage(order=faults_load.Order(calls.Braked, params, 6, "fixed", "key")), set()
+    scenario, seen = start_scenario(plan=clients.JobPlan(calls.Braked, params, 6, "fixed", "key")), set()
 
     def sharer():
         """A worker that has rings. Also checks that no ring is in two machines."""
         machines = {}
-        for member in scene.members():
+        for member in scenario.members():
             for name in rings_of(member.pid):
                 assert machines.setdefault(name, member.machine) == member.machine
         seen.update(machines)
-        return next(member for member in scene.members() if rings_of(member.pid))
+        return next(member for member in scenario.members() if rings_of(member.pid))
 
     stopped = sharer()
     os.kill(stopped.pid, signal.SIGSTOP)
     time.sleep(0.3)
     os.kill(stopped.pid, signal.SIGCONT)
-    scene.saves()
+    scenario.await_checkpoint()
     for rollbacks, workers in enumerate((3, 5), 1):
-        scene.scale(workers)
-        scene.saves()
-        assert scene.injector.seat("kill_worker", scene.job, sharer())
-        scene.recovers(rollbacks)
-    scene.ends_right(rollbacks=2)
+        scenario.scale(workers)
+        scenario.await_checkpoint()
+        assert scenario.injector.task("kill_worker", scenario.job, sharer())
+        scenario.await_recovery(rollbacks)
+    scenario.assert_ends_right(rollbacks=2)
     eventually(lambda: not any(seen & rings_of(pid) for pid in os.listdir("/proc") if pid.isdigit()))

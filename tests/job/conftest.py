@@ -1,3 +1,5 @@
+"""The fixture that the tests of jobs share."""
+
 import sys
 
 import pytest

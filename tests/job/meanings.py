@@ -92,7 +92,7 @@ def with_values(layout, dtype, comm, ops):
 
 
 PAIRS = list(product(LAYOUTS, repeat=2))
-SHAPES = [(4, 6), (4, 4), (4, 2, 3), (120, 100)]  # the last is large enough to be lent
+SHAPES = [(4, 6), (4, 4), (4, 2, 3), (120, 100)]  # the last is large enough for a zero-copy send
 MOVES = [(call, pair * 2, ("f8", "f8"), shape) for call in CALLS for pair in PAIRS for shape in SHAPES]
 MOVES += [(call, (a, a, b, b), ("f8", "f8"), (4, 6)) for call in CALLS for a, b in PAIRS if a != b]
 MOVES += [(call, (layout,) * 4, (dtype, dtype), (4, 6)) for call in CALLS for layout in LAYOUTS for dtype in DTYPES]

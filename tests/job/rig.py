@@ -11,7 +11,7 @@ from pathlib import Path
 
 import ebbtide
 from ebbtide.job import values
-from ebbtide.job.engine import Engine, Stage
+from ebbtide.job.engine.core import Engine, Stage
 from ebbtide.job.local import decode_outputs, perform
 
 EXAMPLES = Path(ebbtide.__file__).with_name("examples")

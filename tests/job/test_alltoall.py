@@ -1,4 +1,4 @@
-"""`Alltoall` sends its tiles before it knows that every block has made the same call."""
+"""`Alltoall` sends its segments before it knows that every block has made the same call."""
 
 import re
 import time
@@ -8,47 +8,47 @@ import numpy as np
 import pytest
 
 from ebbtide.job.api import JobError
-from ebbtide.job.engine import Engine
-from ebbtide.job.engine import Stage as Hook
+from ebbtide.job.engine.core import Engine
+from ebbtide.job.engine.core import Stage as Hook
+from ebbtide.job.engine.mailbox import ALLTOALL, KIND_MASK
 from ebbtide.job.local import perform
-from ebbtide.job.mailbox import KIND_MASK, TILES
 from tests.job.calls import EveryCall
 from tests.job.rig import job_of
 from tests.runtime.stage import Stage
 
-LARGE = 1 << 16  # numbers in a tile that is lent or streamed
+LARGE = 1 << 16  # numbers in a segment that is sent by rendezvous
 
 
 @pytest.mark.parametrize("packed", [False, True])
 def test_tiles_leave_before_any_other_worker_has_made_the_call(packed, monkeypatch):
-    monkeypatch.setattr("ebbtide.job.alltoall.SMALL_TILE_BYTES", 8 * packed)
+    monkeypatch.setattr("ebbtide.job.engine.alltoall.SMALL_SEGMENT_BYTES", 8 * packed)
     job = job_of(4, None, lambda block: block.Alltoall(*np.zeros((2, 4))))
     with closing(Engine(job, time.perf_counter)) as engine:
-        engine.board.owners = [0, 1, 0, 2]
+        engine.shared.owners = [0, 1, 0, 2]
         engine.begin(Hook.SETUP, -1, [0, 2])
-        while engine.board.ready:
+        while engine.shared.ready:
             engine.run()
-        letters = [
-            (key & KIND_MASK, block, len(tiles) if packed else tiles.nbytes)
-            for key, block, tiles in engine.take_letters()
+        messages = [
+            (key & KIND_MASK, block, len(segments) if packed else segments.nbytes)
+            for key, block, segments in engine.take_outbox()
         ]
-        assert letters == [(TILES, 1, 16), (TILES, 3, 16)] and engine.take_contribution()
+        assert messages == [(ALLTOALL, 1, 16), (ALLTOALL, 3, 16)] and engine.take_contribution()
 
 
-def _call(block, tile):
-    block.Alltoall(*np.zeros((2, block.count * tile)))
+def _call(block, segment):
+    block.Alltoall(*np.zeros((2, block.count * segment)))
 
 
-@pytest.mark.parametrize("tile", [1, LARGE])
+@pytest.mark.parametrize("segment", [1, LARGE])
 @pytest.mark.parametrize(("hook", "odd"), [("step", 0), ("step", 3), ("result", 3)])
 @pytest.mark.parametrize(
     "instead",
-    [lambda b, tile: None, lambda b, tile: b.allreduce(1.0), lambda b, tile: _call(b, 2 * tile)],
+    [lambda b, segment: None, lambda b, segment: b.allreduce(1.0), lambda b, segment: _call(b, 2 * segment)],
     ids=["returns", "reduces", "has larger arrays"],
 )
-def test_a_block_that_does_something_else_is_named_as_a_mismatch(instead, odd, tile, hook):
+def test_a_block_that_does_something_else_is_named_as_a_mismatch(instead, odd, segment, hook):
     def mistake(block, state):
-        (instead if block.index == odd else _call)(block, tile)
+        (instead if block.index == odd else _call)(block, segment)
         return True
 
     job = job_of(4, **{"step": lambda block, state: True, hook: mistake})
@@ -66,5 +66,5 @@ def test_a_block_that_does_something_else_is_named_as_a_mismatch(instead, odd, t
 
 @pytest.mark.parametrize("most_packed", [0, 2 * 7 * 24, 1 << 20])  # so no worker packs, those with two blocks, and all
 def test_workers_that_pack_the_tiles_of_an_alltoall_agree_with_those_that_do_not(most_packed, monkeypatch):
-    monkeypatch.setattr("ebbtide.job.alltoall.MOST_PACKED_BYTES", most_packed)
+    monkeypatch.setattr("ebbtide.job.engine.alltoall.MOST_PACKED_BYTES", most_packed)
     Stage(EveryCall(7, 2, sizes=(3,)), 3).finish_right()

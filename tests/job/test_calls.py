@@ -70,10 +70,10 @@ def kept_group(block, state):
 
 
 def reused_before_wait(block, state, waits=True):
-    lent = np.zeros(1 << 17)
-    request = block.Isend(lent, (block.index + 1) % 3)
-    lent += 1
-    block.Recv(np.empty_like(lent), (block.index - 1) % 3)
+    sent = np.zeros(1 << 17)
+    request = block.Isend(sent, (block.index + 1) % 3)
+    sent += 1
+    block.Recv(np.empty_like(sent), (block.index - 1) % 3)
     if waits:
         request.Wait()
 

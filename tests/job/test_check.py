@@ -1,3 +1,5 @@
+"""`ebbtide check` passes sound jobs, and traces what differs in others."""
+
 import shutil
 import subprocess
 import sys
@@ -86,7 +88,7 @@ def test_state_in_a_package_is_traced_to_the_block_iteration_and_cell(checked):
         ),
     ],
 )
-def test_other_ways_to_differ(checked, step, result, block, iteration, detail):
+def test_a_difference_of_any_other_kind_is_found_and_named(checked, step, result, block, iteration, detail):
     difference = checked(step, result).difference
     assert (difference.block, difference.iteration) == (block, iteration) and detail in difference.detail
 

@@ -1,3 +1,5 @@
+"""Collectives give the same result however the blocks are divided, and name mismatched calls."""
+
 import math
 import random
 
@@ -6,9 +8,9 @@ import numpy as np
 import pytest
 
 from ebbtide import JobError
-from ebbtide.job.collectives import WORLD, Call, Collector
-from ebbtide.job.reductions import operand
-from ebbtide.job.teams import Team
+from ebbtide.job.engine.collectives import WORLD, Call, Collector
+from ebbtide.job.engine.local_group import LocalGroup
+from ebbtide.job.engine.reductions import operand
 from ebbtide.job.values import dumps
 from tests.job.rig import assert_same_bits_anywhere, each_block, job_of
 
@@ -19,10 +21,10 @@ def over_the_wire(message):
 
 def contribute(blocks, call, values, iteration=0):
     """The contribution of a worker whose blocks pass these values."""
-    team = Team(WORLD, range(blocks), values)
+    local_group = LocalGroup(WORLD, range(blocks), values)
     for block, value in values.items():
-        team.offer(block, Call(call), value)
-    return team.contribute(iteration, 0.0)
+        local_group.offer(block, Call(call), value)
+    return local_group.contribute(iteration, 0.0)
 
 
 def pairwise_sum(items):
@@ -79,7 +81,7 @@ def test_reductions_give_the_expected_value_and_type(op, value, expected):
         assert dumps(got) == dumps(expected)
 
 
-def test_broadcast_gather_and_allgather():
+def test_broadcast_gather_and_allgather_deliver_every_value():
     def calls(block):
         return block.broadcast((block.index,), root=2), block.gather([block.index], root=1), block.allgather(None)
 

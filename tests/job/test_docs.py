@@ -48,7 +48,7 @@ def test_the_port_computes_the_same_bits_as_the_mpi_original(tmp_path):
         ("reduce", [12] * 3),
     ],
 )
-def test_the_table_of_equivalents(row, expected):
+def test_the_table_of_equivalents_is_right(row, expected):
     (recipe,) = re.findall(rf"^\| `{row}.*\| `(.*)` \|$", TEXT, re.MULTILINE)
 
     def follow(block):

@@ -1,3 +1,5 @@
+"""The engine that runs a worker's blocks: their messages, their isolation and their errors."""
+
 import ctypes
 import gc
 import sys
@@ -13,8 +15,8 @@ from threadpoolctl import threadpool_info, threadpool_limits
 
 import ebbtide
 from ebbtide import JobError
-from ebbtide.job.collectives import Collector
-from ebbtide.job.engine import Engine, Stage
+from ebbtide.job.engine.collectives import Collector
+from ebbtide.job.engine.core import Engine, Stage
 from ebbtide.job.local import perform
 from ebbtide.job.values import dumps
 from tests.job.rig import assert_same_bits_anywhere, each_block, job_of, run_scattered
@@ -71,7 +73,7 @@ def test_blocks_share_nothing():
     assert [state["got"] for state in states] == [[4, 1, 1, 1]] * 3
 
 
-def test_a_whole_job_with_every_hook():
+def test_a_job_with_every_hook_runs_to_its_result():
     def setup(block):
         block.emit("born")
         return {"x": block.allreduce(block.constant[0]), "chance": np.random.default_rng(block.index)}
@@ -229,7 +231,7 @@ def test_edges_leave_before_the_computation_that_follows():
     with closing(engine_with(job_of(3, step), [0, 1])) as engine:
         engine.begin(Stage.STEP, 0, [0, 1])
         engine.run()
-        assert (engine.take_letters(), computed) == ([(1, 2, dumps("edge"))], [])
+        assert (engine.take_outbox(), computed) == ([(1, 2, dumps("edge"))], [])
         engine.run()
         assert engine.finished and computed == [0, 1] and engine.partners() == {0: [], 1: [2]}
         with pytest.raises(JobError, match="block 2 sent a message that block 0 never received"):
@@ -241,7 +243,7 @@ def test_edges_leave_before_the_computation_that_follows():
     [(1.0, None, 3), (bytes(1 << 20), None, 1), (1.0, [], 1)],
     ids=["small", "large", "one-way"],
 )
-def test_only_small_letters_that_will_be_answered_wait_for_other_blocks(message, sources, started):
+def test_only_small_messages_that_will_be_answered_wait_for_other_blocks(message, sources, started):
     clock = Clock()
 
     def step(block, state):
@@ -251,10 +253,10 @@ def test_only_small_letters_that_will_be_answered_wait_for_other_blocks(message,
     with closing(engine_with(job_of(4, step), [0, 1, 2], clock)) as engine:
         engine.begin(Stage.STEP, 0, [0, 1, 2])
         engine.run(10)
-        assert len(engine.take_letters()) == started
+        assert len(engine.take_outbox()) == started
 
 
-def test_a_late_block_starts_when_it_arrives_and_finds_its_letters():
+def test_a_late_block_starts_when_it_arrives_and_finds_its_messages():
     job = job_of(3, lambda block, state: state.update(block.exchange({}, [2])))
     with closing(engine_with(job, [0])) as engine:
         late = engine.build(1, None)

@@ -1,3 +1,5 @@
+"""The sample jobs give the right answers, and pass `check`."""
+
 import shutil
 import subprocess
 import sys
@@ -14,8 +16,9 @@ from ebbtide.examples.cg import ConjugateGradients
 from ebbtide.examples.heat import RATE, Heat
 from ebbtide.examples.integrate import Integrate, damped_wave
 from ebbtide.examples.relax import DIAGONAL, Relax
-from ebbtide.job import loader
 from ebbtide.job.check import check
+from ebbtide.job.loading import shipping
+from tests import bundles
 from tests.job.rig import EXAMPLES, assert_same_bits_anywhere, build_native
 
 
@@ -83,16 +86,17 @@ def test_each_example_stands_alone_and_passes_the_check(target, params):
 @pytest.mark.skipif(not shutil.which("cc"), reason="building the library needs a C compiler")
 def test_the_c_kernel_communicates_from_its_own_loop_and_ships_built(tmp_path):
     target = build_native(tmp_path)
-    archive, entry = loader.bundle(target)
-    loader.unpack(archive, tmp_path / "worker")
+    archive, entry = bundles.bundle(target)
+    shipping.unpack(archive, tmp_path / "worker")
 
-    outcome = assert_same_bits_anywhere(partial(loader.load, tmp_path / "worker", entry, {"size": 12, "blocks": 120}))
+    outcome = assert_same_bits_anywhere(partial(bundles.load, tmp_path / "worker", entry, {"size": 12, "blocks": 120}))
     assert outcome.result["error"] < 1e-11 and outcome.iterations > 1
     assert check(target, {"size": 12, "blocks": 4}).ok
 
     code = (
-        "import ebbtide, ebbtide.job.loader as loader;"
-        f"print(ebbtide.run(loader.load('worker', {entry!r}, dict(size=12, blocks=120))).digest)"
+        "import ebbtide\nfrom ebbtide.job.loading.program import Program\n"
+        f"with Program('worker', {entry!r}) as program: job = program.build(dict(size=12, blocks=120))\n"
+        "print(ebbtide.run(job).digest)"
     )
     without_compiler = subprocess.check_output([sys.executable, "-c", code], cwd=tmp_path, env={"PATH": ""}, text=True)
     assert without_compiler.strip() == outcome.digest

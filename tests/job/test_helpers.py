@@ -1,3 +1,5 @@
+"""The helpers that cut a problem into blocks."""
+
 import numpy as np
 import pytest
 import scipy.sparse

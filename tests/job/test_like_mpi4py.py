@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 from ebbtide import JobError
-from ebbtide.job.engine import Engine, Stage
+from ebbtide.job.engine.core import Engine, Stage
 from ebbtide.job.local import perform
 from tests.job import meanings
 from tests.job.meanings import CALLS, DTYPES, LAYOUTS, MOVES, OPS, OTHERS, move, numbers
@@ -51,7 +51,7 @@ def must_work(call, layouts, dtypes, shape):
 
 
 @pytest.mark.parametrize("call", CALLS)
-def test_arrays_of_every_layout_and_type(call, real, in_block_1):
+def test_arrays_of_every_layout_and_type_arrive_as_under_mpi4py(call, real, in_block_1):
     compared = 0
     for case, theirs in zip(MOVES, real[0], strict=True):
         if case[0] != call:
@@ -72,7 +72,7 @@ def test_arrays_of_every_layout_and_type(call, real, in_block_1):
     assert compared > 40
 
 
-def test_reductions_groups_and_values(real, in_block_1):
+def test_reductions_groups_and_values_give_what_mpi4py_gives(real, in_block_1):
     accepted = [(case, theirs) for case, theirs in zip(OTHERS, real[1], strict=True) if not isinstance(theirs, str)]
     assert len(accepted) > len(OTHERS) * 0.7
     for case, theirs in accepted:

@@ -26,8 +26,8 @@ WAYS = {
 }
 
 
-def attempt(folder, top, body, code):
-    (folder / "port.py").write_text(JOB.format(top=top, body=textwrap.indent(body, " " * 8).strip()))
+def attempt(folder, top, body, code, methods=""):
+    (folder / "port.py").write_text(JOB.format(top=top, body=textwrap.indent(body, " " * 8).strip()) + methods)
     return subprocess.run([sys.executable, "-c", code], cwd=folder, capture_output=True, text=True)
 
 
@@ -45,6 +45,14 @@ def attempt(folder, top, body, code):
 def test_a_leftover_call_is_named(tmp_path, way, top, body, call):
     done = attempt(tmp_path, top, body, WAYS[way])
     assert done.returncode and "JobError" in done.stderr and f"mpi4py's `{call}`" in done.stderr
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_leftover_call_in_the_constructor_is_named(tmp_path, way):
+    """`ebbtide.run` gets a job that was constructed before any call could be refused."""
+    constructor = "    def __init__(self): self.total = MPI.COMM_WORLD.allreduce(1)"
+    done = attempt(tmp_path, IMPORT, "return self.total", WAYS[way], constructor)
+    assert done.returncode and "JobError" in done.stderr and "mpi4py's `allreduce`" in done.stderr
 
 
 @pytest.mark.parametrize("way", WAYS)

@@ -22,5 +22,5 @@ def alltoall(block, items):
     ("recipe", "expected"),
     [(sendrecv, [20, 0, 10]), (scatter, [0, 1, 2]), (alltoall, [[0, 10, 20], [1, 11, 21], [2, 12, 22]])],
 )
-def test_a_call_that_is_built_from_exchange(recipe, expected):
+def test_a_call_that_is_built_from_exchange_still_works(recipe, expected):
     assert each_block(3, lambda block: recipe(block, [10 * block.index + other for other in range(3)])) == expected

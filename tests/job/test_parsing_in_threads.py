@@ -5,7 +5,7 @@ import gc
 import inspect
 
 from ebbtide.examples import heat
-from ebbtide.job.project import plan
+from ebbtide.job.loading.project import plan
 
 
 def test_planning_survives_other_code_that_parses_during_a_collection():

@@ -12,8 +12,9 @@ import pytest
 
 from ebbtide import JobError
 from ebbtide.client.submission import as_file
-from ebbtide.job import loader, trial
-from tests.job.test_loader import write
+from ebbtide.job.loading import first_build, shipping
+from tests import bundles
+from tests.job.test_shipping import write
 
 JOB = """
 import ebbtide
@@ -79,7 +80,7 @@ LAYOUTS = {
 }
 RUN = """
 import sys, ebbtide, ebbtide.runtime.main
-from ebbtide.job.program import Program
+from ebbtide.job.loading.program import Program
 run, program = ebbtide.run, Program(*sys.argv[1:])
 with program:
     print(run(program.build({})).result)
@@ -95,9 +96,9 @@ def test_a_project_runs_from_its_bundle(tmp_path, monkeypatch, layout):
     if "tool" in others:
         (project / "tool").chmod(0o755)
     monkeypatch.chdir(project)
-    chosen, _ = trial.build(as_file(f"{source}:Solver"), [], {})
-    loader.write(chosen, archive := io.BytesIO())
-    loader.unpack(archive, worker)
+    chosen, _ = first_build.build(as_file(f"{source}:Solver"), [], {})
+    shipping.write(chosen, archive := io.BytesIO())
+    shipping.unpack(archive, worker)
     monkeypatch.chdir(tmp_path)
     shutil.rmtree(project)
     assert not list(worker.rglob("unused.py"))
@@ -110,8 +111,8 @@ def test_a_bundle_that_records_no_modes_still_loads(tmp_path):
     with zipfile.ZipFile(archive, "w") as zipped:
         for name, text in {"__init__.py": "", "a.py": VALUE, "job.py": JOB.format("from a import value")}.items():
             zipped.writestr(zipfile.ZipInfo(name), text, zipfile.ZIP_DEFLATED)
-    loader.unpack(archive.getvalue(), tmp_path)
-    assert loader.load(tmp_path, "job.py:Solver", {}).result(None, None) == 42
+    shipping.unpack(archive.getvalue(), tmp_path)
+    assert bundles.load(tmp_path, "job.py:Solver", {}).result(None, None) == 42
 
 
 def test_loading_leaves_the_process_as_it_was(tmp_path):
@@ -121,11 +122,11 @@ def test_loading_leaves_the_process_as_it_was(tmp_path):
         return os.getcwd(), sys.path[:], sys.argv, sys.stdin, sys.modules["__main__"], sys.modules["json"]
 
     before = state()
-    assert loader.load(tmp_path, "job.py:Solver", {}).result(None, None) == 42
+    assert bundles.load(tmp_path, "job.py:Solver", {}).result(None, None) == 42
     assert state() == before
 
 
 def test_a_file_name_that_is_not_utf_8_is_refused_by_name(tmp_path):
     write(tmp_path, {"job.py": JOB.format(VALUE), os.fsdecode(b"mesh-\xe9.dat"): ""})
     with pytest.raises(JobError, match=re.escape(r"mesh-\udce9.dat")):
-        loader.bundle(f"{tmp_path}/job.py:Solver", ["*.dat"])
+        bundles.bundle(f"{tmp_path}/job.py:Solver", ["*.dat"])

@@ -1,3 +1,5 @@
+"""Encoded states, messages and results come back exactly."""
+
 import collections
 import copy
 import struct

@@ -54,8 +54,8 @@ class Restless(ebbtide.Job):
 
     blocks = 8
 
-    def __init__(self, iterations, spoilt=False):
-        self.iterations, self.spoilt = iterations, spoilt
+    def __init__(self, iterations, uncopyable=False):
+        self.iterations, self.uncopyable = iterations, uncopyable
 
     def setup(self, block):
         return {"u": np.zeros(1 << 20), "steps": []}
@@ -64,7 +64,7 @@ class Restless(ebbtide.Job):
         state["u"][::-1] += block.index + 1
         state["steps"].append(block.iteration)
         last = block.iteration + 1 == self.iterations
-        if last and self.spoilt and block.index == 5:
+        if last and self.uncopyable and block.index == 5:
             state["steps"] = {1, 2}
         return last
 

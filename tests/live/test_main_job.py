@@ -32,7 +32,7 @@ def scale(client, job, workers):
 
 
 def members(client, job, role="worker"):
-    return [seat for seat in client.seats(job) if seat.role == role and seat.state == "member"]
+    return [task for task in client.seats(job) if task.role == role and task.state == "member"]
 
 
 def assert_same_bits(client, job, expected):
@@ -46,7 +46,7 @@ def assert_same_bits(client, job, expected):
 
 
 @pytest.mark.parametrize("example", EXAMPLES)
-def test_row_07_every_example_gives_the_same_bits_through_growth_shrinking_and_a_kill(example, start_cluster, brake):
+def test_every_example_gives_the_same_bits_through_growth_shrinking_and_a_kill(example, start_cluster, brake):
     """Growing, shrinking and growing again all work for everything that we ship."""
     params = {"example": example, "params": EXAMPLES[example], "brake": str(brake)}
     with start_cluster(cloud={"slots_per_machine": 32}).client() as client:
@@ -75,7 +75,7 @@ def test_large_blocks_are_saved_as_they_were_at_the_boundary(client):
 
 
 def test_a_large_block_that_cannot_be_copied_fails_the_job_with_the_cause(client):
-    job = client.submit(f"{JOBS}:Restless", {"iterations": 5, "spoilt": True}, workers=2, policy="fixed").id
+    job = client.submit(f"{JOBS}:Restless", {"iterations": 5, "uncopyable": True}, workers=2, policy="fixed").id
     status = client.wait(job, 60)
     assert (status.state, status.rollbacks) == ("failed", 0)
     assert "block 5: state['steps'] is a set" in status.error

@@ -10,10 +10,10 @@ import pytest
 
 import ebbtide
 from ebbtide import JobError
-from ebbtide.audit import audit
 from ebbtide.client import RefusedError
 from ebbtide.client.errors import DamagedDataError
 from ebbtide.cluster import up
+from ebbtide.lab.audit import audit
 from tests.conftest import eventually, run_command
 from tests.live.chain import answer
 
@@ -127,7 +127,9 @@ def test_a_job_keeps_the_parameters_that_its_code_takes_and_says_which_changed(s
 
 def objects(cluster, job, folder):
     """Largest first."""
-    found = (path for path in cluster.directory.glob(f"**/jobs/{job}/{folder}/**/*") if path.is_file())
+    # Unlike `glob`, `os.walk` does not fail on a worker's folder that is deleted meanwhile.
+    files = (Path(parent, name) for parent, _, names in os.walk(cluster.directory) for name in names)
+    found = (path for path in files if f"/jobs/{job}/{folder}/" in str(path))
     return sorted(found, key=lambda path: -path.stat().st_size)
 
 
@@ -258,7 +260,7 @@ def test_a_job_that_finishes_with_no_controller_is_adopted_whole(start_cluster):
     with cluster.client() as client:
         job = submit(client, iterations=60, nap_s=0.04)
         eventually(lambda: client.job(job).state == "running")
-        (coordinator,) = (seat for seat in client.seats(job) if seat.role == "coordinator")
+        (coordinator,) = (task for task in client.seats(job) if task.role == "coordinator")
         os.kill(cluster.leader().pid, signal.SIGKILL)
         eventually(lambda: list(cluster.directory.glob(f"**/jobs/{job}/offers/1/{60:012d}-11-*")))
         os.kill(coordinator.pid, signal.SIGKILL)

@@ -54,6 +54,11 @@ def _try(original, mutant, seeds):
         (copy / "src/ebbtide" / file).write_text(text)
     done = _run(copy, mutant.caught_by, seeds)
     shutil.rmtree(copy)
+    if (
+        any(f"has no attribute '{name}'" in done.stdout for name in mutant.attributes())
+        and "NoneType" not in done.stdout
+    ):
+        return None  # the edit uses a name that has since been changed, so the failure says nothing about the rule
     if not mutant.caught_by.startswith(SEEDS):
         # An error in a fixture has the same status, but shows only that the edit broke something else.
         found = done.returncode == TESTS_FAILED and re.search(r"^FAILED \S+::(.*)", done.stdout, re.MULTILINE)

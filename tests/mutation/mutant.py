@@ -1,5 +1,6 @@
 """A mutant is a safety rule, the edit to `src/ebbtide` that takes it out, and the test that must then fail."""
 
+import re
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -24,19 +25,23 @@ class Mutant:
             changed[file] = text.replace(old, new)
         return changed
 
+    def attributes(self) -> set[str]:
+        """The attribute names that its replacements use."""
+        return {name for _, _, new in self.edits for name in re.findall(r"\.(\w+)", new)}
+
 
 def mutant(name, rule, caught_by, *edits):
     return Mutant(name, rule, caught_by, edits)
 
 
 # Source files, and then groups of tests, that mutants of several areas name.
-CONTROLLER, JOB, SEATING = "control/core/controller.py", "control/core/job.py", "control/core/seating.py"
-HEARING, COMMANDS, AGENTS = "control/core/hearing.py", "control/core/commands.py", "control/core/agents.py"
-REPORTS = "control/core/reports.py"
-COORDINATOR, STEERING = "runtime/coordinator/core.py", "runtime/coordinator/steering.py"
-SUCCESSION = "runtime/coordinator/succession.py"
+CONTROLLER, JOB, TASKS = "control/core/controller.py", "control/core/job.py", "control/core/tasks.py"
+DETECTOR, COMMANDS, AGENTS = "control/core/failure_detector.py", "control/core/commands.py", "control/core/agents.py"
+RUNTIME = "control/core/runtime.py"
+COORDINATOR, RECONFIGURATION = "runtime/coordinator/core.py", "runtime/coordinator/reconfiguration.py"
 WORKER, WATCHDOG = "runtime/worker/core.py", "runtime/coordinator/watchdog.py"
-OCCUPANCY, PLACEMENT = "pool/occupancy.py", "pool/placement.py"
-LEDGER, AGENT, SHELF = "pool/ledger.py", "agent/machine.py", "store/checkpoint.py"
+OCCUPANCY, PLACEMENT = "scheduler/occupancy.py", "scheduler/place.py"
+LEDGER, AGENT, CHECKPOINT = "scheduler/ledger.py", "agent/machine.py", "store/checkpoint.py"
 SCENARIOS = "tests/sim/test_scenarios.py::test_"
-TERMS, RECORDS = "tests/control/test_terms.py::test_", "tests/store/test_records_contract.py::test_"
+ATTEMPTS, RECORDS = "tests/control/test_attempts.py::test_", "tests/store/test_records_contract.py::test_"
+LIFECYCLE = "tests/control/test_lifecycle.py::test_"

@@ -26,5 +26,5 @@ def test_a_mutant_still_applies_and_its_test_exists(mutant):
 
 
 def test_the_manual_lists_every_mutant():
-    manual = (ROOT / "docs" / "testing.md").read_text()
+    manual = (ROOT / "tests" / "mutation" / "README.md").read_text()
     assert re.findall(r"^\| `([a-z-]+)` \|", manual, re.MULTILINE) == [mutant.name for mutant in MUTANTS]

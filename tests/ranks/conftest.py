@@ -1,3 +1,5 @@
+"""The fixtures that the tests of blocks' variables share."""
+
 import shutil
 import subprocess
 from pathlib import Path

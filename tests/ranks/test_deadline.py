@@ -14,8 +14,8 @@ def test_a_newcomer_gets_as_long_as_was_asked_for(asked_s, declined):
     (newcomer,) = stage.resize(4)
     newcomer.pause()
     assert stage.run(until=lambda: stage.notes("prepare"))
-    coordinator = stage.seats[stage.report.seat].core
-    coordinator.on_message(stage.kernel.now, 0, peer.Delayed(coordinator.steering.plan, asked_s))
+    coordinator = stage.tasks[stage.report.task].core
+    coordinator.on_message(stage.kernel.now, 0, peer.Delayed(coordinator.reconfig.handoff_id, asked_s))
     stage.run(50)
     newcomer.resume()
     stage.settle()

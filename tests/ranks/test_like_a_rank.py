@@ -63,7 +63,7 @@ def test_a_job_that_is_moved_and_restored_gives_the_answer_of_one_process_for_ea
 
 
 @pytest.mark.parametrize("name", RIGHT)
-def test_so_does_a_run_in_one_process(folder, name):
+def test_a_run_in_one_process_gives_the_answer_of_one_process_for_each_block(folder, name):
     assert result_of(name, folder, "run") == result_of(name, folder)
 
 
@@ -267,8 +267,8 @@ def test_a_cdef_object_that_changes_stops_the_job(tmp_path, flag, error):
 def test_a_block_that_has_left_frees_its_memory_at_once(folder):
     code = f"""
 import gc, time, weakref
-from ebbtide.job.engine import Engine
-from ebbtide.job.program import Program
+from ebbtide.job.engine.core import Engine
+from ebbtide.job.loading.program import Program
 from ebbtide.job.ranks.rank import ProgramRanks
 gc.disable()
 program = Program({str(JOBS.parent)!r}, "jobs.py:Tables").__enter__()
@@ -290,9 +290,9 @@ def test_the_first_saving_of_numbas_lists_does_not_put_off_the_next_checkpoint(f
     code = f"""
 import threading, time
 from numba.core import event
-from ebbtide.job.engine import Engine, Stage
+from ebbtide.job.engine.core import Engine, Stage
 from ebbtide.job.local import perform
-from ebbtide.job.program import Program
+from ebbtide.job.loading.program import Program
 from ebbtide.job.ranks.rank import ProgramRanks
 class Threads(event.Listener):
     seen = set()

@@ -12,12 +12,12 @@ import pytest
 import ebbtide
 from benchmarks import real_replay
 from ebbtide.cluster import CloudConfig, ClusterConfig, up
-from ebbtide.replay.run import replay
-from ebbtide.replay.stage import ReplayError
-from ebbtide.workload import report as reports
-from ebbtide.workload import spending
-from ebbtide.workload.format import parse, save
-from ebbtide.workload.synthetic import Synthetic
+from ebbtide.lab.replay.context import ReplayError
+from ebbtide.lab.replay.run import replay
+from ebbtide.lab.workload import compute
+from ebbtide.lab.workload import report as reports
+from ebbtide.lab.workload.format import parse, save
+from ebbtide.lab.workload.synthetic import Synthetic
 
 CORES = len(os.sched_getaffinity(0))
 
@@ -35,9 +35,9 @@ def workload(machines, slots=1):
 @pytest.mark.parametrize(("kind", "unit"), [("stencil", "stream_memory"), ("sweep", "do_arithmetic")])
 def test_the_amount_of_work_follows_from_the_costs_alone(monkeypatch, kind, unit):
     done = []
-    monkeypatch.setattr(spending, unit, lambda: done.append(unit))
+    monkeypatch.setattr(compute, unit, lambda: done.append(unit))
     answer = ebbtide.run(Synthetic(job(kind), 1, speed=100, real=True)).result
-    assert len(done) == 5 * 2.5 / 100 * spending.UNITS_A_SECOND
+    assert len(done) == 5 * 2.5 / 100 * compute.UNITS_A_SECOND
     assert answer == ebbtide.run(Synthetic(job(kind), 1)).result
 
 

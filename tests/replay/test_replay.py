@@ -10,11 +10,11 @@ import pytest
 
 from ebbtide.cluster import CloudConfig, ClusterConfig, up
 from ebbtide.cluster.processes import marked
-from ebbtide.replay.answers import Answers
-from ebbtide.replay.run import replay
-from ebbtide.replay.stage import ReplayError
-from ebbtide.workload import report as reports
-from ebbtide.workload.format import parse, save
+from ebbtide.lab.replay.answers import Answers
+from ebbtide.lab.replay.context import ReplayError
+from ebbtide.lab.replay.run import replay
+from ebbtide.lab.workload import report as reports
+from ebbtide.lab.workload.format import parse, save
 
 YARDSTICK = Path(__file__).parents[2] / "benchmarks" / "yardstick.py"
 SPEED = 10
@@ -79,7 +79,7 @@ def test_every_kind_of_fault_fires_and_the_answer_is_right(tmp_path):
     (outcome,) = report.jobs
     assert outcome.answer_ok and report.machines_left == 0
     assert report.audit_ok, report.details["audit"]["complaints"]
-    assert report.faults_fired == 8 and {blow["entry"] for blow in report.details["faults"]} == set(range(8))
+    assert report.faults_fired == 8 and {one["entry"] for one in report.details["faults"]} == set(range(8))
     assert outcome.faults_hit == 5 and 1 <= outcome.rollbacks <= 5
 
 
@@ -87,7 +87,7 @@ def test_a_fault_during_a_handoff_lands_inside_one(tmp_path):
     fading = job("fading", iterations=40, work_s=[[0, 0.4]], serial_s=4)
     work = workload(fading, faults=[{"at_s": 0, "what": "kill_worker", "during": "handoff"}])
     report = replay(work, "static", speed=SPEED, directory=tmp_path)
-    assert [blow["in_handoff"] for blow in report.details["faults"]] == [True]
+    assert [one["in_handoff"] for one in report.details["faults"]] == [True]
     assert (report.faults_fired, report.jobs[0].faults_hit, report.jobs[0].answer_ok) == (1, 1, True)
 
 

@@ -4,12 +4,12 @@ import pytest
 
 import ebbtide
 from ebbtide.cloud.simulated import slowdown
-from ebbtide.job.messages import Messages
-from ebbtide.workload import synthetic
-from ebbtide.workload.costs import Costs
-from ebbtide.workload.format import parse
-from ebbtide.workload.spending import MOST_CARRIED_S
-from ebbtide.workload.synthetic import Synthetic, neighbours
+from ebbtide.job.engine.point_to_point import PointToPoint
+from ebbtide.lab.workload import synthetic
+from ebbtide.lab.workload.compute import MAX_CARRIED_S
+from ebbtide.lab.workload.costs import Costs
+from ebbtide.lab.workload.format import parse
+from ebbtide.lab.workload.synthetic import Synthetic, neighbours
 
 KINDS = ["stencil", "relaxation", "sweep"]
 
@@ -40,7 +40,7 @@ class Oversleeper:
 @pytest.fixture
 def clock(monkeypatch):
     time = Oversleeper(0.002)
-    monkeypatch.setattr("ebbtide.workload.spending.time", time)
+    monkeypatch.setattr("ebbtide.lab.workload.compute.time", time)
     monkeypatch.setattr(synthetic.tracker, "clock", time.perf_counter)
     return time
 
@@ -65,7 +65,7 @@ def test_the_answer_depends_on_the_work_and_not_on_timing(kind, clock):
 
 @pytest.mark.parametrize(("kind", "exchanges"), [("stencil", 1), ("relaxation", 2), ("sweep", 0)])
 def test_one_wrong_bit_in_any_message_changes_the_answer(kind, exchanges, monkeypatch):
-    exchange, seen, victim = Messages.exchange, [], None
+    exchange, seen, victim = PointToPoint.exchange, [], None
 
     def faulty(block, outgoing):
         arrived = exchange(block, outgoing)
@@ -75,7 +75,7 @@ def test_one_wrong_bit_in_any_message_changes_the_answer(kind, exchanges, monkey
                 arrived[source] = message[:-1] + bytes([message[-1] ^ 1])
         return arrived
 
-    monkeypatch.setattr(Messages, "exchange", faulty)
+    monkeypatch.setattr(PointToPoint, "exchange", faulty)
     spec = job(kind, blocks=4, iterations=3)
     answers = {answer(spec)}
     count = len(seen)
@@ -109,12 +109,12 @@ def test_oversleep_is_carried_forward_so_that_the_total_is_exact(clock):
 
 
 def test_a_freeze_is_not_caught_up_on(clock):
-    pacer = synthetic.Pacer(1.0)
+    spender = synthetic.SleepSpender(1.0)
     clock.over_s = 30.0
-    pacer.spend(1.0, clock.now)
+    spender.spend(1.0, clock.now)
     clock.over_s = 0.0
-    pacer.spend(1.0, clock.now)
-    assert clock.now == 32 - MOST_CARRIED_S
+    spender.spend(1.0, clock.now)
+    assert clock.now == 32 - MAX_CARRIED_S
 
 
 def test_a_slow_machine_slows_a_job_that_is_already_running(clock, tmp_path, monkeypatch):

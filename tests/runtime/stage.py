@@ -3,11 +3,11 @@
 import itertools
 
 import ebbtide
-from ebbtide.protocol.control import Assignment, Directive, SeatOrder
-from ebbtide.protocol.jobs import JobSpec, Limits
-from ebbtide.store.checkpoint import Shelf
+from ebbtide.job.spec import JobSpec, Limits
+from ebbtide.protocol.control import Assignment, Directive, TaskOrder
+from ebbtide.store.checkpoint import CheckpointStore
 from tests.sim.kernel import Kernel
-from tests.sim.seats import CoordinatorShell, Ground, WorkerShell, published
+from tests.sim.tasks import CoordinatorShell, Ground, WorkerShell, published
 
 
 class Stage:
@@ -15,9 +15,9 @@ class Stage:
         self.job, self._rebalance, self._claim = job, rebalance, claim
         self.kernel = Kernel(seed)
         self.ground = Ground(self.kernel)
-        self.shelf = Shelf(self.ground.blobs, "j")
+        self.checkpoints = CheckpointStore(self.ground.blobs, "j")
         self.spec = JobSpec("j", "", {}, job.blocks, Limits(workers, 1, job.blocks), "fixed", stall_s=stall_s)
-        self.seats = {}
+        self.tasks = {}
         self.saves = []
         self.report = None
         self.term = 0
@@ -36,11 +36,11 @@ class Stage:
 
     def resize(self, workers, keep=None, move_coordinator=False):
         """Returns the newcomers."""
-        usable = [seat for seat in self.assignment.workers if self.seats[seat].alive]
+        usable = [task for task in self.assignment.workers if self.tasks[task].alive]
         kept = self.kernel.random.sample(usable, min(workers if keep is None else keep, len(usable)))
-        new = [self._seat("worker") for _ in range(workers - len(kept))]
-        self._assign(kept + new, self._seat("coordinator") if move_coordinator else self.report.seat)
-        return [self.seats[seat] for seat in new]
+        new = [self._task("worker") for _ in range(workers - len(kept))]
+        self._assign(kept + new, self._task("coordinator") if move_coordinator else self.report.task)
+        return [self.tasks[task] for task in new]
 
     def run(self, for_s=600.0, until=None):
         return self.kernel.run(for_s, until or (lambda: self.ended))
@@ -59,37 +59,37 @@ class Stage:
         assert not self.report.failed, self.report.failed
         expected = ebbtide.run(self.job)
         assert self.saved.iteration == expected.iterations
-        assert self.shelf.manifest(self.saved).digest == expected.digest
-        result, outputs = published(self.shelf, self.saved)
+        assert self.checkpoints.manifest(self.saved).digest == expected.digest
+        result, outputs = published(self.checkpoints, self.saved)
         assert result == expected.result
         assert outputs == [(one.iteration, one.block, one.value) for one in expected.outputs]
 
     def begin_term(self, workers):
-        for seat in self.seats.values():
-            seat.kill()
+        for task in self.tasks.values():
+            task.kill()
         self.term += 1
         self.report, self._restore = None, self.saved
-        self._founder = self._seat("coordinator")
-        self._assign([self._seat("worker") for _ in range(workers)], self._founder)
+        self._founder = self._task("coordinator")
+        self._assign([self._task("worker") for _ in range(workers)], self._founder)
 
-    def _seat(self, role):
-        order = SeatOrder("j", self.term, len(self.seats), role)
-        host = f"host{order.seat // 3}"
+    def _task(self, role):
+        order = TaskOrder("j", self.term, len(self.tasks), role)
+        host = f"host{order.task // 3}"
         if role == "worker":
-            self.seats[order.seat] = WorkerShell(self.ground, host, order, self.job)
+            self.tasks[order.task] = WorkerShell(self.ground, host, order, self.job)
         else:
-            self.seats[order.seat] = CoordinatorShell(self.ground, host, order, self.spec, self._post)
-        return order.seat
+            self.tasks[order.task] = CoordinatorShell(self.ground, host, order, self.spec, self._post)
+        return order.task
 
     def _assign(self, workers, coordinator):
-        hosts = {seat: self.seats[seat].host for seat in workers}
+        hosts = {task: self.tasks[task].host for task in workers}
         self.assignment = Assignment(next(self._numbers), hosts, coordinator)
-        for seat in [*workers, coordinator]:
-            self._first_named.setdefault(seat, self.assignment.number)
+        for task in [*workers, coordinator]:
+            self._first_named.setdefault(task, self.assignment.number)
         self.direct()
 
     def direct(self):
-        seats = {number: seat for number, seat in self.seats.items() if seat.order.term == self.term}
+        tasks = {number: task for number, task in self.tasks.items() if task.order.term == self.term}
         directive = Directive(
             leader=1,
             serial=next(self._serials),
@@ -97,8 +97,8 @@ class Stage:
             founder=self._founder,
             restore=self._restore,
             assignment=self.assignment,
-            addresses={number: f"{seat.host}:{seat.port}" for number, seat in seats.items()},
-            lost=[number for number, seat in seats.items() if not seat.alive and number in self._first_named],
+            addresses={number: f"{task.host}:{task.port}" for number, task in tasks.items()},
+            lost=[number for number, task in tasks.items() if not task.alive and number in self._first_named],
             saved=self.saved,
             keep_from=self.saves[-2].iteration if len(self.saves) > 1 else 0,
             limits=self.spec.limits,
@@ -106,15 +106,15 @@ class Stage:
             claim=self._claim,
             save_now=self.save_now,
         )
-        for seat in seats.values():
-            if seat.order.role == "coordinator":
-                seat.after(self.kernel.latency(), seat.on_directive, directive)
+        for task in tasks.values():
+            if task.order.role == "coordinator":
+                task.after(self.kernel.latency(), task.on_directive, directive)
 
     def _post(self, report):
         self.kernel.after(self.kernel.latency(), self._hear, report)
 
     def _hear(self, report):
-        if report.term != self.term or report.seat not in self._first_named or self.ended:
+        if report.term != self.term or report.task not in self._first_named or self.ended:
             return
         if report.broken:
             if report.broken.damaged:
@@ -122,12 +122,12 @@ class Stage:
             self.begin_term(len(self.assignment.workers))
             return
         if report.phase not in ("waiting", "succeeded"):
-            if not self.report or (report.seat, report.serial) > (self.report.seat, self.report.serial):
+            if not self.report or (report.task, report.serial) > (self.report.task, self.report.serial):
                 self.report = report
             if self.recording and report.offer and (not self.saved or report.offer.rank > self.saved.rank):
                 self.saves = [*(ref for ref in self.saves if ref.iteration < report.offer.iteration), report.offer]
-            for seat, number in list(self._first_named.items()):
-                if number <= report.seen and seat not in report.holding:
-                    del self._first_named[seat]
-                    self.seats[seat].kill()
+            for task, number in list(self._first_named.items()):
+                if number <= report.seen and task not in report.holding:
+                    del self._first_named[task]
+                    self.tasks[task].kill()
         self.direct()

@@ -1,3 +1,5 @@
+"""A job with a mistake in its code fails promptly, with the cause."""
+
 import pytest
 
 import ebbtide
@@ -72,7 +74,7 @@ def test_a_block_that_skips_a_collective_of_the_result_fails_the_job_promptly(ab
 def test_a_slow_worker_is_no_deadlock():
     stage = Stage(Scripted(lambda block, state: None), 3)
     stage.run_to(3)
-    slow = stage.seats[stage.report.members[1]]
+    slow = stage.tasks[stage.report.members[1]]
     slow.pause()
     assert not stage.run(120)
     slow.resume()

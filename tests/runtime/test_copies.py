@@ -1,16 +1,19 @@
 """A checkpoint is copied while the job computes, and holds the state of its boundary all the same."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
 import ebbtide
 from ebbtide.job import values
-from ebbtide.policy.gauge import Gauge
+from ebbtide.job.engine.core import HeldBlock
+from ebbtide.model.performance import PerformanceModel
 from ebbtide.protocol.peer import Go
 from ebbtide.runtime.actions import Copy, Send
-from ebbtide.runtime.coordinator import saving
+from ebbtide.runtime.coordinator import checkpointer
 from ebbtide.runtime.worker import copies
-from ebbtide.runtime.worker.buffers import Buffers
+from ebbtide.runtime.worker.copies import order_copy
 from tests.runtime.stage import Stage
 from tests.sim.tangle import Tangle
 
@@ -46,12 +49,12 @@ class Counting(ebbtide.Job):
 class Copier:
     """Takes over one worker's next copy, so that the test decides when each block is read."""
 
-    def __init__(self, stage, seat):
-        self.worker, self.pieces = stage.seats[seat], None
+    def __init__(self, stage, task):
+        self.worker, self.pieces = stage.tasks[task], None
         self.worker.copy_later = self._take
         assert stage.run(until=lambda: self.pieces)
         del self.worker.copy_later
-        self.iteration = [note for note in stage.notes("copied") if note["seat"] == seat][-1]["iteration"]
+        self.iteration = [note for note in stage.notes("copied") if note["seat"] == task][-1]["iteration"]
 
     def _take(self, pieces):
         self.pieces = pieces
@@ -68,7 +71,7 @@ class Copier:
 def assert_saved_right(stage, iteration):
     assert stage.run(until=lambda: stage.saved and stage.saved.iteration == iteration)
     for block in range(Counting.blocks):
-        state = values.loads(stage.shelf.piece(stage.shelf.manifest(stage.saved).find("state", block)))
+        state = values.loads(stage.checkpoints.piece(stage.checkpoints.manifest(stage.saved).find("state", block)))
         assert {*state["array"], len(state["list"]), state["number"]} == {iteration}
 
 
@@ -112,7 +115,7 @@ def test_the_last_part_waits_for_constants_that_are_copied_after_the_result():
     assert not stage.run(5)
     copier.rest()
     stage.finish_right()
-    assert sum(extent.kind == "constant" for extent in stage.shelf.manifest(stage.saved).extents) == 3
+    assert sum(extent.kind == "constant" for extent in stage.checkpoints.manifest(stage.saved).extents) == 3
 
 
 def test_a_job_that_fails_in_mid_copy_says_why_and_saves_nothing_of_it():
@@ -130,8 +133,8 @@ def test_a_job_that_fails_in_mid_copy_says_why_and_saves_nothing_of_it():
 def test_blocks_move_on_while_their_copies_are_made_and_a_leaver_stays_until_they_are():
     stage, orders = Stage(Counting(iterations=400), 2), []
     stage.run_to(3)
-    coordinator, steering = stage.seats[0].core, stage.seats[0].core.steering
-    coordinator.saving.due = lambda *_: bool(steering.handoff and steering.handoff.last)  # at the switch
+    coordinator, reconfig = stage.tasks[0].core, stage.tasks[0].core.reconfig
+    coordinator.checkpointer.due = lambda *_: bool(reconfig.handoff and reconfig.handoff.last)  # at the switch
     stage.ground.watchers.append(
         lambda _, action: isinstance(action, Send) and isinstance(action.message, Go) and orders.append(action.message)
     )
@@ -140,10 +143,10 @@ def test_blocks_move_on_while_their_copies_are_made_and_a_leaver_stays_until_the
     copier = Copier(stage, leaver)
     assert any(go.new and go.save for go in orders)
     stage.run_to(copier.iteration + 10)
-    assert stage.seats[leaver].alive and not stage.saves
+    assert stage.tasks[leaver].alive and not stage.saves
     copier.rest()
     assert_saved_right(stage, copier.iteration)
-    assert stage.run(5, until=lambda: not stage.seats[leaver].alive)
+    assert stage.run(5, until=lambda: not stage.tasks[leaver].alive)
 
 
 def test_only_large_blocks_are_left_to_a_thread():
@@ -155,43 +158,49 @@ def test_only_large_blocks_are_left_to_a_thread():
 
 
 def test_checkpoints_are_spaced_by_the_cpu_that_both_copying_and_storing_take(monkeypatch):
-    monkeypatch.setattr(saving, "INLINE_BYTES", 0)
+    monkeypatch.setattr(checkpointer, "INLINE_BYTES", 0)
     stage = Stage(Counting(iterations=1000), 2)
-    stage.seats[2].store_cpu_s = 0.1
+    stage.tasks[2].store_cpu_s = 0.1
     assert stage.run(until=lambda: len(stage.saves) == 2)
     first, second = (note["t"] for note in stage.notes("copied") if note["seat"] == 2)
-    copy_s = 3 * stage.seats[2].STRETCH_S / 4
-    assert second - first == pytest.approx((copy_s + 0.1) / saving.COPY_SHARE, abs=1)
+    copy_s = 3 * stage.tasks[2].STRETCH_S / 4
+    assert second - first == pytest.approx((copy_s + 0.1) / checkpointer.COPY_SHARE, abs=1)
 
 
-def test_lent_memory_is_used_again_but_not_while_anything_refers_to_it():
-    buffers, size = Buffers(), 3 << 20
+def test_a_blocks_first_save_does_not_count_towards_the_gap_before_the_next_checkpoint():
+    held = {0: HeldBlock(None, None, None, [], SimpleNamespace(save=lambda *_: [str(sum(range(10**5))).encode()]))}
+    first, second = (order_copy(held, [0], False, 0).cpu_s for _ in range(2))
+    assert first == 0 < second
+
+
+def test_a_copys_memory_is_used_again_but_not_while_anything_refers_to_it():
+    buffers, size = copies.CopyBuffers(), 3 << 20
     buffers.reserve([size])
-    loan = buffers.lend(size)
-    loan[:] = 7
-    address, view = loan.ctypes.data, loan[100:].data[100:]
-    del loan
-    other = buffers.lend(size)
+    copy = buffers.allocate(size)
+    copy[:] = 7
+    address, view = copy.ctypes.data, copy[100:].data[100:]
+    del copy
+    other = buffers.allocate(size)
     other[:] = 0
     assert other.ctypes.data != address and view[0] == 7
     del view
-    assert buffers.lend(size + 100).ctypes.data == address
+    assert buffers.allocate(size + 100).ctypes.data == address
 
 
-def test_lent_memory_is_dropped_if_it_is_no_longer_wanted():
-    buffers, size = Buffers(), 3 << 20
+def test_a_copys_memory_is_dropped_if_it_is_no_longer_wanted():
+    buffers, size = copies.CopyBuffers(), 3 << 20
     buffers.reserve([size])
-    loan = buffers.lend(size)
+    copy = buffers.allocate(size)
     buffers.reserve([])
-    del loan
-    assert buffers.take(size).base is None
+    del copy
+    assert buffers.allocate(size).base is None
 
 
 @pytest.mark.parametrize("large", [False, True])
 def test_no_rebalance_begins_beside_a_large_copy_and_the_copy_keeps_its_time(large, monkeypatch):
     looks = []
-    monkeypatch.setattr(saving, "INLINE_BYTES", 0 if large else saving.INLINE_BYTES)
-    monkeypatch.setattr(Gauge, "rebalance", lambda _: looks.append(stage.seats[0].core.iteration))
+    monkeypatch.setattr(checkpointer, "INLINE_BYTES", 0 if large else checkpointer.INLINE_BYTES)
+    monkeypatch.setattr(PerformanceModel, "rebalance", lambda _: looks.append(stage.tasks[0].core.rounds.iteration))
     stage = Stage(Counting(iterations=400), 2, rebalance=True)
     assert stage.run()
     saved = [ref.iteration for ref in stage.saves[:-1]]
@@ -207,7 +216,7 @@ def test_no_rebalance_begins_beside_a_large_copy_and_the_copy_keeps_its_time(lar
 def test_a_checkpoint_holds_rebalances_for_half_an_interval_at_most(iteration_s):
     """Not for as long as the store is down, nor always because iterations are long."""
     times = np.arange(0, 100, 0.1)
-    due = saving.Saving(1, 1.0)
+    due = checkpointer.Checkpointer(1, 1.0)
     due.due_at = due.interval_s
     held = [now for now in times if due.holds_rebalance(now, 1 << 28, iteration_s)]
     assert 0 < len(held) * 0.1 <= due.interval_s / 2 and max(held) < 2 * due.interval_s

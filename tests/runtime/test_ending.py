@@ -1,6 +1,7 @@
 """The final states are saved before the result hook runs, and checkpoints go on with no controller."""
 
-from ebbtide.store import offers
+import ebbtide
+from ebbtide.store import markers
 from tests.runtime.stage import Stage
 from tests.sim.tangle import Tangle
 
@@ -42,12 +43,12 @@ def test_checkpoints_go_on_unrecorded_in_bounded_space_and_publish_each_output_o
     stage.finish_right()
 
 
-def test_a_coordinator_whose_term_is_closed_deletes_nothing_and_stops_saving():
+def test_a_coordinator_whose_attempt_is_closed_deletes_nothing_and_stops_saving():
     stage = Stage(Tangle(iterations=600), 3)
     stage.recording = False
     stage.run(until=lambda: len(stage.notes("offer")) == 3)
     stage.run(1)
-    adopted = offers.adopt(stage.ground.blobs, "j", 1, None)
+    adopted = markers.adopt(stage.ground.blobs, "j", 1, None)
     assert adopted.key == stage.notes("offer")[-1]["key"]
     stage.run(60)
     assert len(stage.notes("offer")) == 4
@@ -65,3 +66,14 @@ def test_a_failure_is_reported_only_with_the_newest_checkpoint():
     stage.recording = True
     assert stage.run()
     assert (stage.saved.iteration, "NameError" in stage.report.failed) == (200, True)
+
+
+def test_each_output_is_stored_with_one_checkpoint_only():
+    """Readers skip records from before a batch's iterations, so they would not show output that is stored again."""
+    stage = Stage(Tangle(iterations=200), 2)
+    stage.finish_right()
+    store = stage.checkpoints
+    batches = list(store.batches(store.manifest(stage.saved).output_links, -1))
+    stored = [(one.iteration, one.block) for batch in batches for part in batch.extents for one in store.records(part)]
+    assert len(batches) > 2
+    assert sorted(stored) == [(one.iteration, one.block) for one in ebbtide.run(stage.job).outputs]

@@ -8,7 +8,7 @@ from tests.sim.tangle import Tangle
 
 def writing(iterations, seed, upload_s):
     stage = Stage(Tangle(iterations=iterations), 3, seed)
-    workers = [stage.seats[seat] for seat in stage.assignment.workers]
+    workers = [stage.tasks[task] for task in stage.assignment.workers]
     for worker in workers:
         worker.write_files(upload_s)
     stage.run_to(2)
@@ -20,7 +20,7 @@ def test_the_job_ends_only_after_leavers_and_members_have_stored_their_files(see
     stage, workers = writing(20, seed, upload_s=100.0)
     stage.resize(1)
     stage.settle()
-    (member,) = (stage.seats[seat] for seat in stage.assignment.workers)
+    (member,) = (stage.tasks[task] for task in stage.assignment.workers)
     member.files_s = 1.0
     stage.finish_right()
     assert all(worker.files_stored for worker in workers) and stage.term == 1
@@ -35,9 +35,9 @@ def test_a_checkpoint_says_whether_files_are_unsaved(shrinks):
     if shrinks:
         stage.resize(1)
         stage.settle()
-        stage.seats[next(iter(stage.assignment.workers))].files_s = 1.0
+        stage.tasks[next(iter(stage.assignment.workers))].files_s = 1.0
     stage.save_now = True
     assert stage.run(until=lambda: not stage.saved.unsaved_files)
     assert all(worker.files_stored for worker in workers) and stage.term == 1
-    for seat in stage.assignment.workers:
-        assert stage.seats[seat].files_stored[-1] == stage.saved.iteration, "its blocks waited at that boundary"
+    for task in stage.assignment.workers:
+        assert stage.tasks[task].files_stored[-1] == stage.saved.iteration, "its blocks waited at that boundary"

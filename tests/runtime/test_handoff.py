@@ -1,9 +1,11 @@
+"""Resizes compute each block once, and release a worker only after its blocks are acknowledged."""
+
 from collections import Counter
 
 import pytest
 
 from ebbtide.protocol import peer
-from ebbtide.runtime.actions import Send, Ship
+from ebbtide.runtime.actions import Commit, Send, SendPayload
 from tests.runtime.stage import Stage
 from tests.sim.tangle import Tangle
 
@@ -19,7 +21,7 @@ def test_a_job_of_fixed_size_gives_the_reference_answer():
 
 
 @pytest.mark.parametrize("seed", range(30))
-def test_row_03_each_block_is_computed_once_through_any_resizes(seed):
+def test_each_block_is_computed_once_through_any_resizes(seed):
     """Orderly arrivals and departures neither repeat work nor skip it, even when one overtakes another."""
     stage = Stage(Tangle(iterations=80), 3, seed)
     draw = stage.kernel.random
@@ -47,7 +49,7 @@ def test_large_state_moves_in_waves():
     stage.finish_right()
 
 
-def test_row_01_a_frozen_newcomer_is_dropped_while_the_job_carries_on():
+def test_a_frozen_newcomer_is_dropped_while_the_job_carries_on():
     """A worker that stalls while joining holds nobody up, and its slot is freed at a deadline."""
     stage = Stage(Tangle(iterations=400), 3)
     stage.run_to(2)
@@ -62,13 +64,13 @@ def test_row_01_a_frozen_newcomer_is_dropped_while_the_job_carries_on():
     assert stage.term == 1
 
 
-def test_row_02_a_newcomer_that_dies_once_ready_is_dropped():
-    """Dying between saying "ready" and being named leaves one membership, without it."""
+def test_a_newcomer_that_dies_once_ready_is_dropped():
+    """Dying between saying "ready" and its epoch being scheduled leaves one membership, without it."""
     stage = Stage(Tangle(), 3)
     stage.run_to(2)
     (newcomer,) = stage.resize(4)
     stage.ground.watchers.append(
-        lambda seat, action: seat is newcomer and sends(action, peer.Ready) and stage.kernel.after(0, newcomer.kill)
+        lambda task, action: task is newcomer and sends(action, peer.Ready) and stage.kernel.after(0, newcomer.kill)
     )
     stage.settle()
     assert stage.report.declined
@@ -77,7 +79,7 @@ def test_row_02_a_newcomer_that_dies_once_ready_is_dropped():
     assert stage.term == 1
 
 
-def test_row_04_a_leaver_is_held_until_its_blocks_are_acknowledged():
+def test_a_leaver_is_held_until_its_blocks_are_acknowledged():
     """However long the new owner takes, nobody is released before that."""
     stage = Stage(Tangle(), 4)
     stage.run_to(2)
@@ -85,43 +87,43 @@ def test_row_04_a_leaver_is_held_until_its_blocks_are_acknowledged():
     stage.resize(1)
     (stayer,) = stage.assignment.workers
 
-    def hold_up(seat, action):
-        if isinstance(action, Ship) and isinstance(action.head, peer.Move):
-            stage.seats[stayer].pause()
+    def hold_up(task, action):
+        if isinstance(action, SendPayload) and isinstance(action.head, peer.Move):
+            stage.tasks[stayer].pause()
 
     stage.ground.watchers.append(hold_up)
     stage.run(15)
     assert stage.notes("gave")
     assert before <= set(stage.report.holding)
     stage.ground.watchers.clear()
-    stage.seats[stayer].resume()
+    stage.tasks[stayer].resume()
     stage.settle()
     stage.run(1)
-    assert [seat for seat in before if stage.seats[seat].alive] == [stayer]
+    assert [task for task in before if stage.tasks[task].alive] == [stayer]
     stage.finish_right()
     assert stage.term == 1
 
 
-def test_row_05_a_stuck_recipient_ends_the_handoff_in_bounded_time():
+def test_a_stuck_recipient_ends_the_handoff_in_bounded_time():
     """A recipient that hangs while its machine looks well costs a rollback, and no data."""
     stage = Stage(Tangle(), 3, stall_s=30)
     stage.run_to(2)
     (newcomer,) = stage.resize(4)
     stage.ground.watchers.append(
-        lambda _, action: isinstance(action, Ship) and isinstance(action.head, peer.Move) and newcomer.pause()
+        lambda _, action: isinstance(action, SendPayload) and isinstance(action.head, peer.Move) and newcomer.pause()
     )
     assert stage.run(45, until=lambda: stage.term == 2)
     stage.finish_right()
 
 
-def test_row_10_the_coordinator_and_the_first_worker_can_be_scaled_away():
-    """No seat is special: every one is replaced, with no rollback."""
+def test_the_coordinator_and_the_first_worker_can_be_scaled_away():
+    """No task is special: every one is replaced, with no rollback."""
     stage = Stage(Tangle(), 3)
     stage.run_to(2)
-    founders = list(stage.seats.values())
+    founders = list(stage.tasks.values())
     stage.resize(3, keep=0, move_coordinator=True)
     stage.settle()
-    assert stage.run(5, until=lambda: not any(seat.alive for seat in founders))
+    assert stage.run(5, until=lambda: not any(task.alive for task in founders))
     stage.finish_right()
     assert stage.term == 1
 
@@ -129,17 +131,33 @@ def test_row_10_the_coordinator_and_the_first_worker_can_be_scaled_away():
 def test_a_coordinator_is_held_until_every_worker_has_turned_to_its_successor():
     stage = Stage(Tangle(), 3)
     stage.run_to(2)
-    predecessor, workers = stage.seats[stage.report.seat], [stage.seats[seat] for seat in stage.report.members]
+    predecessor, workers = stage.tasks[stage.report.task], [stage.tasks[task] for task in stage.report.members]
     stage.resize(3, move_coordinator=True)
     assert stage.run(until=lambda: stage.notes("succeeded"))
     for worker in workers:
         worker.pause()
     stage.run(5)
-    assert stage.report.seat != predecessor.order.seat
+    assert stage.report.task != predecessor.order.task
     assert predecessor.alive
     for worker in workers:
         worker.resume()
     assert stage.run(5, until=lambda: not predecessor.alive)
+    stage.finish_right()
+
+
+def test_a_coordinator_does_not_hand_over_while_a_checkpoint_is_being_stored():
+    stage, blocked = Stage(Tangle(iterations=2000), 3), []
+    stage.run_to(2)
+    coordinator = stage.tasks[stage.report.task]
+    carry_out = coordinator.carry_out
+    coordinator.carry_out = lambda action: blocked.append(action) if isinstance(action, Commit) else carry_out(action)
+    assert stage.run(until=lambda: blocked)
+    stage.resize(3, move_coordinator=True)
+    assert not stage.run(5, until=lambda: stage.notes("succeeded"))
+    del coordinator.carry_out
+    for action in blocked:
+        carry_out(action)
+    assert stage.run(until=lambda: stage.notes("succeeded"))
     stage.finish_right()
 
 
@@ -156,14 +174,14 @@ def test_a_switch_that_outlasts_the_deadline_for_preparing_is_not_declined():
     stage.finish_right()
 
 
-def test_an_assignment_that_names_a_released_seat_is_declined():
+def test_an_assignment_that_names_a_released_task_is_declined():
     stage = Stage(Tangle(), 4)
     stage.run_to(2)
     before = list(stage.assignment.workers)
     stage.resize(2)
     stage.settle()
     stage.run(1)
-    stage._assign(before, stage.report.seat)
+    stage._assign(before, stage.report.task)
     stage.settle()
     assert stage.report.declined
     assert len(stage.report.members) == 2

@@ -1,13 +1,14 @@
-"""The links between two seats, read by the event loop and without it."""
+"""The links between two tasks, read by the event loop and without it."""
 
 import types
 
-from ebbtide.net import sockets
 from ebbtide.protocol import peer
-from ebbtide.protocol.control import SeatOrder
+from ebbtide.protocol.control import TaskOrder
 from ebbtide.runtime import mesh
-from tests.net.conftest import authority, host  # noqa: F401
-from tests.net.ends import on_uvloop, until
+from ebbtide.transport import sockets
+from ebbtide.transport.network import Network
+from tests.transport.conftest import authority, host  # noqa: F401
+from tests.transport.ends import on_uvloop, until
 
 
 async def pair(address, identity):
@@ -15,10 +16,12 @@ async def pair(address, identity):
     meshes, told = [], ([], [])
     listeners = [sockets.listen(address) for _ in range(2)]
     for number, listener in enumerate(listeners):
-        order, ticket = SeatOrder("job-1", 1, number, "worker"), types.SimpleNamespace(identity=identity)
-        seat = types.SimpleNamespace(order=order, ticket=ticket, listener=listener, machine=str(number))
+        order, launch = TaskOrder("job-1", 1, number, "worker"), types.SimpleNamespace(identity=identity)
+        task = types.SimpleNamespace(
+            network=Network(), order=order, launch=launch, listener=listener, machine=str(number)
+        )
         events = told[number]
-        one = mesh.Mesh(seat, lambda _, new, to=events: to.extend(new), id, lambda *_, to=events: to.append("lost"))
+        one = mesh.Mesh(task, lambda _, new, to=events: to.extend(new), id, lambda *_, to=events: to.append("lost"))
         one.places = {at: peer.Place(sockets.address_of(each), str(at)) for at, each in enumerate(listeners)}
         await one.listen()
         meshes.append(one)
@@ -30,7 +33,7 @@ async def pair(address, identity):
 async def test_a_message_may_be_longer_than_any_frame(host, authority, monkeypatch):  # noqa: F811
     monkeypatch.setattr(mesh, "SLICE_BYTES", 1000)
     sender, _, events = await pair(host, authority.issue("job-1"))
-    monkeypatch.setattr("ebbtide.net.link.MAX_FRAME_BYTES", 1100)
+    monkeypatch.setattr("ebbtide.transport.link.MAX_FRAME_BYTES", 1100)
     messages = [peer.Failed("x" * size) for size in (1, 5000, 900, 900, 100_000, 2)]
     for message in messages:
         sender.post([1], message)

@@ -3,42 +3,50 @@
 import numpy as np
 import pytest
 
-from ebbtide.protocol.jobs import JobSpec, Limits
-from ebbtide.protocol.peer import Done, Epoch, Place
+from ebbtide.job.spec import JobSpec, Limits
+from ebbtide.protocol.peer import SETUP, Done, Epoch, Place
 from ebbtide.runtime.coordinator.meter import Meter
-from ebbtide.runtime.coordinator.rounds import Layout, Round
+from ebbtide.runtime.coordinator.rounds import EpochLayout, Round
 
 
 class Metered:
     def __init__(self):
-        self.meter = Meter(JobSpec("j", "j.py:J", {}, 4, Limits(2, 1, 4), "fixed"), 1.0, None)
-        self._layout, self._iteration, self._ideal_s = Layout(Epoch(0, 0, [0, 0, 1, 1], 9)), 0, 0.0
+        self.meter = Meter(JobSpec("j", "j.py:J", {}, 4, Limits(2, 1, 4), "fixed"), 1.0)
+        self._layout, self._iteration, self._ideal_s = EpochLayout(Epoch(0, 0, [0, 0, 1, 1], 9)), 0, 0.0
 
     def run(self, iterations, wall_s, timed_s=(1.0, 1.0), reports=({}, {})):
         """Returns the last iteration's unusual overhead, which a resize would report as its pause."""
         for _ in range(iterations):
             self._ideal_s += max(timed_s)
             current = Round(self._layout)
-            for seat, report in enumerate(reports):
-                timings = np.full(2, timed_s[seat] / 2, np.float32).tobytes()
-                current.dones[seat] = Done(self._iteration, 0, False, timings, 0, 0, ideal_s=self._ideal_s, **report)
+            for task, report in enumerate(reports):
+                timings = np.full(2, timed_s[task] / 2, np.float32).tobytes()
+                current.dones[task] = Done(self._iteration, 0, False, timings, 0, 0, ideal_s=self._ideal_s, **report)
             extra_s = self.meter.observe(current, wall_s, {0: Place("", "a"), 1: Place("", "b")})
             self._iteration += 1
         return extra_s
 
 
+def test_the_cost_of_starting_workers_leaves_out_the_setup_and_ignores_the_result():
+    meter, layout = Metered().meter, EpochLayout(Epoch(0, SETUP, [0, 0, 1, 1], 9))
+    for iteration, age_s in ((SETUP, 7.0), (50, 900.0)):
+        dones = {task: Done(iteration, 0, False, b"", 0, 0, ideal_s=2.0) for task in (0, 1)}
+        meter.observe_setup(Round(layout, final=iteration != SETUP, dones=dones), age_s)
+        assert meter.model.load().start_s == 5.0
+
+
 def test_time_in_which_another_process_had_the_core_is_lost_and_earns_no_slack():
     job = Metered()
     job.run(20, 1.6, (1.6, 1.2), ({"queued_s": 0.6}, {"queued_s": 0.2}))
-    load = job.meter.gauge.load()
-    assert (load.shadow_s, load.lost_s) == pytest.approx((20, 12), rel=1e-4)
+    load = job.meter.model.load()
+    assert (load.baseline_s, load.lost_s) == pytest.approx((20, 12), rel=1e-4)
 
 
 def test_a_wait_for_the_core_scheduler_is_neither_overhead_nor_a_pause():
     job = Metered()
     job.run(60, 1.05)
     extra_s = job.run(20, 1.85, reports=({"core_wait_s": 0.8}, {"core_wait_s": 0.3}))
-    load = job.meter.gauge.load()
+    load = job.meter.model.load()
     assert (extra_s, load.overhead_s, load.core_wait_s / 20) == pytest.approx((0, 0.05, 0.8), abs=1e-3)
 
 
@@ -52,4 +60,4 @@ def test_a_delay_that_the_workers_waits_cannot_explain_is_overhead():
 def test_probes_count_only_while_most_workers_compute(second, baseline_s):
     job = Metered()
     job.run(20, 2.0, (1.0, 2.0), ({"probe_s": 1e-4, "machine_cores": 8}, second))
-    assert job.meter.gauge.load().shadow_s == pytest.approx(20 * baseline_s, rel=1e-4)
+    assert job.meter.model.load().baseline_s == pytest.approx(20 * baseline_s, rel=1e-4)

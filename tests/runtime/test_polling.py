@@ -1,6 +1,6 @@
 """When a waiting worker polls, and when it sleeps."""
 
-from ebbtide.runtime.worker.polling import Polling
+from ebbtide.runtime.worker.driver import Polling
 
 
 def after(wall_s, cpu_s, polled_s=0.0):

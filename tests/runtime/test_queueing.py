@@ -1,9 +1,11 @@
+"""How a worker accounts for time spent waiting for a processor."""
+
 import os
 import subprocess
 import sys
 import time
 
-from ebbtide.runtime.worker.queueing import Queueing
+from ebbtide.runtime.worker.usage import Queueing
 
 
 def compute(seconds):

@@ -1,7 +1,9 @@
+"""A job's runtime under killed workers, lost messages and a store that is down."""
+
 import pytest
 
-from ebbtide.agent.settings import Timeouts
-from ebbtide.runtime.coordinator import saving
+from ebbtide.protocol.agent_settings import Timeouts
+from ebbtide.runtime.coordinator import checkpointer
 from ebbtide.runtime.coordinator.watchdog import Watchdog
 from tests.runtime.stage import Stage
 from tests.sim.tangle import Tangle
@@ -17,21 +19,21 @@ def test_workers_killed_among_resizes_cost_only_time(seed):
         if stage.report:
             stage.resize(draw.randint(1, 8), move_coordinator=draw.random() < 0.3)
         stage.run(draw.uniform(0, 1))
-        draw.choice([seat for seat in stage.seats.values() if seat.alive and seat.order.role == "worker"]).kill()
+        draw.choice([task for task in stage.tasks.values() if task.alive and task.order.role == "worker"]).kill()
     stage.finish_right()
 
 
-def test_a_reset_link_between_members_starts_a_new_term():
+def test_a_reset_link_between_members_starts_a_new_attempt():
     stage = Stage(Tangle(), 3)
     stage.run_to(5)
     one, other, _ = stage.report.members
-    stage.seats[one].reset_link(other)
+    stage.tasks[one].reset_link(other)
     assert stage.run(2, until=lambda: stage.term == 2), "it must not be left to the watchdog"
     stage.finish_right()
     assert stage.term == 2
 
 
-def test_messages_that_never_arrive_start_a_new_term():
+def test_messages_that_never_arrive_start_a_new_attempt():
     stage = Stage(Tangle(), 6)
     stage.run_to(5)
     stage.kernel.cuts.add(("host1", "host2"))
@@ -40,20 +42,20 @@ def test_messages_that_never_arrive_start_a_new_term():
 
 
 @pytest.mark.parametrize("victim", ["manifest", "state"])
-@pytest.mark.parametrize("inline_bytes", [0, saving.INLINE_BYTES])
+@pytest.mark.parametrize("inline_bytes", [0, checkpointer.INLINE_BYTES])
 def test_a_damaged_checkpoint_is_never_restored(victim, inline_bytes, monkeypatch):
     """Whether the workers read it, or the coordinator does for them."""
-    monkeypatch.setattr(saving, "INLINE_BYTES", inline_bytes)
+    monkeypatch.setattr(checkpointer, "INLINE_BYTES", inline_bytes)
     stage = Stage(Tangle(iterations=200), 3)
     assert stage.run(until=lambda: len(stage.saves) == 2)
     good, bad = stage.saves
-    state = next(extent for extent in stage.shelf.manifest(bad).extents if extent.kind == "state")
+    state = next(extent for extent in stage.checkpoints.manifest(bad).extents if extent.kind == "state")
     key = bad.key if victim == "manifest" else state.key
     for copy in stage.ground.blobs.keys(key):  # a manifest has two
         data = bytearray(stage.ground.blobs.objects[copy])
         data[len(data) // 2] ^= 1
         stage.ground.blobs.objects[copy] = bytes(data)
-    stage.seats[stage.report.members[0]].kill()
+    stage.tasks[stage.report.members[0]].kill()
     stage.finish_right()
     assert min(note["iteration"] for note in stage.notes("computed") if note["term"] == 3) == good.iteration
     assert not [note for note in stage.notes("computed") if note["term"] == 2]
@@ -98,7 +100,7 @@ def test_a_job_that_gets_nowhere_does_not_keep_its_machines_on():
     stage = Stage(Tangle(iterations=150), 3)
     stage.recording = False
     stage.run_to(5)
-    coordinator, worker = stage.seats[stage.report.seat].core, stage.seats[stage.report.members[0]]
+    coordinator, worker = stage.tasks[stage.report.task].core, stage.tasks[stage.report.members[0]]
     assert_a_stall_ends_service(stage, coordinator, worker)
     stage.run_to(20)
     assert coordinator.serving
@@ -109,14 +111,14 @@ def test_a_job_that_gets_nowhere_does_not_keep_its_machines_on():
 @pytest.mark.parametrize("when", ["setup", "result"])
 def test_a_job_that_stalls_outside_its_iterations_does_not_keep_its_machines_on(when):
     stage = Stage(Tangle(iterations=20), 3)
-    coordinator = stage.seats[stage.assignment.coordinator].core
+    coordinator = stage.tasks[stage.assignment.coordinator].core
 
     def has_come():
-        current = coordinator._rounds.get(coordinator.iteration)
+        current = coordinator.rounds.current
         return current and (when == "setup" or current.final)
 
     assert stage.run(until=has_come)
-    worker = stage.seats[min(stage.assignment.workers)]
+    worker = stage.tasks[min(stage.assignment.workers)]
     assert_a_stall_ends_service(stage, coordinator, worker)
     stage.finish_right()
 

@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 
 import ebbtide
+from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol import peer
-from ebbtide.protocol.jobs import CheckpointRef
 from ebbtide.runtime.actions import Send
 from ebbtide.runtime.coordinator import waves
-from ebbtide.runtime.coordinator.saving import Saving
+from ebbtide.runtime.coordinator.checkpointer import Checkpointer
 from tests.runtime.stage import Stage
 from tests.sim.tangle import Tangle
 
@@ -16,7 +16,7 @@ LARGE = 1 << 30
 
 
 class Chain(ebbtide.Job):
-    """Large letters to the blocks on either side."""
+    """Large messages to the blocks on either side."""
 
     blocks = 48
 
@@ -34,74 +34,77 @@ class Chain(ebbtide.Job):
         return block.iteration >= 60
 
 
-def urges(actions):
-    return [(action.seats, action.message.urgency) for action in actions]
+def priorities(actions):
+    return [(action.tasks, action.message.priority) for action in actions]
 
 
-def test_an_upload_is_told_each_change_of_urgency_once():
-    saving = Saving(1, 1.0)
-    assert not saving.urge(0, False, False, False, LARGE)
-    saving.order(5, [1, 2])
-    assert not saving.urge(0, False, False, False, 1 << 20)
-    assert urges(saving.urge(0, False, False, False, LARGE)) == [([1, 2], "yield")]
-    assert not saving.urge(1, False, False, False, LARGE)
-    saving.add(1, peer.Part(5, [], [], 0.0))
-    assert urges(saving.urge(2, False, True, False, LARGE)) == [([2], "crawl")]
-    assert urges(saving.urge(3, True, True, False, LARGE)) == [([2], "hurry")]
+def test_an_upload_is_told_each_change_of_priority_once():
+    checkpointer = Checkpointer(1, 1.0)
+    assert not checkpointer.pace_upload(0, False, False, False, LARGE)
+    checkpointer.order(5, [1, 2])
+    assert not checkpointer.pace_upload(0, False, False, False, 1 << 20)
+    assert priorities(checkpointer.pace_upload(0, False, False, False, LARGE)) == [([1, 2], "background")]
+    assert not checkpointer.pace_upload(1, False, False, False, LARGE)
+    checkpointer.add(1, peer.Part(5, [], [], 0.0))
+    assert priorities(checkpointer.pace_upload(2, False, True, False, LARGE)) == [([2], "minimal")]
+    assert priorities(checkpointer.pace_upload(3, True, True, False, LARGE)) == [([2], "full")]
 
 
 def test_time_spent_crawling_does_not_put_off_the_next_checkpoint():
-    saving = Saving(1, 1.0)
-    saving.order(5, [1])
-    saving.reach(100, b"")
-    saving.urge(105, False, True, False, LARGE)
-    saving.urge(165, False, False, False, LARGE)
-    saving.committed(170, CheckpointRef(5, 1, "key", "checksum"), None)
-    assert saving.due_at == pytest.approx(130)
+    checkpointer = Checkpointer(1, 1.0)
+    checkpointer.order(5, [1])
+    checkpointer.reach(100, b"")
+    checkpointer.pace_upload(105, False, True, False, LARGE)
+    checkpointer.pace_upload(165, False, False, False, LARGE)
+    checkpointer.committed(170, CheckpointRef(5, 1, "key", "checksum"), None)
+    assert checkpointer.due_at == pytest.approx(130)
 
 
 def test_an_upload_that_holds_a_leaver_does_not_crawl_through_a_long_move():
-    saving = Saving(1, 1.0)
-    saving.order(5, [1])
-    saving.reach(100, b"")
-    told = {now: urges(saving.urge(now, False, True, True, LARGE)) for now in range(100, 200)}
-    assert {now: word for now, word in told.items() if word} == {100: [([1], "crawl")], 131: [([1], "yield")]}
+    checkpointer = Checkpointer(1, 1.0)
+    checkpointer.order(5, [1])
+    checkpointer.reach(100, b"")
+    told = {now: priorities(checkpointer.pace_upload(now, False, True, True, LARGE)) for now in range(100, 200)}
+    assert {now: message for now, message in told.items() if message} == {
+        100: [([1], "minimal")],
+        131: [([1], "background")],
+    }
 
 
 def test_a_checkpoint_waits_for_a_lengthy_move_but_for_two_minutes_at_most():
     def falls_at(move_s):
-        saving = Saving(1, 1.0)
-        return next(now for now in range(1000) if saving.due(now, now < move_s, LARGE, lengthy=now < move_s))
+        checkpointer = Checkpointer(1, 1.0)
+        return next(now for now in range(1000) if checkpointer.due(now, now < move_s, LARGE, lengthy=now < move_s))
 
     assert 80 <= falls_at(80) < 85
     assert falls_at(900) == 120
 
 
 def test_only_the_last_checkpoint_of_an_undisturbed_job_hurries(monkeypatch):
-    told, urge = [], Saving.urge
+    told, pace_upload = [], Checkpointer.pace_upload
 
     def watched(*arguments):
-        actions = urge(*arguments)
-        told.extend(action.message.urgency for action in actions if isinstance(action, Send))
+        actions = pace_upload(*arguments)
+        told.extend(action.message.priority for action in actions if isinstance(action, Send))
         return actions
 
-    monkeypatch.setattr(Saving, "urge", watched)
+    monkeypatch.setattr(Checkpointer, "pace_upload", watched)
     Stage(Tangle(padding=2 << 20), 2).finish_right()
-    assert told[0] == "yield" and told[-1] == "hurry" and "crawl" not in told
+    assert told[0] == "background" and told[-1] == "full" and "minimal" not in told
 
 
 def test_a_links_waves_are_small_until_one_has_been_timed():
     owners, target = np.repeat(np.int32([0, 1]), 32), np.repeat(np.int32([0, 2, 1, 3]), 16)
     course = owners, target, np.full(64, 8 << 20), np.full(64, 0.03), {0: "a", 1: "a", 2: "b", 3: "b"}
-    roads = waves.Roads()
-    _, first_s = roads.wave(*course)
-    roads.learn(first_s, first_s, 0.0)
-    assert roads.wave(*course)[1] > 1.5 * first_s
+    bandwidth = waves.BandwidthModel()
+    _, first_s = bandwidth.wave(*course)
+    bandwidth.learn(first_s, first_s, 0.0)
+    assert bandwidth.wave(*course)[1] > 1.5 * first_s
 
 
 def test_blocks_that_write_to_another_machine_go_first():
     job = Chain()
-    Stage(job, 4).run_to(3)  # seats 1 and 2 share a machine, and so do 3 and 4
+    Stage(job, 4).run_to(3)  # tasks 1 and 2 share a machine, and so do 3 and 4
     order = [block for iteration, block in job.started if iteration == 2]
     assert [block for block in order if 12 <= block < 24] == [23, *range(12, 23)]
 

@@ -2,18 +2,18 @@
 
 from ebbtide.protocol.control import ABANDONED_S
 from ebbtide.protocol.peer import Epoch
-from ebbtide.runtime.coordinator.rounds import Layout, Round
+from ebbtide.runtime.coordinator.rounds import EpochLayout, Round
 from ebbtide.runtime.coordinator.watchdog import Watchdog
 
 
 def machines_kept_s(news_at, iteration_s):
     """How long a job keeps its machines if it falls silent in the iteration after one with news at these seconds."""
-    current = Round(Layout(Epoch(0, 0, [0, 1], 9)))
+    current = Round(EpochLayout(Epoch(0, 0, [0, 1], 9)))
     watchdog = Watchdog(0.0, stall_s=600)
     for now in news_at:
         watchdog.tick(now, current, iteration_s)
         if news_at[now]:
-            watchdog.stir()
+            watchdog.progressed()
     watchdog.next_round()
     for silent_s in range(1, 600):
         watchdog.tick(iteration_s + silent_s, current, iteration_s)

@@ -2,9 +2,9 @@
 
 import pytest
 
-from ebbtide.protocol.jobs import CheckpointRef
-from ebbtide.runtime.actions import Announce
-from ebbtide.runtime.coordinator.unrecorded import PATIENT_TICKS, Unrecorded
+from ebbtide.job.spec import CheckpointRef
+from ebbtide.runtime.actions import WriteMarker
+from ebbtide.runtime.coordinator.unrecorded import MARKER_AFTER_TICKS, Unrecorded
 
 
 def checkpoint(key, final=False):
@@ -12,11 +12,11 @@ def checkpoint(key, final=False):
 
 
 @pytest.mark.parametrize("final", [False, True])
-def test_a_checkpoint_that_follows_an_unrecorded_one_is_announced_at_once_and_only_once(final):
+def test_a_checkpoint_that_follows_an_unrecorded_one_gets_a_marker_at_once_and_only_once(final):
     unrecorded, second = Unrecorded(), checkpoint("second", final)
     assert unrecorded.add(checkpoint("first")) == []
-    assert unrecorded.add(second) == [Announce(second, None)]
-    assert not any(unrecorded.tick() for _ in range(2 * PATIENT_TICKS))
+    assert unrecorded.add(second) == [WriteMarker(second, None)]
+    assert not any(unrecorded.tick() for _ in range(2 * MARKER_AFTER_TICKS))
 
 
 def test_a_final_checkpoint_that_follows_a_recorded_one_gives_the_controller_time():
@@ -24,4 +24,4 @@ def test_a_final_checkpoint_that_follows_a_recorded_one_gives_the_controller_tim
     unrecorded.add(first)
     assert unrecorded.recorded(first)
     assert unrecorded.add(final) == []
-    assert [unrecorded.tick() for _ in range(PATIENT_TICKS)][-1] == [Announce(final, None)]
+    assert [unrecorded.tick() for _ in range(MARKER_AFTER_TICKS)][-1] == [WriteMarker(final, None)]

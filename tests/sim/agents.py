@@ -1,13 +1,13 @@
-"""One machine's agent: the real `Machine`, with seats of `seats.py` for its processes."""
+"""One machine's agent: the real `TaskManager`, with tasks of `tasks.py` for its processes."""
 
 from ebbtide.agent import machine
-from ebbtide.agent.settings import Timeouts
 from ebbtide.protocol import peer
-from ebbtide.protocol.control import BEAT_S, Directive, MachineReport, Orders
-from ebbtide.runtime.worker.vouching import Vouching
+from ebbtide.protocol.agent_settings import Timeouts
+from ebbtide.protocol.control import HEARTBEAT_S, Directive, MachineReport, Orders
+from ebbtide.runtime.worker.lease_renewal import LeaseRenewal
 from tests.sim.kernel import Process
-from tests.sim.seats import CoordinatorShell, WorkerShell
 from tests.sim.tangle import Tangle
+from tests.sim.tasks import CoordinatorShell, WorkerShell
 from tests.sim.uplinks import Uplink
 
 MEMORY_BYTES = 16 << 30
@@ -23,27 +23,29 @@ class Mistyped(Tangle):
 
 
 class Worker(WorkerShell):
-    def __init__(self, agent, order, ticket):
-        job = Mistyped(**ticket.spec.params)
+    def __init__(self, agent, order, launch_spec):
+        job = Mistyped(**launch_spec.spec.params)
         job.has_typo = lambda: order.job in agent.world.typos
         super().__init__(agent.world.ground, agent.host, order, job)
         self.agent, self.speed = agent, agent.speed
-        if order.seat % 5 == 2:
+        if order.task % 5 == 2:
             self.write_files(upload_s=0.2)
-        self._vouching = Vouching(lambda: agent.core.serving(self.kernel.now), self.kernel.now)
+        self._lease_renewal = LeaseRenewal(lambda: agent.core.serving(self.kernel.now), self.kernel.now)
         self._deliver, self.on_message = self.on_message, self._on_message
 
     def _on_message(self, sender, message):
         if type(message) is peer.Go or (type(message) is peer.Probe and message.serving):
-            self._vouching.heard(self.kernel.now)
+            self._lease_renewal.heard(self.kernel.now)
         self._deliver(sender, message)
 
 
 class Coordinator(CoordinatorShell):
-    def __init__(self, agent, order, ticket):
+    def __init__(self, agent, order, launch_spec):
         self.agent = agent
-        self.uplink = Uplink(agent.world, self, ticket.identity.name, Directive, self.on_directive, self._on_uplink)
-        super().__init__(agent.world.ground, agent.host, order, ticket.spec, self.uplink.send, ticket.speed)
+        self.uplink = Uplink(
+            agent.world, self, launch_spec.identity.name, Directive, self.on_directive, self._on_uplink
+        )
+        super().__init__(agent.world.ground, agent.host, order, launch_spec.spec, self.uplink.send, launch_spec.speed)
         self.after(self.kernel.latency(), self._on_uplink)
 
     def _on_uplink(self):
@@ -65,18 +67,18 @@ class Agent(Process):
         super().__init__(world.kernel, id)
         self.world, self.token = world, token
         self.incarnation = f"run-{next(world.numbers)}"
-        self.core = machine.Machine(self.incarnation, world.slots, Timeouts(), self.kernel.now, age_s)
+        self.core = machine.TaskManager(self.incarnation, world.slots, Timeouts(), self.kernel.now, age_s)
         self.speed = self.kernel.random.choice((0.3, 0.5, 0.5, 0.5))
         self.preempted = False
         self.uplink = None
-        self.children = {}  # by the core's numbers; None for a base, a template or an unannounced seat
+        self.children = {}  # by the core's numbers; None for a base, a template or an unannounced task
         self._dead = set()
-        self._tickets = {}
+        self._launch_specs = {}
         self._serial = 0
-        self.after(0, self._beat)
+        self.after(0, self._heartbeat)
 
     @property
-    def seats(self):
+    def tasks(self):
         return [child for child in self.children.values() if child and child.alive]
 
     def act(self):
@@ -85,19 +87,19 @@ class Agent(Process):
 
     def pause(self):
         super().pause()
-        for seat in self.seats:
-            seat.pause()
+        for task in self.tasks:
+            task.pause()
 
     def resume(self):
-        for process in self.kernel.random.sample([*self.seats, super()], len(self.seats) + 1):
+        for process in self.kernel.random.sample([*self.tasks, super()], len(self.tasks) + 1):
             process.resume()
 
     def kill(self, silently=False):
         """Its processes go with it."""
         if self.alive:
             super().kill()
-            for seat in self.seats:
-                seat.kill(silently)
+            for task in self.tasks:
+                task.kill(silently)
             if self.uplink and not silently:
                 self.uplink.close()
 
@@ -115,22 +117,23 @@ class Agent(Process):
     def _gone(self, number):
         if number in self.children:
             del self.children[number]
-            self._carry_out(self.core.gone(number, "killed by signal 9", self.kernel.now))
+            self._carry_out(self.core.gone(number, machine.Ending("killed by signal 9"), self.kernel.now))
 
-    def _beat(self):
-        self.after(BEAT_S, self._beat)
+    def _heartbeat(self):
+        self.after(HEARTBEAT_S, self._heartbeat)
         self._carry_out(self.core.tick(self.kernel.now))
         self._report()
 
     def _report(self):
-        core, core.changed = self.core, False
+        core = self.core
+        core.reported()
         if self.uplink and self.alive:
             self._serial += 1
             who = self.host, self.incarnation, self._serial, self.host, self.world.slots, MEMORY_BYTES
-            self.uplink.send(MachineReport(*who, core.seats(), core.tickets(), self.preempted))
+            self.uplink.send(MachineReport(*who, core.tasks(), core.launch_specs(), self.preempted))
 
     def _obey(self, orders):
-        self._carry_out(self.core.obey(orders, self.kernel.now))
+        self._carry_out(self.core.apply_orders(orders, self.kernel.now))
 
     def _carry_out(self, actions):
         for action in actions:
@@ -139,14 +142,14 @@ class Agent(Process):
             match action:
                 case machine.StartBase(number):
                     self._fork(number)
-                case machine.StartTemplate(number, _, job, ticket):
-                    self._tickets[job] = ticket
+                case machine.StartTemplate(number, _, job, launch_spec):
+                    self._launch_specs[job] = launch_spec
                     self._fork(number)
-                case machine.StartSeat(number, _, order):
+                case machine.StartTask(number, _, order):
                     self._fork(number, order)
                 case machine.Kill(number):
-                    if (seat := self.children[number]) and seat.running:
-                        self.world.tell(seat, "dismissed", {})
+                    if (task := self.children[number]) and task.running:
+                        self.world.tell(task, "dismissed", {})
                     self.kill_child(number)
                 case machine.Enlist():
                     self.uplink = Uplink(self.world, self, f"launch-{self.token}", Orders, self._obey, self._report)
@@ -163,13 +166,13 @@ class Agent(Process):
     def _announce(self, number, order):
         if number not in self.children or number in self._dead:
             return
-        seat = None
+        task = None
         if order:
             kind = Worker if order.role == "worker" else Coordinator
-            seat = self.children[number] = kind(self, order, self._tickets[order.job])
-            seat.number = number
-        self._carry_out(self.core.announced(number, number, seat.port if seat else 0, self.kernel.now))
-        if seat:
-            self.world.tell(seat, "started", {})
+            task = self.children[number] = kind(self, order, self._launch_specs[order.job])
+            task.number = number
+        self._carry_out(self.core.announced(number, number, task.port if task else 0, self.kernel.now))
+        if task:
+            self.world.tell(task, "started", {})
         else:
-            self._carry_out(self.core.reached(number, "ready", self.kernel.now))
+            self._carry_out(self.core.ready(number, self.kernel.now))

@@ -1,4 +1,4 @@
-"""Crashes one party at one step of a handoff, a checkpoint, a launch or a release. Each hit leaves a mark."""
+"""An aim is a step of a handoff, a checkpoint, a launch or a release, and a party to crash at that step."""
 
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -26,9 +26,9 @@ STEPS = {
     "handoff: acknowledging a block": _MOVE,
     "handoff: saying cleared": _MOVE,
     "handoff: change done": _MOVE,
-    "handoff: letting seats go": _MOVE,
-    "handoff: deciding to free seats": _ANY,
-    "handoff: freed seats recorded": _ANY,
+    "handoff: letting tasks go": _MOVE,
+    "handoff: deciding to free tasks": _ANY,
+    "handoff: freed tasks recorded": _ANY,
     "succession: successor ready": (*_ANY, "successor"),
     "succession: naming the successor": (*_ANY, "successor"),
     "succession: handing over": (*_ANY, "successor"),
@@ -61,7 +61,7 @@ STEPS = {
 AIMS = [(step, party) for step, parties in STEPS.items() for party in parties]
 
 # The first of each is what a crash is for that party.
-_SEAT_BLOWS = ("crash_seat", "pause_seat", "pause_seat", "reset_link")
+_TASK_BLOWS = ("crash_task", "pause_task", "pause_task", "reset_link")
 _BLOWS = {
     "controller": ("crash_controller", "pause_controller", "partition_controller"),
     "agent": ("restart_agent", "pause_machine"),
@@ -71,13 +71,13 @@ _BLOWS = {
     "store": ("stop_store",),
 }
 # Only chatty jobs reach this step, so it takes no turn among the aims.
-SETTLING, SETTLING_PARTIES = "collective: telling the other speakers", _ANY
-_COMMONPLACE = {peer.Letters, peer.Returned, peer.Contribute, peer.Resolve, peer.Done}
+SETTLING, SETTLING_PARTIES = "collective: telling the other node leaders", _ANY
+_COMMONPLACE = {peer.BlockMessages, peer.BuffersRead, peer.Contribute, peer.Resolve, peer.Done}
 _NOTES = {
     "gave": "handoff: giving a block",
     "took": "handoff: acknowledging a block",
     "change": "handoff: change done",
-    "released": "handoff: letting seats go",
+    "released": "handoff: letting tasks go",
     "succeeded": "succession: handing over",
     "copied": "checkpoint: copying",
     "offer": "checkpoint: offering",
@@ -86,12 +86,12 @@ _NOTES = {
 _ACTIONS = {
     actions.Store: "checkpoint: storing a part",
     actions.Commit: "checkpoint: storing the manifest",
-    actions.Announce: "adoption: announcing",
+    actions.WriteMarker: "adoption: announcing",
     actions.Sweep: "checkpoint: sweeping",
 }
 _COMMITS = {
     "assignment": ("handoff: deciding an assignment", "handoff: assignment recorded"),
-    "freed": ("handoff: deciding to free seats", "handoff: freed seats recorded"),
+    "freed": ("handoff: deciding to free tasks", "handoff: freed tasks recorded"),
     "adopted": ("adoption: deciding", "adoption: recorded"),
     "saved": ("checkpoint: deciding to save", "checkpoint: save recorded"),
 }
@@ -105,9 +105,9 @@ def mark(step, party):
 class _Cast:
     """The parties to a job's newest handoff."""
 
-    plan: tuple[int, int] = (0, 0)
+    handoff_id: tuple[int, int] = (0, 0)
     waves: int = 0
-    seats: defaultdict[str, list[int]] = field(default_factory=lambda: defaultdict(list))
+    tasks: defaultdict[str, list[int]] = field(default_factory=lambda: defaultdict(list))
 
 
 class Aims:
@@ -120,19 +120,19 @@ class Aims:
         """Without `crash`, the party is paused or cut off instead."""
         self._armed[step] = party, chance, crash
 
-    def see_action(self, seat, action):
+    def see_action(self, task, action):
         if type(action) is actions.Send and type(action.message) in _COMMONPLACE:
-            if type(action.message) is peer.Contribute and seat.places[action.seats[0]].machine != seat.host:
+            if type(action.message) is peer.Contribute and task.places[action.tasks[0]].machine != task.host:
                 self.world.marks[SETTLING] += 1
-                self._reach(SETTLING, seat.order.job, seat)
+                self._reach(SETTLING, task.order.job, task)
             return
-        if self._armed and (step := self._step_of(seat, action)):
-            self._reach(step, seat.order.job, seat)
+        if self._armed and (step := self._step_of(task, action)):
+            self._reach(step, task.order.job, task)
 
     def see_event(self, source, event, facts):
         if not self._armed:
             return
-        if event == "started" and not self.world.judge.jobs[source.order.job].seats[source.order.seat].vital:
+        if event == "started" and not self.world.judge.jobs[source.order.job].tasks[source.order.task].vital:
             self._reach("handoff: newcomer started", source.order.job, source)
         elif event in ("requested", "up"):
             self._reach("launch: machine up" if event == "up" else "launch: carried out", machine=facts["machine"])
@@ -148,33 +148,33 @@ class Aims:
             elif event in ("launched", "terminated") and facts["machines"] and not recorded:
                 kind = "launch" if event == "launched" else "release"
                 self._reach(f"{kind}: deciding on the reply", machine=facts["machines"][0])
-        if recorded and any(isinstance(chore, Adopt) for chore in batch.chores):
+        if recorded and any(isinstance(request, Adopt) for request in batch.store_requests):
             self._reach("adoption: searching")
         if batch.launch:
             self._reach("launch: recorded" if recorded else "launch: deciding")
         if batch.terminate:
             self._reach("release: recorded" if recorded else "release: deciding", machine=batch.terminate[0])
 
-    def _step_of(self, seat, action):
-        order, cast = seat.order, self._casts[seat.order.job]
+    def _step_of(self, task, action):
+        order, cast = task.order, self._casts[task.order.job]
         match action:
-            case actions.Note("epoch", facts) if facts["coordinator"] != order.seat:
+            case actions.Note("epoch", facts) if facts["coordinator"] != order.task:
                 return "succession: naming the successor"
             case actions.Note("epoch", facts) if facts["number"]:
                 cast.waves += 1
                 return "handoff: naming the epoch" if cast.waves == 1 else "handoff: naming a later wave"
-            case actions.Note("settled") if order.seat in cast.seats["successor"] and cast.plan[1]:
+            case actions.Note("settled") if order.task in cast.tasks["successor"] and cast.handoff_id[1]:
                 return "succession: taking over"
             case actions.Note(event):
                 return _NOTES.get(event)
-            case actions.Send([to], peer.Prepare() as prepare) if prepare.plan:
-                if cast.plan != (order.term, prepare.plan):
-                    cast = self._casts[order.job] = _Cast((order.term, prepare.plan))
-                succeeds = self.world.judge.jobs[order.job].seats[to].role == "coordinator"
+            case actions.Send([to], peer.Prepare() as prepare) if prepare.handoff_id:
+                if cast.handoff_id != (order.term, prepare.handoff_id):
+                    cast = self._casts[order.job] = _Cast((order.term, prepare.handoff_id))
+                succeeds = self.world.judge.jobs[order.job].tasks[to].role == "coordinator"
                 for party, plays in (("giver", prepare.gives), ("taker", prepare.takes), ("successor", succeeds)):
-                    cast.seats[party] += [to] if plays else []
+                    cast.tasks[party] += [to] if plays else []
                 return "handoff: ordering to prepare"
-            case actions.Send(_, peer.Ready(plan)) if plan:
+            case actions.Send(_, peer.Ready(handoff_id)) if handoff_id:
                 return "handoff: saying ready" if order.role == "worker" else "succession: successor ready"
             case actions.Send(_, peer.Cleared()):
                 return "handoff: saying cleared"
@@ -184,7 +184,7 @@ class Aims:
                 return "checkpoint: ordering the final states"
             case actions.Send(_, peer.Finish()):
                 return "checkpoint: ordering the result"
-            case actions.Ship(_, peer.Stock()):
+            case actions.SendPayload(_, peer.Prefetch()):
                 return "handoff: sending constants"
         return _ACTIONS.get(type(action))
 
@@ -200,18 +200,18 @@ class Aims:
 
     def _strike(self, party, crash, job, actor, machine):
         world, strike = self.world, self.world.faults.strike
-        blows = _BLOWS.get(party, _SEAT_BLOWS)
+        blows = _BLOWS.get(party, _TASK_BLOWS)
         kind = blows[0] if crash else world.kernel.random.choice(blows[1:] or blows)
         if party in ("controller", "records", "cloud", "store"):
             return strike(kind)
-        seats = world.seats(job) if job else []
-        cast = self._casts[job].seats
+        tasks = world.tasks(job) if job else []
+        cast = self._casts[job].tasks
         if party in ("coordinator", "worker"):
-            seats = [seat for seat in seats if seat.order.role == party and seat.order.seat not in cast["successor"]]
-            seats = seats or [seat for seat in world.seats(job) if seat.order.role == party]
+            tasks = [task for task in tasks if task.order.role == party and task.order.task not in cast["successor"]]
+            tasks = tasks or [task for task in world.tasks(job) if task.order.role == party]
         elif party in ("giver", "taker", "successor"):
-            seats = [seat for seat in seats if seat.order.seat in cast[party]]
-        victim = actor if actor in seats else seats and world.kernel.random.choice(seats)
+            tasks = [task for task in tasks if task.order.task in cast[party]]
+        victim = actor if actor in tasks else tasks and world.kernel.random.choice(tasks)
         if party in ("agent", "machine"):
             machine = victim.host if victim else machine
             return machine and strike(kind, machine)

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 
 from msgspec import structs
 
+from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol.api import ScaleStatus, job_id
-from ebbtide.protocol.jobs import JobSpec, Limits
 from tests.sim.kernel import Process
 
 RETRY_S = 1.5
@@ -90,5 +90,5 @@ class Client(Process):
             self.after(RETRY_S, self._retry, request)
 
     def _send(self, request):
-        for spell in [controller.spell for controller in self.world.controllers if controller.spell]:
-            self.kernel.stream(self, spell, spell.ask, self, request)
+        for leader_term in [controller.leader_term for controller in self.world.controllers if controller.leader_term]:
+            self.kernel.stream(self, leader_term, leader_term.ask, self, request)

@@ -1,8 +1,8 @@
-"""The simulated cloud's real books, whose machines run `agents.py`; and the real reaper."""
+"""The simulated cloud's real inventory, whose machines run `agents.py`; and the real reaper."""
 
 from ebbtide.cloud import reaper
 from ebbtide.cloud.provider import CloudError, Instance
-from ebbtide.cloud.simulated.books import Books
+from ebbtide.cloud.simulated.inventory import Inventory
 from ebbtide.cloud.spec import SimulatedSpec
 from tests.sim.agents import Agent
 from tests.sim.kernel import Process
@@ -17,8 +17,8 @@ class Cloud(Process):
     def __init__(self, world, boot_s):
         super().__init__(world.kernel, "cloud")
         self.world, self._speed = world, world.setup.speed
-        self.books = Books(boot_s, [], world.seed)
-        self.account = self.books.accounts[DEPLOYMENT]
+        self.inventory = Inventory(boot_s, [], world.seed)
+        self.account = self.inventory.accounts[DEPLOYMENT]
         self.agents = {}
         self.delay_s = 0.0  # of each call on its way here, at most
         self.changes_on_their_way = 0
@@ -42,16 +42,16 @@ class Cloud(Process):
         self._call(caller, answer, self._list)
 
     def enlisted(self, id):
-        self.books.come_up(self.now, id)
+        self.inventory.come_up(self.now, id)
         self.world.tell(self, "up", {"machine": id})
 
     def boot(self, id):
-        machine = self.books.machines[id]
+        machine = self.inventory.machines[id]
         if machine.ended_s is None and not (id in self.agents and self.agents[id].alive):
             self.agents[id] = Agent(self.world, id, machine.token, (self.now - machine.requested_s) / self._speed)
 
     def end(self, id, why, silently=True):
-        if self.books.end(self.now, id, why):
+        if self.inventory.end(self.now, id, why):
             if agent := self.agents.pop(id, None):
                 agent.kill(silently)
             self.world.tell(self, "ended", {"machine": id, "why": why})
@@ -71,14 +71,14 @@ class Cloud(Process):
         except CloudError as error:
             reply = error
         else:
-            if args and self.books.loses_reply(DEPLOYMENT):
+            if args and self.inventory.loses_reply(DEPLOYMENT):
                 self.world.marks["the cloud's reply is lost"] += 1
                 caller.after(self.kernel.random.choice((0.1, TIMEOUT_S)), answer, CloudError("no reply"))
                 return
         self.kernel.stream(self, caller, answer, reply)
 
     def _launch(self, token, count):
-        machines, fresh = self.books.launch(self.now, DEPLOYMENT, token, count)
+        machines, fresh = self.inventory.launch(self.now, DEPLOYMENT, token, count)
         for machine in machines if fresh else ():
             if machine.boots_s is not None:
                 self.kernel.after((machine.boots_s - self.now) / self._speed, self.boot, machine.id)
@@ -86,11 +86,11 @@ class Cloud(Process):
         return [self._instance(machine, machine.up_s is not None) for machine in machines]
 
     def _terminate(self, ids):
-        for machine in self.books.running(DEPLOYMENT, ids):
+        for machine in self.inventory.running(DEPLOYMENT, ids):
             self.end(machine.id, "terminated", silently=self.kernel.random.random() < 0.5)
 
     def _list(self):
-        return [self._instance(machine, up) for machine, up in self.books.listing(self.now, DEPLOYMENT)]
+        return [self._instance(machine, up) for machine, up in self.inventory.listing(self.now, DEPLOYMENT)]
 
     def _instance(self, machine, up):
         return Instance(machine.id, machine.token, machine.requested_s / self._speed, up)
@@ -101,7 +101,7 @@ class Reaper(Process):
         super().__init__(world.kernel, "reaper")
         self.world = world
         self._settings = reaper.Settings(SimulatedSpec, DEPLOYMENT)
-        self.core = reaper.Reaper(self._settings.boot_s, self._settings.lag_s)
+        self.core = reaper.BootTimer(self._settings.boot_s, self._settings.lag_s)
         self.after(0, self._sweep)
 
     def _sweep(self):

@@ -1,15 +1,16 @@
-"""Controller processes. Each spell of leadership runs the real core and the real switchboard."""
+"""Controller processes. Each leader term runs the real core and the real `PeerConnections`."""
 
-from ebbtide.control.background import perform
-from ebbtide.control.core.chores import Failed
+from ebbtide.base.work import finish
 from ebbtide.control.core.commands import BusyError, Commands, Refusal
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.outbox import Adopt
-from ebbtide.control.shell.switchboard import Switchboard
+from ebbtide.control.core.store_requests import Failed
+from ebbtide.control.shell.connections import PeerConnections
+from ebbtide.control.store_io import perform
 from ebbtide.protocol.api import job_id
 from ebbtide.store.blobs import BlobsError
-from ebbtide.store.checkpoint import DamagedError
-from tests.control.lending import lending
+from ebbtide.store.redundancy import DamagedError
+from tests.control.archived import restoring
 from tests.sim.kernel import Process
 
 SKEW_S = 0.1
@@ -22,30 +23,30 @@ class ControllerProcess(Process):
     def __init__(self, world, host):
         super().__init__(world.kernel, host)
         self.world = world
-        self.spell = None
+        self.leader_term = None
         self.skew_s = self.kernel.random.uniform(-SKEW_S, SKEW_S)
 
     def lead(self, number, records):
-        self.spell = Spell(self, number, records)
-        return self.spell
+        self.leader_term = LeaderTerm(self, number, records)
+        return self.leader_term
 
     def pause(self):
         super().pause()
-        if self.spell:
-            self.spell.pause()
+        if self.leader_term:
+            self.leader_term.pause()
 
     def resume(self):
         super().resume()
-        if self.spell:
-            self.spell.resume()
+        if self.leader_term:
+            self.leader_term.resume()
 
     def kill(self, silently=False):
         super().kill()
-        if self.spell:
-            self.spell.end(silently)
+        if self.leader_term:
+            self.leader_term.end(silently)
 
 
-class Spell(Process):
+class LeaderTerm(Process):
     """Follows the four rules for a driver at the top of `ebbtide.control.core.controller`."""
 
     def __init__(self, process, number, records):
@@ -53,7 +54,7 @@ class Spell(Process):
         self.process, self.world, self.number = process, process.world, number
         self.core = Controller(self.world.setup, number, f"s{number}", records, self.now())
         self.commands = Commands(self.core)
-        self.switchboard = Switchboard(self.core, self.now, lambda: None)
+        self.connections = PeerConnections(self.core, self.now, lambda: None)
         self.wires = []
         self.announced_before = set(self.world.judge.announcements())
         self.failed_searches = set()
@@ -67,20 +68,20 @@ class Spell(Process):
 
     def end(self, silently=False):
         self.kill()
-        self.process.spell = None
-        self.world.tell(self, "spell ended", {"leader": self.number})
+        self.process.leader_term = None
+        self.world.tell(self, "leader term ended", {"leader": self.number})
         for wire in [] if silently else self.wires:
             wire.close()
 
     def accept(self, wire):
         self.wires.append(wire)
-        self.switchboard.connect(wire)
+        self.connections.connect(wire)
 
     def ask(self, client, request):
         """An answer, even a refusal, waits until all that it may reveal is recorded."""
         name = job_id(request.key) if request.verb == "submit" else str(next(iter(request.args), ""))
         try:
-            with lending(self.core, self.world.ground.blobs, self.now(), name):
+            with restoring(self.core, self.world.ground.blobs, self.now(), name):
                 answer = request.call(self.commands, self.now())
         except (BusyError, BlobsError):
             return
@@ -129,7 +130,7 @@ class Spell(Process):
         world, machines = self.world, self.core.machines
         for event, facts in batch.notes:
             world.tell(self, event, facts)
-        self.switchboard.publish(batch.messages)
+        finish(self.connections.publishing(batch.messages))
         for launch in batch.launch:
             token = launch.token
             world.cloud.launch(
@@ -139,14 +140,14 @@ class Spell(Process):
             world.cloud.terminate(self, ids, lambda error: machines.terminated(self.now(), ids, error))
         if batch.list_now:
             world.cloud.instances(self, lambda reply: machines.listed(self.now(), reply))
-        for chore in batch.chores:
-            self.after(10 * self.kernel.latency(), self._do, chore)
+        for request in batch.store_requests:
+            self.after(10 * self.kernel.latency(), self._do, request)
         for client, request, answer in self._answers:
             self.kernel.stream(self, client, client.answered, request, answer)
 
-    def _do(self, chore):
-        outcome = perform(self.world.ground.blobs, chore)
+    def _do(self, request):
+        outcome = perform(self.world.ground.blobs, request)
         assert not isinstance(outcome, Failed) or "the store" in outcome.error, outcome
-        if isinstance(chore, Adopt) and isinstance(outcome, Failed):
-            self.failed_searches.add((chore.job, chore.term))
-        self.core.chore_done(self.now(), chore, outcome)
+        if isinstance(request, Adopt) and isinstance(outcome, Failed):
+            self.failed_searches.add((request.job, request.term))
+        self.core.store_request_done(self.now(), request, outcome)

@@ -35,33 +35,33 @@ class Faults:
         return struck
 
     @fault(8)
-    def crash_seat(self, seat=None):
-        if not (seat := seat or self._pick(self.world.seats())):
+    def crash_task(self, task=None):
+        if not (task := task or self._pick(self.world.tasks())):
             return False
-        self._excuse_seat(seat, math.inf)
-        seat.agent.kill_child(seat.number)
+        self._excuse_task(task, math.inf)
+        task.agent.kill_child(task.number)
 
     @fault(4)
-    def pause_seat(self, seat=None):
-        if not (seat := seat or self._pick(self.world.seats())):
+    def pause_task(self, task=None):
+        if not (task := task or self._pick(self.world.tasks())):
             return False
-        for_s = self._hold(seat, lambda on: seat.agent.stop_child(seat.number, on))
-        self._excuse_seat(seat, for_s)
+        for_s = self._hold(task, lambda on: task.agent.stop_child(task.number, on))
+        self._excuse_task(task, for_s)
 
     @fault(3)
-    def reset_link(self, seat=None):
-        seats = [seat] if seat else self.world.seats()
-        links = [(one, number) for one in seats for number, other in one.links.items() if other.alive]
+    def reset_link(self, task=None):
+        tasks = [task] if task else self.world.tasks()
+        links = [(one, number) for one in tasks for number, other in one.links.items() if other.alive]
         if not links:
             return False
-        seat, number = self.draw.choice(links)
-        self._excuse_seat(seat, math.inf)
-        self._excuse_seat(seat.links[number], math.inf)
-        seat.reset_link(number)
+        task, number = self.draw.choice(links)
+        self._excuse_task(task, math.inf)
+        self._excuse_task(task.links[number], math.inf)
+        task.reset_link(number)
 
     @fault(2)
     def reset_uplink(self):
-        owners = [one for one in (*self._agents(), *self.world.seats()) if getattr(one, "uplink", None)]
+        owners = [one for one in (*self._agents(), *self.world.tasks()) if getattr(one, "uplink", None)]
         if not (owner := self._pick(owners)):
             return False
         owner.handle(owner.uplink.reset)
@@ -124,8 +124,8 @@ class Faults:
         if not (agent := self._pick(self._agents())):
             return False
         agent.speed = 0.15
-        for seat in agent.seats:
-            seat.speed = agent.speed
+        for task in agent.tasks:
+            task.speed = agent.speed
 
     @fault(5)
     def crash_controller(self, controller=None, for_s=None):
@@ -142,7 +142,7 @@ class Faults:
     @fault(4)
     def partition_controller(self):
         """From everything, or from one service. Losing the machines alone is `partition_machine`, seen from here."""
-        everything = [*SERVICES, *(f"m-{number:04d}" for number in range(len(self.world.cloud.books.machines) + 8))]
+        everything = [*SERVICES, *(f"m-{number:04d}" for number in range(len(self.world.cloud.inventory.machines) + 8))]
         others = self.draw.choice((everything, everything, ["records"], ["cloud"], ["client"]))
         self._cut(self._leader().host, others, self._span(25))
 
@@ -152,15 +152,15 @@ class Faults:
             self.crash_controller(controller, for_s)
 
     @fault(2)
-    def lose_controllers_and_then_a_term(self):
-        """So that the checkpoints which the term makes meanwhile can be found only in the store."""
+    def lose_controllers_and_then_an_attempt(self):
+        """So that the checkpoints which the attempt makes meanwhile can be found only in the store."""
         for_s = self.draw.uniform(4, 12)
         self.lose_every_controller(for_s)
-        blow = self.draw.choice((self.crash_seat, self.crash_machine, self.partition_machine))
+        blow = self.draw.choice((self.crash_task, self.crash_machine, self.partition_machine))
 
         def strike():
-            for seat in [seat for seat in self.world.seats() if seat.order.role == "coordinator"]:
-                blow(seat if blow == self.crash_seat else seat.host)
+            for task in [task for task in self.world.tasks() if task.order.role == "coordinator"]:
+                blow(task if blow == self.crash_task else task.host)
 
         self.kernel.after(for_s * self.draw.uniform(0.7, 1), strike)
 
@@ -199,12 +199,12 @@ class Faults:
                 data[at] ^= 1 << self.draw.randrange(8)
                 if (remains := self.draw.choice((data, data, data[:at], None))) is not None:
                     objects[key] = bytes(remains)
-        if seat := self._pick(self.world.seats(name)):
-            self.crash_seat(seat)
+        if task := self._pick(self.world.tasks(name)):
+            self.crash_task(task)
 
     @fault(1.5)
     def lose_power(self):
-        """Only the stores' contents and the cloud's books survive. Some machines start again, and some never do."""
+        """Only the stores' contents and the cloud's inventory survive. Some machines start again, and some never do."""
         world, for_s = self.world, self._span()
         for controller in world.controllers:
             self.crash_controller(controller, for_s * self.draw.uniform(1, 1.5))
@@ -240,8 +240,8 @@ class Faults:
     @fault(3)
     def drought(self):
         cloud = self.world.cloud
-        limit = self.draw.randint(0, cloud.books.held + 1)
-        self._hold("drought", lambda on: cloud.books.set_capacity(cloud.now, limit if on else 1000), self._span(25))
+        limit = self.draw.randint(0, cloud.inventory.held + 1)
+        self._hold("drought", lambda on: cloud.inventory.set_capacity(cloud.now, limit if on else 1000), self._span(25))
 
     @fault(0.5)
     def crash_reaper(self):
@@ -266,8 +266,8 @@ class Faults:
         return self._pick([agent for agent in self._agents() if id in (None, agent.host)])
 
     def _leader(self):
-        spell = self.world.records.holder
-        return spell.process if spell and spell.alive else self.draw.choice(self.world.controllers)
+        leader_term = self.world.records.holder
+        return leader_term.process if leader_term and leader_term.alive else self.draw.choice(self.world.controllers)
 
     def _restart(self, controller):
         controllers = self.world.controllers
@@ -277,8 +277,8 @@ class Faults:
         self.world.tell(self, "out of action", {"who": who, "for_s": for_s})
         self.world.judge.excuse(who, for_s)
 
-    def _excuse_seat(self, seat, for_s):
-        self._excuse((seat.order.job, seat.order.seat), for_s)
+    def _excuse_task(self, task, for_s):
+        self._excuse((task.order.job, task.order.task), for_s)
 
     def _heal(self, for_s, call, *args):
         self.healed_at = max(self.healed_at, self.kernel.now + for_s)

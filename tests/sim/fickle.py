@@ -3,9 +3,9 @@
 import random
 from dataclasses import dataclass
 
-from ebbtide.policy.base import Sharing, Wish
+from ebbtide.autoscale.policy import LEAST_SHARE, Recommendation, Sharing
 
-SPELL_S = 6.0  # policy seconds between two wishes
+PERIOD_S = 6.0  # policy seconds between two recommendations
 
 
 @dataclass
@@ -16,7 +16,7 @@ class Fickle:
 
     def decide(self, load, situation):
         limits = situation.limits
-        draw = random.Random(f"{situation.now // SPELL_S} {limits}")
+        draw = random.Random(f"{situation.now // PERIOD_S} {limits}")
         size = situation.clamp(draw.choice((situation.asked, draw.randint(1, limits.max_workers))))
         sharing = Sharing(size * draw.uniform(0.1, 1), spread=draw.choice((0.25, 1))) if draw.random() < 0.8 else None
-        return Wish(size, "a whim", slack_s=draw.uniform(-5, 50), sharing=sharing)
+        return Recommendation(size, "a whim", slack_s=draw.uniform(-5, 50), sharing=sharing, memory_share=LEAST_SHARE)

@@ -9,19 +9,19 @@ from itertools import combinations
 
 import ebbtide
 from ebbtide.control.core import outbox, records
-from ebbtide.pool import machines as pool
+from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.api import ENDED, ScaleStatus, job_id
-from ebbtide.protocol.jobs import CheckpointRef
-from ebbtide.store.checkpoint import Shelf
-from tests.sim.seats import MemoryBlobs, SeatShell, published
+from ebbtide.scheduler import ledger_records as pool
+from ebbtide.store.checkpoint import CheckpointStore
 from tests.sim.tangle import Tangle
+from tests.sim.tasks import MemoryBlobs, TaskShell, published
 
 MOST_WORKERS_A_CORE = 16
 OVERBOOKING = 0.05  # of a machine's cores, where a claim does not divide evenly
 LEAK_S = 120.0
 ABANDONED_S = 60.0
-HARMLESS_S = 1.2  # a seat or machine that is out of action for no longer than this excuses nothing
-LINGERS_S = 10.0  # trouble this long before a seat was placed may still be what ends it
+HARMLESS_S = 1.2  # a task or machine that is out of action for no longer than this excuses nothing
+LINGERS_S = 10.0  # trouble this long before a task was placed may still be what ends it
 
 
 class Violation(AssertionError):
@@ -39,12 +39,12 @@ def reference(blocks, iterations, chatty=False):
 
 
 @dataclass
-class Seat:
-    term: int
+class Task:
+    term: int  # the number of its attempt
     machine: str
     role: str
     since: float
-    vital: bool  # it founded its term, or a switch that involves it has begun
+    vital: bool  # it founded its attempt, or a switch that involves it has begun
     until: float = math.inf
     lost: bool = False
     shares: bool = False  # its job has a claim, and not a whole core for each worker
@@ -58,7 +58,7 @@ class Seat:
 
 
 @dataclass
-class Term:
+class Attempt:
     restore: int | None
     epochs: dict[int, list[int]] = field(default_factory=dict)
     computed: dict[int, tuple[int, set[int]]] = field(default_factory=dict)  # by iteration: the epoch, and the blocks
@@ -71,11 +71,11 @@ class Term:
 @dataclass
 class Job:
     record: records.JobRecord | None = None
-    seats: dict[int, Seat] = field(default_factory=dict)
+    tasks: dict[int, Task] = field(default_factory=dict)
     held: list[int] = field(default_factory=list)
     claim: float | None = None
     assigned: list[str] = field(default_factory=list)  # the machine of each worker of its newest assignment
-    terms: dict[int, Term] = field(default_factory=dict)
+    attempts: dict[int, Attempt] = field(default_factory=dict)
     needs: dict[str, list[str]] = field(default_factory=dict)  # the objects that each checkpoint names
     requests: list[str | None] = field(default_factory=lambda: [None])
     asked: set[str] = field(default_factory=set)
@@ -87,7 +87,7 @@ class Judge:
     def __init__(self, world):
         self.world, self.kernel = world, world.kernel
         self.jobs = defaultdict(Job)
-        self._troubles = defaultdict(list)  # (from, until), by machine or by (job, seat)
+        self._troubles = defaultdict(list)  # (from, until), by machine or by (job, task)
         self._tokens = set()
         self._releasing = set()
         self._cared_at = {}
@@ -100,15 +100,15 @@ class Judge:
         self.blobs.objects = world.ground.blobs.objects
 
     def excuse(self, who, for_s=math.inf):
-        """A fault has put a machine, or a (job, seat), out of action."""
+        """A fault has put a machine, or a (job, task), out of action."""
         self._troubles[who].append((self.kernel.now, self.kernel.now + for_s))
 
     def hear(self, source, event, facts):
-        if isinstance(source, SeatShell):
+        if isinstance(source, TaskShell):
             order = source.order
             job = self.jobs[order.job]
-            demand(order.seat in job.seats, "seat %s of %s runs, and was never recorded", order.seat, order.job)
-            self._hear_seat(job, job.terms[order.term], job.seats[order.seat], source, event, facts)
+            demand(order.task in job.tasks, "task %s of %s runs, and was never recorded", order.task, order.job)
+            self._hear_task(job, job.attempts[order.term], job.tasks[order.task], source, event, facts)
         else:
             self._hear_other(source, event, facts)
 
@@ -120,7 +120,7 @@ class Judge:
             if folder == "jobs":
                 self._job_recorded(name, self.jobs[name], records.decode(key, value, records.JobRecord))
             elif folder == "seats":
-                self._seats_recorded(self.jobs[name], records.decode(key, value, records.SeatsRecord))
+                self._tasks_recorded(self.jobs[name], records.decode(key, value, records.TasksRecord))
             elif key.startswith(pool.LAUNCHES):
                 self._tokens.add(name)
             elif key.startswith(pool.MACHINES):
@@ -128,15 +128,15 @@ class Judge:
                 demand(going or name not in self._releasing, "the release of %s was undone", name)
                 if going:
                     self._releasing.add(name)
-        held = [job.seats[number] for job in self.jobs.values() for number in job.held]
-        for machine in {seat.machine for seat in held}:
-            self._check_room(machine, "has on record", [seat for seat in held if seat.machine == machine])
+        held = [job.tasks[number] for job in self.jobs.values() for number in job.held]
+        for machine in {task.machine for task in held}:
+            self._check_room(machine, "has on record", [task for task in held if task.machine == machine])
         self._steps_left -= 1
         # Between two steps of one commit, a grant may be on record before the one that frees its cores.
         if outbox.MAX_STEP_WRITES > 1 or not (self._steps_left or self._cut_short):
             self._check_claims_fit()
-        for seat in held:
-            demand(seat.lost or seat.machine not in self._releasing, "%s is released with a live seat", seat.machine)
+        for task in held:
+            demand(task.lost or task.machine not in self._releasing, "%s is released with a live task", task.machine)
 
     def shown(self, name, record):
         """A controller would give this status to a client, without waiting for a commit."""
@@ -145,25 +145,25 @@ class Judge:
         demand(facts[0] == facts[1], "%s is shown as %s, and recorded as %s", name, *facts)
 
     def announcements(self):
-        """The job, term and iteration of each checkpoint that a coordinator has announced in the store."""
+        """The job, attempt and iteration of each checkpoint that a coordinator has announced in the store."""
         found = (re.match(r"jobs/(\w+)/offers/(\d+)/(\d+)-", key) for key in self.blobs.objects)
         return [(match[1], int(match[2]), int(match[3])) for match in found if match]
 
-    def deciding(self, spell, batch):
-        """A leader ends no term without the checkpoints that were announced before it took over."""
+    def deciding(self, leader_term, batch):
+        """A leader ends no attempt without the checkpoints that were announced before it took over."""
         self._cut_short |= self._steps_left != 0
         self._steps_left = len(batch.steps)
         for event, facts in batch.notes:
             if event == "term" and facts["state"] != "queued":
-                term, kept = facts["term"] - 1, facts["restore"].iteration if facts["restore"] else 0
+                attempt, kept = facts["term"] - 1, facts["restore"].iteration if facts["restore"] else 0
             elif event == "ended":
-                term, kept = facts["term"], spell.core.jobs[facts["job"]].saved_iteration
+                attempt, kept = facts["term"], leader_term.core.jobs[facts["job"]].saved_iteration
             else:
                 continue
             name = facts["job"]
-            if not self.jobs[name].damaged and (name, term) not in spell.failed_searches:
-                lost = [at for *of, at in spell.announced_before if of == [name, term] and at > kept]
-                demand(not lost, "term %d of %s ends at %d, and had announced %s", term, name, kept, lost)
+            if not self.jobs[name].damaged and (name, attempt) not in leader_term.failed_searches:
+                lost = [at for *of, at in leader_term.announced_before if of == [name, attempt] and at > kept]
+                demand(not lost, "attempt %d of %s ends at %d, and had announced %s", attempt, name, kept, lost)
 
     def deleted(self, keys):
         for name, job in self.jobs.items():
@@ -177,7 +177,7 @@ class Judge:
         led = leader and leader.running and (leader.host, "cloud") not in self.kernel.cuts
         self._unled += [] if leader and leader.running else [now]
         for id in world.cloud.running_machines():
-            agent, token = world.cloud.agents.get(id), world.cloud.books.machines[id].token
+            agent, token = world.cloud.agents.get(id), world.cloud.inventory.machines[id].token
             known = pool.MACHINES + id in world.records.data or pool.LAUNCHES + token in world.records.data
             if (led and known) or (agent and self._serves(agent)):
                 self._cared_at[id] = now
@@ -191,18 +191,22 @@ class Judge:
             if job.record.state == "cancelled":
                 demand("cancel" in job.asked, "%s was cancelled unasked", name)
                 continue
-            shelf, final, right = Shelf(self.blobs, name), job.record.checkpoints[-1], reference(**spec.params)
+            checkpoints, final, right = (
+                CheckpointStore(self.blobs, name),
+                job.record.checkpoints[-1],
+                reference(**spec.params),
+            )
             demand(final.final and final.iteration == right.iterations, "%s ended at %s", name, final)
-            result, outputs = published(shelf, final, job.record.kept_output)
+            result, outputs = published(checkpoints, final, job.record.kept_output)
             demand(result == right.result, "%s has the wrong result", name)
             since = job.origin.iteration if job.origin else -1
             emitted = [(one.iteration, one.block, one.value) for one in right.outputs if one.iteration >= since]
             demand(outputs == emitted, "%s published the wrong output", name)
         demand(self.jobs.keys() == self.world.client.jobs.keys(), "the jobs are not those submitted")
 
-    def _check_room(self, machine, verb, seats):
+    def _check_room(self, machine, verb, tasks):
         """A worker has a whole core to itself, or shares one of the others with a bounded number."""
-        shares = Counter(seat.shares for seat in seats if seat.role == "worker")
+        shares = Counter(task.shares for task in tasks if task.role == "worker")
         fits = shares[False] + shares[True] / MOST_WORKERS_A_CORE <= self.world.slots
         demand(fits, "%s %s %d workers with whole cores and %d that share", machine, verb, shares[False], shares[True])
 
@@ -213,8 +217,8 @@ class Judge:
             if job.claim is None:
                 whole.update(job.assigned)
             else:  # its leavers' machines count too, since they stay if the assignment is declined
-                seats = [job.seats[seat] for seat in job.held]
-                sharers.append((job.claim, {seat.machine for seat in seats if seat.role == "worker"}))
+                tasks = [job.tasks[task] for task in job.held]
+                sharers.append((job.claim, {task.machine for task in tasks if task.role == "worker"}))
         for group in (group for count in range(len(sharers)) for group in combinations(sharers, count + 1)):
             claimed, shared = sum(claim for claim, _ in group), sorted(set().union(*(on for _, on in group)))
             cores = sum(self.world.slots * (1 + OVERBOOKING) - whole[machine] for machine in shared)
@@ -228,79 +232,81 @@ class Judge:
             demand(facts["claim"] >= owed - 1e-3, "the claim of %s is cut: %s", facts["job"], facts)
 
     def _serves(self, agent):
-        """Whether it has a seat of a term that iterates, or is in a first or last round, whose length is unknown."""
-        terms = {(seat.order.job, seat.order.term) for seat in agent.seats}
-        for order in [seat.order for seat in self.world.seats() if (seat.order.job, seat.order.term) in terms]:
-            seat, term = self.jobs[order.job].seats[order.seat], self.jobs[order.job].terms[order.term]
-            moving = self.kernel.now - term.iterated_at < 5 or not seat.has_iterated or term.in_last_round
-            if seat.in_charge and not seat.broken and moving:
+        """Whether the agent runs a task of an attempt that iterates, or is in a first or last round of any length."""
+        attempts = {(task.order.job, task.order.term) for task in agent.tasks}
+        for order in [task.order for task in self.world.tasks() if (task.order.job, task.order.term) in attempts]:
+            task, attempt = self.jobs[order.job].tasks[order.task], self.jobs[order.job].attempts[order.term]
+            moving = self.kernel.now - attempt.iterated_at < 5 or not task.has_iterated or attempt.in_last_round
+            if task.in_charge and not task.broken and moving:
                 return True
         return False
 
     def _powering_off(self, agent):
-        """A long want of any leader excuses the loss of the terms that have stood still meanwhile, and of no others."""
+        """A long time with no leader excuses the loss of the attempts that have stood still, and of no others."""
         if sum(self.kernel.now - at < LEAK_S for at in self._unled) < ABANDONED_S:
             return
-        here = [(name, n) for name, job in self.jobs.items() for n in job.held if job.seats[n].machine == agent.host]
+        here = [(name, n) for name, job in self.jobs.items() for n in job.held if job.tasks[n].machine == agent.host]
         since, jobs = self.kernel.now - ABANDONED_S, self.jobs
-        still = [(name, n) for name, n in here if jobs[name].terms[jobs[name].seats[n].term].iterated_at < since]
+        still = [(name, n) for name, n in here if jobs[name].attempts[jobs[name].tasks[n].term].iterated_at < since]
         for who in [agent.host] if still == here else still:
             self.excuse(who)
 
-    def _hear_seat(self, job, term, seat, source, event, facts):
+    def _hear_task(self, job, attempt, task, source, event, facts):
         order, iteration = source.order, facts.get("iteration")
         match event:
             case "computed":
-                epoch, blocks = term.computed.setdefault(iteration, (facts["epoch"], set()))
+                epoch, blocks = attempt.computed.setdefault(iteration, (facts["epoch"], set()))
                 demand(epoch == facts["epoch"], "iteration %d runs under two epochs", iteration)
-                demand(blocks.isdisjoint(seat.blocks), "a block is computed twice in iteration %d", iteration)
-                blocks.update(seat.blocks)
+                demand(blocks.isdisjoint(task.blocks), "a block is computed twice in iteration %d", iteration)
+                blocks.update(task.blocks)
             case "iteration":
-                count = len(term.computed[iteration][1])
-                demand(count == len(term.epochs[0]), "iteration %d ends with %d blocks done", iteration, count)
-                term.iterated_at, seat.has_iterated = self.kernel.now, True
+                count = len(attempt.computed[iteration][1])
+                demand(count == len(attempt.epochs[0]), "iteration %d ends with %d blocks done", iteration, count)
+                attempt.iterated_at, task.has_iterated = self.kernel.now, True
             case "offer":
-                term.in_last_round = False
+                attempt.in_last_round = False
             case "epoch":
-                demand(facts["number"] not in term.epochs, "epoch %d is named twice", facts["number"])
-                begins = -1 if term.restore is None else term.restore
-                demand(term.epochs or facts["first"] == begins, "a term does not begin where it was recorded to")
-                term.epochs[facts["number"]], seat.in_charge = facts["owners"], True
-                for number in term.preparing:
-                    job.seats[number].vital = True
+                demand(facts["number"] not in attempt.epochs, "epoch %d is named twice", facts["number"])
+                begins = -1 if attempt.restore is None else attempt.restore
+                demand(attempt.epochs or facts["first"] == begins, "an attempt does not begin where it was recorded to")
+                attempt.epochs[facts["number"]], task.in_charge = facts["owners"], True
+                for number in attempt.preparing:
+                    job.tasks[number].vital = True
             case "enter":
-                named = [block for block, owner in enumerate(term.epochs[facts["epoch"]]) if owner == order.seat]
-                demand(facts["blocks"] == named, "seat %d has its own idea of epoch %d", order.seat, facts["epoch"])
-                seat.blocks = named
+                named = [block for block, owner in enumerate(attempt.epochs[facts["epoch"]]) if owner == order.task]
+                demand(facts["blocks"] == named, "task %d has its own idea of epoch %d", order.task, facts["epoch"])
+                task.blocks = named
             case "prepare":
-                term.preparing = facts["seats"]
+                attempt.preparing = facts["seats"]
             case "declined":
-                term.preparing = []
+                attempt.preparing = []
             case "settled":
-                demand(facts["assignment"] not in term.settled, "assignment %d is settled twice", facts["assignment"])
-                term.settled.add(facts["assignment"])
-                seat.in_charge = True
+                demand(
+                    facts["assignment"] not in attempt.settled, "assignment %d is settled twice", facts["assignment"]
+                )
+                attempt.settled.add(facts["assignment"])
+                task.in_charge = True
             case "broken":
-                seat.broken = True
+                task.broken = True
             case "succeeded":
-                seat.in_charge = False
+                task.in_charge = False
             case "gave":
-                seat.unacknowledged.update((iteration, block) for block in facts["blocks"])
+                task.unacknowledged.update((iteration, block) for block in facts["blocks"])
             case "acknowledged":
-                seat.unacknowledged.remove((iteration, facts["block"]))
+                task.unacknowledged.remove((iteration, facts["block"]))
             case "copied" | "finishing":
-                seat.unsaved.add(iteration)
-                term.in_last_round = iteration == self.world.client.jobs[order.job].params["iterations"]
+                task.unsaved.add(iteration)
+                attempt.in_last_round = iteration == self.world.client.jobs[order.job].params["iterations"]
             case "part":
-                job.seats[facts["seat"]].unsaved.remove(iteration)
+                job.tasks[facts["seat"]].unsaved.remove(iteration)
             case "started":
-                demand(not seat.started and seat.machine == source.host, "seat %d is started twice", order.seat)
-                running = [self.jobs[other.order.job].seats[other.order.seat] for other in source.agent.seats]
+                demand(not task.started and task.machine == source.host, "task %d is started twice", order.task)
+                running = [self.jobs[other.order.job].tasks[other.order.task] for other in source.agent.tasks]
                 self._check_room(source.host, "runs", running)
-                seat.started = True
+                task.started = True
             case "dismissed":
-                given_up = seat.lost or order.seat not in job.held or self._troubled(order.job, order.seat, seat)
-                demand(given_up, "seat %d of %s is ended while it is on record", order.seat, order.job)
+                given_up = task.lost or order.task not in job.held or self._troubled(order.job, order.task, task)
+                demand(given_up, "task %d of %s is ended while it is on record", order.task, order.job)
 
     def _hear_other(self, source, event, facts):
         match event:
@@ -347,7 +353,7 @@ class Judge:
 
     def _job_recorded(self, name, job, new):
         old, job.record = job.record, new
-        job.terms.setdefault(new.term, Term(new.restore and new.restore.iteration))
+        job.attempts.setdefault(new.term, Attempt(new.restore and new.restore.iteration))
         if new.state == "failed":
             demand("typo" in job.asked and "a typo" in new.error, "%s failed: %s", name, new.error)
             demand((new.checkpoints or [job.origin])[-1].stopped, "a typo has cost %s its last iterations", name)
@@ -365,7 +371,7 @@ class Judge:
         demand(new.term >= old.term and (new.saved or 0) >= (old.saved or 0), "%s is wound back", name)
         for ref in new.checkpoints:
             if ref.key not in job.needs:
-                demand(ref.term == old.term, "term %d of %s saves in term %d", ref.term, name, old.term)
+                demand(ref.term == old.term, "attempt %d of %s saves in attempt %d", ref.term, name, old.term)
                 self._check_saved(name, job, ref)
         if new.term > old.term:
             restored = new.restore and new.restore.iteration
@@ -373,44 +379,44 @@ class Judge:
             demand(job.damaged or restored == saved, "%s saved %s, and restores %s", name, saved, restored)
         else:
             return
-        seats = [(number, seat) for number, seat in job.seats.items() if seat.term == old.term and seat.vital]
-        excused = any(self._troubled(name, number, seat) for number, seat in seats)
-        # Damage excuses only the term that found it: one that began from a checkpoint which is now given up.
+        tasks = [(number, task) for number, task in job.tasks.items() if task.term == old.term and task.vital]
+        excused = any(self._troubled(name, number, task) for number, task in tasks)
+        # Damage excuses only the attempt that found it: one that began from a checkpoint which is now given up.
         excused |= job.damaged and old.restore in old.checkpoints and old.restore not in new.checkpoints
         stopped = self._torn_down or not job.asked.isdisjoint(("suspend", "change_limits", "resume"))
         suspended = stopped and new.rollbacks == old.rollbacks and new.setbacks <= old.setbacks
-        demand(excused or suspended or resumed, "term %d of %s ends, and no fault excuses it", old.term, name)
+        demand(excused or suspended or resumed, "attempt %d of %s ends, and no fault excuses it", old.term, name)
 
     def _check_saved(self, name, job, ref):
         job.needs[ref.key] = [ref.key]
         if job.damaged and ref.key not in self.blobs.objects:
-            return  # a term that knew nothing of the damage may sweep what its successors save again
-        manifest, params = Shelf(self.blobs, name).manifest(ref), self.world.client.jobs[name].params
+            return  # an attempt that knew nothing of the damage may sweep what its successors save again
+        manifest, params = CheckpointStore(self.blobs, name).manifest(ref), self.world.client.jobs[name].params
         job.needs[ref.key] += [extent.key + (".0" if extent.span else "") for extent in manifest.extents]
         demand(job.damaged or all(key in self.blobs.objects for key in job.needs[ref.key]), "%s is not whole", ref)
         demand(manifest.digest == reference(**params | {"iterations": ref.iteration}).digest, "%s has wrong bits", ref)
 
-    def _seats_recorded(self, job, new):
+    def _tasks_recorded(self, job, new):
         record, now = job.record, self.kernel.now
-        founding = all(seat.term != record.term for seat in job.seats.values())
+        founding = all(task.term != record.term for task in job.tasks.values())
         for number, stored in new.seats.items():
-            demand(number in job.held or number not in job.seats, "seat %d is used again", number)
-            seat = job.seats.setdefault(number, Seat(record.term, stored.machine, stored.role, now, founding))
-            demand(seat.term == record.term, "seat %d outlives its term", number)
-            seat.lost, seat.shares = stored.lost is not None, new.claim is not None
+            demand(number in job.held or number not in job.tasks, "task %d is used again", number)
+            task = job.tasks.setdefault(number, Task(record.term, stored.machine, stored.role, now, founding))
+            demand(task.term == record.term, "task %d outlives its attempt", number)
+            task.lost, task.shares = stored.lost is not None, new.claim is not None
         for number in set(job.held).difference(new.seats):
-            seat = job.seats[number]
-            seat.until = now
-            if seat.term == record.term and record.state not in ENDED:
-                named = number in next(reversed(job.terms[seat.term].epochs.values()), ())
-                needed = named or seat.blocks or seat.unacknowledged or seat.unsaved or seat.in_charge
-                demand(not needed, "seat %d is freed too soon: %s", number, seat)
+            task = job.tasks[number]
+            task.until = now
+            if task.term == record.term and record.state not in ENDED:
+                named = number in next(reversed(job.attempts[task.term].epochs.values()), ())
+                needed = named or task.blocks or task.unacknowledged or task.unsaved or task.in_charge
+                demand(not needed, "task %d is freed too soon: %s", number, task)
         job.held, job.claim = list(new.seats), new.claim
         job.assigned = (
-            [new.seats[seat].machine for seat in new.assignment.workers if seat in new.seats] if new.seats else []
+            [new.seats[task].machine for task in new.assignment.workers if task in new.seats] if new.seats else []
         )
 
-    def _troubled(self, name, number, seat):
-        spans = [*self._troubles[seat.machine], *self._troubles[name, number]]
-        since = seat.since - LINGERS_S
-        return sum(end - start for start, end in spans if start <= seat.until and end >= since) > HARMLESS_S
+    def _troubled(self, name, number, task):
+        spans = [*self._troubles[task.machine], *self._troubles[name, number]]
+        since = task.since - LINGERS_S
+        return sum(end - start for start, end in spans if start <= task.until and end >= since) > HARMLESS_S

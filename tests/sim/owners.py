@@ -2,8 +2,8 @@
 
 from ebbtide.protocol.api import ENDED, LimitsChange, Resume
 from ebbtide.store.blobs import BlobsError
-from ebbtide.store.checkpoint import DamagedError
 from ebbtide.store.origin import copy_states
+from ebbtide.store.redundancy import DamagedError
 
 STORIES = {}
 NO_LIMIT = Resume(max_time_s=0)
@@ -39,7 +39,7 @@ def reach_a_limit(world, job, wait_s):
 @story
 def mend_a_typo(world, job, wait_s):
     def mend():
-        """A term that another story resumed may have met the typo already, and then the job fails once more."""
+        """An attempt that another story resumed may have met the typo already, and then the job fails once more."""
         world.typos.discard(job)
         if world.judge.jobs[job].record.state != "completed":
             world.client.ask("resume", job, NO_LIMIT, then=mend_once_ended)

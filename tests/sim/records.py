@@ -15,17 +15,17 @@ class RecordStore(Process):
         self.world = world
         self.data = {}
         self.number = 0
-        self.holder = None  # the spell that has the lease
+        self.holder = None  # the leader term that has the lease
         self.delay_s = 0.0  # of each commit, at most
         self._renewed_at = 0.0
         self.kernel.after(0, self._check)
 
-    def commit(self, spell, writes):
-        self.after(self.kernel.random.random() * self.delay_s, self._apply, spell, writes)
+    def commit(self, leader_term, writes):
+        self.after(self.kernel.random.random() * self.delay_s, self._apply, leader_term, writes)
 
-    def _apply(self, spell, writes):
-        if spell is not self.holder:
-            self.kernel.stream(self, spell, spell.end)
+    def _apply(self, leader_term, writes):
+        if leader_term is not self.holder:
+            self.kernel.stream(self, leader_term, leader_term.end)
             return
         for key, value in writes.items():
             if value is None:
@@ -33,7 +33,7 @@ class RecordStore(Process):
             else:
                 self.data[key] = value
         self.world.judge.recorded(writes)
-        self.kernel.stream(self, spell, spell.committed)
+        self.kernel.stream(self, leader_term, leader_term.committed)
 
     def _in_touch(self, process):
         cuts = self.kernel.cuts
@@ -49,7 +49,7 @@ class RecordStore(Process):
             self.holder.after(draw.uniform(0, DEPOSED_WITHIN_S), self.holder.end)
             self.holder = None
         if self.holder is None:
-            standbys = [one for one in self.world.controllers if one.spell is None and self._in_touch(one)]
+            standbys = [one for one in self.world.controllers if one.leader_term is None and self._in_touch(one)]
             if standbys:
                 self.number, self._renewed_at = self.number + 1, now
                 self.holder = draw.choice(standbys).lead(self.number, dict(self.data))

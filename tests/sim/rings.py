@@ -9,41 +9,41 @@ import types
 import msgspec
 
 from ebbtide.protocol import peer
-from ebbtide.runtime.worker.neighbours import Neighbours
+from ebbtide.runtime.worker.shared_memory import SharedMemoryTransport
 
 
 class WithRings:
-    """Goes ahead of `seats.WorkerShell` among a class's bases."""
+    """Goes ahead of `tasks.WorkerShell` among a class's bases."""
 
     def __init__(self, *args):
         super().__init__(*args)
         mesh = types.SimpleNamespace(
             places=self.places,
-            post=lambda seats, message: self.send(seats[0], message),
-            send_now=lambda seat, data: self.send(seat, msgspec.Raw(data)),
+            post=lambda tasks, message: self.send(tasks[0], message),
+            send_now=lambda task, data: self.send(task, msgspec.Raw(data)),
         )
-        self.neighbours = Neighbours(mesh, self.host)
+        self.transport = SharedMemoryTransport(mesh, self.host)
         self._looking = self._fell_asleep = False
-        self.neighbours.attach(self.core)
-        self.core.engine.board.attend = lambda: self._coin() and self.core.attend(self.neighbours.poll)
+        self.transport.attach(self.core)
+        self.core.engine.shared.progress = lambda: self._coin() and self.core.progress(self.transport.poll)
         self.on_message = self._on_message
 
     def _coin(self):
         return self.kernel.random.random() < 0.5
 
     def _on_message(self, sender, message):
-        if not self.neighbours.on_message(sender, message):
+        if not self.transport.on_message(sender, message):
             self.core.on_message(sender, message)
 
-    def on_link_lost(self, seat):
-        self.neighbours.forget(seat)
-        super().on_link_lost(seat)
+    def on_link_lost(self, task):
+        self.transport.forget(task)
+        super().on_link_lost(task)
 
-    def send(self, seat, message, lane=0):
+    def send(self, task, message, lane=0):
         if isinstance(message, peer.Fragment):
-            self.neighbours.send([seat], message)
+            self.transport.send([task], message)
         else:
-            super().send(seat, message, lane)
+            super().send(task, message, lane)
 
     def act(self):
         super().act()
@@ -54,12 +54,12 @@ class WithRings:
             self.after(self.kernel.latency() / 4, self._look)
 
     def _look(self):
-        self.neighbours.awake()
-        if self.neighbours.poll() or self._coin():
+        self.transport.awake()
+        if self.transport.poll() or self._coin():
             self._looking = False
         else:  # a message may come between its last look and its request to be woken
             self.after(self.kernel.latency(), self._fall_asleep)
 
     def _fall_asleep(self):
         self._looking = False
-        self._fell_asleep = not self.neighbours.backlogs and self.neighbours.may_sleep()
+        self._fell_asleep = not self.transport.backlogs and self.transport.may_sleep()

@@ -1,4 +1,4 @@
-"""What a seed means: the deployment, its jobs, the operator's requests and the faults."""
+"""Turns a seed into a run: the deployment, its jobs, the operator's requests and the faults."""
 
 import hashlib
 import random
@@ -15,7 +15,7 @@ from tests.sim.world import BEGINNING, BOOT_S, World
 STORM_S = 14.0
 POLICIES = ("fixed", "fixed", "balanced", "adaptive", "adaptive", "static", "hpa")
 SHARING_POLICIES = ("fickle", "fickle", "fickle", "fixed")
-WISHES = {"scale": 10, "drain": 4, "suspend": 2, "unpin": 1, "cancel": 0.5}
+REQUESTS = {"scale": 10, "drain": 4, "suspend": 2, "unpin": 1, "cancel": 0.5}
 
 
 @dataclass
@@ -71,32 +71,32 @@ def _order_work(world, draw, step, fierce, policies):
     def submit(first):
         blocks, workers = draw.choice((4, 5, 6)), draw.randint(1, 4)
         iterations = draw.choice((14, 20, 26) if first else (1, 5, 9, 14))
-        wishes = draw.choices(list(WISHES), list(WISHES.values()), k=draw.randint(0, 10 if fierce else 2))
+        requests = draw.choices(list(REQUESTS), list(REQUESTS.values()), k=draw.randint(0, 10 if fierce else 2))
         if first and step.startswith(("handoff", "succession")):
-            wishes += ["drain", "drain"] if "succession" in step else ["drain", "scale"]
+            requests += ["drain", "drain"] if "succession" in step else ["drain", "scale"]
             iterations += round(3 * boot_s)
         iterations *= 2 if first and fierce else 1
         least, policy = draw.choice((1, 1, workers)), draw.choice(policies)
-        client.submit(blocks, iterations, workers, least, policy, then=lambda job: plan(job, wishes, iterations))
+        client.submit(blocks, iterations, workers, least, policy, then=lambda job: plan(job, requests, iterations))
 
     def tell(job, story):
         world.marks[story] += 1
         STORIES[story](world, job, owner.uniform(0, 12))
 
-    def plan(job, wishes, iterations):
+    def plan(job, requests, iterations):
         for story in owner.sample(list(STORIES), owner.choice((0, 0, 0, 0, 1, 1, 2))):
             client.later(owner.uniform(0.4, 1) * boot_s + owner.uniform(0, iterations / 4), tell, job, story)
-        for wish in wishes:
-            client.later(draw.uniform(0.4, 1) * boot_s + draw.uniform(0, iterations / 4), make, job, wish)
+        for request in requests:
+            client.later(draw.uniform(0.4, 1) * boot_s + draw.uniform(0, iterations / 4), make, job, request)
 
-    def make(job, wish):
-        if wish == "scale":
+    def make(job, request):
+        if request == "scale":
             client.ask("scale", job, draw.randint(1, client.jobs[job].blocks))
-        elif wish == "suspend":
+        elif request == "suspend":
             client.suspend_for(job, draw.uniform(0, 6))
-        elif wish != "drain":
-            client.ask(wish, job)
-        elif machines := [seat.host for seat in world.seats(job) if seat.order.role == "coordinator"]:
+        elif request != "drain":
+            client.ask(request, job)
+        elif machines := [task.host for task in world.tasks(job) if task.order.role == "coordinator"]:
             client.ask("drain", draw.choice([machines[0]] * 4 + world.cloud.running_machines()[-2:]))
 
     client.later(0, submit, True)
@@ -114,9 +114,9 @@ def _brew(world, draw, step, fierce):
         at_s = at_s + draw.expovariate(2) if at_s and draw.random() < 0.4 else draw.uniform(0, for_s)
         kernel.after(at_s, faults.strike, kind)
     if step.startswith("adoption"):
-        kernel.after((BOOT_S[1] + 1) / world.setup.speed, faults.strike, "lose_controllers_and_then_a_term")
+        kernel.after((BOOT_S[1] + 1) / world.setup.speed, faults.strike, "lose_controllers_and_then_an_attempt")
     if "restoring" in step:
-        kernel.after(draw.uniform(1.3, 1.8) * (BOOT_S[1] + 8) / world.setup.speed, faults.strike, "crash_seat")
+        kernel.after(draw.uniform(1.3, 1.8) * (BOOT_S[1] + 8) / world.setup.speed, faults.strike, "crash_task")
     kernel.jitter_s = draw.choice((0.001, 0.004, 0.004, 0.01))
     world.noise = draw.choice((0, 0, 0.05, 0.3))
     kernel.after(3 * STORM_S, setattr, world, "noise", 0)

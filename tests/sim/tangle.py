@@ -9,7 +9,7 @@ import ebbtide
 
 
 def chat(block, blocks, x):
-    """Up to eight collectives, of every kind. Speakers settle an iteration's fourth and later ones among themselves."""
+    """Up to eight collectives, of every kind. Node leaders complete the fourth and later ones among themselves."""
     for turn in range(block.iteration * 5 % 9):
         root = (block.iteration + turn) % blocks
         match (block.iteration + turn) % 5:

@@ -32,8 +32,8 @@ def test_a_commit_cut_short_never_leaves_a_slot_with_two_holders():
 
 
 @pytest.mark.parametrize("then", ["it is drained", "it is gone"])
-def test_a_machine_with_seats_is_never_taken_for_still_booting(then):
-    """A job's seats are recorded, and the controller dies before recording that their machine is up."""
+def test_a_machine_with_tasks_is_never_taken_for_still_booting(then):
+    """A job's tasks are recorded, and the controller dies before recording that their machine is up."""
     with World(0).running(small_commits=True) as world:
         job = world.client.submit(6, 30, 2)
         world.until(lambda: world.judge.jobs[job].held)
@@ -42,14 +42,14 @@ def test_a_machine_with_seats_is_never_taken_for_still_booting(then):
             world.faults.crash_machine()
         else:
             world.until(lambda: world.records.number == 2)
-            spell = world.records.holder
-            spell.commands.drain(spell.now(), "key", "m-0000")
+            leader_term = world.records.holder
+            leader_term.commands.drain(leader_term.now(), "key", "m-0000")
         world.finish()
     assert world.told("leading")[1]["states"] == {"m-0000": "booting"}
     assert record(world, job).term == (2 if then == "it is gone" else 1)
 
 
-def test_a_commit_cut_short_never_leaves_seats_on_a_machine_that_the_ledger_lacks():
+def test_a_commit_cut_short_never_leaves_tasks_on_a_machine_that_the_ledger_lacks():
     """One batch, too large to be atomic, is the first to know of a machine and also starts a job on it."""
     with World(0).running(small_commits=True) as world:
         job = world.client.submit(6, 30, 2)
@@ -71,7 +71,7 @@ def test_a_late_reply_to_a_launch_revives_no_machine():
         world.cloud.account.replies_to_lose = 1000
         start(world, 2, 5)
         world.run(60)
-        assert not world.cloud.books.held
+        assert not world.cloud.inventory.held
         world.cloud.account.replies_to_lose = 0
         world.finish()
     assert [facts["machines"] for facts in world.told("launched")] == [["m-0000"]]
@@ -84,16 +84,16 @@ def test_with_no_controller_a_job_keeps_its_machines_while_it_iterates_and_no_lo
         job = start(world, 4, 600)
         world.faults.lose_every_controller(400)
         began = world.kernel.now
-        world.until(lambda: 599 in world.judge.jobs[job].terms[1].computed)
+        world.until(lambda: 599 in world.judge.jobs[job].attempts[1].computed)
         assert world.kernel.now - began > 120
         assert not world.told("powering off")
         world.run(120)
-        assert not world.cloud.books.held
+        assert not world.cloud.inventory.held
         world.finish()
     assert record(world, job).term == 1
 
 
-def test_a_term_that_cannot_begin_without_a_controller_keeps_no_machine():
+def test_an_attempt_that_cannot_begin_without_a_controller_keeps_no_machine():
     """The last controller dies having told the coordinator that it is in charge, but not where one worker listens."""
     with World(0, slots=2).running() as world:
         world.client.submit(6, 10, 4, stall_s=600)
@@ -108,7 +108,7 @@ def test_a_term_that_cannot_begin_without_a_controller_keeps_no_machine():
         world.finish()
 
 
-def test_a_term_that_waits_for_a_controller_to_begin_has_not_stalled():
+def test_an_attempt_that_waits_for_a_controller_to_begin_has_not_stalled():
     with World(0, slots=2).running() as world:
         job = world.client.submit(6, 10, 4, stall_s=20)
         world.until(lambda: len(world.told("assignment")) == 1)
@@ -124,13 +124,13 @@ def test_a_term_that_waits_for_a_controller_to_begin_has_not_stalled():
 def lose_the_store_in_mid_restore(world):
     job = start(world, 3)
     world.until(lambda: record(world, job).saved)
-    world.faults.crash_seat()
+    world.faults.crash_task()
     world.until(lambda: world.told("restoring"))
     world.ground.blobs.down = True
     return job
 
 
-def test_a_term_that_waits_for_the_store_in_mid_restore_has_not_stalled():
+def test_an_attempt_that_waits_for_the_store_in_mid_restore_has_not_stalled():
     with World(0).running(large_parts=True) as world:
         job = lose_the_store_in_mid_restore(world)
         world.run(150)
@@ -139,12 +139,12 @@ def test_a_term_that_waits_for_the_store_in_mid_restore_has_not_stalled():
     assert record(world, job).term == 2
 
 
-def test_with_no_controller_a_term_that_waits_for_the_store_in_mid_restore_keeps_no_machine():
+def test_with_no_controller_an_attempt_that_waits_for_the_store_in_mid_restore_keeps_no_machine():
     with World(0).running(large_parts=True) as world:
         lose_the_store_in_mid_restore(world)
         world.faults.lose_every_controller(200)
         world.run(120)
-        assert not world.cloud.books.held
+        assert not world.cloud.inventory.held
         world.ground.blobs.down = False
         world.finish()
 
@@ -154,7 +154,7 @@ def test_with_no_controller_every_machine_ends_within_two_minutes():
     with World(0, slots=2).running() as world:
         world.cloud.account.boots_to_fail = 1
         world.client.submit(6, 10, 4)
-        world.until(lambda: world.cloud.books.held == 2)
+        world.until(lambda: world.cloud.inventory.held == 2)
         world.faults.lose_every_controller(200)
         world.run(120)
         assert sorted(facts["why"] for facts in world.told("ended")) == ["powered off", "terminated"]
@@ -162,7 +162,7 @@ def test_with_no_controller_every_machine_ends_within_two_minutes():
 
 
 def test_with_no_controller_what_a_cut_link_held_keeps_no_machine_on():
-    """The coordinator vouches for its job into a partition, and then gives the term up. Only later does that heal."""
+    """A partition holds up the coordinator's lease renewals, and heals only after it has given the attempt up."""
     with World(0, slots=2).running() as world:
         job = start(world, 4, 600)
         here = world.told("assignment")[0]["coordinator_machine"]
@@ -170,13 +170,13 @@ def test_with_no_controller_what_a_cut_link_held_keeps_no_machine_on():
         world.faults.lose_every_controller(200)
         world.kernel.cuts.update({(here, there), (there, here)})
         world.run(30)
-        world.faults.crash_seat(
-            next(seat for seat in world.seats(job) if (seat.host, seat.order.role) == (here, "worker"))
+        world.faults.crash_task(
+            next(task for task in world.tasks(job) if (task.host, task.order.role) == (here, "worker"))
         )
         world.run(30)
         world.kernel.cuts.clear()
         world.run(60)
-        assert not world.cloud.books.held
+        assert not world.cloud.inventory.held
         world.finish()
 
 
@@ -226,7 +226,7 @@ def test_a_controller_that_dies_whenever_it_takes_over_keeps_no_idle_machine():
         job = start(world, 2, 5)
         world.until(lambda: record(world, job).state == "completed")
         idle_since = world.kernel.now
-        while world.cloud.books.held:
+        while world.cloud.inventory.held:
             assert world.kernel.now - idle_since < 120
             world.faults.crash_controller(for_s=1)
             world.until(lambda: world.records.holder and world.records.holder.alive)
@@ -268,12 +268,12 @@ def test_no_machine_but_a_spare_idles_for_a_job_that_cannot_start_until_the_clou
     with World(0, speed=1).running() as world:
         start(world, 6, 5)
         cut_off_from_the_cloud(world)
-        spell = world.records.holder
-        spell.core.machines.set_limits(None, spare)
+        leader_term = world.records.holder
+        leader_term.core.machines.set_limits(None, spare)
         job = world.client.submit(8, 5, 8)
         world.run(100)
-        assert (record(world, job).state, world.cloud.books.held) == ("queued", spare)
-        spell.core.machines.set_limits(None, 0)
+        assert (record(world, job).state, world.cloud.inventory.held) == ("queued", spare)
+        leader_term.core.machines.set_limits(None, 0)
         world.kernel.cuts.clear()
         world.finish()
 
@@ -281,8 +281,8 @@ def test_no_machine_but_a_spare_idles_for_a_job_that_cannot_start_until_the_clou
 def test_a_worker_that_stays_stopped_is_replaced_in_seconds():
     with World(0).running() as world:
         job = start(world, 3)
-        worker = next(seat for seat in world.seats(job) if seat.order.role == "worker")
-        world.judge.excuse((job, worker.order.seat))
+        worker = next(task for task in world.tasks(job) if task.order.role == "worker")
+        world.judge.excuse((job, worker.order.task))
         worker.agent.stop_child(worker.number, True)
         world.until(lambda: record(world, job).term == 2, within_s=7)
         world.finish()
@@ -311,7 +311,7 @@ def test_after_a_power_loss_the_job_resumes_from_its_last_save():
 def test_in_a_drought_a_job_that_wants_to_grow_runs_on_at_its_size():
     with World(0).running() as world:
         job = start(world, 3, 60)
-        world.cloud.books.set_capacity(world.cloud.now, 1)
+        world.cloud.inventory.set_capacity(world.cloud.now, 1)
         world.client.ask("scale", job, 6)
         world.finish()
     assert world.told("launch_failed")

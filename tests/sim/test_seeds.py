@@ -49,7 +49,7 @@ def test_every_kind_of_fault_strikes():
 
 
 @pytest.mark.parametrize("first", range(0, 300, 150))
-def test_every_party_crashes_while_speakers_settle_a_collective(first):
+def test_every_party_crashes_while_node_leaders_settle_a_collective(first):
     marks = sum((marks_of(seed, chatty=True) for seed in range(first, first + 150)), Counter())
     assert [party for party in SETTLING_PARTIES if not marks[mark(SETTLING, party)]] == []
 
@@ -62,6 +62,11 @@ def test_jobs_share_cores_through_every_aim():
 @pytest.mark.parametrize("seed", FOUND_BUGS)
 def test_a_seed_that_once_found_a_bug(seed):
     marks_of(seed)
+
+
+@pytest.mark.parametrize("seed", [4773730, 8756684])
+def test_claims_fit_their_machines_after_a_declined_move(seed):
+    marks_of(seed, sharing=True)
 
 
 def test_a_seed_fixes_the_whole_run_whatever_the_hash_order_and_whatever_ran_before():

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from ebbtide.net import uplink
+from ebbtide.transport import uplink
 
 SEARCH_AFTER_S = uplink.SEARCH_AFTER_TICKS * uplink.TICK_S
 DROP_AFTER_S = uplink.DROP_AFTER_TICKS * uplink.TICK_S
@@ -10,24 +10,24 @@ LATEST_S = 12.0
 
 
 class Wire:
-    """One link. To the switchboard it is an `ebbtide.net.link.Link`."""
+    """One link. To `PeerConnections` it is an `ebbtide.transport.link.Link`."""
 
     backlog = 0
 
-    def __init__(self, uplink, spell):
-        self.name, self.uplink, self.spell = uplink.name, uplink, spell
-        self.heard_at = spell.kernel.now
+    def __init__(self, uplink, leader_term):
+        self.name, self.uplink, self.leader_term = uplink.name, uplink, leader_term
+        self.heard_at = leader_term.kernel.now
         self.on_frame = self.on_close = None
         self._open = True
         self._spoiled = {}
 
     def send(self, frame):
-        self.carry(self.spell, self.uplink.owner, self.uplink.hear, self, frame)
+        self.carry(self.leader_term, self.uplink.owner, self.uplink.hear, self, frame)
 
     def close(self):
         if self._open:
             self._open = False
-            self.spell.kernel.stream(self.spell, self.uplink.owner, self.uplink.lose, self)
+            self.leader_term.kernel.stream(self.leader_term, self.uplink.owner, self.uplink.lose, self)
 
     def arrive(self, frame):
         if self._open and self.on_frame:
@@ -39,10 +39,10 @@ class Wire:
 
     def carry(self, sender, receiver, *delivery):
         """Never spoils two messages running, so that noise alone is not silence."""
-        kernel, noise = sender.kernel, self.spell.world.noise
+        kernel, noise = sender.kernel, self.leader_term.world.noise
         if noise and not self._spoiled.pop(sender, False) and kernel.random.random() < noise:
             fate = kernel.random.choice(("lost", "late", "repeated"))
-            self.spell.world.marks[f"a control message is {fate}"] += 1
+            self.leader_term.world.marks[f"a control message is {fate}"] += 1
             if fate != "lost":
                 kernel.after(kernel.random.random() ** 2 * LATEST_S, kernel.stream, sender, receiver, *delivery)
             if fate != "repeated":
@@ -66,16 +66,16 @@ class Uplink:
             self._drop(wire)
         if self._leader is None or kernel.now - self._leader.heard_at > SEARCH_AFTER_S:
             self._search()
-        for spell, wire in self._wires.items():
-            wire.carry(self.owner, spell, wire.arrive, frame)
+        for leader_term, wire in self._wires.items():
+            wire.carry(self.owner, leader_term, wire.arrive, frame)
 
     def hear(self, wire, frame):
-        if self._wires.get(wire.spell) is wire:
+        if self._wires.get(wire.leader_term) is wire:
             wire.heard_at, self._leader = self.world.kernel.now, wire
             self._on_message(msgspec.msgpack.decode(frame, type=self._kind))
 
     def lose(self, wire):
-        if self._wires.get(wire.spell) is wire:
+        if self._wires.get(wire.leader_term) is wire:
             self._drop(wire)
             self.owner.after(0.05, self._on_open)
 
@@ -89,13 +89,13 @@ class Uplink:
 
     def _search(self):
         kernel, self._leader = self.world.kernel, None
-        for spell in [controller.spell for controller in self.world.controllers]:
-            if spell and spell not in self._wires:
-                wire = self._wires[spell] = Wire(self, spell)
-                kernel.stream(self.owner, spell, spell.accept, wire)
+        for leader_term in [controller.leader_term for controller in self.world.controllers]:
+            if leader_term and leader_term not in self._wires:
+                wire = self._wires[leader_term] = Wire(self, leader_term)
+                kernel.stream(self.owner, leader_term, leader_term.accept, wire)
 
     def _drop(self, wire):
-        del self._wires[wire.spell]
+        del self._wires[wire.leader_term]
         if wire is self._leader:
             self._leader = None
-        self.world.kernel.stream(self.owner, wire.spell, wire.hung_up)
+        self.world.kernel.stream(self.owner, wire.leader_term, wire.hung_up)

@@ -6,17 +6,17 @@ from contextlib import ExitStack, contextmanager
 from types import SimpleNamespace
 from unittest.mock import patch
 
+from ebbtide.autoscale.registry import POLICIES
 from ebbtide.control.core import outbox
 from ebbtide.control.core.controller import Setup
 from ebbtide.control.settings import PoolSettings
-from ebbtide.net.identity import Identity
-from ebbtide.policy.registry import POLICIES
-from ebbtide.pool.machines import LAUNCHES, MACHINES
 from ebbtide.protocol.api import ENDED
 from ebbtide.runtime.actions import Note
-from ebbtide.runtime.coordinator import saving, waves
-from ebbtide.store import checkpoint, offers
+from ebbtide.runtime.coordinator import checkpointer, waves
+from ebbtide.scheduler.ledger_records import LAUNCHES, MACHINES
+from ebbtide.store import checkpoint, markers, origin
 from ebbtide.store.blobs import DirectorySpec
+from ebbtide.transport.identity import Identity
 from tests.sim.aims import Aims
 from tests.sim.clients import Client
 from tests.sim.cloud import Cloud, Reaper
@@ -26,7 +26,7 @@ from tests.sim.fickle import Fickle
 from tests.sim.judge import Judge, demand
 from tests.sim.kernel import Kernel
 from tests.sim.records import RecordStore
-from tests.sim.seats import Ground, SeatShell
+from tests.sim.tasks import Ground, TaskShell
 
 BEGINNING = 1_000_000.0
 BOOT_S = 2.0, 8.0  # policy seconds
@@ -58,9 +58,11 @@ class World:
         """Takes the nonces from the seed, and may lower three limits of size so that small jobs meet them."""
         with ExitStack() as stack:
             nonces = SimpleNamespace(token_hex=lambda _: f"{next(self.numbers):x}")
-            changes = [(checkpoint, "secrets", nonces), (offers, "secrets", nonces)]
+            changes = [(checkpoint, "secrets", nonces), (markers, "secrets", nonces)]
+            copies = itertools.count(1)
+            changes += [(origin, "secrets", SimpleNamespace(token_hex=lambda _: f"{next(copies):016x}"))]
             changes += [(waves, "LOCAL_BYTES_PER_S", 300), (waves, "REMOTE_BYTES_PER_S", 300)] * in_waves
-            changes += [(saving, "INLINE_BYTES", 0)] * large_parts
+            changes += [(checkpointer, "INLINE_BYTES", 0)] * large_parts
             changes += [(outbox, "MAX_STEP_WRITES", 1)] * small_commits
             stack.enter_context(patch.dict(POLICIES, fickle=Fickle))
             for change in changes:
@@ -78,14 +80,14 @@ class World:
     def lines(self):
         for at, source, event, facts in self.story:
             who = getattr(source, "host", "")
-            if isinstance(source, SeatShell):
+            if isinstance(source, TaskShell):
                 order = source.order
-                who += f" {order.job} term {order.term} {order.role} {order.seat}"
+                who += f" {order.job} attempt {order.term} {order.role} {order.task}"
             yield f"{at - BEGINNING:8.3f} {who}: {event} " + " ".join(f"{k}={v!r}" for k, v in facts.items())
 
-    def seats(self, job=None):
-        seats = [seat for agent in self.cloud.agents.values() for seat in agent.seats]
-        return [seat for seat in seats if job in (None, seat.order.job)]
+    def tasks(self, job=None):
+        tasks = [task for agent in self.cloud.agents.values() for task in agent.tasks]
+        return [task for task in tasks if job in (None, task.order.job)]
 
     def run(self, for_s):
         for _ in range(round(for_s)):
@@ -115,13 +117,13 @@ class World:
             record = self.judge.jobs[name].record
             if record.state not in ENDED or f"jobs/{name}" in self.records.data:
                 return f"{name} is {record.state}"
-        if self.cloud.books.held or self.cloud.changes_on_their_way:
+        if self.cloud.inventory.held or self.cloud.changes_on_their_way:
             return "machines are left"
         if any(key.startswith((MACHINES, LAUNCHES)) for key in self.records.data):
             return "the ledger is not empty"
         return None
 
-    def _watch(self, seat, action):
+    def _watch(self, task, action):
         if type(action) is Note:
-            self.tell(seat, action.event, action.facts)
-        self.aims.see_action(seat, action)
+            self.tell(task, action.event, action.facts)
+        self.aims.see_action(task, action)

@@ -2,28 +2,28 @@
 
 from collections import defaultdict
 
-from ebbtide.simulate.cores import Cores
-from ebbtide.simulate.job import VirtualJob
+from ebbtide.lab.simulate.cores import Cores
+from ebbtide.lab.simulate.job import VirtualJob
 
 STEP_S = 0.5
 
 
 class Alone:
     def __init__(self, job: VirtualJob, cores: int = 8) -> None:
-        self.job, self.now, self._term = job, 0.0, 0
+        self.job, self.now, self._attempt = job, 0.0, 0
         self._cores = Cores(64, cores, 1)
         self._numbers: dict[str, int] = defaultdict(lambda: len(self._numbers))
 
-    def assign(self, seats: dict[int, str], new_coordinator: bool = False) -> None:
-        self.job.assign(self._term, seats, self._numbers, new_coordinator)
+    def assign(self, tasks: dict[int, str], new_coordinator: bool = False) -> None:
+        self.job.assign(self._attempt, tasks, self._numbers, new_coordinator)
 
     def crash(self) -> None:
-        self._term += 1
+        self._attempt += 1
         self.job.crash()
-        self._cores.restart(0, self._term)
+        self._cores.restart(0, self._attempt)
 
     def step(self) -> None:
-        self._cores.push(self.job.name_iterations(self.now))
+        self._cores.push(self.job.schedule_iterations(self.now))
         self.now += STEP_S
         for _, began_s, ended_s in self._cores.run(self.now).tolist():
             self.job.ended(began_s, ended_s, shared=False)

@@ -3,13 +3,13 @@
 import numpy as np
 import pytest
 
-from ebbtide.simulate.cores import BATCH, HEADER, WORKER, Cores
+from ebbtide.lab.simulate.cores import BATCH, HEADER, WORKER, Cores
 
 
-def iteration(job, machines, work_s=1.0, blocks=10, link_s=0.0, serial_s=0.0, latency_s=0.0, deadline=0.0, term=0):
+def iteration(job, machines, work_s=1.0, blocks=10, link_s=0.0, serial_s=0.0, latency_s=0.0, deadline=0.0, attempt=0):
     """One worker on each of `machines`."""
     workers = np.array([(machine, work_s, work_s / blocks, link_s) for machine in machines], WORKER)
-    return HEADER.pack(job, term, len(workers), 0, serial_s, latency_s, deadline) + workers.tobytes()
+    return HEADER.pack(job, attempt, len(workers), 0, serial_s, latency_s, deadline) + workers.tobytes()
 
 
 @pytest.fixture
@@ -85,12 +85,12 @@ def test_jobs_on_one_machine_queue_for_its_link(cores):
 
 
 @pytest.mark.parametrize("claim", [None, 1.0])
-def test_a_restart_frees_the_cores_and_drops_the_iterations_of_the_old_term(cores, claim):
+def test_a_restart_frees_the_cores_and_drops_the_iterations_of_the_old_attempt(cores, claim):
     share(cores, claim, 1.0)
     cores.push(iteration(0, [0, 0], work_s=10.0) * 2 + iteration(1, [0, 0], deadline=99.0))
     cores.run(3.0)
     cores.restart(0, 1)
-    cores.push(iteration(0, [1], term=0) + iteration(0, [1], work_s=2.0, term=1))
+    cores.push(iteration(0, [1], attempt=0) + iteration(0, [1], work_s=2.0, attempt=1))
     assert ends(cores) == [[5.0], [4.0]]
 
 

@@ -1,3 +1,5 @@
+"""The simulator's times, bills and faults."""
+
 from pathlib import Path
 from typing import Any
 
@@ -6,17 +8,17 @@ import numpy as np
 import pytest
 
 from benchmarks import yardstick
-from ebbtide.policy.registry import make_policy
-from ebbtide.simulate.job import Charges, VirtualJob
-from ebbtide.simulate.run import simulate
-from ebbtide.workload.format import Cloud, Fault, Job, Workload, load
-from ebbtide.workload.report import Report
+from ebbtide.autoscale.registry import make_policy
+from ebbtide.lab.simulate.job import Charges, VirtualJob
+from ebbtide.lab.simulate.run import simulate
+from ebbtide.lab.workload.format import Cloud, Fault, Job, Workload, load
+from ebbtide.lab.workload.report import WorkloadReport
 from tests.simulate.alone import Alone
 
 WORKLOADS = Path(__file__).parents[2] / "workloads"
 
 
-def score(workload: Workload, report: Report) -> dict[str, Any]:
+def score(workload: Workload, report: WorkloadReport) -> dict[str, Any]:
     plain = msgspec.to_builtins(workload)
     rng = np.random.default_rng(0)
     # The oracle is slow to work out, and nothing here is compared with it.

@@ -1,3 +1,5 @@
+"""The fixture that the stores' tests share."""
+
 from collections.abc import Iterator
 
 import pytest

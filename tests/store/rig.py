@@ -6,14 +6,15 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from ebbtide.store.servers.plan import LOOPBACK, plan_stores
-from ebbtide.store.servers.ready import standing, wait_until_ready
+from ebbtide.store.servers.plan import LOOPBACK, Member, Stores, plan_stores
+from ebbtide.store.servers.ready import member_status
 
 TOOLS = Path(__file__).parents[2] / ".tools/bin"
 PATIENCE_S = 50
@@ -24,6 +25,21 @@ def eventually(check: Callable[[], Any], what: str) -> None:
     while not check():
         assert time.monotonic() < deadline, f"gave up waiting until {what}"
         time.sleep(0.1)
+
+
+def wait_until_ready(stores: Stores, timeout_s: float = 60.0, members: Sequence[Member] | None = None) -> None:
+    """Block until every member, or each of those given, has caught up and serves."""
+    deadline = time.monotonic() + timeout_s
+    members = stores.members if members is None else members
+    with ThreadPoolExecutor() as threads:
+        while True:
+            standings = zip(members, threads.map(lambda member: member_status(stores, member), members), strict=True)
+            waiting = [f"{member.name}: {found.detail}" for member, found in standings if not found.ready]
+            if not waiting:
+                return
+            if time.monotonic() > deadline:
+                raise TimeoutError("\n  ".join([f"the stores are not ready after {timeout_s:g} s:", *waiting]))
+            time.sleep(0.2)
 
 
 class Rig:
@@ -50,7 +66,7 @@ class Rig:
         wait_until_ready(self.stores, PATIENCE_S, [self.members[number] for number in numbers or range(3)])
 
     def detail(self, number: int) -> str:
-        return standing(self.stores, self.members[number]).detail
+        return member_status(self.stores, self.members[number]).detail
 
     def says(self, number: int, words: str) -> None:
         eventually(lambda: words in self.detail(number), f"member {number} says {words!r}")

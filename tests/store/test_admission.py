@@ -5,9 +5,9 @@ from collections.abc import Callable, Iterator
 
 import pytest
 
-from ebbtide.store.servers.etcd.admission import CatchUpOthers, Position, Report, Start, Wait, decide
+from ebbtide.store.servers.etcd.admission import CatchUpOthers, MemberReport, Position, Start, Wait, decide
 from ebbtide.store.servers.garage import evidence
-from ebbtide.store.servers.garage.evidence import TABLES, Push, Sighting, doubt
+from ebbtide.store.servers.garage.evidence import TABLES, NodeState, TableSync, why_absence_is_unproven
 
 NAMES = "abc"
 Logs = tuple[int, ...]  # each member's length of log; 0 is an empty disk
@@ -27,7 +27,8 @@ def successors(state: State, rule: Callable) -> Iterator[State]:
         if not spoilt:
             yield from ((extended({me}, shorter), up, confirmed, True) for shorter in range(logs[me]))
         reports = {
-            NAMES[i]: Report(Position(2, log) if log else None, i in up, False, True) for i, log in enumerate(logs)
+            NAMES[i]: MemberReport(Position(2, log) if log else None, i in up, False, True)
+            for i, log in enumerate(logs)
         }
         verdict = rule(NAMES[me], reports)
         if isinstance(verdict, Start):
@@ -76,23 +77,25 @@ def test_each_part_of_the_rule_is_needed(weakened):
 
 
 def test_a_new_cluster_is_told_from_emptied_disks():
-    new, emptied = Report(None, False, False, False), Report(None, False, False, True)
+    new, emptied = MemberReport(None, False, False, False), MemberReport(None, False, False, True)
     assert isinstance(decide("c", dict.fromkeys(NAMES, new)), Start)
     assert isinstance(
-        decide("c", dict.fromkeys(NAMES, new) | {"c": Report(Position(1, 3), False, False, False)}), Start
+        decide("c", dict.fromkeys(NAMES, new) | {"c": MemberReport(Position(1, 3), False, False, False)}), Start
     )
-    for witness in (emptied, Report(Position(2, 9), False, False, False)):
+    for witness in (emptied, MemberReport(Position(2, 9), False, False, False)):
         verdict = decide("c", dict.fromkeys(NAMES, new) | {"c": witness})
         assert isinstance(verdict, Wait) and "--accept-loss" in verdict.reason
 
 
 def test_nobody_joins_a_leader_that_remembers_its_earlier_acknowledgements():
-    waiting = Report(Position(2, 5), False, False, True)
-    assert isinstance(decide("c", {"a": Report(Position(2, 9), True, True, True), "b": waiting, "c": waiting}), Wait)
+    waiting = MemberReport(Position(2, 5), False, False, True)
+    assert isinstance(
+        decide("c", {"a": MemberReport(Position(2, 9), True, True, True), "b": waiting, "c": waiting}), Wait
+    )
 
 
-CURRENT = Sighting(evidence.Report("life", True), True)
-AWAY = Sighting(None, False)
+CURRENT = NodeState(evidence.NodeReport("life", True), True)
+AWAY = NodeState(None, False)
 
 
 @pytest.mark.parametrize(
@@ -100,14 +103,14 @@ AWAY = Sighting(None, False)
     [
         (CURRENT, CURRENT, True),
         (AWAY, AWAY, True),
-        (Sighting(evidence.Report("life", False), True), CURRENT, False),
-        (CURRENT, Sighting(evidence.Report("next life", True), True), False),
-        (Sighting(None, True), Sighting(None, True), False),
-        (AWAY, Sighting(evidence.Report("life", False), False), False),
+        (NodeState(evidence.NodeReport("life", False), True), CURRENT, False),
+        (CURRENT, NodeState(evidence.NodeReport("next life", True), True), False),
+        (NodeState(None, True), NodeState(None, True), False),
+        (AWAY, NodeState(evidence.NodeReport("life", False), False), False),
     ],
 )
 def test_an_absence_is_believed_only_if_each_node_was_current_or_away(before, after, believed):
-    assert (doubt({"a": CURRENT, "b": before}, {"a": CURRENT, "b": after}) is None) == believed
+    assert (why_absence_is_unproven({"a": CURRENT, "b": before}, {"a": CURRENT, "b": after}) is None) == believed
 
 
 def test_a_push_counts_only_syncs_that_it_saw_begin_and_that_reached_everyone():
@@ -119,7 +122,7 @@ def test_a_push_counts_only_syncs_that_it_saw_begin_and_that_reached_everyone():
         (error + begun + completed, True, False),
         (begun + error + completed, True, True),
     ]:
-        push = Push()
+        push = TableSync()
         for line in lines:
             push.observe(line)
         assert (push.over, push.failed) == (over, failed)

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from ebbtide.store.blobs import Blobs, MissingBlobError, open_blobs
-from ebbtide.store.directory import found
+from ebbtide.store.directory import create
 from ebbtide.store.s3 import S3Blobs
 from tests.conftest import eventually
 
@@ -16,7 +16,7 @@ from tests.conftest import eventually
 @pytest.fixture(params=["directory", "s3"])
 def blobs(request: pytest.FixtureRequest, tmp_path: Path) -> Blobs:
     if request.param == "directory":
-        return open_blobs(found(tmp_path / "blobs"))
+        return open_blobs(create(tmp_path / "blobs"))
     return open_blobs(request.getfixturevalue("garage").stores.blobs)
 
 

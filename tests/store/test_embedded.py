@@ -14,12 +14,12 @@ import pytest
 
 from ebbtide.store import disk, sqlite
 from ebbtide.store.blobs import BlobsError, open_blobs
-from ebbtide.store.directory import found
+from ebbtide.store.directory import create
 from ebbtide.store.records import DeposedError, RecordsError, SqliteSpec, open_records
 
 
 def test_a_put_syncs_the_file_before_naming_it_and_then_every_folder(tmp_path, monkeypatch):
-    blobs, synced = open_blobs(found(tmp_path)), []
+    blobs, synced = open_blobs(create(tmp_path)), []
     monkeypatch.setattr(os, "fsync", lambda fd: synced.append(os.readlink(f"/proc/self/fd/{fd}")))
     blobs.put("a/b/c", [b"x"])
     assert synced[0].startswith(f"{tmp_path}/.drafts/")
@@ -28,8 +28,8 @@ def test_a_put_syncs_the_file_before_naming_it_and_then_every_folder(tmp_path, m
 
 @pytest.mark.parametrize("refused", [False, True])
 @pytest.mark.parametrize("tail", [0, 4097])
-def test_a_large_object_passes_the_page_cache_by_if_the_file_system_lets_it(refused, tail, tmp_path, monkeypatch):
-    blobs, asked, control, write = open_blobs(found(tmp_path)), [], fcntl.fcntl, os.write
+def test_a_large_object_bypasses_the_page_cache_if_the_file_system_lets_it(refused, tail, tmp_path, monkeypatch):
+    blobs, asked, control, write = open_blobs(create(tmp_path)), [], fcntl.fcntl, os.write
 
     def watched(descriptor, command, flags=0):
         if flags & os.O_DIRECT:
@@ -48,7 +48,7 @@ def test_a_large_object_passes_the_page_cache_by_if_the_file_system_lets_it(refu
 
 
 def test_a_dead_writers_draft_and_empty_folders_are_collected(tmp_path):
-    blobs = open_blobs(found(tmp_path))
+    blobs = open_blobs(create(tmp_path))
     blobs.put("a/b/c", [b"x"])
     for name in ("dead", "live"):
         (tmp_path / ".drafts" / name).write_bytes(b"half")
@@ -59,7 +59,7 @@ def test_a_dead_writers_draft_and_empty_folders_are_collected(tmp_path):
 
 @pytest.mark.parametrize("size", [100_000, 2 * disk.DIRECT_BYTES])
 def test_a_full_disk_is_an_error_that_leaves_nothing(size, tmp_path):
-    found(tmp_path)
+    create(tmp_path)
     script = f"""
 import resource
 from ebbtide.store.blobs import *
@@ -74,11 +74,11 @@ except BlobsError as error:
 
 
 def test_a_folder_that_is_gone_is_unreachable_and_hides_nothing(tmp_path):
-    spec = found(tmp_path / "blobs")
+    spec = create(tmp_path / "blobs")
     blobs = open_blobs(spec)
     blobs.put("a/b", [b"x"])
     (tmp_path / "blobs").rename(tmp_path / "away")
-    blobs = open_blobs(spec)  # as a new term's worker does
+    blobs = open_blobs(spec)  # as a new attempt's worker does
     for call in (lambda: blobs.get("a/b"), lambda: blobs.keys("a/"), lambda: blobs.put("a/c", [])):
         with pytest.raises(BlobsError):
             call()
@@ -101,7 +101,7 @@ async def test_a_leader_stuck_inside_a_transaction_is_succeeded(tmp_path, monkey
     late = asyncio.create_task(old.commit({}))
     await asyncio.to_thread(stuck.wait)
     monkeypatch.undo()
-    old._heart.cancel()  # a paused process stops beating too
+    old._heartbeat.cancel()  # a paused process stops beating too
     try:
         new = await second.lead("new")
         await new.commit({"other": b"new"})

@@ -12,11 +12,11 @@ from typing import Any
 import msgspec
 import pytest
 
-from ebbtide.net.authority import Authority
-from ebbtide.store import gateway
+from ebbtide.store import etcd_gateway
 from ebbtide.store.records import DeposedError, Leadership, RecordsError, open_records
 from ebbtide.store.servers.etcd import wal
 from ebbtide.store.servers.launcher import write_certificates
+from ebbtide.transport.authority import Authority
 from tests.small_disk import SmallDisk, may_mount
 from tests.store.rig import PATIENCE_S, Rig, eventually, running
 
@@ -36,13 +36,13 @@ async def leading(rig: Rig, **changes: Any) -> AsyncIterator[Leadership]:
 
 
 async def write(rig: Rig, key: str) -> None:
-    async with leading(rig) as spell:
-        await spell.commit({key: b"confirmed"})
+    async with leading(rig) as term:
+        await term.commit({key: b"confirmed"})
 
 
 async def keys(rig: Rig) -> set[str]:
-    async with leading(rig) as spell:
-        return set(await spell.load(""))
+    async with leading(rig) as term:
+        return set(await term.load(""))
 
 
 async def call(rig: Rig, number: int, method: str, request: dict, reply: type = dict, identity: Any = None) -> Any:
@@ -50,12 +50,12 @@ async def call(rig: Rig, number: int, method: str, request: dict, reply: type = 
     context = ssl.create_default_context(cafile=spec.ca_file)
     if identity != ():
         context.load_cert_chain(*identity or (spec.cert_file, spec.key_file))
-    async with gateway.open_session(context) as session:
-        return await gateway.call(session, spec.endpoints[number], method, request, reply, 10)
+    async with etcd_gateway.open_session(context) as session:
+        return await etcd_gateway.call(session, spec.endpoints[number], method, request, reply, 10)
 
 
 async def etcd_leader(rig: Rig) -> int:
-    statuses = [await call(rig, number, "maintenance/status", {}, gateway.Status) for number in range(3)]
+    statuses = [await call(rig, number, "maintenance/status", {}, etcd_gateway.Status) for number in range(3)]
     return next(number for number, status in enumerate(statuses) if status.leads)
 
 
@@ -94,10 +94,10 @@ async def test_a_forgetful_member_waits_for_the_one_that_remembers(tmp_path, how
 
 async def test_disks_are_lost_one_after_another_under_a_working_controller(tmp_path):
     with running(tmp_path, "etcd") as rig:
-        async with leading(rig, lease_s=PATIENCE_S) as spell:
+        async with leading(rig, lease_s=PATIENCE_S) as term:
             for number, how in enumerate(["old", "empty", "damaged"]):
                 rig.copy_disk(number)
-                await spell.commit({f"{how}/{i}": b"x" for i in range(500)})
+                await term.commit({f"{how}/{i}": b"x" for i in range(500)})
                 rig.kill(number)
                 if how == "damaged":
                     (rig.members[number].data / "member/snap/db").write_bytes(b"rubbish" * 9000)
@@ -105,7 +105,7 @@ async def test_disks_are_lost_one_after_another_under_a_working_controller(tmp_p
                     rig.spoil_disk(number, how)
                 rig.start(number)
                 await asyncio.to_thread(rig.ready)
-            assert len(await spell.load("")) == 1500
+            assert len(await term.load("")) == 1500
 
 
 async def test_a_crash_at_each_step_of_returning_loses_nothing(tmp_path):
@@ -151,13 +151,13 @@ async def test_two_empty_disks_stop_the_cluster_until_the_loss_is_accepted(tmp_p
 async def test_the_controller_outlasts_etcds_own_leader(etcd, fault):
     number = await etcd_leader(etcd)
     endpoints = etcd.stores.records.endpoints
-    async with leading(etcd, endpoints=endpoints[number:] + endpoints[:number]) as spell:
+    async with leading(etcd, endpoints=endpoints[number:] + endpoints[:number]) as term:
         standby = open_records(etcd.stores.records)
         takeover = asyncio.create_task(standby.lead("standby"))
         os.kill(etcd.server_pid(number), fault)
-        await spell.commit({"during": b"x"})
+        await term.commit({"during": b"x"})
         await asyncio.sleep(etcd.stores.records.lease_s + 1)
-        await spell.commit({"after": b"x"})
+        await term.commit({"after": b"x"})
         assert not takeover.done()
         takeover.cancel()
         await standby.close()
@@ -167,33 +167,33 @@ async def test_the_controller_outlasts_etcds_own_leader(etcd, fault):
 
 async def test_a_controller_without_a_quorum_steps_down_and_leads_again_later(etcd):
     records = open_records(msgspec.structs.replace(etcd.stores.records, prefix="outage/", lease_s=2.0))
-    spell = await records.lead("only")
+    term = await records.lead("only")
     for number in (0, 1):
         etcd.signal(number, signal.SIGSTOP)
     with pytest.raises(DeposedError):
-        await spell.commit({"key": b"unconfirmed"})
+        await term.commit({"key": b"unconfirmed"})
     for number in (0, 1):
         etcd.signal(number, signal.SIGCONT)
-    assert (await records.lead("only")).number > spell.number
+    assert (await records.lead("only")).number > term.number
     await records.close()
     etcd.ready()
 
 
 async def test_a_delayed_request_cannot_undo_a_later_commit(etcd, monkeypatch):
-    sent, send = [], gateway.call
+    sent, send = [], etcd_gateway.call
 
     async def remember(*arguments):
         sent.append(arguments)
         return await send(*arguments)
 
-    async with leading(etcd, prefix="delayed/") as spell:
-        monkeypatch.setattr(gateway, "call", remember)
-        await spell.commit({"key": b"first"})
+    async with leading(etcd, prefix="delayed/") as term:
+        monkeypatch.setattr(etcd_gateway, "call", remember)
+        await term.commit({"key": b"first"})
         monkeypatch.undo()
-        await spell.commit({"key": b"second"})
+        await term.commit({"key": b"second"})
         for arguments in sent:
             await send(*arguments)
-        assert await spell.load("") == {"key": b"second"}
+        assert await term.load("") == {"key": b"second"}
 
 
 async def test_only_the_stores_own_certificates_get_in(etcd, tmp_path):
@@ -202,8 +202,8 @@ async def test_only_the_stores_own_certificates_get_in(etcd, tmp_path):
         with pytest.raises(RecordsError):
             await call(etcd, 0, "kv/range", {"key": b"x"}, identity=identity)
     context = ssl.create_default_context(cafile=etcd.stores.records.ca_file)
-    async with gateway.open_session(context) as session:
-        with pytest.raises(gateway.aiohttp.ClientError):
+    async with etcd_gateway.open_session(context) as session:
+        with pytest.raises(etcd_gateway.aiohttp.ClientError):
             await session.get(f"{etcd.members[0].launcher_url}/standing")
     with pytest.raises(RecordsError, match="certificate"):
         async with leading(etcd, ca_file=str(tmp_path / "ca.pem")):
@@ -225,29 +225,29 @@ async def test_the_log_is_read_as_etcd_reads_it(etcd, tmp_path):
 
 async def test_history_is_compacted_and_a_full_store_recovers(tmp_path):
     with running(tmp_path, "etcd", keep_history_s=3, defragment_above_bytes=1 << 20, quota_bytes=8 << 20) as rig:
-        async with leading(rig, lease_s=PATIENCE_S) as spell:
+        async with leading(rig, lease_s=PATIENCE_S) as term:
             for turn in range(30):  # twice the quota
-                await spell.commit({"key": bytes([turn]) * 500_000})
+                await term.commit({"key": bytes([turn]) * 500_000})
             files = [member.data / "member/snap/db" for member in rig.members]
             await asyncio.to_thread(
                 eventually, lambda: all(f.stat().st_size < 3 << 20 for f in files), "the files shrink"
             )
-            assert await spell.load("") == {"key": bytes([29]) * 500_000}
+            assert await term.load("") == {"key": bytes([29]) * 500_000}
 
 
 async def test_a_member_is_defragmented_only_while_it_is_stopped_and_the_other_two_serve(tmp_path):
     with running(tmp_path, "etcd", keep_history_s=1, defragment_above_bytes=1 << 20) as rig:
 
         async def wasted_bytes():
-            await spell.commit({"small": b"x"})  # etcd counts its free pages only when it writes
-            status = await call(rig, 0, "maintenance/status", {}, gateway.Status)
+            await term.commit({"small": b"x"})  # etcd counts its free pages only when it writes
+            status = await call(rig, 0, "maintenance/status", {}, etcd_gateway.Status)
             return status.db_size - status.db_size_in_use
 
         rig.kill(2)
         servers = [rig.server_pid(0), rig.server_pid(1)]
-        async with leading(rig, lease_s=PATIENCE_S) as spell:
+        async with leading(rig, lease_s=PATIENCE_S) as term:
             for turn in range(20):
-                await spell.commit({"key": bytes([turn]) * 500_000})
+                await term.commit({"key": bytes([turn]) * 500_000})
             async with asyncio.timeout(PATIENCE_S):
                 while await wasted_bytes() < 6 << 20:
                     await asyncio.sleep(0.2)
@@ -256,11 +256,11 @@ async def test_a_member_is_defragmented_only_while_it_is_stopped_and_the_other_t
             rig.start(2)
             async with asyncio.timeout(PATIENCE_S):
                 while any(os.path.exists(f"/proc/{pid}") for pid in servers):
-                    await spell.commit({"small": b"x"})
+                    await term.commit({"small": b"x"})
                     await asyncio.sleep(0.2)
             await asyncio.to_thread(rig.ready)
             assert await wasted_bytes() < 2 << 20
-            assert await spell.load("key") == {"key": bytes([19]) * 500_000}
+            assert await term.load("key") == {"key": bytes([19]) * 500_000}
 
 
 @may_mount
@@ -271,10 +271,10 @@ async def test_a_member_whose_disk_is_full_says_so_keeps_its_data_and_returns_by
     rig.start(0, 1, 2)
     try:
         rig.ready()
-        async with leading(rig, lease_s=PATIENCE_S) as spell:
+        async with leading(rig, lease_s=PATIENCE_S) as term:
             with disk.kept_full():
                 for number in range(10):
-                    await spell.commit({f"key/{number}": os.urandom(500_000)})
+                    await term.commit({f"key/{number}": os.urandom(500_000)})
                 await asyncio.to_thread(rig.says, 0, "the disk is full")
             await asyncio.to_thread(rig.ready)
         assert not list(disk.folder.glob("*.discarded"))

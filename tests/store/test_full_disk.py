@@ -5,8 +5,8 @@ import os
 
 import pytest
 
-from ebbtide import history
-from ebbtide.history import History
+from ebbtide.base import history
+from ebbtide.base.history import History
 from ebbtide.store import sqlite
 from ebbtide.store.records import DeposedError, RecordsError, open_records
 from tests.small_disk import SmallDisk, may_mount
@@ -54,7 +54,7 @@ def test_a_history_folder_that_cannot_be_made_is_still_an_error(tmp_path):
 @may_mount
 async def test_commits_and_changes_of_leader_go_on_while_the_disk_is_kept_full(tmp_path):
     disk = SmallDisk(tmp_path, 32)
-    spec = sqlite.found(tmp_path / "records")
+    spec = sqlite.create(tmp_path / "records")
     expected = {f"old/{number}": os.urandom(10_000) for number in range(600)}  # more than the reserve could copy
     records = open_records(spec)
     await (await records.lead("first")).commit(expected)
@@ -74,7 +74,7 @@ async def test_commits_and_changes_of_leader_go_on_while_the_disk_is_kept_full(t
 @may_mount
 async def test_with_the_reserve_spent_the_cause_is_named_and_nothing_confirmed_is_lost(tmp_path):
     disk, confirmed = SmallDisk(tmp_path, 16), {}
-    records = open_records(sqlite.found(tmp_path / "records"))
+    records = open_records(sqlite.create(tmp_path / "records"))
     leadership = await records.lead("only")
     with disk.kept_full():
         with pytest.raises(RecordsError, match="disk is full"):

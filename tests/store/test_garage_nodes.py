@@ -7,17 +7,17 @@ import time
 import msgspec
 import pytest
 
-from ebbtide.net.authority import Authority
 from ebbtide.store.blobs import Blobs, BlobsError, MissingBlobError, S3Spec, StoreFullError, open_blobs
-from ebbtide.store.servers.ready import standing
+from ebbtide.store.servers.ready import member_status
+from ebbtide.transport.authority import Authority
 from tests.small_disk import SmallDisk, may_mount
 from tests.store.rig import Rig, eventually, running
 
 OBJECTS = {"job/inline": b"small", "job/blocks": os.urandom(9 << 20)}
 
-NO_DOUBT = """
+TRUST_EVERY_ABSENCE = """
 from ebbtide.store.servers.garage import evidence
-evidence.doubt = lambda before, after: None
+evidence.why_absence_is_unproven = lambda before, after: None
 """
 
 
@@ -50,7 +50,7 @@ def answer(blobs: Blobs, key: str) -> str:
 def test_without_the_rule_a_saved_object_looks_missing(tmp_path, how):
     with running(tmp_path, "garage") as rig:
         forget_a_write(rig, how)
-        rig.start(1, 2, without=NO_DOUBT)
+        rig.start(1, 2, without=TRUST_EVERY_ABSENCE)
         blobs = through(rig, 2)
         eventually(lambda: answer(blobs, "job/inline") == "missing", "the object looks missing")
 
@@ -128,7 +128,7 @@ def test_the_store_works_without_one_node(garage, fault):
         garage.ready()
 
 
-def test_a_node_that_forgot_is_not_vouched_for_by_its_earlier_life(tmp_path):
+def test_a_node_that_forgot_is_not_trusted_for_what_its_earlier_process_reported(tmp_path):
     """Node 2 runs throughout, and knew 1 as up to date. Then 1 returns empty, and only its launcher falls silent."""
     with running(tmp_path, "garage") as rig:
         rig.kill(0, 1)
@@ -197,7 +197,7 @@ def test_the_disk_that_is_guarded_and_measured_is_the_one_that_holds_the_data(tm
         with pytest.raises(StoreFullError):
             through(rig, 0).put("a/new", [b"y"])
         assert through(rig, 1).space().free_bytes == 0
-        assert "the disk is full" in standing(rig.stores, rig.members[0]).warning
+        assert "the disk is full" in member_status(rig.stores, rig.members[0]).warning
         disk.clear()
         through(rig, 0).put("a/new", [b"yz"])
         assert through(rig, 0).sizes("a/") == {"a/new": 2}

@@ -1,9 +1,11 @@
+"""The plan from which a cluster's store servers are started."""
+
 import subprocess
 
 import pytest
 
 from ebbtide.store.servers.plan import plan_stores
-from ebbtide.store.servers.ready import wait_until_ready
+from tests.store.rig import wait_until_ready
 
 
 def test_a_plan_is_kept_and_its_secrets_are_private(tmp_path):

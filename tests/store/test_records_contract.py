@@ -24,13 +24,13 @@ from ebbtide.store.records import *
 
 async def main():
     records = open_records(msgspec.json.decode(sys.argv[1], type=RecordsSpec))
-    spell = await records.lead("counter")
+    term = await records.lead("counter")
     try:
         for n in itertools.count(1):
-            await spell.commit({f"n/{i}": str(n).encode() for i in range(100)})
+            await term.commit({f"n/{i}": str(n).encode() for i in range(100)})
             print(n, flush=True)
     except DeposedError:
-        await spell.deposed()
+        await term.deposed()
         await records.close()
 
 asyncio.run(main())
@@ -40,7 +40,7 @@ asyncio.run(main())
 @pytest.fixture(params=["sqlite", "etcd"])
 def spec(request: pytest.FixtureRequest, tmp_path: Path) -> RecordsSpec:
     if request.param == "sqlite":
-        return SqliteSpec(sqlite.found(tmp_path / "odd ?name#" / "records").path, LEASE_S)
+        return SqliteSpec(sqlite.create(tmp_path / "odd ?name#" / "records").path, LEASE_S)
     shared = request.getfixturevalue("etcd").stores.records
     return msgspec.structs.replace(shared, prefix=f"{uuid.uuid4().hex}/", lease_s=LEASE_S)
 
@@ -87,38 +87,38 @@ async def test_a_successor_has_the_writes_and_a_higher_number(controller):
 
 
 async def test_prefixes_are_plain_text(controller):
-    spell = await controller().lead("only")
+    term = await controller().lead("only")
     keys = ["a%/1", "a_/1", "ab/1", "a/1", "A/1", "a/\U0010ffff", "a0", "'; DROP TABLE records; --", "leader", "fence"]
-    await spell.commit(dict.fromkeys(keys, b"x"))
+    await term.commit(dict.fromkeys(keys, b"x"))
     for prefix in ["a%", "a_", "a/", "'", "l", "missing/", ""]:
-        assert set(await spell.load(prefix)) == {key for key in keys if key.startswith(prefix)}
+        assert set(await term.load(prefix)) == {key for key in keys if key.startswith(prefix)}
 
 
 async def test_more_than_a_step_and_more_than_a_page(controller):
-    spell = await controller().lead("only")
+    term = await controller().lead("only")
     writes = {f"small/{i}": str(i).encode() for i in range(1234)} | {
         f"large/{i}": bytes([i]) * 900_000 for i in range(7)
     }
-    await spell.commit(writes)
-    assert await spell.load("") == writes
+    await term.commit(writes)
+    assert await term.load("") == writes
 
 
 async def test_an_oversized_record_is_refused_whole(controller):
-    spell = await controller().lead("only")
+    term = await controller().lead("only")
     with pytest.raises(ValueError, match="huge"):
-        await spell.commit({"fine": b"x", "huge": bytes(1 << 20)})
-    assert await spell.load("") == {}
+        await term.commit({"fine": b"x", "huge": bytes(1 << 20)})
+    assert await term.load("") == {}
 
 
 async def test_a_cancelled_commit_never_lands_after_a_later_one(controller):
-    spell = await controller().lead("only")
+    term = await controller().lead("only")
     for delay in range(20):
-        abandoned = asyncio.create_task(spell.commit({"key": b"abandoned", "padding": bytes(200_000)}))
+        abandoned = asyncio.create_task(term.commit({"key": b"abandoned", "padding": bytes(200_000)}))
         await asyncio.sleep(delay / 4000)
         abandoned.cancel()
-        await spell.commit({"key": b"later"})
+        await term.commit({"key": b"later"})
         await asyncio.sleep(0.02)
-        assert await spell.load("key") == {"key": b"later"}
+        assert await term.load("key") == {"key": b"later"}
 
 
 async def test_standbys_wait_for_a_live_leader_and_one_succeeds_it(controller):

@@ -7,7 +7,7 @@ import pytest
 from ebbtide.store import directory, redundancy, tree
 from ebbtide.store.blobs import BlobsError
 from ebbtide.store.directory import DirectoryBlobs
-from ebbtide.store.redundancy import DamagedError, Documents
+from ebbtide.store.redundancy import DamagedError, read_document, write_document
 from ebbtide.store.tree import Root, Tree
 
 
@@ -15,16 +15,16 @@ from ebbtide.store.tree import Root, Tree
 def blobs(tmp_path, monkeypatch):
     monkeypatch.setattr(tree, "PAGE_BYTES", 200)
     monkeypatch.setattr(directory.disk.os, "fsync", lambda _: None)
-    return DirectoryBlobs(directory.found(tmp_path))
+    return DirectoryBlobs(directory.create(tmp_path))
 
 
 def rows(blobs, root):
-    return dict(Tree(Documents(blobs)).scan(root, ""))
+    return dict(Tree(blobs).scan(root, ""))
 
 
 @pytest.mark.parametrize("seed", range(3))
 def test_it_agrees_with_a_dict_as_it_grows_and_empties(blobs, seed):
-    draw, map, root, model = random.Random(seed), Tree(Documents(blobs)), Root("t"), {}
+    draw, map, root, model = random.Random(seed), Tree(blobs), Root("t"), {}
     for round in range(40):
         keys = [f"{draw.choice('abc')}/{draw.randrange(150)}" for _ in range(draw.randrange(1, 40))]
         changes = {key: draw.randbytes(draw.choice([0, 5, 300])) if round < 25 else None for key in keys}
@@ -43,7 +43,7 @@ def test_it_agrees_with_a_dict_as_it_grows_and_empties(blobs, seed):
 
 
 def test_a_late_collection_spares_later_versions_and_removes_what_a_lost_writer_left(blobs):
-    map, full = Tree(Documents(blobs)), {f"k{number}": b"value" for number in range(100)}
+    map, full = Tree(blobs), {f"k{number}": b"value" for number in range(100)}
     first = map.update(Root("t"), full)
     never_recorded = map.update(first, {"k1": b"from a replaced leader"})
     second = map.update(first, {"k2": None})
@@ -54,18 +54,18 @@ def test_a_late_collection_spares_later_versions_and_removes_what_a_lost_writer_
 
 
 def test_any_byte_of_one_copy_may_flip(blobs, tmp_path):
-    Documents(blobs).write("d/one", {"a": 1})
+    write_document(blobs, "d/one", {"a": 1})
     whole = (tmp_path / "d/one").read_bytes()
     for broken in (b"", whole[:-1], *(whole[:n] + bytes([whole[n] ^ 1]) + whole[n + 1 :] for n in range(len(whole)))):
         (tmp_path / "d/one").write_bytes(broken)
-        assert Documents(blobs).read("d/one", dict[str, int]) == {"a": 1}
+        assert read_document(blobs, "d/one", dict[str, int]) == {"a": 1}
     (tmp_path / "d/one.copy").unlink()
-    with pytest.raises(DamagedError, match="both copies of d/one"):
-        Documents(blobs).read("d/one", dict[str, int])
+    with pytest.raises(DamagedError, match=r"d/one .* no intact copy"):
+        read_document(blobs, "d/one", dict[str, int])
 
 
 def test_a_failed_series_of_writes_leaves_nothing(blobs):
-    with pytest.raises(BlobsError), redundancy.all_or_none(blobs) as writing:
-        writing.write("d/one", 1)
+    with pytest.raises(BlobsError), redundancy.undoing_writes(blobs) as writing:
+        write_document(writing, "d/one", 1)
         raise BlobsError("the store is full")
     assert blobs.keys("d/") == []

@@ -8,6 +8,7 @@ and credentials in the settings become placeholders such as `@DIRECTORY@`. Recor
 """
 
 import base64
+import importlib
 import io
 import json
 import os
@@ -25,11 +26,10 @@ import msgspec
 import numpy as np
 
 import ebbtide
+from ebbtide.base.tomlfile import from_table
 from ebbtide.cluster import ClusterConfig, up
 from ebbtide.cluster.processes import marked
-from ebbtide.cluster.tomlfile import from_table
-from ebbtide.job import loader
-from ebbtide.net.authority import Authority
+from ebbtide.transport.authority import Authority
 
 JOBS = Path(__file__).with_name("jobs.py").absolute()
 # The cluster's clock is set back to this date, so that anything which deletes by age fails the test from the first day.
@@ -92,7 +92,7 @@ def describe(client, job):
     """What the release says of one job, beside what the job computes when it runs to its end with no cluster."""
     status = client.job(job)
     params = {key: value for key, value in status.spec.params.items() if key not in ("nap_s", "fail_at")}
-    whole = ebbtide.run(loader.load(None, f"{JOBS}:{status.spec.entry.rpartition(':')[2]}", params))
+    whole = ebbtide.run(getattr(importlib.import_module(JOBS.stem), status.spec.entry.rpartition(":")[2])(**params))
     return {
         "status": msgspec.to_builtins(status),
         "logs": [line.text for line in client.logs(job)],

@@ -11,10 +11,11 @@ import msgspec
 import pytest
 
 import ebbtide
-from ebbtide.client import RefusedError
+from ebbtide.client import RefusedError, upload
 from ebbtide.cluster import attach, deployment
-from ebbtide.net.authority import Authority
+from ebbtide.job.loading import shipping
 from ebbtide.protocol.api import ENDED
+from ebbtide.transport.authority import Authority
 from tests.conftest import eventually, run_command
 from tests.upgrade.jobs import Chain
 from tests.upgrade.make_stored_cluster import plain
@@ -108,7 +109,11 @@ def assert_all_is_there(stored, client):
         (name, job["status"]["id"]) for name, job in stored.jobs.items()
     ]
     cost = {line.name: line.machine_minutes for line in client.cost().lines}
+    fixed = {line.name: line.fixed_machine_minutes for line in client.cost().lines}
+    listed = {job.name: (job.how_to_resume, job.slack_s) for job in client.jobs()}
     for name in stored.ended:
+        assert listed[name] == (client.job(name).how_to_resume, None)
+        assert fixed[name] == pytest.approx(client.job(name).fixed_machine_minutes)
         before = stored.jobs[name]["status"]
         kept = ("state", "spec", "limits", "iteration", "saved", "term", "error", "submitted_at", "finished_at")
         assert_holds(msgspec.to_builtins(client.job(name)), {key: before[key] for key in kept}, name)
@@ -153,6 +158,27 @@ def test_a_job_that_was_cut_short_shows_what_it_had_saved(stored, upgraded, name
 def test_a_submission_id_still_counts(stored, upgraded, name):
     with pytest.raises(RefusedError, match=stored.jobs[name]["status"]["id"]):
         upgraded.submit("ebbtide.examples.heat:Heat", {"size": 8, "blocks": 1}, submission_id=f"id-{name}")
+
+
+@pytest.mark.parametrize("inline_bytes", [upload.INLINE_BYTES, 0])
+@pytest.mark.parametrize("name", ["completed-archived", "completed"])
+def test_a_repeated_submission_gets_the_job_that_it_made(stored, upgraded, name, inline_bytes, tmp_path, monkeypatch):
+    if not inline_bytes and "0.2.0" in stored.path.name:  # it sent inline even the files that are now uploaded
+        monkeypatch.setattr(upload, "INLINE_BYTES", 0)
+    job = stored.jobs[name]["status"]["id"]
+    with tarfile.open(stored.path) as archive:
+        bundle = next(each for each in archive if re.search(rf"{job}/code-.*zip$", each.name))
+        shipping.unpack(archive.extractfile(bundle).read(), tmp_path)
+
+    def submit():
+        options = {"name": name, "workers": 2, "policy": "fixed", "submission_id": f"id-{name}"}
+        return upgraded.submit(f"{tmp_path}/jobs.py:Chain", **options).id
+
+    assert submit() == job
+    with open(tmp_path / "jobs.py", "a") as file:
+        file.write("# changed\n")
+    with pytest.raises(RefusedError, match="different job"):
+        submit()
 
 
 def test_all_is_still_there_after_this_version_has_run_and_restarted(stored, tmp_path):

@@ -18,7 +18,8 @@ def page() -> Iterator[Page]:
         pytest.skip("no chromium on PATH")
     expect.set_options(timeout=40_000)
     with sync_playwright() as playwright, playwright.chromium.launch(executable_path=chromium, args=FLAGS) as browser:
-        page = browser.new_page(viewport={"width": 1280, "height": 900})
+        # The browser cannot be given a cluster's authority here. tests/control/test_shell.py verifies the certificate.
+        page = browser.new_context(viewport={"width": 1280, "height": 900}, ignore_https_errors=True).new_page()
         problems: list[str] = []
         hosts: set[str | None] = set()
         page.on("pageerror", lambda error: problems.append(str(error)))

@@ -3,10 +3,23 @@
 import random
 from typing import Any
 
+import msgspec
+from playwright.sync_api import Page, Route
+
+from ebbtide.job.spec import Limits
 from ebbtide.protocol import api
-from ebbtide.protocol.jobs import Limits
 
 NOW = 1_800_000_000.0
+
+
+def serve(page: Page, replies: dict[str, Any]) -> None:
+    """Answers the page's calls to the API from `replies`, and drops them once that is empty."""
+
+    def answer(route: Route) -> None:
+        path = route.request.url.partition("/v1/")[2].partition("?")[0]
+        return route.fulfill(body=msgspec.json.encode(replies[path])) if replies else route.abort()
+
+    page.route("**/v1/**", answer)
 
 
 def made_up(jobs: int, machines: int, seed: int = 0) -> dict[str, Any]:

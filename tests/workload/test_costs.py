@@ -1,10 +1,12 @@
+"""The costs of a workload's blocks, and their noise."""
+
 import msgspec
 import numpy as np
 import pytest
 
 from benchmarks import yardstick
-from ebbtide.workload.costs import Costs, iteration_noise
-from ebbtide.workload.format import Hot, Job, Noise
+from ebbtide.lab.workload.costs import Costs, iteration_noise
+from ebbtide.lab.workload.format import Hot, Job, Noise
 
 JOB = Job("a", "sweep", 0, 8, 8, 8, 900, 100, 0, [(10, 20), (500, 160)], 0.4, Hot(0.05, 4, 0.3), Noise(0.1, 0.8, 0.2))
 

@@ -1,3 +1,5 @@
+"""Reading and writing workload files."""
+
 import copy
 import json
 from pathlib import Path
@@ -5,7 +7,7 @@ from typing import Any
 
 import pytest
 
-from ebbtide.workload.format import WorkloadError, load, parse, save
+from ebbtide.lab.workload.format import WorkloadError, load, parse, save
 
 SAMPLES = sorted((Path(__file__).parents[2] / "workloads").glob("*.json"))
 JOB = {

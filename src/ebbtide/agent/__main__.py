@@ -1,4 +1,4 @@
-"""`python -m ebbtide.agent SETTINGS.json`. Exiting is powering off: whatever started the agent does the rest."""
+"""`python -m ebbtide.agent SETTINGS.json`. When the agent exits, whatever started it powers the machine off."""
 
 import json
 import os
@@ -6,19 +6,15 @@ import sys
 from pathlib import Path
 
 from ebbtide.arithmetic.kernels import with_kernels
-from ebbtide.job.environment import ENVIRONMENT
+from ebbtide.job.process.environment import ENVIRONMENT
 
-__all__ = ["ENVIRONMENT", "main"]
-
-
-_RESTARTED = (
-    "EBBTIDE_AGENT_RESTARTED"  # or a `sitecustomize` that sets one of the variables would cause endless restarts
-)
+# Marks the restart. Without it, a `sitecustomize` that sets one of the variables would cause endless restarts.
+_RESTARTED = "EBBTIDE_AGENT_RESTARTED"
 
 
 def _wanted_environment() -> dict[str, str]:
     try:
-        kernels = json.loads(Path(sys.argv[1]).read_bytes())["enlistment"].get("kernels")
+        kernels = json.loads(Path(sys.argv[1]).read_bytes())["bootstrap"].get("kernels")
     except (OSError, ValueError, LookupError, TypeError, AttributeError):  # `run_service` will say what is wrong
         kernels = None
     return (dict(os.environ) if kernels is None else with_kernels(os.environ, kernels)) | ENVIRONMENT
@@ -28,15 +24,15 @@ def main() -> None:
     if not os.environ.pop(_RESTARTED, None) and (wanted := _wanted_environment()) != dict(os.environ):
         os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], wanted | {_RESTARTED: "1"})
 
-    # Only now, so that NumPy loads once, and under that environment.
-    from ebbtide.agent.children import found_family
+    # These are imported only now, so that NumPy loads once, and under that environment.
+    from ebbtide.agent.children import fork_first_base
     from ebbtide.agent.service import serve
-    from ebbtide.agent.settings import Settings
-    from ebbtide.net.sockets import raise_file_limit
-    from ebbtide.service import run_service
+    from ebbtide.base.linux import raise_file_limit
+    from ebbtide.base.service import run_service
+    from ebbtide.protocol.agent_settings import Settings
 
     raise_file_limit()
-    first_base = found_family()
+    first_base = fork_first_base()
 
     async def serve_on_own_cpus(settings: Settings) -> None:
         if settings.cpus:

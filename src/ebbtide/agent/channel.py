@@ -1,12 +1,12 @@
-"""What the agent and its processes tell each other, each over a socket pair of its own."""
+"""The messages between the agent and its processes. Each process has a socket pair of its own."""
 
 import socket
 
 import msgspec
 from msgspec import Struct
 
-from ebbtide.job.keeper import Ended, Stopped
-from ebbtide.protocol.control import SeatOrder, Ticket
+from ebbtide.job.process.supervisor import Ended, Stopped
+from ebbtide.protocol.control import LaunchSpec, TaskOrder
 from ebbtide.runtime.core_table import Cores
 
 MAX_MESSAGE_BYTES = 8192
@@ -15,57 +15,60 @@ MAX_MESSAGE_BYTES = 8192
 class Preload(Struct, frozen=True):
     """The agent's first message to a base."""
 
-    seat_entry: str
+    task_entry: str
 
 
 class Fork(Struct, frozen=True):
-    """Comes with the new process's channel, its output pipe and a file: a template's `Brief` or a seat's record."""
+    """Asks for a fork. The child's channel, its output pipe and a file (`JobSettings` or a crash record) come along."""
 
-    order: SeatOrder | None = None
-    folder: str = ""  # a seat's own, which does not exist yet
+    order: TaskOrder | None = None
+    folder: str = ""  # a task's own, which does not exist yet
 
 
-class Brief(Struct, frozen=True):
-    """All that one job's processes are told. It passes through the base unread, so no other job inherits it."""
+class JobSettings(Struct, frozen=True):
+    """What one job's processes are told. It passes through the base unread, so no other job inherits it."""
 
-    ticket: Ticket
+    launch: LaunchSpec
     folder: str  # for the shipped files
     machine: str
     host: str
     controllers: list[str]
     history: str | None
     cores: Cores
+    network: str  # as in the agent's settings
 
 
 class Announce(Struct, frozen=True, tag=True):
-    """A process's first message. A seat sends it before it runs any of the job's code."""
+    """A process's first message. A task sends it before it runs any of the job's code."""
 
     pid: int
-    keeper: int = 0  # the pid of a seat's keeper
-    folders: list[str] = []  # which the keeper removes at the seat's end, if it lives to see that
+    supervisor: int = 0  # the pid of a task's supervisor
+    folders: list[str] = []  # which the supervisor removes at the task's end, if it lives to see that
 
 
 class Listening(Struct, frozen=True, tag=True):
-    """The seat has loaded the job, or knows why it cannot, and accepts links."""
+    """The task has loaded the job, or knows why it cannot, and accepts links."""
 
     port: int
 
 
 class Ready(Struct, frozen=True, tag=True):
-    pass
+    """A base or a template can take `Fork` requests."""
 
 
 class Serving(Struct, frozen=True, tag=True):
-    pass
+    """The task's job is making progress, so the machine's lease should be renewed."""
 
 
 class Crashed(Struct, frozen=True, tag=True):
+    """The process is about to exit with an uncaught error."""
+
     error: str
 
 
-News = Announce | Listening | Stopped | Ended | Ready | Serving | Crashed
+ChildMessage = Announce | Listening | Stopped | Ended | Ready | Serving | Crashed
 
-news_decoder: msgspec.msgpack.Decoder[News] = msgspec.msgpack.Decoder(News)
+child_decoder: msgspec.msgpack.Decoder[ChildMessage] = msgspec.msgpack.Decoder(ChildMessage)
 
 
 def pair() -> tuple[socket.socket, socket.socket]:

@@ -1,4 +1,4 @@
-"""The agent's processes, from the outside: starting them, hearing from them and seeing them end."""
+"""The agent's side of its child processes: it starts them, reads their messages and output, and reaps them."""
 
 import asyncio
 import contextlib
@@ -16,36 +16,41 @@ from typing import Protocol
 
 import msgspec
 
-from ebbtide import linux
 from ebbtide.agent import channel, templates
-from ebbtide.agent.channel import Announce, Brief, Crashed, Fork, News, Preload
+from ebbtide.agent.channel import Announce, ChildMessage, Crashed, Fork, JobSettings, Preload
 from ebbtide.agent.machine import Ending
-from ebbtide.job import crashes, keeper
-from ebbtide.job.keeper import End, Ended, Stopped
-from ebbtide.job.position import Position
-from ebbtide.protocol.control import BEAT_S, Blame, SeatOrder
+from ebbtide.base import linux
+from ebbtide.job.process import crashes, supervisor
+from ebbtide.job.process.position import Position
+from ebbtide.job.process.supervisor import End, Ended, Stopped
+from ebbtide.protocol.control import HEARTBEAT_S, Blame, TaskOrder
 from ebbtide.runtime.loading import CODE_FOLDER
 
 _READ_BYTES = 1 << 20  # the most that a pipe can hold
 # The kernel counts a kill for memory at once, but the process is reported only when its gigabytes have been freed.
-DYING_BEATS = round(10 / BEAT_S)
+DYING_HEARTBEATS = round(10 / HEARTBEAT_S)
 
-Base = tuple[int, socket.socket]  # its pid, and our end of its channel
+_FILES_A_PROCESS = 3  # its channel, its output and its crash record
+_SPARE_FILES = 14  # for the links to controllers, a fork under way, reading /proc and removing folders
+
+Base = tuple[int, socket.socket]  # its pid, and the agent's end of its channel
 
 
 class Watcher(Protocol):
-    def on_news(self, number: int, news: News) -> None: ...
+    """Is told what happens to each process, by the number under which it was started."""
+
+    def on_message(self, number: int, message: ChildMessage) -> None: ...
 
     def on_output(self, number: int, data: bytes) -> None: ...
 
     def on_stopped(self, number: int, stopped: bool) -> None: ...
 
     def on_gone(self, number: int, ending: Ending) -> None:
-        """The last that is said of a process. All its output has come before."""
+        """The last call for a process. All its output has been passed on before."""
 
 
-def found_family() -> Base:
-    """Makes this process the guardian of all that it starts, and forks the first base.
+def fork_first_base() -> Base:
+    """Forks the first base, and arranges that the agent adopts its orphaned descendants and that none outlives it.
 
     Call it before reading any credentials and before starting a thread or an event loop. Forked this early, the base
     shares the agent's pages and inherits no secret.
@@ -54,7 +59,7 @@ def found_family() -> Base:
         os.setpgid(0, 0)
     linux.adopt_orphans()
     # Only the agent holds this pipe's writing end. However it dies, the kernel then sends the reading end's signal,
-    # SIGKILL, to the whole group. That reaches stopped processes too. Keepers, outside the group, end what is left.
+    # SIGKILL, to the whole group. That reaches stopped processes too. Supervisors, outside the group, end what is left.
     inherited, lifeline = os.pipe()
     fcntl.fcntl(inherited, fcntl.F_SETOWN, -os.getpid())
     fcntl.fcntl(inherited, fcntl.F_SETSIG, signal.SIGKILL)
@@ -73,7 +78,7 @@ def found_family() -> Base:
 
 
 def _spawn_base() -> Base:
-    """A later base must be a fresh interpreter: by now the agent holds credentials."""
+    """Starts a later base as a fresh interpreter, since a fork would inherit the agent's credentials."""
     ours, theirs = channel.pair()
     with theirs:
         theirs.set_inheritable(True)
@@ -81,8 +86,13 @@ def _spawn_base() -> Base:
         return os.posix_spawn(sys.executable, command, os.environ), ours
 
 
+def room_for_processes() -> int:
+    """How many processes the agent can watch within its limit on open files. Call it before starting any."""
+    return (linux.file_limit() - len(os.listdir("/proc/self/fd")) - _SPARE_FILES) // _FILES_A_PROCESS
+
+
 def remove_in_background(*folders: str | os.PathLike[str]) -> None:
-    """Removing a large tree can take longer than the controller waits for a heartbeat."""
+    """Uses a thread, since removing a large tree can take longer than the controller waits for a heartbeat."""
 
     def remove() -> None:
         for folder in folders:
@@ -95,16 +105,19 @@ def remove_in_background(*folders: str | os.PathLike[str]) -> None:
 class _Child:
     channel: socket.socket
     output: int | None = None
-    record: crashes.CrashRecord | None = None  # only a seat has one
+    record: crashes.CrashRecord | None = None  # only a task has one
     pid: int = 0
-    keeper: int = 0
+    supervisor: int = 0
     folders: list[str] = field(default_factory=list)
-    doomed: bool = False
+    kill_requested: bool = False
     error: str | None = None
 
 
 class Children:
-    """Bases and templates are the agent's own children. A seat is its keeper's child, and the keeper reports on it."""
+    """Starts, kills and watches the agent's processes.
+
+    Bases and templates are the agent's own children. A task is the child of its supervisor, which reports on it.
+    """
 
     def __init__(self, watcher: Watcher, first_base: Base) -> None:
         self._watcher = watcher
@@ -112,49 +125,51 @@ class Children:
         self._children: dict[int, _Child] = {}
         self._numbers: dict[int, int] = {}  # of bases and templates, by pid
         self._loop = asyncio.get_running_loop()
-        self._out_of_memory_kills = deque([linux.out_of_memory_kills()], DYING_BEATS)  # as of each recent beat
+        self._out_of_memory_kills = deque(
+            [linux.out_of_memory_kills()], DYING_HEARTBEATS
+        )  # as of each recent heartbeat
         self._strays: set[int] = set()  # killed, and not yet reaped
         self._stray_search: asyncio.Task[None] | None = None
         self._search_again = False
         # uvloop keeps SIGCHLD from add_signal_handler, for the sake of subprocesses that the agent never starts.
         signal.signal(signal.SIGCHLD, lambda *_: self._loop.call_soon_threadsafe(self.reap))
 
-    def start_base(self, number: int, seat_entry: str) -> None:
+    def start_base(self, number: int, task_entry: str) -> None:
         (pid, ours), self._first_base = self._first_base or _spawn_base(), None
         self._numbers[pid] = number
         self._watch(number, _Child(ours, pid=pid))
-        with contextlib.suppress(OSError):  # it has died, as we shall hear
-            channel.tell(ours, Preload(seat_entry))
+        with contextlib.suppress(OSError):  # it has died, and will be reaped
+            channel.tell(ours, Preload(task_entry))
 
-    def start_template(self, number: int, base: int, brief: Brief) -> None:
-        with open(linux.memfd_create("brief"), "w+b") as file:
-            file.write(msgspec.msgpack.encode(brief))
+    def start_template(self, number: int, base: int, settings: JobSettings) -> None:
+        with open(linux.memfd_create("settings"), "w+b") as file:
+            file.write(msgspec.msgpack.encode(settings))
             file.seek(0)
             self._fork(number, base, Fork(), file.fileno())
 
-    def start_seat(self, number: int, template: int, order: SeatOrder, folder: str) -> None:
+    def start_task(self, number: int, template: int, order: TaskOrder, folder: str) -> None:
         record = crashes.CrashRecord(re.escape(f"{folder}/{CODE_FOLDER}"))
         self._fork(number, template, Fork(order, folder), record.file)
         self._children[number].record = record
 
     def kill(self, number: int, with_stack: bool = False) -> None:
         child = self._children[number]
-        child.doomed = True
+        child.kill_requested = True
         if child.record:
-            with contextlib.suppress(OSError):  # the keeper has died, as we shall hear
+            with contextlib.suppress(OSError):  # the supervisor has died, and its channel will close
                 channel.tell(child.channel, End(with_stack))
-                if child.keeper:
-                    os.kill(child.keeper, signal.SIGCONT)  # in case someone has stopped it
+                if child.supervisor:
+                    os.kill(child.supervisor, signal.SIGCONT)  # in case someone has stopped it
         elif child.pid:
-            os.kill(child.pid, signal.SIGKILL)  # the pid cannot have been reused: a child keeps it until we reap it
+            os.kill(child.pid, signal.SIGKILL)  # the pid cannot have been reused: a child keeps it until it is reaped
 
     def positions(self) -> dict[int, Position]:
-        """Where in the job's code each seat is, for those that are in it at this moment."""
+        """Where in the job's code each task is, for those that are in it at this moment."""
         records = {number: child.record for number, child in self._children.items() if child.record}
         return {number: position for number, record in records.items() if (position := record.position())}
 
-    def beat(self) -> None:
-        self.reap()  # a process that was stopped before we adopted it raised no signal here
+    def heartbeat(self) -> None:
+        self.reap()  # a process that was stopped before the agent adopted it raised no signal here
         self._out_of_memory_kills.append(linux.out_of_memory_kills())
 
     def close(self) -> None:
@@ -177,12 +192,12 @@ class Children:
             ended = os.WIFEXITED(status) or os.WIFSIGNALED(status)
             if pid not in self._numbers:  # its announcement may lie unread
                 for number in [number for number, child in self._children.items() if not child.pid]:
-                    self._hear(number, reaped=pid if ended else 0)
+                    self._read_channel(number, reaped=pid if ended else 0)
             if pid in self._numbers and ended:
                 number = self._numbers[pid]
-                self._hear(number, reaped=pid)
+                self._read_channel(number, reaped=pid)
                 del self._numbers[pid]
-                self._bury(number, status)
+                self._report_end(number, status)
             elif pid in self._numbers:
                 self._watcher.on_stopped(self._numbers[pid], os.WIFSTOPPED(status))
             elif ended and (status or pid in self._strays):
@@ -191,11 +206,15 @@ class Children:
                 self._stray_search = self._stray_search or self._loop.create_task(self._kill_strays())
 
     async def _kill_strays(self) -> None:
-        """When a keeper is killed, the agent adopts its seat and whatever that seat has started."""
+        """Kills what the agent has adopted from a killed supervisor: its task, and whatever that started."""
         while self._search_again:
             self._search_again = False
             for pid, name in await asyncio.to_thread(list, linux.children()):
-                if pid not in self._numbers and name not in (templates.BASE_NAME, templates.TEMPLATE_NAME, keeper.NAME):
+                if pid not in self._numbers and name not in (
+                    templates.BASE_NAME,
+                    templates.TEMPLATE_NAME,
+                    supervisor.NAME,
+                ):
                     with contextlib.suppress(ChildProcessError, PermissionError):
                         os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)  # raises if it has been reaped
                         os.kill(pid, signal.SIGKILL)
@@ -215,7 +234,7 @@ class Children:
     def _watch(self, number: int, child: _Child) -> None:
         self._children[number] = child
         child.channel.setblocking(False)
-        self._loop.add_reader(child.channel.fileno(), self._hear, number)
+        self._loop.add_reader(child.channel.fileno(), self._read_channel, number)
         if child.output is not None:
             os.set_blocking(child.output, False)
             self._loop.add_reader(child.output, self._read_output, number)
@@ -229,38 +248,38 @@ class Children:
             self._loop.remove_reader(child.output)
             os.close(child.output)
 
-    def _hear(self, number: int, reaped: int = 0) -> None:
+    def _read_channel(self, number: int, reaped: int = 0) -> None:
         child = self._children[number]
         while True:
             try:
-                news = channel.news_decoder.decode(child.channel.recv(channel.MAX_MESSAGE_BYTES))
+                message = channel.child_decoder.decode(child.channel.recv(channel.MAX_MESSAGE_BYTES))
             except BlockingIOError:
                 return
-            except ConnectionResetError:  # it has closed with a message of ours unread; its own are still to be read
+            except ConnectionResetError:  # it closed with the agent's message unread; its own can still be read
                 continue
             except msgspec.DecodeError:  # closed, which reads as an empty message
                 self._loop.remove_reader(child.channel.fileno())
                 if child.record or not child.pid:
-                    self._bury(number, signal.SIGKILL)  # a seat dies of that when its keeper does
+                    self._report_end(number, signal.SIGKILL)  # a task dies of that when its supervisor does
                     remove_in_background(*child.folders)
                 return
-            match news:
+            match message:
                 case Crashed(error):
                     child.error = error
                 case Stopped(stopped):
                     self._watcher.on_stopped(number, stopped)
                 case Ended(status):
-                    self._bury(number, status)
+                    self._report_end(number, status)
                     return
-                case Announce(pid, keeper_pid, folders):
-                    child.pid, child.keeper, child.folders = pid, keeper_pid, folders
+                case Announce(pid, supervisor_pid, folders):
+                    child.pid, child.supervisor, child.folders = pid, supervisor_pid, folders
                     if not child.record:
                         self._numbers[pid] = number
-                        if child.doomed and reaped != pid:
+                        if child.kill_requested and reaped != pid:
                             self.kill(number)
-                    self._watcher.on_news(number, news)
+                    self._watcher.on_message(number, message)
                 case _:
-                    self._watcher.on_news(number, news)
+                    self._watcher.on_message(number, message)
 
     def _read_output(self, number: int) -> None:
         output = self._children[number].output
@@ -271,7 +290,7 @@ class Children:
                 else:
                     self._loop.remove_reader(output)
 
-    def _bury(self, number: int, status: int) -> None:
+    def _report_end(self, number: int, status: int) -> None:
         child = self._children[number]
         why, blame = self._explain(child, status)
         place = child.record.describe() if child.record else ""
@@ -283,7 +302,7 @@ class Children:
         if not child.pid:
             return "it never started", "machine"
         why = crashes.describe(status)
-        killed = status == signal.SIGKILL and not child.doomed
+        killed = status == signal.SIGKILL and not child.kill_requested
         if killed and linux.out_of_memory_kills() > self._out_of_memory_kills[0]:
             return f"{why}, out of memory", "job"
         return why, "kill" if crashes.was_killed(status) else "job"

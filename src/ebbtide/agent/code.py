@@ -8,21 +8,22 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from ebbtide.job import loader
 from ebbtide.job.api import JobError
-from ebbtide.protocol.control import Ticket
-from ebbtide.runtime.patience import PatientStore
+from ebbtide.job.loading import shipping
+from ebbtide.protocol.control import LaunchSpec
+from ebbtide.runtime.store_io import RetryingStore
 from ebbtide.store.blobs import Objects
-from ebbtide.store.catalog import beside, read_catalog
+from ebbtide.store.bundle import beside, read_bundle_index
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, SpanFile
 from ebbtide.store.redundancy import DamagedError, get_checked
+from ebbtide.transport.network import Network
 
-# Before each try for a bundle that seems missing or damaged: the next replica may have it whole.
+# The pause before each try at a bundle that seems missing or damaged. Another replica may have it whole.
 PAUSES_S = 0, 0.05, 0.1, 0.2, 0.4, 0.8, 1.6
 READ_AHEAD_BYTES = 4 * CHUNK_BYTES
 
 
-def fetch(ticket: Ticket, folder: Path) -> None:
+def fetch(launch: LaunchSpec, network: Network, folder: Path) -> None:
     """Waits for as long as the store is down. `folder` appears whole or not at all. Raises JobError."""
     asker, warned = os.getppid(), False
 
@@ -34,22 +35,22 @@ def fetch(ticket: Ticket, folder: Path) -> None:
             print(f"ebbtide: the job's code cannot be fetched for now: {cause}; trying again", file=sys.stderr)
         warned = True
 
-    store, staging = PatientStore(ticket.blobs, on_trouble), Path(tempfile.mkdtemp(dir=folder.parent))
+    store, staging = RetryingStore(launch.blobs, network, on_trouble), Path(tempfile.mkdtemp(dir=folder.parent))
     try:
-        loader.unpack(_download(store, ticket, on_trouble), staging)
-        if files := read_catalog(staging).files:
-            archive = SpanFile(ChunkReader(store), beside(ticket.code_key, files))
-            loader.unpack(io.BufferedReader(archive, READ_AHEAD_BYTES), staging)
+        shipping.unpack(_download(store, launch, on_trouble), staging)
+        if files := read_bundle_index(staging).files:
+            archive = SpanFile(ChunkReader(store), beside(launch.code_key, files))
+            shipping.unpack(io.BufferedReader(archive, READ_AHEAD_BYTES), staging)
     except DamagedError as error:
         raise JobError(f"the job's files are damaged: {error}") from None
     os.rename(staging, folder)
 
 
-def _download(store: Objects, ticket: Ticket, on_trouble: Callable[[str], None]) -> memoryview:
+def _download(store: Objects, launch: LaunchSpec, on_trouble: Callable[[str], None]) -> memoryview:
     for pause_s in PAUSES_S:
         time.sleep(pause_s)
         try:
-            return get_checked(store, ticket.code_key, ticket.code_checksum)
+            return get_checked(store, launch.code_key, launch.code_checksum)
         except DamagedError as error:
             on_trouble(trouble := str(error))
-    raise JobError(f"the job's code, {ticket.code_key},{trouble.removeprefix(ticket.code_key)}")
+    raise JobError(f"the job's code, {launch.code_key},{trouble.removeprefix(launch.code_key)}")

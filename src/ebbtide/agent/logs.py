@@ -1,4 +1,4 @@
-"""Holds what jobs print until it can be reported, within a fixed rate. Of too much, the newest is kept."""
+"""Buffers what tasks print until it can be reported, at a limited rate. Beyond the limit, the newest output is kept."""
 
 import codecs
 import itertools
@@ -7,11 +7,11 @@ from dataclasses import dataclass, field
 
 from ebbtide.protocol.control import LogChunk
 
-SEAT_BYTES = 16 << 10  # the most from one seat in a beat, and at its end
-MACHINE_BYTES = 64 << 10  # the most from all running seats in a beat
-MAX_SEATS = 256  # with output held; beyond that the oldest is dropped
-UNSENT_CHARS = 2 << 20  # wait for a controller; beyond that each seat keeps only its newest `SEAT_BYTES`
-RESENT_BEATS = 6  # a controller that stops may not have recorded what it was sent this recently
+TASK_BYTES = 16 << 10  # the most from one task in a heartbeat, and at its end
+MACHINE_BYTES = 64 << 10  # the most from all running tasks in a heartbeat
+MAX_TASKS = 256  # the most tasks with buffered output; beyond that the oldest is dropped
+UNSENT_CHARS = 2 << 20  # the most that waits for a controller; beyond it each task keeps only its newest `TASK_BYTES`
+RESENT_HEARTBEATS = 6  # a controller that stops may not have recorded what it was sent this recently
 
 
 @dataclass
@@ -35,47 +35,49 @@ class _Tail:
 
 
 class Logs:
+    """The unreported output of a machine's tasks, and the recently reported output that may need resending."""
+
     def __init__(self) -> None:
         self._tails: dict[tuple[str, int], _Tail] = {}
         self._numbers = itertools.count(1)
         self._unsent: list[LogChunk] = []
-        self._sent: deque[list[LogChunk]] = deque([[]], RESENT_BEATS)  # by beat
+        self._sent: deque[list[LogChunk]] = deque([[]], RESENT_HEARTBEATS)  # by heartbeat
 
-    def add(self, job: str, seat: int, data: bytes) -> None:
-        tail = self._tails.get((job, seat))
+    def add(self, job: str, task: int, data: bytes) -> None:
+        tail = self._tails.get((job, task))
         if tail is None:
-            if len(self._tails) >= MAX_SEATS:
+            if len(self._tails) >= MAX_TASKS:
                 del self._tails[next(iter(self._tails))]
-            tail = self._tails[job, seat] = _Tail()
+            tail = self._tails[job, task] = _Tail()
         tail.data += data
-        tail.trim(SEAT_BYTES)
+        tail.trim(TASK_BYTES)
 
-    def end(self, job: str, seat: int) -> None:
-        if tail := self._tails.get((job, seat)):
+    def end(self, job: str, task: int) -> None:
+        if tail := self._tails.get((job, task)):
             tail.ended = True
 
     def resend(self) -> None:
-        """Call it for each new link to a controller."""
+        """Queues the recently sent chunks again. Call it for each new link to a controller."""
         self._unsent[:0] = itertools.chain.from_iterable(self._sent)
-        self._sent = deque([[]], RESENT_BEATS)
+        self._sent = deque([[]], RESENT_HEARTBEATS)
 
-    def take(self, beat: bool, connected: bool = True) -> list[LogChunk]:
+    def take(self, heartbeat: bool, connected: bool = True) -> list[LogChunk]:
         """The chunks for one report. While no controller is `connected`, they are kept for later."""
         if connected or sum(len(chunk.text) for chunk in self._unsent) < UNSENT_CHARS:
-            self._unsent += self._cut_chunks(beat)
+            self._unsent += self._cut_chunks(heartbeat)
         if not connected:
             return []
-        if beat:
+        if heartbeat:
             self._sent.append([])
         chunks, self._unsent = self._unsent, []
         self._sent[-1] += chunks
         return chunks
 
-    def _cut_chunks(self, beat: bool) -> list[LogChunk]:
-        """The last words of seats that have ended and, once a beat, what the others have printed."""
-        running = [tail for tail in self._tails.values() if tail.data and not tail.ended] if beat else []
+    def _cut_chunks(self, heartbeat: bool) -> list[LogChunk]:
+        """Takes the remaining output of tasks that have ended and, at a heartbeat, that of the others."""
+        running = [tail for tail in self._tails.values() if tail.data and not tail.ended] if heartbeat else []
         for tail in running:
             tail.trim(MACHINE_BYTES // len(running))
-        due = [(key, tail) for key, tail in self._tails.items() if tail.ended or beat]
+        due = [(key, tail) for key, tail in self._tails.items() if tail.ended or heartbeat]
         self._tails = {key: tail for key, tail in self._tails.items() if not tail.ended}
         return [LogChunk(*key, text, next(self._numbers)) for key, tail in due if (text := tail.take())]

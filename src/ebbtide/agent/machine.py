@@ -3,29 +3,28 @@
 A machine runs three kinds of process, each named here by a number that is never used twice:
 
     base        has imported the runtime, and forks templates
-    template    one for each job: has fetched the job's files but run none of them, and forks the job's seats
-    seat        a worker, which loads the job for itself, or a coordinator
+    template    one for each job: has fetched the job's files but run none of them, and forks the job's tasks
+    task        a worker, which loads the job for itself, or a coordinator
 
-The loss of one takes no other with it. A process announces itself before it does anything that could matter to a
-job. One that is gone unannounced has therefore never run, and its seat may be tried again.
+The death of one of them does not end any other. A process announces itself before it does anything that could matter
+to a job. So one that ends unannounced has never run, and its task may be tried again. No task ever runs twice.
 """
 
 import math
 from collections.abc import Container, Mapping
 from dataclasses import dataclass, field
-from typing import Literal
 
 from ebbtide.agent.lease import Lease
-from ebbtide.agent.settings import Timeouts
-from ebbtide.job.position import Position
-from ebbtide.protocol.control import BEAT_S, Blame, Orders, SeatOrder, SeatStatus, Ticket
+from ebbtide.job.process.position import Position
+from ebbtide.protocol.agent_settings import Timeouts
+from ebbtide.protocol.control import HEARTBEAT_S, Blame, LaunchSpec, Orders, TaskOrder, TaskStatus
 from ebbtide.runtime.core_table import WORKERS_PER_CORE
 
-MAX_TRIES = 3  # one death may be bad luck; three in a row are the code's or the machine's doing
-REMEMBERED_SEATS = 4096
+MAX_TRIES = 3  # one death may be bad luck, but three in a row are a fault of the code or the machine
+REMEMBERED_TASKS = 4096  # that have run and been dismissed, in case a late order names one again
 GATHER_S = 0.05  # ports are reported together, since each report makes the controller restate the job's whole directive
-SUSPECT_SHARE = 0.1  # of `stall_s`: a seat that has spent this long on one task leaves its stack in the log
-FROZEN_AFTER_S = 3 * BEAT_S  # a longer gap between ticks means that the agent itself was not running
+SUSPECT_SHARE = 0.1  # of `stall_s`: a task that has spent this long on one hook leaves its stack in the log
+FROZEN_AFTER_S = 3 * HEARTBEAT_S  # a longer gap between ticks means that the agent itself was not running
 
 
 @dataclass(frozen=True)
@@ -38,44 +37,62 @@ class Ending:
 
 
 @dataclass(frozen=True)
+class ProcessLimit:
+    """The most processes that the agent can watch at once, and what sets that limit."""
+
+    most: float = math.inf
+    cause: str = ""
+
+
+@dataclass(frozen=True)
 class StartBase:
+    """Start the process that forks templates."""
+
     process: int
 
 
 @dataclass(frozen=True)
 class StartTemplate:
+    """Have the base fork a job's template."""
+
     process: int
     base: int
     job: str
-    ticket: Ticket
+    launch: LaunchSpec
 
 
 @dataclass(frozen=True)
-class StartSeat:
+class StartTask:
+    """Have a job's template fork a task."""
+
     process: int
     template: int
-    order: SeatOrder
+    order: TaskOrder
 
 
 @dataclass(frozen=True)
 class Kill:
+    """End a process. Answered by `gone`."""
+
     process: int
-    with_stack: bool = False  # the seat seems stuck, so it should first record where it is
+    with_stack: bool = False  # the task seems stuck, so it should first record where it is
 
 
 @dataclass(frozen=True)
 class ForgetJob:
+    """Delete a job's files from the machine."""
+
     job: str
 
 
 @dataclass(frozen=True)
 class Enlist:
-    """The machine is able to run seats: tell the cloud, and dial the controllers."""
+    """The machine is able to run tasks: tell the cloud, and dial the controllers."""
 
 
 @dataclass(frozen=True)
 class Note:
-    """For the history. It comes before the action that it describes."""
+    """Write a line in the history. It comes before the action that it describes."""
 
     event: str
     facts: dict[str, object]
@@ -83,40 +100,42 @@ class Note:
 
 @dataclass(frozen=True)
 class PowerOff:
+    """End the agent, and with it the machine."""
+
     why: str
     failed: bool = False
 
 
+_NO_LIMIT = ProcessLimit()
 _RAN_BEFORE = Ending("it has run before", "machine")
 
-Action = StartBase | StartTemplate | StartSeat | Kill | ForgetJob | Enlist | Note | PowerOff
-Stage = Literal["starting", "ready"]
+Action = StartBase | StartTemplate | StartTask | Kill | ForgetJob | Enlist | Note | PowerOff
 
 
 @dataclass(eq=False)
 class _Process:
     number: int
-    owner: "_Seat | _Job | None"  # None for a base
+    owner: "_Task | _Job | None"  # None for a base
     parent: "_Process | None"
-    stage: Stage = "starting"
+    ready: bool = False  # a base or a template can fork
     pid: int = 0
     stopped_since: float | None = None
-    killed: Ending | None = None  # why we did
-    task: tuple[str, int] | None = None  # the hook and iteration in which a seat was last seen running the job's code
-    task_s: float = 0.0  # how long it has been seen running that task
+    killed: Ending | None = None  # why the agent has killed it
+    hook: tuple[str, int] | None = None  # the hook and iteration in which a task was last seen running the job's code
+    hook_s: float = 0.0  # how long it has been seen running that hook
 
 
 @dataclass(eq=False)
 class _Job:
-    ticket: Ticket
+    launch: LaunchSpec
     wanted_at: float
     template: _Process | None = None
     retry_at: float = 0.0
 
 
 @dataclass(eq=False)
-class _Seat:
-    order: SeatOrder
+class _Task:
+    order: TaskOrder
     ordered: bool = True
     process: _Process | None = field(default=None, repr=False)
     tries: int = 0
@@ -125,12 +144,20 @@ class _Seat:
     ended: Ending | None = None
 
 
-class Machine:
-    """The processes of one machine, and the orders that they follow."""
+class TaskManager:
+    """Keeps one machine's processes in line with the controller's newest orders."""
 
-    def __init__(self, incarnation: str, slots: int, timeouts: Timeouts, now: float, age_s: float = 0.0) -> None:
+    def __init__(
+        self,
+        incarnation: str,
+        slots: int,
+        timeouts: Timeouts,
+        now: float,
+        age_s: float = 0.0,
+        limit: ProcessLimit = _NO_LIMIT,
+    ) -> None:
         """`age_s` is how long ago the machine was launched."""
-        self._incarnation, self._slots, self._timeouts = incarnation, slots, timeouts
+        self._incarnation, self._slots, self._timeouts, self._limit = incarnation, slots, timeouts, limit
         self._newest = (-1, -1)  # (leader, serial)
         self._processes: dict[int, _Process] = {}
         self._started = 0
@@ -138,76 +165,81 @@ class Machine:
         self._base_deaths = 0
         self._enlisted = False
         self._jobs: dict[str, _Job] = {}
-        self._seats: dict[tuple[str, int], _Seat] = {}
+        self._tasks: dict[tuple[str, int], _Task] = {}
         self._retired: dict[tuple[str, int], None] = {}  # oldest first
         self._ticked_at = self._gathering_since = now
+        self._suspended_s: Mapping[int, float] = {}  # by pid, as of the last tick
         self._lease = Lease(timeouts, now, age_s)
         self._actions: list[Action] = []
-        self.changed = False  # a report is due; the caller clears this
+        self.changed = False  # a report to the controller is due
 
-    def seats(self) -> list[SeatStatus]:
+    def tasks(self) -> list[TaskStatus]:
         return [
-            SeatStatus(*key, seat.port, seat.pid, *((seat.ended.why, seat.ended.blame) if seat.ended else ()))
-            for key, seat in self._seats.items()
+            TaskStatus(*key, task.port, task.pid, *((task.ended.why, task.ended.blame) if task.ended else ()))
+            for key, task in self._tasks.items()
         ]
 
-    def tickets(self) -> list[str]:
+    def reported(self) -> None:
+        self.changed = False
+
+    def launch_specs(self) -> list[str]:
         return list(self._jobs)
 
     def pid(self, number: int) -> int:
         return self._processes[number].pid
 
-    def obey(self, orders: Orders, now: float) -> list[Action]:
+    def apply_orders(self, orders: Orders, now: float) -> list[Action]:
+        """Starts the tasks that are ordered and kills the others. Orders from an older controller are ignored."""
         stamp = (orders.leader, orders.serial)
         if orders.released and stamp >= self._newest:
             return [PowerOff("released by the controller")]
         if orders.incarnation != self._incarnation or stamp < self._newest:
             return []
         self._lease.heard(now, orders.leader, orders.renews)
-        if stamp == self._newest and not orders.tickets:
+        if stamp == self._newest and not orders.launch_specs:
             return []
-        self._newest, self.changed = stamp, True  # the controller takes the answer to new orders as a roll call
+        self._newest, self.changed = stamp, True  # the controller waits for an answer to new orders
         self._gathering_since = now
-        for name, ticket in orders.tickets.items():
-            self._jobs.setdefault(name, _Job(ticket, now))
-        wanted = {(order.job, order.seat): order for order in orders.seats}
-        for key, seat in list(self._seats.items()):
+        for name, launch in orders.launch_specs.items():
+            self._jobs.setdefault(name, _Job(launch, now))
+        wanted = {(order.job, order.task): order for order in orders.tasks}
+        for key, task in list(self._tasks.items()):
             if key not in wanted:
-                self._dismiss(seat, now)
+                self._dismiss(task, now)
         for key, order in wanted.items():
-            if key not in self._seats:
-                self._seats[key] = _Seat(order, ended=_RAN_BEFORE if key in self._retired else None)
-            self._seats[key].ordered = True
+            if key not in self._tasks:
+                self._tasks[key] = _Task(order, ended=_RAN_BEFORE if key in self._retired else None)
+            self._tasks[key].ordered = True
         return self._advance(now)
 
     def serving(self, now: float) -> None:
-        """A seat serves a job that is getting somewhere."""
+        """A task's job is making progress."""
         self._lease.renew(now)
 
     def announced(self, number: int, pid: int, port: int, now: float) -> list[Action]:
         """`port` is 0 for a process that does not listen yet."""
         process = self._processes[number]
         process.pid = pid
-        if isinstance(seat := process.owner, _Seat):
-            seat.pid, order = pid, seat.order
-            self._note("seat_started", job=order.job, term=order.term, seat=order.seat, role=order.role, pid=pid)
+        if isinstance(task := process.owner, _Task):
+            task.pid, order = pid, task.order
+            self._note("seat_started", job=order.job, term=order.term, seat=order.task, role=order.role, pid=pid)
             if port:
                 self.listening(number, port, now)
         return self._advance(now)
 
     def listening(self, number: int, port: int, now: float) -> None:
-        seat = self._processes[number].owner
-        assert isinstance(seat, _Seat)
-        seat.port, job = port, seat.order.job
-        # Should the last one hang, the next beat tells of the others.
-        more = any(other.process and not other.port and name == job for (name, _), other in self._seats.items())
+        task = self._processes[number].owner
+        assert isinstance(task, _Task)
+        task.port, job = port, task.order.job
+        # If the last one hangs, the next heartbeat reports the others.
+        more = any(other.process and not other.port and name == job for (name, _), other in self._tasks.items())
         if not more or now - self._gathering_since >= GATHER_S:
             self._gathering_since, self.changed = now, True
 
-    def reached(self, number: int, stage: Stage, now: float) -> list[Action]:
+    def ready(self, number: int, now: float) -> list[Action]:
         process = self._processes[number]
-        process.stage = stage
-        if stage == "ready" and process is self._base:
+        process.ready = True
+        if process is self._base:
             self._base_deaths = 0
             if not self._enlisted:
                 self._enlisted = True
@@ -217,35 +249,41 @@ class Machine:
     def stopped(self, number: int, stopped: bool, now: float) -> None:
         self._processes[number].stopped_since = now if stopped else None
 
-    def gone(self, number: int, ending: Ending | str, now: float) -> list[Action]:
-        """A bare cause stands for a kill from outside."""
-        ending = Ending(ending) if isinstance(ending, str) else ending
+    def gone(self, number: int, ending: Ending, now: float) -> list[Action]:
         process = self._processes.pop(number)
         if not process.pid and not process.killed and process.parent is not None:
-            self._kill(process.parent, "it failed to fork")  # or it is dead already, and we have yet to hear
+            self._kill(process.parent, "it failed to fork")  # or it is dead already, and not yet reaped
         match process.owner:
-            case _Seat() as seat:
-                self._seat_gone(seat, process, ending)
+            case _Task() as task:
+                self._task_gone(task, process, ending)
             case _Job() as job if job.template is process:
                 job.template = None
-                if process.stage == "starting":
-                    job.retry_at = now + BEAT_S / 2  # the trouble is the machine's, and must not make it spin
+                if not process.ready:
+                    job.retry_at = now + HEARTBEAT_S / 2  # the fault is the machine's; wait, so as not to spin
             case None:
                 self._base_gone(ending.why)
         return self._advance(now)
 
-    def tick(self, now: float, positions: Mapping[int, Position] = {}, suspended: Container[int] = ()) -> list[Action]:
-        """Call at the start, and then every `BEAT_S`, with the positions of the seats that are in the job's code.
+    def tick(
+        self,
+        now: float,
+        positions: Mapping[int, Position] = {},
+        suspended: Container[int] = (),
+        suspended_s: Mapping[int, float] = {},
+    ) -> list[Action]:
+        """Call at the start, and then every `HEARTBEAT_S`, with the positions of the tasks that are in the job's code.
 
-        `suspended` has the pids that the core scheduler has stopped. They wait for a core, which is no stall.
+        `suspended` has the pids that the core scheduler has stopped, and `suspended_s` how long it has stopped each pid
+        in all. That is a wait for a core, and no stall.
         """
         if now - self._ticked_at > FROZEN_AFTER_S:
-            self._thaw(now)
+            self._after_freeze(now)
         else:
             for number, position in positions.items():
-                if (process := self._processes[number]).pid not in suspended:
-                    self._watch_for_stall(process, position, now - self._ticked_at)
-        self._ticked_at = now
+                pid = (process := self._processes[number]).pid
+                waited_s = suspended_s.get(pid, 0.0) - self._suspended_s.get(pid, 0.0)
+                self._watch_for_stall(process, position, max(now - self._ticked_at - max(waited_s, 0.0), 0.0))
+        self._ticked_at, self._suspended_s = now, suspended_s
         if now >= self._lease.ends_at:
             return [PowerOff("no controller has been heard and no live job served")]
         for process in self._processes.values():
@@ -253,7 +291,7 @@ class Machine:
                 process.stopped_since = process.stopped_since and now
             elif process.stopped_since is not None and now - process.stopped_since >= self._timeouts.stopped_s:
                 self._kill(process, f"it stayed stopped for {self._timeouts.stopped_s:g} s", "kill")
-        in_use = {name for name, _ in self._seats}
+        in_use = {name for name, _ in self._tasks}
         for name, job in list(self._jobs.items()):
             if name in in_use:
                 job.wanted_at = now
@@ -261,8 +299,13 @@ class Machine:
                 self._forget(name)
         return self._advance(now)
 
-    def _thaw(self, now: float) -> None:
-        """What the agent could not see while frozen counts against nobody."""
+    def fail_tasks(self, why: str) -> None:
+        """The agent is about to exit, and every task will end with it."""
+        for task in self._tasks.values():
+            task.ended = task.ended or Ending(why, "machine")
+
+    def _after_freeze(self, now: float) -> None:
+        """The agent itself was not running, so that time counts against neither the lease nor any process."""
         self._lease.hold(now)
         for process in self._processes.values():
             if process.stopped_since is not None:
@@ -274,57 +317,66 @@ class Machine:
             self._actions.append(StartBase(self._base.number))
         if base := _usable(self._base):
             for name, job in self._jobs.items():
-                if job.template is None and now >= job.retry_at:
+                if job.template is None and now >= job.retry_at and not self._is_full:
                     job.template = self._new_process(job, base)
-                    self._actions.append(StartTemplate(job.template.number, base.number, name, job.ticket))
-        self._start_seats()
+                    self._actions.append(StartTemplate(job.template.number, base.number, name, job.launch))
+        self._start_tasks()
         actions, self._actions = self._actions, []
         return actions
 
-    def _start_seats(self) -> None:
+    @property
+    def _is_full(self) -> bool:
+        return len(self._processes) >= self._limit.most
+
+    def _start_tasks(self) -> None:
         # A killed worker holds its memory until it is gone, so on a full machine its replacement waits for that.
-        workers = [seat for seat in self._seats.values() if seat.order.role == "worker"]
-        wanted = sum(seat.ordered and seat.ended is None for seat in workers)
+        workers = [task for task in self._tasks.values() if task.order.role == "worker"]
+        wanted = sum(task.ordered and task.ended is None for task in workers)
         room = min(max(wanted, self._slots), self._slots * WORKERS_PER_CORE)
-        free = room - sum(seat.process is not None for seat in workers)
-        waiting = [seat for seat in self._seats.values() if seat.process is None and seat.ended is None]
-        for seat in sorted(waiting, key=lambda seat: seat.order.role == "worker"):  # a coordinator has most to do
-            job = self._jobs.get(seat.order.job)
+        free = room - sum(task.process is not None for task in workers)
+        waiting = [task for task in self._tasks.values() if task.process is None and task.ended is None]
+        # Coordinators first, since they have most to do.
+        for task in sorted(waiting, key=lambda task: task.order.role == "worker"):
+            job = self._jobs.get(task.order.job)
             template = _usable(job.template) if job else None
-            takes_slot = seat.order.role == "worker"
-            if template and (free > 0 or not takes_slot):
+            takes_slot = task.order.role == "worker"
+            if self._is_full:
+                if not any(process.killed for process in self._processes.values()):  # its end would make room
+                    why = f"the machine has no room for another process within {self._limit.cause}"
+                    task.ended, self.changed = Ending(why, "machine"), True
+            elif template and (free > 0 or not takes_slot):
                 free -= takes_slot
-                seat.process, seat.tries = self._new_process(seat, template), seat.tries + 1
-                self._actions.append(StartSeat(seat.process.number, template.number, seat.order))
+                task.process, task.tries = self._new_process(task, template), task.tries + 1
+                self._actions.append(StartTask(task.process.number, template.number, task.order))
 
-    def _dismiss(self, seat: _Seat, now: float) -> None:
-        seat.ordered = False
-        if job := self._jobs.get(seat.order.job):
+    def _dismiss(self, task: _Task, now: float) -> None:
+        task.ordered = False
+        if job := self._jobs.get(task.order.job):
             job.wanted_at = now
-        if seat.process is None:
-            self._retire(seat)
+        if task.process is None:
+            self._retire(task)
         else:
-            self._kill(seat.process, "dismissed by the controller")
+            self._kill(task.process, "dismissed by the controller")
 
-    def _retire(self, seat: _Seat) -> None:
-        key = (seat.order.job, seat.order.seat)
-        del self._seats[key]
-        if seat.tries:
+    def _retire(self, task: _Task) -> None:
+        key = (task.order.job, task.order.task)
+        del self._tasks[key]
+        if task.tries:
             self._retired[key] = None
-            if len(self._retired) > REMEMBERED_SEATS:
+            if len(self._retired) > REMEMBERED_TASKS:
                 del self._retired[next(iter(self._retired))]
 
-    def _seat_gone(self, seat: _Seat, process: _Process, ending: Ending) -> None:
-        seat.process, self.changed = None, True
+    def _task_gone(self, task: _Task, process: _Process, ending: Ending) -> None:
+        task.process, self.changed = None, True
         if process.pid:
-            # A crash keeps its own cause, even if the news of its broken links had the seat dismissed meanwhile.
+            # A crash keeps its own cause, even if its broken links have had the task dismissed meanwhile.
             cause = process.killed if process.killed and ending.blame != "job" else ending
-            seat.ended = Ending(cause.why + ending.place if cause.blame == "job" else cause.why, cause.blame)
-            self._note("seat_ended", job=seat.order.job, seat=seat.order.seat, why=seat.ended.why)
-        elif seat.tries >= MAX_TRIES:
-            seat.ended = Ending(f"the machine could not start it in {MAX_TRIES} tries: {ending.why}", "machine")
-        if not seat.ordered:
-            self._retire(seat)
+            task.ended = Ending(cause.why + ending.place if cause.blame == "job" else cause.why, cause.blame)
+            self._note("seat_ended", job=task.order.job, seat=task.order.task, why=task.ended.why)
+        elif task.tries >= MAX_TRIES:
+            task.ended = Ending(f"the machine could not start it in {MAX_TRIES} tries: {ending.why}", "machine")
+        if not task.ordered:
+            self._retire(task)
 
     def _base_gone(self, why: str) -> None:
         self._base = None
@@ -334,14 +386,14 @@ class Machine:
 
     def _watch_for_stall(self, process: _Process, position: Position, passed_s: float) -> None:
         """Only time in the job's own code counts, so the worker that is ended is the one for which the others wait."""
-        task = (position.activity, position.block if position.activity == "cache" else position.iteration)
-        process.task_s = process.task_s + passed_s if task == process.task else 0.0
-        process.task = task
-        if process.task_s >= (stall_s := self._stall_s(process)):
+        hook = (position.activity, position.block if position.activity == "cache" else position.iteration)
+        process.hook_s = process.hook_s + passed_s if hook == process.hook else 0.0
+        process.hook = hook
+        if process.hook_s >= (stall_s := self._stall_s(process)):
             self._kill(process, f"stalled for {stall_s:g} s (the job's stall_s)", "job")
 
     def _stall_s(self, process: _Process) -> float:
-        return self._jobs[process.owner.order.job].ticket.spec.stall_s if isinstance(process.owner, _Seat) else math.inf
+        return self._jobs[process.owner.order.job].launch.spec.stall_s if isinstance(process.owner, _Task) else math.inf
 
     def _forget(self, name: str) -> None:
         job, self.changed = self._jobs.pop(name), True
@@ -349,7 +401,7 @@ class Machine:
             self._kill(job.template, "its job has left")
         self._actions.append(ForgetJob(name))
 
-    def _new_process(self, owner: _Seat | _Job | None, parent: _Process | None) -> _Process:
+    def _new_process(self, owner: _Task | _Job | None, parent: _Process | None) -> _Process:
         self._started += 1
         process = self._processes[self._started] = _Process(self._started, owner, parent)
         return process
@@ -357,9 +409,9 @@ class Machine:
     def _kill(self, process: _Process, why: str, blame: Blame = "machine") -> None:
         if process.number in self._processes and not process.killed:
             process.killed = Ending(why, blame)
-            # A stall that began late in its iteration is noticed by the coordinator first, and the seat is dismissed.
+            # A stall that began late in its iteration is noticed by the coordinator first, and the task is dismissed.
             self._actions.append(
-                Kill(process.number, with_stack=process.task_s >= SUSPECT_SHARE * self._stall_s(process))
+                Kill(process.number, with_stack=process.hook_s >= SUSPECT_SHARE * self._stall_s(process))
             )
 
     def _note(self, event: str, **facts: object) -> None:
@@ -367,4 +419,4 @@ class Machine:
 
 
 def _usable(process: _Process | None) -> _Process | None:
-    return process if process and process.stage == "ready" and not process.killed else None
+    return process if process and process.ready and not process.killed else None

@@ -1,8 +1,9 @@
-"""The agent's shell: it feeds `Machine` what happens, carries out its actions and reports to the controller."""
+"""The agent's shell: it feeds `TaskManager` what happens, carries out its actions and reports to the controller."""
 
 import asyncio
 import logging
 import os
+import pkgutil
 import secrets
 import time
 from pathlib import Path
@@ -11,16 +12,17 @@ from typing import Any
 import msgspec
 
 from ebbtide.agent import channel, machine
-from ebbtide.agent.children import Base, Children, remove_in_background
+from ebbtide.agent.children import Base, Children, remove_in_background, room_for_processes
 from ebbtide.agent.logs import Logs
-from ebbtide.agent.settings import ENLISTED_FILE, PREEMPTED_FILE, Settings
 from ebbtide.arithmetic import probes
-from ebbtide.history import History
-from ebbtide.job import crashes
-from ebbtide.net import sockets
-from ebbtide.net.uplink import Uplink
-from ebbtide.protocol.control import BEAT_S, MachineReport, Orders
+from ebbtide.base.history import History
+from ebbtide.base.linux import file_limit
+from ebbtide.job.process import crashes
+from ebbtide.protocol.agent_settings import ENLISTED_FILE, PREEMPTED_FILE, Settings
+from ebbtide.protocol.control import HEARTBEAT_S, MachineReport, Orders
 from ebbtide.runtime.core_table import Cores, CoreTable
+from ebbtide.transport import sockets
+from ebbtide.transport.uplink import Uplink
 
 REPORT_GAP_S = 0.003  # a first change is reported at once, and the rest of its burst together
 
@@ -32,19 +34,19 @@ async def serve(settings: Settings, first_base: Base) -> None:
     """Returns when the machine should power off."""
     try:
         sockets.listen(settings.host).close()
-        for address in settings.enlistment.controllers:
+        for address in settings.bootstrap.controllers:
             sockets.split_address(address)
     except OSError as error:
-        raise SystemExit(f"host: seats cannot listen on {settings.host!r}: {error}") from None
+        raise SystemExit(f"host: tasks cannot listen on {settings.host!r}: {error}") from None
     except ValueError as error:
-        raise SystemExit(f"enlistment.controllers: {error}") from None
+        raise SystemExit(f"bootstrap.controllers: {error}") from None
     ending = await Agent(settings, first_base).run()
     if ending.failed:
         raise SystemExit(ending.why)
 
 
 class Agent:
-    """Runs one machine's `Machine` on real processes, sockets and time."""
+    """Runs one machine's `TaskManager` on real processes, sockets and time."""
 
     def __init__(self, settings: Settings, first_base: Base) -> None:
         self._settings = settings
@@ -53,17 +55,21 @@ class Agent:
         self._incarnation = secrets.token_hex(8)
         self._memory_bytes = settings.memory_bytes or os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
         age_s = time.time() - settings.launched_at if settings.launched_at else 0.0
-        self._machine = machine.Machine(self._incarnation, settings.slots, settings.timeouts, time.monotonic(), age_s)
+        limit = machine.ProcessLimit(room_for_processes(), f"its limit of {file_limit()} open files (ulimit -Hn)")
+        self._machine = machine.TaskManager(
+            self._incarnation, settings.slots, settings.timeouts, time.monotonic(), age_s, limit
+        )
         self._history = History("agent", settings.history, machine=settings.machine, incarnation=self._incarnation)
         self._cores = Cores.create(settings.slots, settings.cpus)
         self._core_table = CoreTable(self._cores, self._history)
         self._children = Children(self, first_base)
         self._logs = Logs()
-        self._authors: dict[int, tuple[str, int]] = {}  # whose output each process's is
-        self._folders: dict[str, Path] = {}  # by job; a job that returns gets a new one, as the old may still be going
+        self._log_owners: dict[int, tuple[str, int]] = {}  # by process, the job and task in whose log its output goes
+        # By job; one that returns gets a new folder, as the old may still be being removed.
+        self._folders: dict[str, Path] = {}
         self._arithmetic = probes.measure()
         self._uplink: Uplink | None = None
-        self._serial = self._beats = 0
+        self._serial = self._heartbeats = 0
         self._reported_at = 0.0
         self._report_due = False
         self._preempted = False
@@ -75,8 +81,8 @@ class Agent:
         self._loop.set_exception_handler(self._crash)
         try:
             while not self._off.done():
-                self._beat()
-                await asyncio.wait([self._off], timeout=BEAT_S)
+                self._loop.call_soon(self._heartbeat)  # so that an error in it reaches `_crash`
+                await asyncio.wait([self._off], timeout=HEARTBEAT_S)
             return self._off.result()
         finally:
             self._off.cancel()
@@ -87,22 +93,22 @@ class Agent:
             if self._uplink is not None:
                 self._uplink.close()
 
-    def on_news(self, number: int, news: channel.News) -> None:
+    def on_message(self, number: int, message: channel.ChildMessage) -> None:
         now = time.monotonic()
-        match news:
+        match message:
             case channel.Announce(pid):
                 self._act(self._machine.announced(number, pid, 0, now))
             case channel.Listening(port):
                 self._machine.listening(number, port, now)
                 self._act([])
             case channel.Ready():
-                self._act(self._machine.reached(number, "ready", now))
+                self._act(self._machine.ready(number, now))
             case channel.Serving():
                 self._machine.serving(now)
 
     def on_output(self, number: int, data: bytes) -> None:
-        if number in self._authors:
-            self._logs.add(*self._authors[number], data)
+        if number in self._log_owners:
+            self._logs.add(*self._log_owners[number], data)
 
     def on_stopped(self, number: int, stopped: bool) -> None:
         self._machine.stopped(number, stopped, time.monotonic())
@@ -110,8 +116,8 @@ class Agent:
     def on_gone(self, number: int, ending: machine.Ending) -> None:
         if ending.place and (ending.blame == "job" or ending.why == crashes.SLOW):
             self.on_output(number, f"ebbtide: this worker ended, {ending.why}{ending.place}\n".encode())
-        if number in self._authors:
-            self._logs.end(*self._authors.pop(number))
+        if number in self._log_owners:
+            self._logs.end(*self._log_owners.pop(number))
         self._core_table.remove(self._machine.pid(number))
         self._act(self._machine.gone(number, ending, time.monotonic()))
 
@@ -122,30 +128,32 @@ class Agent:
     def _on_frame(self, frame: bytes) -> None:
         try:
             orders = _orders_decoder.decode(frame)
-        except msgspec.DecodeError as error:  # the seats run on, and another controller may yet be understood
+        except msgspec.DecodeError as error:  # the tasks run on, and another controller may yet be understood
             log.error("cannot read the controller's orders: %s", error)
         else:
             if self._uplink is not None:
-                self._uplink.beats = orders.beats
-            self._act(self._machine.obey(orders, time.monotonic()))
+                self._uplink.set_report_every(orders.report_every)
+            # An OSError raised from here would only close the link, and would leave the orders half carried out.
+            self._loop.call_soon(lambda: self._act(self._machine.apply_orders(orders, time.monotonic())))
 
     def _crash(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-        """With an action half done, reports could no longer be trusted. Losing a machine is always safe."""
+        """Powers off, since reports cannot be trusted with an action half done. Losing a machine is always safe."""
         loop.default_exception_handler(context)
         self._act(
             [machine.PowerOff(f"the agent failed: {context.get('exception') or context['message']}", failed=True)]
         )
 
-    def _beat(self) -> None:
-        self._act(self._machine.tick(time.monotonic(), self._children.positions(), self._core_table.suspended()))
+    def _heartbeat(self) -> None:
+        table, positions = self._core_table, self._children.positions()
+        self._act(self._machine.tick(time.monotonic(), positions, table.suspended(), table.time_suspended()))
         self._core_table.review()
-        self._children.beat()
+        self._children.heartbeat()
         if not self._preempted and (self._directory / PREEMPTED_FILE).exists():
             self._preempted = True
             self._history.note("preempted")
-        self._beats += 1
-        if self._uplink is None or self._beats % self._uplink.beats == 0:
-            self._report(beat=True)
+        self._heartbeats += 1
+        if self._uplink is None or self._heartbeats % self._uplink.report_every == 0:
+            self._report(heartbeat=True)
 
     def _act(self, actions: list[machine.Action]) -> None:
         for action in actions:
@@ -159,24 +167,25 @@ class Agent:
         settings = self._settings
         match action:
             case machine.StartBase(process):
-                self._children.start_base(process, settings.seat_entry)
-            case machine.StartTemplate(process, base, job, ticket):
-                # What is printed as the job's files are fetched counts as its first seat's.
-                self._authors[process] = (job, next((s.seat for s in self._machine.seats() if s.job == job), 0))
+                self._children.start_base(process, settings.task_entry)
+            case machine.StartTemplate(process, base, job, launch):
+                # What is printed as the job's files are fetched counts as its first task's.
+                self._log_owners[process] = (job, next((s.task for s in self._machine.tasks() if s.job == job), 0))
                 folder = self._folders.setdefault(job, self._directory / "jobs" / secrets.token_hex(8))
-                brief = channel.Brief(
-                    ticket,
+                job_settings = channel.JobSettings(
+                    launch,
                     folder=str(folder / "code"),
                     machine=settings.machine,
                     host=settings.host,
-                    controllers=settings.enlistment.controllers,
+                    controllers=settings.bootstrap.controllers,
                     history=settings.history and os.path.abspath(settings.history),
                     cores=self._cores,
+                    network=settings.network,
                 )
-                self._children.start_template(process, base, brief)
-            case machine.StartSeat(process, template, order):
-                self._authors[process] = (order.job, order.seat)
-                self._children.start_seat(
+                self._children.start_template(process, base, job_settings)
+            case machine.StartTask(process, template, order):
+                self._log_owners[process] = (order.job, order.task)
+                self._children.start_task(
                     process, template, order, str(self._folders[order.job] / f"process-{process}")
                 )
             case machine.Kill(process, with_stack):
@@ -186,20 +195,26 @@ class Agent:
                     remove_in_background(self._folders.pop(job))
             case machine.Enlist():
                 (self._directory / ENLISTED_FILE).touch()
-                controllers, identity = settings.enlistment.controllers, settings.enlistment.identity
-                self._uplink = Uplink(controllers, identity, settings.machine, self._on_frame, self._on_link)
+                controllers, identity = settings.bootstrap.controllers, settings.bootstrap.identity
+                network = pkgutil.resolve_name(settings.network)()
+                self._uplink = Uplink(controllers, identity, network, settings.machine, self._on_frame, self._on_link)
             case machine.Note(event, facts):
                 self._history.note(event, **facts)
-            case machine.PowerOff():
-                self._off.set_result(action)
+            case machine.PowerOff(why, failed):
+                try:
+                    if failed:  # or the tasks' jobs would learn only that the machine is gone
+                        self._machine.fail_tasks(why)
+                        self._report()
+                finally:
+                    self._off.set_result(action)
 
     def _report_change(self) -> None:
         self._report_due = False
         if self._machine.changed:
             self._report()
 
-    def _report(self, beat: bool = False) -> None:
-        self._machine.changed = False
+    def _report(self, heartbeat: bool = False) -> None:
+        self._machine.reported()
         if self._uplink is None or self._off.done():
             return
         self._serial += 1
@@ -211,10 +226,10 @@ class Agent:
             host=self._settings.host,
             slots=self._settings.slots,
             memory_bytes=self._memory_bytes,
-            seats=self._machine.seats(),
-            tickets=self._machine.tickets(),
+            tasks=self._machine.tasks(),
+            launch_specs=self._machine.launch_specs(),
             preempted=self._preempted,
-            logs=self._logs.take(beat, self._uplink.heard),
+            logs=self._logs.take(heartbeat, self._uplink.heard),
             arithmetic=self._arithmetic,
         )
         self._uplink.send(msgspec.msgpack.encode(report))

@@ -1,4 +1,4 @@
-"""The agent's processes, from the inside: the base forks a template for each job, and a template forks its seats.
+"""What the agent's child processes run: the base forks a template for each job, and a template forks the job's tasks.
 
 A process that forks has one thread and no event loop. It holds no socket but its own channel, and no credentials but
 those of its own job. Above all it has run none of a job's code: each worker imports and builds the job for itself, so
@@ -16,82 +16,91 @@ import sys
 import time
 import traceback
 from collections.abc import Callable, Iterator
-from os import _exit as exit_at_once  # a seat wraps `os._exit`, to record where the job calls it
+from os import _exit as exit_at_once  # a task wraps `os._exit`, to record where the job calls it
 from pathlib import Path
 from typing import NoReturn
 
 import msgspec
 
-from ebbtide import history, linux
 from ebbtide.agent import code
 from ebbtide.agent.channel import (
     MAX_MESSAGE_BYTES,
     Announce,
-    Brief,
     Crashed,
     Fork,
+    JobSettings,
     Listening,
     Preload,
     Ready,
     Serving,
     tell,
 )
-from ebbtide.job import crashes, keeper, loader
+from ebbtide.base import history, linux
 from ebbtide.job.api import JobError
+from ebbtide.job.loading import shipping
+from ebbtide.job.process import crashes, supervisor
 from ebbtide.job.ranks.rank import Ranks
-from ebbtide.net import identity, sockets
-from ebbtide.protocol.control import BEAT_S
+from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime import loading
-from ebbtide.runtime.seat import Seat
+from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.worker.workdir import WorkingDirectory
 from ebbtide.store.blobs import DirectorySpec
+from ebbtide.transport import identity, sockets
+from ebbtide.transport.network import Network
 
 OOM_SCORE = 500  # when memory runs out, the kernel should take a job's process before the agent
 BASE_NAME, TEMPLATE_NAME = "ebb-base", "ebb-template"
 
-Entry = Callable[[Seat], None]
+Entry = Callable[[TaskContext], None]
 
 
 def run_base(channel: socket.socket) -> NoReturn:
     with _process(channel, BASE_NAME):
         signal.signal(signal.SIGINT, signal.SIG_DFL)
         tell(channel, Announce(os.getpid()))
-        entry = pkgutil.resolve_name(msgspec.msgpack.decode(channel.recv(MAX_MESSAGE_BYTES), type=Preload).seat_entry)
+        entry = pkgutil.resolve_name(msgspec.msgpack.decode(channel.recv(MAX_MESSAGE_BYTES), type=Preload).task_entry)
         # The runtime would import these on first use, when a file of the job's might have taken a name that they need.
         for module in ("concurrent.futures.thread", "encodings.idna", "numpy.random"):
             importlib.import_module(module)
-        _, channel, brief = _fork_on_request(channel)
+        _, channel, settings = _fork_on_request(channel)
         if os.fork():  # the agent adopts the orphaned template, and so hears of its end from the kernel itself
             exit_at_once(0)
-        _run_template(channel, brief, entry)
+        _run_template(channel, settings, entry)
 
 
-def _run_template(channel: socket.socket, brief_file: int, entry: Entry) -> NoReturn:
+def _run_template(channel: socket.socket, settings_file: int, entry: Entry) -> NoReturn:
     with _process(channel, TEMPLATE_NAME):
         tell(channel, Announce(os.getpid()))
-        with open(brief_file, "rb") as file:
-            brief = msgspec.msgpack.decode(file.read(), type=Brief)
-        if brief.history:
-            os.environ[history.DIRECTORY_VARIABLE] = brief.history
-        _warm_up(brief)
-        Path(brief.folder).parent.mkdir(exist_ok=True)
-        failure = "" if Path(brief.folder).is_dir() else _fetch_apart(brief)
+        with open(settings_file, "rb") as file:
+            settings = msgspec.msgpack.decode(file.read(), type=JobSettings)
+        if settings.history:
+            os.environ[history.DIRECTORY_VARIABLE] = settings.history
+        _preload(settings)
+        network = pkgutil.resolve_name(settings.network)()
+        Path(settings.folder).parent.mkdir(exist_ok=True)
+        failure = "" if Path(settings.folder).is_dir() else _fetch_in_child(settings, network)
         request, channel, record = _fork_on_request(channel)
-        with _process(channel, keeper.NAME):
-            keeper_pid = keeper.fork_kept(channel, [request.folder])
+        with _process(channel, supervisor.NAME):
+            supervisor_pid = supervisor.fork_supervised(channel, [request.folder])
             crashes.record_in(record)
-            _run_seat(channel, keeper_pid, request, brief, failure, entry)
+            _run_task(channel, supervisor_pid, request, settings, network, failure, entry)
 
 
-def _run_seat(
-    channel: socket.socket, keeper_pid: int, request: Fork, brief: Brief, failure: str, entry: Entry
+def _run_task(
+    channel: socket.socket,
+    supervisor_pid: int,
+    request: Fork,
+    settings: JobSettings,
+    network: Network,
+    failure: str,
+    entry: Entry,
 ) -> NoReturn:
-    order, told_at = request.order, -BEAT_S
+    order, told_at = request.order, -HEARTBEAT_S
     assert order is not None
 
     def serving() -> None:
         nonlocal told_at
-        if (now := time.monotonic()) - told_at >= BEAT_S:
+        if (now := time.monotonic()) - told_at >= HEARTBEAT_S:
             told_at = now
             with contextlib.suppress(OSError):
                 tell(channel, Serving(), socket.MSG_DONTWAIT)
@@ -99,45 +108,45 @@ def _run_seat(
     linux.name_process(f"ebb-{order.role}")
     with contextlib.suppress(OSError):  # a container may forbid it
         Path("/proc/self/oom_score_adj").write_text(str(OOM_SCORE))
-    shipped, scratch, environment = Path(brief.folder), Path(request.folder), dict(os.environ)
+    shipped, scratch, environment = Path(settings.folder), Path(request.folder), dict(os.environ)
     builds_job = order.role == "worker" and not failure
     if builds_job:  # before the announcement, so that a full disk counts against the machine and not the job
-        loader.copy_for_one_process(shipped, scratch / loading.CODE_FOLDER)
-    workdir = WorkingDirectory(scratch / loading.CODE_FOLDER, brief.ticket.spec.entry)
-    tell(channel, Announce(os.getpid(), keeper_pid, [request.folder, environment["TMPDIR"]]))
+        shipping.copy_for_one_process(shipped, scratch / loading.CODE_FOLDER)
+    workdir = WorkingDirectory(scratch / loading.CODE_FOLDER, settings.launch.spec.entry)
+    tell(channel, Announce(os.getpid(), supervisor_pid, [request.folder, environment["TMPDIR"]]))
     began = time.monotonic()
     ranks: Ranks | str | None = failure or None
     if builds_job:
         try:
-            ranks = loading.build_job(brief.ticket, scratch / loading.CODE_FOLDER)
+            ranks = loading.build_job(settings.launch, network, scratch / loading.CODE_FOLDER)
         except JobError as error:
             ranks = str(error)
     load_s = time.monotonic() - began
-    listener = sockets.listen(brief.host)
+    listener = sockets.listen(settings.host)
     tell(channel, Listening(listener.getsockname()[1]))
-    known = (order, brief.ticket, brief.machine, listener, brief.controllers, brief.cores)
-    entry(Seat(*known, ranks, serving, scratch, load_s, workdir))
+    known = (order, settings.launch, settings.machine, network, listener, settings.controllers, settings.cores)
+    entry(TaskContext(*known, ranks, serving, scratch, load_s, workdir))
     _exit(0)
 
 
-def _warm_up(brief: Brief) -> None:
-    """Does once, in shared pages, what each seat would otherwise do for itself. None of it starts a thread."""
-    ticket = brief.ticket
+def _preload(settings: JobSettings) -> None:
+    """Does once, in shared pages, what each task would otherwise do for itself. None of it starts a thread."""
+    launch = settings.launch
     importlib.import_module(
-        "ebbtide.store.directory" if isinstance(ticket.blobs, DirectorySpec) else "ebbtide.store.s3"
+        "ebbtide.store.directory" if isinstance(launch.blobs, DirectorySpec) else "ebbtide.store.s3"
     )
-    identity.server_context(ticket.identity)
-    identity.client_context(ticket.identity.ca_pem)
+    identity.server_context(launch.identity)
+    identity.client_context(launch.identity.ca_pem)
 
 
-def _fetch_apart(brief: Brief) -> str:
+def _fetch_in_child(settings: JobSettings, network: Network) -> str:
     """Fetches in a process of its own, since an S3 client starts threads. Returns what is wrong with the bundle."""
     ours, theirs = os.pipe()
     pid = os.fork()
     if pid == 0:
         with _process(None, "ebb-fetch"):
             try:
-                code.fetch(brief.ticket, Path(brief.folder))
+                code.fetch(settings.launch, network, Path(settings.folder))
             except JobError as error:
                 os.write(theirs, str(error).encode())
             _exit(0)
@@ -177,7 +186,7 @@ def _fork_on_request(channel: socket.socket) -> tuple[Fork, socket.socket, int]:
 
 @contextlib.contextmanager
 def _process(channel: socket.socket | None, name: str) -> Iterator[None]:
-    """No exception may unwind further, into the stack that this process has inherited."""
+    """Wraps a forked process's work, so that no exception unwinds into the stack that the process has inherited."""
     try:
         linux.name_process(name)
         yield
@@ -185,7 +194,7 @@ def _process(channel: socket.socket | None, name: str) -> Iterator[None]:
         try:
             traceback.print_exc()
             if channel is not None:
-                tell(channel, Crashed(ascii(error)[:1000]), socket.MSG_DONTWAIT)
+                tell(channel, Crashed(linux.name_file_limit(ascii(error)[:1000])), socket.MSG_DONTWAIT)
         finally:
             _exit(1)
 

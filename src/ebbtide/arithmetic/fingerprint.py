@@ -4,7 +4,7 @@ Two machines are alike only if their fingerprints are equal. The empty fingerpri
 Fingerprints are stored with jobs, so a release that changes their parts must migrate the stored ones.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 Fingerprint = str
 
@@ -18,6 +18,11 @@ def compose(facts: Mapping[str, str], probes: Mapping[str, str]) -> Fingerprint:
 
 def parts(fingerprint: Fingerprint) -> dict[str, str]:
     return {name: value for name, _, value in (part.partition(": ") for part in fingerprint.split("; ") if part)}
+
+
+def without(fingerprint: Fingerprint, libraries: Collection[str]) -> Fingerprint:
+    """The fingerprint as it matters to a job that has never used these libraries."""
+    return "; ".join(part for part in fingerprint.split("; ") if part.partition(": ")[0] not in libraries)
 
 
 def difference(wanted: Fingerprint, found: Fingerprint) -> str:

@@ -8,8 +8,8 @@ import click
 from msgspec import structs
 
 from ebbtide.cli import output
-from ebbtide.cli.options import IN_FILE, Number, cluster_option, json_option, with_client
-from ebbtide.cli.progress import Bar
+from ebbtide.cli.options import IN_FILE, Number, cluster_option, json_option, replicated_option, with_client
+from ebbtide.cli.output import Bar
 from ebbtide.client import Client, ClientError
 from ebbtide.client.access import CLUSTER_VARIABLE, find_cluster
 from ebbtide.cluster.services import Service, find_service
@@ -17,10 +17,6 @@ from ebbtide.cluster.services import Service, find_service
 if TYPE_CHECKING:
     from ebbtide.cluster.cluster import Cluster
     from ebbtide.cluster.config import ClusterConfig
-
-replicated_option = click.option(
-    "--replicated", is_flag=True, help="Use three etcd members, three Garage nodes and three controllers."
-)
 
 
 def _attach(place: Path | None) -> "Cluster":
@@ -120,7 +116,7 @@ def down(erase: bool, now: bool, place: Path | None) -> None:
         click.echo(f"Suspended {', '.join(stopped)}. After the next `ebbtide up`, run `ebbtide resume --all`.")
     for job, reason in outcome.unsaved.items():
         output.remark(f"Warning: {job} ran out of time ({reason}), and keeps only its last checkpoint.")
-    if was_up and not outcome.heard and not erase:
+    if was_up and not outcome.controller_answered and not erase:
         click.echo("No controller answered, so unfinished jobs go on from their checkpoints at the next `ebbtide up`.")
     if outcome.terminated:
         click.echo(f"Terminated {output.count(len(outcome.terminated), 'machine')} that no controller had released.")
@@ -218,7 +214,7 @@ def configure(file: Path, place: Path | None, as_json: bool) -> None:
 @click.option(
     "--accept-loss",
     is_flag=True,
-    help="For a store member: trust its disk without the other members' word. Confirmed writes may be lost.",
+    help="For a store member: trust its own disk without checking the other members. Confirmed writes may be lost.",
 )
 @cluster_option
 def serve(name: str, accept_loss: bool, place: Path | None) -> None:
@@ -226,4 +222,4 @@ def serve(name: str, accept_loss: bool, place: Path | None) -> None:
     service = find_service(find_cluster(place), name)
     if accept_loss and service.kind not in ("etcd", "garage"):
         raise click.UsageError(f"--accept-loss is for etcd and Garage members, and {name} is neither")
-    service.become(*["--accept-loss"] * accept_loss)
+    service.run_in_foreground(*["--accept-loss"] * accept_loss)

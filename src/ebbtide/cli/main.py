@@ -6,52 +6,63 @@ import sys
 
 import click
 
+from ebbtide.base.tomlfile import ConfigError
 from ebbtide.client import ClientError, RefusedError
-from ebbtide.cluster.errors import ClusterError, ConfigError
+from ebbtide.cluster import ClusterError
 
 DEBUG_VARIABLE = "EBBTIDE_DEBUG"
 
 # Section of the help page -> command -> "module:function" in this package.
 COMMANDS = {
-    "Start here": {"demo": "demo:demo", "up": "cluster:up", "down": "cluster:down", "dashboard": "cluster:dashboard"},
+    "Start here": {
+        "demo": "demo.command:demo",
+        "up": "cluster:up",
+        "down": "cluster:down",
+        "dashboard": "cluster:dashboard",
+    },
     "Run jobs": {
         "check": "submit:check",
         "submit": "submit:submit",
         "wait": "submit:wait",
-        "list": "inspect:list_jobs",
-        "status": "inspect:status",
-        "explain": "inspect:explain",
-        "logs": "inspect:logs",
+        "list": "status:list_jobs",
+        "status": "status:status",
+        "explain": "status:explain",
+        "logs": "status:logs",
         "result": "results:result",
         "storage": "storage:storage",
         "delete": "storage:delete",
     },
-    "Steer a job": {
-        "scale": "steer:scale",
-        "pin": "steer:pin",
-        "unpin": "steer:unpin",
-        "limits": "steer:limits",
-        "suspend": "steer:suspend",
-        "resume": "steer:resume",
-        "cancel": "steer:cancel",
+    "Change a job": {
+        "scale": "manage:scale",
+        "pin": "manage:pin",
+        "unpin": "manage:unpin",
+        "limits": "manage:limits",
+        "suspend": "manage:suspend",
+        "resume": "manage:resume",
+        "cancel": "manage:cancel",
     },
-    "Run the pool": {"machines": "pool:machines", "drain": "pool:drain", "pool": "pool:pool", "cost": "pool:cost"},
+    "Manage the machines": {
+        "machines": "pool:machines",
+        "drain": "pool:drain",
+        "pool": "pool:pool",
+        "cost": "pool:cost",
+    },
     "Operate the services": {
         "services": "cluster:services",
         "restart": "cluster:restart",
         "configure": "cluster:configure",
         "serve": "cluster:serve",
     },
-    "Ask what if": {
-        "simulate": "whatif:simulate",
-        "replay": "whatif:replay",
-        "compare": "whatif:compare",
-        "export": "whatif:export",
-        "audit": "audit:audit",
+    "Simulate, replay and audit": {
+        "simulate": "lab:simulate",
+        "replay": "lab:replay",
+        "compare": "lab:compare",
+        "export": "lab:export",
+        "audit": "lab:audit",
     },
 }
-# What Ray, Slurm and Docker call them.
-_ELSEWHERE = {
+# The names that Ray, Slurm and Docker use, for "Did you mean ...?".
+_ALIASES = {
     "run": "submit",
     "start": "up",
     "stop": "cancel",
@@ -60,25 +71,27 @@ _ELSEWHERE = {
     "queue": "list",
     "rm": "delete",
 }
-_PLACES = {name: place for section in COMMANDS.values() for name, place in section.items()}
+_FUNCTIONS = {name: place for section in COMMANDS.values() for name, place in section.items()}
 
 
 class LazyGroup(click.Group):
+    """Imports a command's module only when the command is used, and lists the commands in sections."""
+
     def list_commands(self, ctx: click.Context) -> list[str]:
-        return list(_PLACES)
+        return list(_FUNCTIONS)
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command:
-        if cmd_name not in _PLACES:
+        if cmd_name not in _FUNCTIONS:
             import difflib
 
-            close = difflib.get_close_matches(_ELSEWHERE.get(cmd_name, cmd_name), _PLACES, n=1)
+            close = difflib.get_close_matches(_ALIASES.get(cmd_name, cmd_name), _FUNCTIONS, n=1)
             ctx.fail(f"No such command {cmd_name!r}." + (f" Did you mean {close[0]!r}?" if close else ""))
-        module, _, function = _PLACES[cmd_name].partition(":")
+        module, _, function = _FUNCTIONS[cmd_name].partition(":")
         command: click.Command = getattr(importlib.import_module(f"ebbtide.cli.{module}"), function)
         return command
 
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
-        width = max(map(len, _PLACES))
+        width = max(map(len, _FUNCTIONS))
         for title, section in COMMANDS.items():
             with formatter.section(title):
                 formatter.write_dl(

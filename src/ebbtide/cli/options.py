@@ -4,6 +4,8 @@ import ast
 import functools
 import json
 import math
+import os
+import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -16,22 +18,37 @@ from ebbtide.client.calls import PATIENCE_S
 
 Command = Callable[..., None]
 
+SECONDS_IN = {"": 1, "s": 1, "m": 60, "h": 3600, "d": 86400}
 WORKERS = click.IntRange(min=1)
 IN_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+
+
+def _check_cluster_file(_: click.Context, __: click.Parameter, place: Path | None) -> Path | None:
+    """Commands check the whole cluster file. The client checks only what could send it to the wrong cluster."""
+    if (chosen := Path(place or os.environ.get(CLUSTER_VARIABLE, ""))).suffix == ".toml":
+        from ebbtide.cluster.config import load_config
+
+        load_config(chosen)
+    return place
+
 
 cluster_option = click.option(
     "-C",
     "--cluster",
     "place",
     type=click.Path(path_type=Path),
+    callback=_check_cluster_file,
     help=f"The cluster's directory, TOML file or client.json. [default: ${CLUSTER_VARIABLE}, or the nearest .ebbtide]",
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, for scripts.")
+replicated_option = click.option(
+    "--replicated", is_flag=True, help="Use three etcd members, three Garage nodes and three controllers."
+)
 job_argument = click.argument("job")
 
 
 class Number(click.FloatRange):
-    """Every comparison with nan is false, so a plain range lets it through."""
+    """A finite float in a range. `click.FloatRange` lets nan through, since every comparison with nan is false."""
 
     name = "number"
 
@@ -46,7 +63,7 @@ POSITIVE = Number(min=0, min_open=True)
 
 
 class OutFile(click.Path):
-    """Checked at once, so that a long run does not end with nowhere to write."""
+    """A file to write. It is checked at once, so that a long run does not end with nowhere to write."""
 
     def __init__(self) -> None:
         super().__init__(dir_okay=False, writable=True, path_type=Path)
@@ -82,7 +99,7 @@ def with_client(command: Command) -> Command:
     return connected
 
 
-def assignments(ctx: click.Context, param: click.Parameter, pairs: tuple[str, ...]) -> dict[str, Any]:
+def parse_key_values(ctx: click.Context, param: click.Parameter, pairs: tuple[str, ...]) -> dict[str, Any]:
     """Reads repeated KEY=VALUE options."""
     values = {}
     for pair in pairs:
@@ -109,7 +126,7 @@ params_option = click.option(
     "params",
     multiple=True,
     metavar="KEY=VALUE",
-    callback=assignments,
+    callback=parse_key_values,
     help="An argument of the job's class. VALUE is a JSON or Python literal, or else text. Repeatable.",
 )
 policy_options_option = click.option(
@@ -118,6 +135,29 @@ policy_options_option = click.option(
     "policy_options",
     multiple=True,
     metavar="KEY=NUMBER",
-    callback=assignments,
+    callback=parse_key_values,
     help="An option of the policy, such as upper=0.9. Repeatable.",
+)
+
+
+class Duration(click.ParamType[float]):
+    """Seconds, given as a number with an optional unit."""
+
+    name = "duration"
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> float:
+        match = re.fullmatch(r"(\d+\.?\d*|\.\d+)([smhd]?)", str(value), re.ASCII)
+        if match is None or not math.isfinite(seconds := float(match[1]) * SECONDS_IN[match[2]]):
+            self.fail(f"{value!r:.50} is not a duration such as 90 (seconds), 30m, 12h or 2d.", param, ctx)
+        return seconds
+
+
+max_time_option = click.option(
+    "--max-time",
+    "max_time_s",
+    type=Duration(),
+    help="Suspend it once it has run for this long in all, such as 90 (seconds), 30m or 12h. 0 sets no limit.",
+)
+max_cost_option = click.option(
+    "--max-cost", type=Number(min=0), help="Suspend it once it has used this many machine-minutes. 0 sets no limit."
 )

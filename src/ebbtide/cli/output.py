@@ -4,11 +4,13 @@ import re
 import sys
 import time
 from collections.abc import Iterable, Sequence
+from typing import Self
 
 import click
 import msgspec
 
 NONE = "-"
+LOG_EVERY_S = 15.0  # between two lines of progress, when there is no terminal to draw a bar on
 
 _COLOURS = {
     "green": ("running", "completed", "granted", "up", "leading", "standby"),
@@ -20,7 +22,7 @@ _CONTROL = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 
 
 def plain(text: str) -> str:
-    """Names, causes and logs come from jobs, and must not drive the reader's terminal."""
+    """Replaces control characters, since text that comes from a job must not control the reader's terminal."""
     return _CONTROL.sub("\N{REPLACEMENT CHARACTER}", text)
 
 
@@ -29,6 +31,7 @@ def one_line(text: str) -> str:
 
 
 def remark(text: str) -> None:
+    """Prints a message for the user on standard error."""
     click.echo(text, err=True)
 
 
@@ -69,6 +72,11 @@ def number(value: float | None, digits: int = 2) -> str:
     return NONE if value is None else f"{value:.{digits}f}"
 
 
+def saving(minutes: float, fixed_minutes: float) -> str | None:
+    """The share of the cost at fixed size that was not spent. None if that cost rounds to nothing."""
+    return f"{round(100 * (1 - minutes / fixed_minutes))}%" if fixed_minutes >= 0.005 else None
+
+
 def duration(seconds: float | None) -> str:
     if seconds is None:
         return NONE
@@ -96,3 +104,50 @@ def count(amount: int, noun: str) -> str:
 
 def interactive() -> bool:
     return sys.stderr.isatty()
+
+
+class Bar:
+    """The progress of a long command: a live bar on a terminal, or an occasional line in a log."""
+
+    def __init__(self, title: str) -> None:
+        from rich.console import Console  # here, since most commands show no bar
+        from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
+        from rich.table import Column
+
+        self._title = one_line(title)
+        self._progress = Progress(
+            SpinnerColumn(),
+            TextColumn("{task.description}", style="bold", markup=False),
+            BarColumn(bar_width=20),
+            TimeElapsedColumn(),
+            TextColumn("{task.fields[detail]}", markup=False, table_column=Column(no_wrap=True, ratio=1)),
+            console=Console(stderr=True),
+            transient=True,
+            expand=True,
+            disable=not interactive(),
+        )
+        self._task = self._progress.add_task(self._title, total=None, detail="")
+        self._began = self._logged = time.monotonic()
+
+    def __enter__(self) -> Self:
+        self._progress.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if interactive():
+            self._progress.stop()
+
+    def show(self, detail: str, done: float | None = None) -> None:
+        """`done` is a fraction, where the end is known."""
+        detail = one_line(detail)
+        self._progress.update(self._task, detail=detail, total=None if done is None else 1, completed=done)
+        if not interactive() and (now := time.monotonic()) - self._logged >= LOG_EVERY_S:
+            self._logged = now
+            remark(f"{self._title} [{duration(now - self._began)}] {detail}")
+
+    def say(self, text: str) -> None:
+        """A lasting line, above the bar."""
+        if interactive():
+            self._progress.console.out(text, highlight=False)
+        else:
+            remark(text)

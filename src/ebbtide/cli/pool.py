@@ -5,6 +5,7 @@ import re
 import sys
 import time
 from datetime import UTC, datetime
+from itertools import groupby
 from typing import Any
 
 import click
@@ -12,7 +13,7 @@ import click
 from ebbtide.arithmetic.fingerprint import Fingerprint, compose, difference
 from ebbtide.cli import output
 from ebbtide.cli.options import json_option, with_client
-from ebbtide.cli.progress import Bar
+from ebbtide.cli.output import Bar
 from ebbtide.client import Client
 from ebbtide.protocol import api
 
@@ -81,7 +82,7 @@ def drain(client: Client, machine: str, wait: bool) -> None:
 @json_option
 @with_client
 def pool(client: Client, max_machines: int | None, spare_machines: int | None, as_json: bool) -> None:
-    """Show the pool, or set its cap and its floor of warm spares."""
+    """Show the pool, or set its largest size and its spare capacity."""
     if max_machines is not None or spare_machines is not None:
         client.set_pool(max_machines=max_machines, spare_machines=spare_machines)
     fleet = client.fleet()
@@ -91,7 +92,7 @@ def pool(client: Client, max_machines: int | None, spare_machines: int | None, a
         [
             ("Machines", f"{fleet.machines} ({fleet.booting} booting, {fleet.spare} spare, {fleet.draining} draining)"),
             ("Cap", output.count(fleet.limits.max_machines, "machine")),
-            ("Floor", f"as many free slots as {output.count(fleet.limits.spare_machines, 'warm spare')}"),
+            ("Floor", f"as many free slots as {output.count(fleet.limits.spare_machines, 'spare machine')}"),
             ("Slots", f"{fleet.slots_used} of {fleet.slots} cores are claimed"),
             ("Jobs", f"{len(fleet.jobs)} unfinished, {len(fleet.queue)} waiting to start or grow"),
             ("Boot", output.duration(fleet.boot_s)),
@@ -103,6 +104,8 @@ def pool(client: Client, max_machines: int | None, spare_machines: int | None, a
 
 
 class When(click.ParamType[float]):
+    """A moment, given as a date, a time or an age, and converted to Unix time."""
+
     name = "time"
 
     def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> float:
@@ -133,7 +136,10 @@ def _period(at: float) -> str:
 @json_option
 @with_client
 def cost(client: Client, since: float | None, until: float | None, by: str | None, as_csv: bool, as_json: bool) -> None:
-    """Show machine-minutes by job and period. They add up to the cloud's bill."""
+    """Show machine-minutes by job and period. They add up to the cloud's bill.
+
+    Beside each is an estimate of the same work at fixed size, and the saving against that.
+    """
     if as_csv and as_json:
         raise click.UsageError("give --csv or --json, not both")
     if since is not None and until is not None and since >= until:
@@ -141,17 +147,30 @@ def cost(client: Client, since: float | None, until: float | None, by: str | Non
     bill = client.cost(since=since, until=until, period_s=_PERIOD_S[by] if by else None)
     if any(at % _PERIOD_S["hour"] for at in (since, until) if at is not None):
         output.remark(
-            "Costs are recorded by whole periods (hours, by default). Each that the span touches is included."
+            "Costs are recorded by whole periods (hours, by default). Every period that overlaps the range counts."
         )
     if as_json:
         return output.print_json(bill)
     first = 0 if by else 1
     if as_csv:
-        rows = [["period", "job", "name", "machine_minutes"]] + [
-            [_period(line.period_at), line.job or "", _cell(line.name), f"{line.machine_minutes:.6f}"]
-            for line in bill.lines
-        ]
+        rows = [["period", "job", "name", "machine_minutes", "fixed_machine_minutes"]]
+        for line in bill.lines:
+            figures = f"{line.machine_minutes:.6f}", f"{line.fixed_machine_minutes:.6f}"
+            rows.append([_period(line.period_at), line.job or "", _cell(line.name), *figures])
         return csv.writer(sys.stdout, lineterminator="\n").writerows(row[first:] for row in rows)
-    lines = [[_period(line.period_at), line.job, line.name, f"{line.machine_minutes:.2f}"] for line in bill.lines]
-    lines.append(["", "", "total", f"{bill.machine_minutes:.2f}"])
-    output.print_table(["PERIOD", "JOB", "NAME", ">MACHINE-MINUTES"][first:], (line[first:] for line in lines))
+    table: list[list[str | None]] = []
+    for period, group in groupby(bill.lines, lambda line: _period(line.period_at)):
+        lines = list(group)
+        table += [[period, line.job, line.name, *_compared([line])] for line in lines]
+        if by:
+            table.append([period, "", "total", *_compared(lines)])
+    table.append(["", "", "total", *_compared(bill.lines)])
+    heads = ["PERIOD", "JOB", "NAME", ">MACHINE-MINUTES", ">AT-FIXED-SIZE", ">SAVING"]
+    output.print_table(heads[first:], (row[first:] for row in table))
+
+
+def _compared(lines: list[api.CostLine]) -> list[str | None]:
+    """What these lines cost, what they would have at fixed size, and the saving. Spare time alone has no saving."""
+    minutes, fixed = sum(line.machine_minutes for line in lines), sum(line.fixed_machine_minutes for line in lines)
+    saving = output.saving(minutes, fixed) if any(line.job for line in lines) else None
+    return [f"{minutes:.2f}", f"{fixed:.2f}", saving]

@@ -10,7 +10,7 @@ from typing import Any
 
 import click
 
-from ebbtide import userfiles
+from ebbtide.base import userfiles
 from ebbtide.cli import output
 from ebbtide.cli.options import OutFile, job_argument, json_option, with_client
 from ebbtide.client import Client
@@ -210,7 +210,7 @@ def result(
             output.remark(f"Wrote all that is intact to {save}")
         elif error.intact is not None:
             if save:
-                error.spare(save)
+                error.refuse_to_replace(save)
             _show(_as_rows(error.intact) if outputs else error.intact, save, as_json)
         raise
     if save:

@@ -4,11 +4,11 @@ import sys
 
 import click
 
+from ebbtide.base.text import size_text
 from ebbtide.cli import output
 from ebbtide.cli.options import json_option, with_client
 from ebbtide.client import Client, RefusedError
 from ebbtide.protocol import api
-from ebbtide.units import size_text
 
 
 @click.command()
@@ -24,6 +24,10 @@ def storage(client: Client, largest: int, as_json: bool) -> None:
     output.print_fields(
         [
             ("Stored", size_text(use.used_bytes)),
+            (
+                "Unfinished",
+                f"{size_text(use.unfinished_bytes)} in writes and uploads; abandoned ones go within an hour",
+            ),
             ("Free", unknown if use.free_bytes is None else size_text(use.free_bytes)),
             ("Reserved", f"{size_text(use.reserved_bytes)} for running jobs; with less free, new jobs are refused"),
         ]

@@ -10,20 +10,21 @@ import click
 from msgspec import structs
 
 from ebbtide.cli import output
-from ebbtide.cli.inspect import elapsed_s, size
 from ebbtide.cli.options import (
     POSITIVE,
     WORKERS,
     Number,
     job_argument,
     json_option,
+    max_cost_option,
+    max_time_option,
     params_option,
     policy_options_option,
     with_client,
 )
-from ebbtide.cli.progress import Bar
+from ebbtide.cli.output import Bar
 from ebbtide.cli.results import remark_on_files, show_short_result
-from ebbtide.cli.steer import max_cost_option, max_time_option
+from ebbtide.cli.status import size
 from ebbtide.client import Client, ClientError
 from ebbtide.protocol import api
 
@@ -37,8 +38,8 @@ include_option = click.option(
 
 
 @contextlib.contextmanager
-def _users_code() -> Iterator[None]:
-    """What the job prints must not mix with what scripts read, and its traceback is the user's to see."""
+def _running_user_code() -> Iterator[None]:
+    """Sends the job's own prints to standard error, away from what scripts read, and shows the job's traceback."""
     from ebbtide.job.api import JobError
 
     try:
@@ -53,7 +54,7 @@ def _users_code() -> Iterator[None]:
 @params_option
 @click.option("-n", "--workers", type=WORKERS, help="The size that you would run it at without Ebbtide. [default: 8]")
 @click.option("--min-workers", type=WORKERS, help="The smallest size that it may take. [default: 1]")
-@click.option("--max-workers", type=WORKERS, help="The largest. [default: one worker a block]")
+@click.option("--max-workers", type=WORKERS, help="The largest size that it may take. [default: one worker a block]")
 @click.option("--stretch", type=Number(min=1), help="How much longer than at fixed size it may take. [default: 1.10]")
 @click.option("--policy", help="What decides its size. [default: adaptive]")
 @policy_options_option
@@ -96,7 +97,7 @@ def submit(
     for table in ("params", "policy_options"):
         given[table] = getattr(config, table) | given[table]
     config = structs.replace(config, **{key: value for key, value in given.items() if value is not None})
-    with _users_code():
+    with _running_user_code():
         job = client.submit_config(config, submission_id)
     if parsable:
         click.echo(job.id)
@@ -131,14 +132,14 @@ def submit(
 def check(target: str, params: dict[str, Any], include: tuple[str, ...], iterations: int | None, as_json: bool) -> None:
     """See whether moving a job's blocks changes its answer.
 
-    With no cluster, runs the job plainly, and again with its blocks moved and restored again and again.
+    With no cluster, runs the job twice: once undisturbed, and once with its blocks repeatedly moved and restored.
     Names the first block and iteration that differ, and then exits with 1.
     """
     from ebbtide.client.submission import as_file, as_sent, load_job_config
     from ebbtide.job.check import check as run_check
 
     config = load_job_config(target)
-    with _users_code(), Bar("Checking") as bar:
+    with _running_user_code(), Bar("Checking") as bar:
         report = run_check(
             as_file(config.target),
             as_sent(config.params | params),
@@ -175,27 +176,24 @@ def _finish(client: Client, job: api.JobStatus, *, as_json: bool, show_result: b
     if as_json:
         output.print_json(job)
     remark_on_files(client, job.id)
-    if job.state != "completed":
-        output.remark(f"{job.id} {job.state}: {output.plain((job.error or job.reason).rstrip())}")
-        if job.saved is not None:
-            output.remark(
-                f"{output.count(job.saved, 'iteration')} saved. Go on with `ebbtide resume {job.id}`, "
-                f"or with other code or parameters: `ebbtide submit --from {job.id} ...`."
-            )
-        sys.exit(1)
-    output.remark(
-        f"{job.id} completed {output.count(job.iteration, 'iteration')} in {output.duration(elapsed_s(job))}, with "
-        f"{output.count(job.resizes, 'change')} of workers or blocks and {output.count(job.rollbacks, 'rollback')}."
-    )
     if job.late:
         output.remark(f"{job.id} was {job.late}")
+    if job.state != "completed":
+        cause = output.plain((job.error or job.reason).rstrip())
+        output.remark(f"{job.id} {job.state} after {output.duration(job.time_s)}" + (f": {cause}" if cause else "."))
+        output.remark(f"{job.id}: {job.how_to_resume}")
+        sys.exit(1)
+    output.remark(
+        f"{job.id} completed {output.count(job.iteration, 'iteration')} in {output.duration(job.time_s)}, with "
+        f"{output.count(job.resizes, 'change')} of workers or blocks and {output.count(job.rollbacks, 'rollback')}."
+    )
     if show_result and not as_json:
         show_short_result(client, job.id, RESULT_LINES)
 
 
 def _follow(client: Client, job: api.JobStatus) -> api.JobStatus:
     with Bar(job.name) as bar:
-        relay = threading.Thread(target=_relay_logs, args=(client, job.id, bar), daemon=True)
+        relay = threading.Thread(target=_print_logs, args=(client, job.id, bar), daemon=True)
         relay.start()
         while not job.has_stopped:
             running = f"iteration {job.iteration}, {size(job)} workers, load {output.number(job.load)}"
@@ -206,8 +204,8 @@ def _follow(client: Client, job: api.JobStatus) -> api.JobStatus:
     return job
 
 
-def _relay_logs(client: Client, job: str, bar: Bar) -> None:
-    with contextlib.suppress(ClientError):  # the main thread meets the same trouble, and reports it
+def _print_logs(client: Client, job: str, bar: Bar) -> None:
+    with contextlib.suppress(ClientError):  # the main thread gets the same error, and reports it
         for entry in client.logs(job, follow=True):
             text = output.plain(entry.text.rstrip("\n"))
             bar.say(text if entry.seat is not None else "ebbtide: " + text.partition("\n")[0])

@@ -1,4 +1,9 @@
-"""The Python client of a cluster."""
+"""The Python client of a cluster.
+
+`calls.Client` has a method for each route of the API, and `transport` finds the leading controller. A submission is
+built in `submission` and `upload`. A job's saved data is read by `data`, `saved` and `objects`, and written to the
+user's disk by `files`.
+"""
 
 from ebbtide.client.access import Access
 from ebbtide.client.calls import Client

@@ -1,4 +1,4 @@
-"""Where a cluster's controllers are, and how to prove oneself to them."""
+"""Finds a cluster, and reads the addresses and credentials with which a client reaches its controllers."""
 
 import os
 from pathlib import Path
@@ -6,15 +6,32 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from ebbtide.base.tomlfile import read_folder_setting
 from ebbtide.client.errors import ClientError
 
 ACCESS_FILE = "client.json"
 CLUSTER_VARIABLE = "EBBTIDE_CLUSTER"
 DEFAULT_DIRECTORY = ".ebbtide"
 FORMAT = 1
+# What `read_folder_setting` must know of `ClusterConfig`, which lies in a higher layer. A test keeps the two alike.
+CLUSTER_FILE_KEYS = (
+    "directory",
+    "replicated",
+    "speed",
+    "history",
+    "first_port",
+    "pool",
+    "cloud",
+    "cloud.ec2.directory",
+    "controllers",
+    "stores",
+    "tuning",
+)
 
 
 class Access(Struct, frozen=True):
+    """The contents of a cluster's client.json."""
+
     addresses: list[str]  # "http://127.0.0.1:PORT" or "https://HOST:PORT", one for each controller
     token: str
     ca_pem: str | None = None  # the authority behind the controllers' certificates
@@ -25,11 +42,9 @@ def find_cluster(place: Path | str | None = None) -> Path:
     """The given place, or the environment's, or else the nearest `.ebbtide` from here upwards, as git finds `.git`."""
     if chosen := place or os.environ.get(CLUSTER_VARIABLE):
         path = Path(chosen)
-        if path.suffix != ".toml":
-            return path
-        from ebbtide.cluster.config import load_config
-
-        return Path(load_config(path).directory)
+        if path.suffix == ".toml":
+            return read_folder_setting(path, "directory", DEFAULT_DIRECTORY, CLUSTER_FILE_KEYS)
+        return path
     here = Path.cwd()
     for folder in (here, *here.parents):
         # Submitting sends code and `down` ends processes, so a directory that another user planted is passed over.

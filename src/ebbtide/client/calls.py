@@ -15,14 +15,14 @@ from urllib.parse import quote, urlencode
 import msgspec
 from msgspec import structs
 
+from ebbtide.base.history import History
+from ebbtide.base.userfiles import exiting_on_termination
 from ebbtide.client.access import Access, find_cluster, read_access
 from ebbtide.client.data import DataCalls
 from ebbtide.client.errors import ClientError, RefusedError
 from ebbtide.client.transport import Transport, job_path
-from ebbtide.history import History
+from ebbtide.job.spec import Variables
 from ebbtide.protocol import api
-from ebbtide.protocol.jobs import Variables
-from ebbtide.userfiles import exiting_on_termination
 
 if TYPE_CHECKING:
     from ebbtide.client.submission import JobConfig
@@ -31,16 +31,15 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
-PATIENCE_S = 30.0  # three times what a standby may take to lead
-COPY_S = 1800.0  # for the controller to copy the state that a new job starts from
-POLL_S = 4.0  # short, since a poll of a controller that is paused meanwhile has to run out
+PATIENCE_S = 30.0  # how long a call is retried: three times what a standby may take to become leader
+POLL_S = 4.0  # short, since a poll of a controller that has just been paused must time out first
 
 
 class Client(DataCalls):
     """A synchronous client, safe to share among threads.
 
-    Each call finds the leading controller and rides out a failover. Calls that change something carry an idempotency
-    key, so that retries take effect once. `job` is a job's id, or its name.
+    Each call finds the leading controller and retries through a failover for up to `patience_s`. Calls that change
+    something carry an idempotency key, so that retries take effect once. `job` is a job's id, or its name.
     """
 
     def __init__(self, access: Access, *, patience_s: float = PATIENCE_S, history: Path | str | None = None) -> None:
@@ -55,8 +54,7 @@ class Client(DataCalls):
     def with_patience(self, patience_s: float) -> Self:
         """A client of the same cluster that gives up after this long. It needs no closing of its own."""
         other = copy.copy(self)
-        other._transport = copy.copy(self._transport)
-        other._transport.patience_s = patience_s
+        other._transport = self._transport.with_patience(patience_s)
         return other
 
     def close(self) -> None:
@@ -131,11 +129,16 @@ class Client(DataCalls):
 
     def send(self, submission: api.Submission, submission_id: str | None = None) -> api.JobStatus:
         """Submits code that is already bundled, after uploading any large files that go with it."""
-        from ebbtide.client.upload import uploaded
+        from ebbtide.client.upload import as_packed_by_0_2, uploaded
 
-        key, wait_s = _checked_key(submission_id), 0.0 if submission.from_job is None else COPY_S
-        with exiting_on_termination(), uploaded(self._transport, submission, key) as rest:
-            return self._post("/v1/jobs", api.JobStatus, rest, key, noted=rest.spec, wait_s=wait_s)
+        key, wait_s = _checked_key(submission_id), 0.0 if submission.from_job is None else api.COPY_S
+        try:
+            with exiting_on_termination(), uploaded(self._transport, submission, key) as rest:
+                return self._post("/v1/jobs", api.JobStatus, rest, key, noted=rest.spec, wait_s=wait_s)
+        except RefusedError as error:
+            if api.DIFFERENT_JOB not in str(error) or not (older := as_packed_by_0_2(submission)):
+                raise
+        return self._post("/v1/jobs", api.JobStatus, older, key, noted=older.spec)
 
     def jobs(
         self, states: Collection[str] | None = None, *, last: int | None = None, before: api.JobSummary | None = None
@@ -159,7 +162,7 @@ class Client(DataCalls):
         return self._get("/v1/storage", api.StoreUse, largest=largest)
 
     def job(self, job: str, wait_s: float = 0.0) -> api.JobStatus:
-        """Its status; sooner than `wait_s` only if it has ended."""
+        """Returns the job's status. With `wait_s`, it first waits up to that long for the job to end."""
         asked = time.time()
         status = self._get(job_path(job), api.JobStatus, wait=wait_s)
         facts = {name: getattr(status, name) for name in ("state", "term", "saved", "workers")}
@@ -196,8 +199,9 @@ class Client(DataCalls):
     def resizes(self, job: str) -> list[api.Resize]:
         return self._get(job_path(job, "resizes"), list[api.Resize])
 
-    def seats(self, job: str) -> list[api.SeatView]:
-        return self._get(job_path(job, "seats"), list[api.SeatView])
+    def seats(self, job: str) -> list[api.TaskView]:
+        """The job's tasks: its worker and coordinator processes."""
+        return self._get(job_path(job, "seats"), list[api.TaskView])
 
     def scale(self, job: str, workers: int, *, key: str | None = None) -> api.ScaleStatus:
         """Asks for this size, and pins the job there until `unpin`."""
@@ -262,10 +266,12 @@ class Client(DataCalls):
     def fleet(self) -> api.Fleet:
         return self._get("/v1/fleet", api.Fleet)
 
-    def next_handoff(self, wait_s: float, *, resize_only: bool = True, phase: str | None = None) -> api.Handoff | None:
+    def next_handoff(
+        self, wait_s: float, *, resize_only: bool = True, phase: str | None = None
+    ) -> api.HandoffView | None:
         """The next handoff to begin within `wait_s`, so that a fault can be aimed at it."""
         reply = self._fetch("/v1/handoff", wait_s, resize=int(resize_only), phase=phase)
-        handoff: api.Handoff | None = msgspec.json.decode(reply, type=api.Handoff | None)
+        handoff: api.HandoffView | None = msgspec.json.decode(reply, type=api.HandoffView | None)
         return handoff
 
     def teardown(self, wait_s: float, *, save: bool = True) -> api.Teardown:
@@ -280,12 +286,12 @@ class Client(DataCalls):
         return self._transport.health(address, timeout_s)
 
     def warnings(self) -> list[str]:
-        """What the controller that answered last wants its operator to mend, such as a full disk."""
+        """The warnings for an operator, such as a full disk, from the controller that answered last."""
         health = self.health(self._transport.leader)
         return health.warnings if health else []
 
     def dashboard_url(self) -> str:
-        """The live page on the leading controller. The token rides in the fragment, which browsers never send."""
+        """The live page on the leading controller. The token is in the fragment, which browsers never send."""
         self.pool()
         return f"{self._transport.leader}/#token={self._transport.access.token}"
 

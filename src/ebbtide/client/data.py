@@ -4,9 +4,9 @@ import hashlib
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from ebbtide.base.history import History
 from ebbtide.client.errors import ClientError
 from ebbtide.client.transport import Transport
-from ebbtide.history import History
 from ebbtide.protocol import api
 
 if TYPE_CHECKING:

@@ -10,7 +10,7 @@ class ClientError(Exception):
 
 
 class RefusedError(ClientError):
-    """The controller answered no, and did nothing."""
+    """The controller refused the call, and changed nothing."""
 
     def __init__(self, status: int, message: str) -> None:
         super().__init__(message)
@@ -29,7 +29,7 @@ class DamagedDataError(ClientError):
         super().__init__("\n  ".join(["stored data is damaged beyond repair:", *losses[:_LOSSES_SHOWN], *more]))
         self.losses, self.intact = losses, intact
 
-    def spare(self, path: Path) -> None:
+    def refuse_to_replace(self, path: Path) -> None:
         """Raises if there is a file at `path`. It may be the only whole copy, so `intact` must not replace it."""
         if path.is_file():
             raise DamagedDataError([f"{path} is unchanged: save the rest under a new name", *self.losses]) from None

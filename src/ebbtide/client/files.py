@@ -19,14 +19,14 @@ from typing import IO, Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from ebbtide.base.userfiles import replacing
 from ebbtide.client.errors import ClientError
 from ebbtide.job.inputs import HDF5_SUFFIXES, import_h5py
 from ebbtide.job.tiles import Box, TiledArray, as_slices, slabs, view, whole
 from ebbtide.store.chunks import in_background
-from ebbtide.userfiles import replacing
 
 SUFFIXES = (".npy", ".npz", *HDF5_SUFFIXES)
-DRAIN_S = 0.05
+FLUSH_EVERY_S = 0.05
 _LIST_MARK = "ebbtide_list_length"  # the attribute of an HDF5 group that stands for a list
 _EXACT_INTS = 1 << 53  # a float64 holds every integer up to this
 
@@ -59,23 +59,23 @@ def drafting(path: Path) -> Iterator[Callable[[Any], Path]]:
         return path
 
     try:
-        with replacing(path) as draft, _draining(draft):
+        with replacing(path) as draft, _flushing(draft):
             yield write
     except (OSError, RuntimeError) as error:  # h5py raises either
         raise ClientError(f"cannot write {path}: {error}") from None
 
 
 @contextmanager
-def _draining(path: Path) -> Iterator[None]:
+def _flushing(path: Path) -> Iterator[None]:
     """Makes the kernel write the file to disk while it grows, so that it does not crowd the page cache."""
     done = threading.Event()
 
-    def drain() -> None:
-        while not done.wait(DRAIN_S):
+    def flush() -> None:
+        while not done.wait(FLUSH_EVERY_S):
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     with open(path, "ab") as file:
-        thread = threading.Thread(target=drain, daemon=True)
+        thread = threading.Thread(target=flush, daemon=True)
         thread.start()
         try:
             yield

@@ -9,11 +9,11 @@ from typing import Any, TypeVar
 import msgspec
 from numpy.typing import NDArray
 
-from ebbtide import userfiles
+from ebbtide.base import userfiles
 from ebbtide.client import files
 from ebbtide.client.data import ArrayInfo, Iterations
 from ebbtide.client.errors import ClientError, DamagedDataError, RefusedError
-from ebbtide.client.relay import STORE_S, objects_to_read
+from ebbtide.client.objects import STORE_S, objects_to_read
 from ebbtide.client.transport import Transport, job_path
 from ebbtide.job.api import JobError
 from ebbtide.job.tiles import TiledArray
@@ -32,7 +32,7 @@ T = TypeVar("T")
 
 
 class SavedData:
-    """Serves one call of `DataCalls`. Reading never changes the job."""
+    """Reads one job's newest checkpoint, for one call of `DataCalls`. Reading never changes the job."""
 
     def __init__(self, transport: Transport, job: str) -> None:
         self._transport, self._job = transport, job
@@ -107,7 +107,7 @@ class SavedData:
             except DamagedDataError as error:
                 if error.intact is None:
                     raise
-                error.spare(path)
+                error.refuse_to_replace(path)
                 damage = error
         if damage:
             raise damage
@@ -214,7 +214,7 @@ def _result_to_save(path: Path, published: Published) -> Any:
 
 
 def _outputs_to_save(path: Path, iterations: Iterations, published: Published) -> Any:
-    outlines = _each(published, iterations, lambda record: record.value.outline(published.forgiving(record)))
+    outlines = _each(published, iterations, lambda record: record.value.outline(published.tolerant_reader(record)))
     columns = {
         "iteration": [record.iteration for record, _ in outlines],
         "block": [record.block for record, _ in outlines],

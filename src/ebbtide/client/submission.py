@@ -1,4 +1,4 @@
-"""The job file, and the way from it to a submission."""
+"""Reads job files, and turns a job's code and options into a submission."""
 
 import importlib.util
 import inspect
@@ -11,15 +11,14 @@ import msgspec
 import numpy as np
 from msgspec import Meta, Struct, structs
 
+from ebbtide.autoscale.registry import DEFAULT_POLICY
+from ebbtide.base.tomlfile import ConfigError, check_finite, from_table, read_toml
 from ebbtide.client.upload import with_files
-from ebbtide.cluster.errors import ConfigError
-from ebbtide.cluster.tomlfile import check_finite, from_table, read_toml
-from ebbtide.job import loader, trial
 from ebbtide.job.api import Job
-from ebbtide.job.program import PACKAGE_MARK
-from ebbtide.policy.registry import DEFAULT_POLICY
+from ebbtide.job.loading import first_build
+from ebbtide.job.loading.program import PACKAGE_MARK, split_target
+from ebbtide.job.spec import MAX_WORKERS, JobSpec, Limits, Variables
 from ebbtide.protocol import api
-from ebbtide.protocol.jobs import MAX_WORKERS, JobSpec, Limits, Variables
 
 DEFAULT_WORKERS = 8
 
@@ -27,7 +26,7 @@ Size = Annotated[int, Meta(ge=1)]
 
 
 class JobConfig(Struct, frozen=True):
-    """None stands for the default, so that options on the command line can be laid over a file."""
+    """The keys of a job file. None stands for the default, so that command-line options can override a file."""
 
     target: str  # "FILE.py:Class" or "package.module:Class"
     name: str | None = None
@@ -94,7 +93,9 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
     if config.keep_iterating is not None and config.from_job is None:
         raise ConfigError("--keep-iterating and --result-only (`keep_iterating`) need --from (`from_job`)")
     params = (saved_params or {}) | as_sent(config.params)
-    chosen, built = trial.build(as_file(config.target), config.include, params, params.keys() - config.params.keys())
+    chosen, built = first_build.build(
+        as_file(config.target), config.include, params, params.keys() - config.params.keys()
+    )
     entry, blocks = chosen.entry, built.blocks
     spec = JobSpec(
         name=entry.rpartition(":")[2].lower() if config.name is None else config.name,
@@ -123,7 +124,7 @@ def compare_params(old: dict[str, Any], new: dict[str, Any]) -> str:
 
 def as_file(target: str) -> str:
     """Turns package.module:Class into a file's name. As for `python -m`, the current folder is searched first."""
-    source, name = loader.split_target(target)
+    source, name = split_target(target)
     if source.endswith(".py"):
         return target
     for file in (Path(*source.split("."), "__init__.py"), Path(source.replace(".", "/") + ".py")):

@@ -1,8 +1,14 @@
-"""Carries a request to whichever controller leads. Built on http.client, which imports far quicker than aiohttp."""
+"""Sends a request to whichever controller leads. It uses http.client, which imports far faster than aiohttp."""
 
+import copy
 import http.client
+import io
+import socket
 import ssl
 import time
+from collections.abc import Callable
+from functools import partial
+from typing import Any, Self, cast
 from urllib.parse import quote, urlsplit
 
 import msgspec
@@ -15,6 +21,7 @@ from ebbtide.protocol.api import KEY_HEADER, Health, Problem
 # slow gets twice as long in each later round.
 FIRST_TRY_S = 3.0
 ROUND_PAUSE_S = 0.2
+SILENT_WAIT_S = 10.0  # a request waits for longer than this only while its controller keeps showing that it leads
 
 Body = bytes | bytearray | memoryview | None
 
@@ -28,7 +35,7 @@ def job_path(job: str, part: str = "") -> str:
 
 
 class Transport:
-    """Safe to share among threads: each request has a connection of its own."""
+    """Retries each request across the controllers. Threads may share it, as each request has its own connection."""
 
     def __init__(self, access: Access, patience_s: float) -> None:
         self.access = access
@@ -38,20 +45,35 @@ class Transport:
         self._tls = ssl.create_default_context(cadata=access.ca_pem) if secure else None
 
     def request(self, method: str, path: str, body: Body, key: str | None, wait_s: float = 0.0) -> bytes:
-        """Tries every controller in turn, with the same key, until one that leads has answered."""
-        deadline = time.monotonic() + self.patience_s + wait_s
+        """Tries every controller in turn, with the same key, until one that leads has answered.
+
+        The controller may take `wait_s` over it. The first try that lasts long does not use up the patience.
+        """
+        silent_s = min(wait_s, SILENT_WAIT_S)
+        deadline = time.monotonic() + self.patience_s + silent_s
+        first_due_at: float | None = None  # identifies that try
         try_s = FIRST_TRY_S
-        troubles: dict[str, str] = {}
+        failures: dict[str, str] = {}
+
+        def is_working(address: str, due_at: float) -> bool:
+            nonlocal deadline, first_due_at
+            if time.monotonic() >= due_at or not (health := self.health(address, try_s)) or not health.leading:
+                return False
+            if first_due_at in (None, due_at):
+                deadline, first_due_at = time.monotonic() + self.patience_s + silent_s, due_at
+            return True
+
         while True:
             timed_out = False
             for address in sorted(self.access.addresses, key=lambda address: address != self.leader):
+                keep_waiting = partial(is_working, address, time.monotonic() + wait_s)
                 try:
-                    status, reply = self._once(address, method, path, body, key, try_s + wait_s)
+                    status, reply = self._once(address, method, path, body, key, try_s + silent_s, keep_waiting)
                 except ssl.SSLCertVerificationError as error:
-                    troubles[address] = f"its certificate is not this cluster's ({error.verify_message})"
+                    failures[address] = f"its certificate is not this cluster's ({error.verify_message})"
                 except (OSError, http.client.HTTPException) as error:
                     timed_out |= isinstance(error, TimeoutError)
-                    troubles[address] = getattr(error, "strerror", None) or str(error) or type(error).__name__
+                    failures[address] = getattr(error, "strerror", None) or str(error) or type(error).__name__
                 else:
                     if status < 300:
                         self.leader = address
@@ -60,12 +82,17 @@ class Transport:
                         raise RefusedError(status, _problem(status, reply))
                     if status != 503:
                         raise ClientError(_problem(status, reply))
-                    troubles[address] = _problem(status, reply)
+                    failures[address] = _problem(status, reply)
             if time.monotonic() >= deadline:
-                detail = "; ".join(f"{address}: {trouble}" for address, trouble in troubles.items())
+                detail = "; ".join(f"{address}: {failure}" for address, failure in failures.items())
                 raise UnreachableError(f"no controller answered within {self.patience_s:g} s ({detail})")
             try_s *= 2 if timed_out else 1
             time.sleep(ROUND_PAUSE_S)
+
+    def with_patience(self, patience_s: float) -> Self:
+        other = copy.copy(self)
+        other.patience_s = patience_s
+        return other
 
     def health(self, address: str, timeout_s: float) -> Health | None:
         try:
@@ -74,7 +101,14 @@ class Transport:
             return None
 
     def _once(
-        self, address: str, method: str, path: str, body: Body, key: str | None, timeout_s: float
+        self,
+        address: str,
+        method: str,
+        path: str,
+        body: Body,
+        key: str | None,
+        timeout_s: float,
+        keep_waiting: Callable[[], bool] = lambda: False,
     ) -> tuple[int, bytes]:
         url = urlsplit(address)
         connection = (
@@ -87,10 +121,32 @@ class Transport:
             headers[KEY_HEADER] = key
         try:
             connection.request(method, path, body, headers)
-            response = connection.getresponse()
+            response = http.client.HTTPResponse(cast(socket.socket, _Reply(connection.sock, keep_waiting)))
+            response.begin()
             return response.status, response.read()
         finally:
             connection.close()
+
+
+class _Reply(io.RawIOBase):
+    """Stands for a socket while a response is read from it, and asks at each timeout whether to keep waiting."""
+
+    def __init__(self, connected: socket.socket, keep_waiting: Callable[[], bool]) -> None:
+        self._socket, self._keep_waiting = connected, keep_waiting
+
+    def makefile(self, mode: str) -> io.BufferedReader:
+        return io.BufferedReader(self)
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        while True:
+            try:
+                return self._socket.recv_into(buffer)
+            except TimeoutError:
+                if not self._keep_waiting():
+                    raise
 
 
 def _problem(status: int, reply: bytes) -> str:

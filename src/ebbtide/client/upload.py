@@ -12,23 +12,26 @@ import numpy as np
 from msgspec import Struct, structs
 
 from ebbtide.client.errors import ClientError
-from ebbtide.client.relay import STORE_S, objects_to_write
+from ebbtide.client.objects import objects_to_write
 from ebbtide.client.transport import Transport
-from ebbtide.job import loader
 from ebbtide.job.inputs import InputFile, open_array, read_box
+from ebbtide.job.loading import shipping
+from ebbtide.job.loading.project import Plan
 from ebbtide.job.numerics import describe_dtype
-from ebbtide.job.project import Plan
 from ebbtide.job.tiles import slabs, whole
 from ebbtide.protocol import api
 from ebbtide.protocol.data import SKIPPED_UPLOAD, Upload, UploadRequest
 from ebbtide.store.blobs import Buffer, Objects
-from ebbtide.store.catalog import MEMBER, Catalog, StoredInput
+from ebbtide.store.bundle import INDEX_MEMBER, BundleIndex, StoredInput
 from ebbtide.store.chunks import CHUNK_BYTES, STRIPE_CHUNKS, ChunkWriter
 
 INLINE_BYTES = CHUNK_BYTES  # files that come to no more than this go inside the submission
+_MOST_BYTES_IN_0_2 = 64 << 20
 
 
 class LargeFiles(Struct, frozen=True):
+    """The files of a submission that have to be uploaded separately."""
+
     files: Plan | None  # None if they are in the submission's `code`
     inputs: Sequence[InputFile]
 
@@ -39,7 +42,7 @@ class LargeSubmission(api.Submission, frozen=True, kw_only=True):
     large: LargeFiles
 
 
-class _Nowhere:
+class _DiscardedObjects:
     """Takes the place of the store when only the files' checksums are needed."""
 
     def put(self, key: str, parts: Sequence[Buffer]) -> None:
@@ -53,7 +56,7 @@ def with_files(submission: api.Submission, files: Plan, inputs: Sequence[InputFi
     """Adds the job's files and inputs to a submission that has no code yet."""
     code, inline = io.BytesIO(), files.size <= INLINE_BYTES
     if inline:
-        loader.write(files, code)
+        shipping.write(files, code)
     submission = structs.replace(submission, code=code.getvalue())
     if inline and not inputs:
         return submission
@@ -69,12 +72,12 @@ def uploaded(transport: Transport, submission: api.Submission, key: str) -> Iter
     large = submission.large
     size = (large.files.size if large.files else 0) + sum(map(_size, large.inputs))
     request = msgspec.json.encode(UploadRequest(submission.spec, size + size // STRIPE_CHUNKS))
-    begun = msgspec.json.decode(transport.request("POST", "/v1/uploads", request, key, STORE_S), type=Upload)
+    begun = msgspec.json.decode(transport.request("POST", "/v1/uploads", request, key, api.COPY_S), type=Upload)
     try:
-        catalog = _store(objects_to_write(transport, begun) if begun.name else _Nowhere(), large)
+        catalog = _store(objects_to_write(transport, begun) if begun.name else _DiscardedObjects(), large)
         code = io.BytesIO(submission.code)
         with zipfile.ZipFile(code, "a") as zipped:
-            zipped.writestr(zipfile.ZipInfo(MEMBER), msgspec.msgpack.encode(catalog))
+            zipped.writestr(zipfile.ZipInfo(INDEX_MEMBER), msgspec.msgpack.encode(catalog))
         fields = {field: getattr(submission, field) for field in api.Submission.__struct_fields__}
         yield structs.replace(api.Submission(**fields), code=code.getvalue(), upload=begun.name or SKIPPED_UPLOAD)
     except BaseException:
@@ -84,25 +87,42 @@ def uploaded(transport: Transport, submission: api.Submission, key: str) -> Iter
         raise
 
 
+def as_packed_by_0_2(submission: api.Submission) -> api.Submission | None:
+    """The submission as release 0.2.0 sent it, whose bundles have other bytes. None if it could not have sent it."""
+    large = submission.large if isinstance(submission, LargeSubmission) else LargeFiles(None, ())
+    if large.inputs or submission.from_job or (large.files and large.files.size > _MOST_BYTES_IN_0_2):
+        return None
+    source, code = io.BytesIO(submission.code), io.BytesIO()
+    if large.files:
+        shipping.write(large.files, source)
+    try:
+        with zipfile.ZipFile(source) as new, zipfile.ZipFile(code, "w") as old:
+            for name in new.namelist():
+                old.writestr(zipfile.ZipInfo(name), new.read(name), zipfile.ZIP_DEFLATED)
+    except zipfile.BadZipFile:
+        return None
+    return api.Submission(submission.spec, code.getvalue()) if code.tell() <= api.MAX_CODE_BYTES else None
+
+
 def _size(source: InputFile) -> int:
     with open_array(Path(source.path), source.dataset) as array:
         return int(array.nbytes)
 
 
-def _store(objects: Objects, large: LargeFiles) -> Catalog:
+def _store(objects: Objects, large: LargeFiles) -> BundleIndex:
     inputs = [_store_input(objects, f"input-{number}", source) for number, source in enumerate(large.inputs)]
     if large.files is None:
-        return Catalog(inputs)
+        return BundleIndex(inputs)
     with ChunkWriter(objects, "files") as writer:
-        loader.write(large.files, cast(IO[bytes], writer))
-    return Catalog(inputs, writer.span)
+        shipping.write(large.files, cast(IO[bytes], writer))
+    return BundleIndex(inputs, writer.span)
 
 
 def _store_input(objects: Objects, key: str, source: InputFile) -> StoredInput:
-    """Reads the input twice, for the reason that `loader.write` gives."""
-    before = loader.version_of(source.path)
+    """Reads the input twice, for the reason that `shipping.write` gives."""
+    before = shipping.version_of(source.path)
     stored = _copy_input(objects, key, source)
-    if _copy_input(_Nowhere(), key, source) != stored or loader.version_of(source.path) != before:
+    if _copy_input(_DiscardedObjects(), key, source) != stored or shipping.version_of(source.path) != before:
         raise ClientError(f"the input {source.path} changed while it was being uploaded; submit again once it is whole")
     return stored
 

@@ -1,1 +1,5 @@
-"""Where machines come from."""
+"""Where machines come from: the `Provider` interface, its two implementations, and the reaper of leaked machines.
+
+`provider.py` is the interface, and `spec.py` the settings that choose between `ec2/` and `simulated/`. `reaper.py` ends
+the machines that cannot end themselves.
+"""

@@ -5,7 +5,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from ebbtide.net.identity import Identity
+from ebbtide.protocol.agent_settings import Bootstrap
 
 
 class CloudError(Exception):
@@ -24,24 +24,19 @@ class RejectedError(CloudError):
     """Refused for a reason that only an operator can mend, such as a missing permission, and not carried out."""
 
 
-class Enlistment(Struct, frozen=True):
-    """Handed to each machine at launch, so that its agent can find the controllers and prove itself."""
-
-    controllers: list[str]  # "host:port"
-    identity: Identity  # named "launch-<token>"; the same for every call with one token
-    speed: float = 1.0
-    kernels: dict[str, str] | None = None  # for `arithmetic.kernels.with_kernels`; None leaves the host's own in force
-
-
 class Instance(Struct, frozen=True):
+    """One machine, as the cloud lists it."""
+
     id: str
     token: str
-    launched_at: float  # Unix time, from which it is billed
-    enlisted: bool = False  # its agent has come up and marked it so; the reaper ends old machines without the mark
+    launched_at: float  # Unix time by the cloud's clock, from which it is billed
+    enlisted: bool = False  # it has marked itself as booted; the reaper ends old machines that lack this mark
 
 
 class Provider(Protocol):
-    async def launch(self, token: str, count: int, enlistment: Enlistment) -> list[Instance]:
+    """Launches, lists and terminates machines. Any call may raise `CloudError`."""
+
+    async def launch(self, token: str, count: int, bootstrap: Bootstrap) -> list[Instance]:
         """Start between 1 and `count` machines. A repeated token starts nothing, and returns the same machines."""
 
     async def instances(self) -> list[Instance]:
@@ -52,5 +47,8 @@ class Provider(Protocol):
 
     async def terminate(self, ids: Sequence[str]) -> None:
         """By identity. Ids that are unknown, gone or another deployment's are passed over."""
+
+    async def now(self) -> float:
+        """The Unix time by the cloud's own clock, to within a second."""
 
     async def close(self) -> None: ...

@@ -13,10 +13,10 @@ from typing import Annotated, TypeVar
 
 from msgspec import Meta, Struct
 
+from ebbtide.base.history import History
+from ebbtide.base.service import run_service
 from ebbtide.cloud.provider import CloudError, Instance
 from ebbtide.cloud.spec import ProviderSpec, open_provider
-from ebbtide.history import History
-from ebbtide.service import run_service
 
 CALL_TIMEOUT_S = 10.0
 FORGET_AFTER_S = 600.0  # a machine may drop out of listings for a while, and come back
@@ -46,8 +46,8 @@ class _Known(Struct):
     enlisted: bool = False
 
 
-class Reaper:
-    """Judges listings, with no I/O and no clock."""
+class BootTimer:
+    """Finds the machines not marked as booted ("enlisted") within the longest boot. It has no I/O and no clock."""
 
     def __init__(self, boot_s: float, lag_s: float) -> None:
         self._boot_s, self._lag_s = boot_s, lag_s
@@ -55,7 +55,11 @@ class Reaper:
         self._last_asked_at = -math.inf
 
     def overdue(self, listing: Sequence[Instance], asked_at: float, unix_time: float) -> list[str]:
-        """`asked_at` (on a steady clock) and `unix_time` are both from before the call: a slow answer ages nobody."""
+        """Returns the listed machines that should have marked themselves as booted by now, and have not.
+
+        `asked_at` (on a monotonic clock) and `unix_time` are both read before the cloud is asked for the listing, so
+        that a slow reply does not make a machine seem older.
+        """
         overdue = []
         for instance in listing:
             known = self._known.get(instance.id)
@@ -73,8 +77,8 @@ class Reaper:
         return overdue
 
 
-class Freezes:
-    """Times how long each machine has been frozen, with no I/O and no clock."""
+class FreezeTimer:
+    """Finds the machines that have been frozen for too long. It has no I/O and no clock."""
 
     def __init__(self, frozen_s: float) -> None:
         self._frozen_s = frozen_s
@@ -90,12 +94,12 @@ class Freezes:
 
 async def serve(settings: Settings) -> None:
     provider = open_provider(settings.provider, settings.deployment)
-    reaper, freezes = Reaper(settings.boot_s, settings.lag_s), Freezes(settings.frozen_s)
+    boots, freezes = BootTimer(settings.boot_s, settings.lag_s), FreezeTimer(settings.frozen_s)
     history = History("reaper", settings.history, deployment=settings.deployment)
 
     async def never_up() -> list[str]:
         asked_at, unix_time = time.monotonic(), time.time()
-        return reaper.overdue(await provider.instances(), asked_at, unix_time)
+        return boots.overdue(await provider.instances(), asked_at, unix_time)
 
     async def long_frozen() -> list[str]:
         return freezes.overdue(await provider.frozen(), time.monotonic())

@@ -8,12 +8,16 @@ from ebbtide.cloud.provider import Provider
 
 
 class SimulatedSpec(Struct, frozen=True, tag="simulated", tag_field="kind", forbid_unknown_fields=True):
+    """How to reach a simulated cloud."""
+
     url: str  # "http://127.0.0.1:PORT", or "https://HOST:PORT"
     token: str
     ca_pem: str | None = None  # for HTTPS: the authority that issued the certificate of "cloud"
 
 
 class Ec2Spec(Struct, frozen=True, kw_only=True, tag="ec2", tag_field="kind", forbid_unknown_fields=True):
+    """The `[cloud.ec2]` table of a cluster file."""
+
     region: str
     image: str  # an AMI with cloud-init, systemd and `ebbtide[ec2]`
     instance_type: str

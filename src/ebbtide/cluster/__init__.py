@@ -1,9 +1,15 @@
-"""Describes, starts and stops a deployment."""
+"""Describes, starts and stops a deployment: its controllers, stores, cloud and reaper.
+
+config                 the cluster file
+deployment, layout     the directory that is made from that file
+services, processes    running one service from its folder
+cluster, shutdown      starting and stopping them all
+"""
 
 import importlib
 from typing import TYPE_CHECKING, Any
 
-from ebbtide.cluster.errors import ClusterError, ConfigError
+from ebbtide.base.tomlfile import ConfigError
 
 if TYPE_CHECKING:
     from ebbtide.cluster.cluster import Cluster, attach, configure, up
@@ -23,6 +29,10 @@ __all__ = [
     "load_config",
     "up",
 ]
+
+
+class ClusterError(Exception):
+    """A service did not start or stop, or the deployment's directory is not as it should be."""
 
 
 def __getattr__(name: str) -> Any:

@@ -3,7 +3,7 @@
 import socket
 import time
 import urllib.parse
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Self
 
@@ -15,21 +15,21 @@ from ebbtide.client.access import read_access
 from ebbtide.client.calls import PATIENCE_S
 from ebbtide.client.transport import Transport
 from ebbtide.cloud.spec import ProviderSpec
+from ebbtide.cluster import ClusterError
 from ebbtide.cluster.config import ClusterConfig, anchored, check
 from ebbtide.cluster.deployment import Deployment, first_port, plan_deployment, read_deployment
-from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.services import SETTINGS, Kind, Service, find_service, list_services, locked
 from ebbtide.cluster.shutdown import Shutdown, shut_down
-from ebbtide.net.sockets import listen
 from ebbtide.protocol.api import Health
 from ebbtide.store import disk
-from ebbtide.store.servers.settings import Standing
+from ebbtide.store.servers.settings import MemberStatus
+from ebbtide.transport.sockets import listen
 
 READY_S = 90.0
 POLL_S = 0.05
 PORT_TRIES = 3
 
-Report = Callable[[str], None]
+ShowProgress = Callable[[str], None]
 
 
 def _quiet(_: str) -> None:
@@ -43,12 +43,14 @@ class _HasProvider(Struct):
 class Cluster:
     """A handle on a deployment. It keeps no state of its own, so any process may hold one."""
 
-    def __init__(self, deployment: Deployment) -> None:
+    def __init__(self, deployment: Deployment, changed: Collection[str] = ()) -> None:
+        """`changed` names the services whose settings have just been rewritten."""
         self.name = deployment.name
         self.config = deployment.config
         self.directory = deployment.directory
         self.history = Path(self.config.history) if self.config.history else None
-        self.outdated: list[str] = []  # services that `up` found running on older settings
+        # The services that `up` found running on older settings.
+        self.outdated = [one.name for one in self.services() if one.name in changed and one.running] if changed else []
 
     def __enter__(self) -> Self:
         return self
@@ -94,7 +96,7 @@ class Cluster:
                 raise ClusterError(f"no controller took the lead within {timeout_s:g} s")
             time.sleep(POLL_S)
 
-    def start(self, report: Report = _quiet) -> None:
+    def start(self, report: ShowProgress = _quiet) -> None:
         """Starts whatever is not running, and returns once the cluster takes jobs."""
         services = self.local_services()
         if elsewhere := [service for service in self.services() if service.manifest.host and service not in services]:
@@ -112,7 +114,7 @@ class Cluster:
     def local_services(self) -> list[Service]:
         return [service for service in self.services() if service.manifest.host and is_local(service.manifest.host)]
 
-    def restart(self, services: list[Service], report: Report = _quiet) -> None:
+    def restart(self, services: list[Service], report: ShowProgress = _quiet) -> None:
         """One at a time, each ready before the next goes. The leader is last, so that leadership moves only once."""
         local = self.local_services()
         if elsewhere := [service for service in services if service not in local]:
@@ -127,7 +129,7 @@ class Cluster:
                 self._await_ready(service, [service])
             self._await_leader(services, report)
 
-    def down(self, *, erase: bool = False, report: Report = _quiet) -> Shutdown:
+    def down(self, *, erase: bool = False, report: ShowProgress = _quiet) -> Shutdown:
         """Leaves no machine and no process, or raises `ClusterError` to name what is left."""
         if not self.directory.exists():
             return Shutdown()
@@ -146,14 +148,14 @@ class Cluster:
         elif service.kind in ("etcd", "garage"):
             self._await(lambda: self._standing(service).ready, watched, service)
 
-    def _standing(self, store_member: Service) -> Standing:
+    def _standing(self, store_member: Service) -> MemberStatus:
         from ebbtide.cluster.layout import plan_store_members
-        from ebbtide.store.servers.ready import standing
+        from ebbtide.store.servers.ready import member_status
 
         stores = plan_store_members(self.config)
-        return standing(stores, next(member for member in stores.members if member.name == store_member.name))
+        return member_status(stores, next(member for member in stores.members if member.name == store_member.name))
 
-    def _await_leader(self, watched: list[Service], report: Report) -> None:
+    def _await_leader(self, watched: list[Service], report: ShowProgress) -> None:
         report("waiting for a controller to lead")
         controllers = self.services("controller")
         self._await(lambda: any(map(self._leads, controllers)), watched, controllers[0])
@@ -164,14 +166,15 @@ class Cluster:
             done = ready()
             for service in watched:
                 if not service.running:
-                    raise ClusterError(f"{service.name} did not start: {service.last_words()}")
+                    raise ClusterError(f"{service.name} did not start: {service.last_log_line()}")
             if done:
                 return
             if time.monotonic() >= deadline:
-                cause = subject.last_words()
+                cause = subject.last_log_line()
                 if warning := self.warning(subject):
                     cause = f"{warning}; {cause}"
-                raise ClusterError(f"{subject.name} was not ready within {READY_S:g} s: {cause}")
+                where = f" at {subject.address}" if subject.address else ""
+                raise ClusterError(f"{subject.name} was not ready{where} within {READY_S:g} s: {cause}")
             time.sleep(POLL_S)
 
 
@@ -194,20 +197,18 @@ def _listens(service: Service) -> bool:
 
 def configure(config: ClusterConfig) -> Cluster:
     """Writes every service's settings and credentials, and starts nothing."""
-    from ebbtide.cluster.layout import Layout  # brings in cryptography, which most commands do without
+    from ebbtide.cluster.layout import FolderWriter  # brings in cryptography, which most commands do without
 
     config = anchored(config, Path.cwd())
     check(config)
     disk.make_folder(Path(config.directory))
     with locked(Path(config.directory)):
         deployment = plan_deployment(config)
-        changed = Layout(deployment).write()
-    cluster = Cluster(deployment)
-    cluster.outdated = [service.name for service in cluster.services() if service.name in changed and service.running]
-    return cluster
+        changed = FolderWriter(deployment).write()
+    return Cluster(deployment, changed)
 
 
-def up(config: ClusterConfig, report: Report = _quiet) -> Cluster:
+def up(config: ClusterConfig, report: ShowProgress = _quiet) -> Cluster:
     """Starts a deployment on this host, or whichever of its services have stopped."""
     new = read_deployment(Path(config.directory).expanduser()) is None
     if new and config.replicated and not config.spread:
@@ -239,7 +240,7 @@ def _require_servers(config: ClusterConfig) -> None:
         raise ClusterError(str(error)) from None
 
 
-def _start(cluster: Cluster, report: Report) -> Cluster:
+def _start(cluster: Cluster, report: ShowProgress) -> Cluster:
     with locked(cluster.directory):
         stopped = [service for service in cluster.services() if not service.running]
         try:

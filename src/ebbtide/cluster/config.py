@@ -1,21 +1,19 @@
 """The cluster file: everything that describes one deployment. Every key has a default that runs on this host."""
 
 import ipaddress
-import os
 import re
-import sys
 from pathlib import Path
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, structs
 
 from ebbtide.arithmetic.kernels import KERNEL_VARIABLES
+from ebbtide.base.tomlfile import ConfigError, absolute_folder, read_toml
+from ebbtide.client.access import DEFAULT_DIRECTORY
 from ebbtide.cloud.spec import Ec2Spec
-from ebbtide.cluster.errors import ConfigError
-from ebbtide.cluster.tomlfile import read_toml
 from ebbtide.control.settings import Tuning
-from ebbtide.net.sockets import is_loopback
 from ebbtide.store.blobs import check_endpoint
+from ebbtide.transport.sockets import is_loopback
 
 LOOPBACK = "127.0.0.1"
 STORE_MEMBERS = 3
@@ -25,12 +23,16 @@ Seconds = Annotated[float, Meta(ge=0)]
 
 
 class PoolConfig(Struct, frozen=True):
+    """The `[pool]` table."""
+
     max_machines: Count | None = None  # a cap below the cloud's quota
     spare_machines: Count = 0  # idle machines to keep at the least
     kernels: dict[str, str] | None = None  # variables that force numerical kernels; by default, those of this shell
 
 
 class CloudConfig(Struct, frozen=True):
+    """The `[cloud]` table."""
+
     kind: Literal["simulated", "ec2"] = "simulated"
     slots_per_machine: Annotated[int, Meta(ge=1, le=1024)] = 16
     quota: Annotated[int, Meta(ge=1, le=1_000_000)] = 64  # the most machines that the cloud lets us hold
@@ -45,11 +47,15 @@ class CloudConfig(Struct, frozen=True):
 
 
 class ControllersConfig(Struct, frozen=True):
+    """The `[controllers]` table."""
+
     count: Annotated[int, Meta(ge=1, le=9)] | None = None
     hosts: list[str] = []
 
 
 class BucketConfig(Struct, frozen=True):
+    """The `[stores.s3]` table."""
+
     endpoints: Annotated[list[str], Meta(min_length=1)]
     bucket: str
     region: str
@@ -58,13 +64,17 @@ class BucketConfig(Struct, frozen=True):
 
 
 class StoresConfig(Struct, frozen=True):
+    """The `[stores]` table."""
+
     hosts: list[str] = []  # one etcd member and one Garage node on each of three
     checkpoints: str | None = None  # a folder that every machine sees, for a cluster that is not replicated
     s3: BucketConfig | None = None  # an existing bucket for checkpoints, in place of the folder or of Garage
 
 
 class ClusterConfig(Struct, frozen=True):
-    directory: str = ".ebbtide"  # credentials, settings, logs and stored data
+    """The whole cluster file."""
+
+    directory: str = DEFAULT_DIRECTORY  # credentials, settings, logs and stored data
     replicated: bool = False  # three etcd members, three Garage nodes and standby controllers
     speed: Annotated[float, Meta(ge=0.01, le=1000)] = 1.0  # shortens boots, billing minutes and the policies' windows
     history: str | None = None  # a directory in which every process records what it saw
@@ -106,28 +116,11 @@ def load_config(path: Path) -> ClusterConfig:
 def anchored(config: ClusterConfig, base: Path) -> ClusterConfig:
     """With every path made absolute, since services run from folders of their own."""
 
-    def whole(key: str, path: str) -> str:
-        if re.search(r"[\x00-\x1f]", path):
-            raise ConfigError(f"`{key}` is {path!r}, which holds a control character; write paths with / and not \\")
-        try:
-            found = str((base / Path(path).expanduser()).resolve())
-            found.encode()  # the services' settings are UTF-8
-        except UnicodeError:
-            raise ConfigError(
-                f"`{key}` is {str(base / path)!a}, which cannot be a path while file names are read as "
-                f"{sys.getfilesystemencoding()}; use a UTF-8 locale, or a path of ASCII characters"
-            ) from None
-        except (RuntimeError, OSError) as error:  # an unknown ~user, a loop of links, or too long a name
-            raise ConfigError(f"`{key}` is {path!r}: {error}") from None
-        if os.path.exists(found) and not os.path.isdir(found):
-            raise ConfigError(f"`{key}` is {found}, which is a file; name a folder")
-        return found
-
-    checkpoints = config.stores.checkpoints and whole("stores.checkpoints", config.stores.checkpoints)
+    checkpoints = config.stores.checkpoints and absolute_folder("stores.checkpoints", config.stores.checkpoints, base)
     return structs.replace(
         config,
-        directory=whole("directory", config.directory),
-        history=config.history and whole("history", config.history),
+        directory=absolute_folder("directory", config.directory, base),
+        history=config.history and absolute_folder("history", config.history, base),
         stores=structs.replace(config.stores, checkpoints=checkpoints),
     )
 

@@ -11,9 +11,10 @@ from typing import Literal
 import msgspec
 from msgspec import Struct, structs
 
+from ebbtide.base.tomlfile import ConfigError
 from ebbtide.client.access import ACCESS_FILE
+from ebbtide.cluster import ClusterError
 from ebbtide.cluster.config import ClusterConfig
-from ebbtide.cluster.errors import ClusterError, ConfigError
 from ebbtide.cluster.services import SERVICES
 
 RECORD = "deployment.json"
@@ -31,6 +32,8 @@ FREE_PORTS = range(21_000, 32_000)  # the stores draw theirs from below, before 
 
 
 class Deployment(Struct, frozen=True):
+    """The contents of deployment.json."""
+
     name: str  # tags its machines in the cloud, and its processes
     config: ClusterConfig
     ports: list[int]  # the cloud's, then each controller's API and link

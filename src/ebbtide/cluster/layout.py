@@ -14,6 +14,7 @@ from ebbtide.client.access import ACCESS_FILE, Access
 from ebbtide.cloud import reaper
 from ebbtide.cloud.simulated import settings as simulated
 from ebbtide.cloud.spec import ProviderSpec, SimulatedSpec
+from ebbtide.cluster import ClusterError
 from ebbtide.cluster.config import ClusterConfig
 from ebbtide.cluster.deployment import (
     AUTHORITY,
@@ -25,16 +26,15 @@ from ebbtide.cluster.deployment import (
     Deployment,
     first_port,
 )
-from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.services import MANIFEST, SERVICES, SETTINGS, Kind, Manifest
 from ebbtide.control import settings as control
-from ebbtide.net.authority import Authority
-from ebbtide.net.sockets import is_loopback, join_address, listen_address
 from ebbtide.store import directory, disk, sqlite
 from ebbtide.store.blobs import BlobsSpec, DirectorySpec, S3Spec
 from ebbtide.store.records import EtcdSpec, RecordsSpec, SqliteSpec
 from ebbtide.store.servers.launcher import write_certificates
 from ebbtide.store.servers.plan import Stores, plan_stores
+from ebbtide.transport.authority import Authority
+from ebbtide.transport.sockets import is_loopback, join_address, listen_address
 
 # Real seconds, which `speed` cannot shorten. Expecting less, a fast cluster would give up on every boot of a slow host.
 AGENT_START_S = 2.0
@@ -62,7 +62,9 @@ WantedBy=multi-user.target
 """
 
 
-class Layout:
+class FolderWriter:
+    """Writes a deployment's directory: its credentials, and a folder of settings for each service."""
+
     def __init__(self, deployment: Deployment) -> None:
         self._deployment = deployment
         self._config = deployment.config
@@ -73,9 +75,9 @@ class Layout:
     def write(self) -> set[str]:
         """Safe to repeat. Returns the services whose settings it has changed."""
         if not (self._config.replicated or (self._root / RECORD).exists()):
-            sqlite.found(self._root / RECORDS)
+            sqlite.create(self._root / RECORDS)
             if not self._config.stores.s3:
-                directory.found(self._checkpoints)
+                directory.create(self._checkpoints)
         self._put(self._root / RECORD, self._deployment)
         if not (self._root / AUTHORITY).exists():
             self._put(self._root / AUTHORITY, Authority.create().dump())
@@ -150,8 +152,8 @@ class Layout:
             if config.spread and config.history:
                 # Beside a controller it runs no machine, and only lets a replay fetch that host's history.
                 folder = str(self._folder("history-host") / "data")
-                courier = structs.replace(host, directory=folder, machines=0, history=config.history)
-                self._service("history-host", "cloud-host", None, "ebbtide.cloud.simulated.host", courier)
+                history_host = structs.replace(host, directory=folder, machines=0, history=config.history)
+                self._service("history-host", "cloud-host", None, "ebbtide.cloud.simulated.host", history_host)
         return spec
 
     def _controllers(self, authority: Authority, provider: ProviderSpec) -> list[str]:

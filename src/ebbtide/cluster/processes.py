@@ -10,15 +10,15 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from ebbtide import linux
-from ebbtide.job import keeper
+from ebbtide.base import linux
+from ebbtide.job.process import supervisor
 
 MARK_VARIABLE = "EBBTIDE_DEPLOYMENT"
-KEEPERS_S = 10.0  # how long keepers have to clean up after their machines
+SUPERVISORS_S = 10.0  # how long the tasks' supervisors have to clean up after their machines
 
 
 class Process(Struct, frozen=True):
-    """The kernel reuses pids, but within one boot never with the same start time."""
+    """Identifies one process. The kernel reuses pids, but within one boot never with the same start time."""
 
     pid: int
     started: int  # clock ticks after boot
@@ -95,10 +95,10 @@ def marked(deployment: str) -> list[Process]:
     return found
 
 
-def await_keepers(deployment: str) -> None:
-    """Call it before killing what is left: only its keeper can find a job's daemon that has cleared its environment."""
-    deadline = time.monotonic() + KEEPERS_S
+def await_supervisors(deployment: str) -> None:
+    """Call it before killing what is left, since only a task's supervisor finds a daemon that has lost the mark."""
+    deadline = time.monotonic() + SUPERVISORS_S
     for process in marked(deployment):
         with contextlib.suppress(OSError):  # it has ended meanwhile
-            if Path(f"/proc/{process.pid}/comm").read_bytes().rstrip() == keeper.NAME.encode():
+            if Path(f"/proc/{process.pid}/comm").read_bytes().rstrip() == supervisor.NAME.encode():
                 process.wait(deadline - time.monotonic())

@@ -15,9 +15,9 @@ from typing import Literal, NoReturn
 import msgspec
 from msgspec import Struct
 
-from ebbtide.cluster.errors import ClusterError
+from ebbtide.base.diskspace import full_disk_warning
+from ebbtide.cluster import ClusterError
 from ebbtide.cluster.processes import MARK_VARIABLE, Process, identify, marked
-from ebbtide.diskspace import full_disk_warning
 
 Kind = Literal["etcd", "garage", "cloud", "cloud-host", "controller", "reaper"]
 
@@ -28,10 +28,15 @@ STOP_S = 10.0
 KILL_S = 10.0
 _RECORD_BYTES = 128  # every record of a process is padded to this length
 
+# Runs its arguments once it has read a byte, and ends if its input is closed first.
+_GATE = [sys.executable, "-ISc", "import os, sys; os.read(0, 1) and os.execv(sys.argv[1], sys.argv[1:])"]
+
 _children: dict[int, subprocess.Popen[bytes]] = {}  # those that this process started, and must reap
 
 
 class Manifest(Struct, frozen=True):
+    """The contents of a service's service.json: what the service is, and how to run it."""
+
     name: str
     kind: Kind
     deployment: str
@@ -43,7 +48,7 @@ class Manifest(Struct, frozen=True):
 
 @dataclass(unsafe_hash=True)
 class Service:
-    """The methods act on this host alone. Each is safe to repeat."""
+    """Starts, signals and stops one service. The methods act on this host alone, and each is safe to repeat."""
 
     folder: Path
 
@@ -80,33 +85,37 @@ class Service:
         return process.pid if process else None
 
     def start(self) -> None:
-        """In the background, in a session of its own. It returns before the service is ready."""
-        with self._turn():
+        """In the background, in a session of its own. It returns before the service is ready.
+
+        The process waits until it is recorded, so however this call is cut short, no service runs that cannot be found.
+        """
+        with self._start_lock():
             if self.running:
                 return
-            with self.log.open("ab") as log:
+            gate, opener = os.pipe()
+            with open(gate, "rb"), open(opener, "wb", buffering=0) as go, self.log.open("ab") as log:
                 child = subprocess.Popen(
-                    self._command(),
+                    [*_GATE, *self._command()],
                     env=self._environment(),
                     cwd=self.folder,
-                    stdin=subprocess.DEVNULL,
+                    stdin=gate,
                     stdout=log,
                     stderr=log,
                     start_new_session=True,
                 )
-            _children[child.pid] = child
-            try:
-                self._note(child.pid)
-            except OSError as error:
-                child.kill()  # nothing could find it again
-                raise ClusterError(f"cannot start {self.name}: {self._record}: {error.strerror}") from None
+                _children[child.pid] = child
+                try:
+                    self._record_process(child.pid)
+                except OSError as error:
+                    raise ClusterError(f"cannot start {self.name}: {self._record}: {error.strerror}") from None
+                go.write(b"\n")
 
-    def become(self, *arguments: str) -> NoReturn:
+    def run_in_foreground(self, *arguments: str) -> NoReturn:
         """Turns this process into the service, so that a launcher's signals and exit codes pass straight through."""
-        with self._turn():
+        with self._start_lock():
             if process := self.process:
                 raise ClusterError(f"{self.name} is already running, as process {process.pid}")
-            self._note(os.getpid())
+            self._record_process(os.getpid())
         environment = self._environment()
         os.chdir(self.folder)
         os.execve(sys.executable, [*self._command(), *arguments], environment)
@@ -121,11 +130,11 @@ class Service:
                 raise ClusterError(f"{self.name} outlived SIGKILL, as {process.describe()}")
 
     def pause(self) -> None:
-        for process in self._family():
+        for process in self._process_group():
             process.send(signal.SIGSTOP)
 
     def resume(self) -> None:
-        for process in self._family():
+        for process in self._process_group():
             process.send(signal.SIGCONT)
 
     def restart(self) -> None:
@@ -135,7 +144,8 @@ class Service:
     def disk_warning(self) -> str | None:
         return full_disk_warning(self.name, {"log": self.folder})
 
-    def last_words(self) -> str:
+    def last_log_line(self) -> str:
+        """Why the service may have failed, for a message to the operator."""
         if warning := self.disk_warning():
             return f"{warning} ({self.log})"
         with contextlib.suppress(FileNotFoundError), self.log.open("rb") as log:
@@ -144,7 +154,7 @@ class Service:
                 return f"{lines[-1].strip()} (see {self.log})"
         return f"it said nothing in {self.log}"
 
-    def _family(self) -> list[Process]:
+    def _process_group(self) -> list[Process]:
         """Its process group: a store's launcher with its server, but the simulated cloud without its machines."""
         leader = self.process
         if leader is None:
@@ -154,7 +164,7 @@ class Service:
             *(each for each in marked(self.manifest.deployment) if each != leader and each.group == leader.pid),
         ]
 
-    def _turn(self) -> contextlib.AbstractContextManager[None]:
+    def _start_lock(self) -> contextlib.AbstractContextManager[None]:
         lock = self.folder / "start.lock"  # not the folder itself, which a store's launcher holds while it runs
         lock.touch(mode=0o600)
         return locked(lock)
@@ -168,7 +178,7 @@ class Service:
             environment["PYTHONPATH"] = os.pathsep.join(map(os.path.abspath, paths.split(os.pathsep)))
         return environment
 
-    def _note(self, pid: int) -> None:
+    def _record_process(self, pid: int) -> None:
         """Overwrites the record in place, which takes no new space, so that a service can start on a full disk."""
         with open(os.open(self._record, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as record:
             record.write(msgspec.json.encode(identify(pid, zombies=True)).ljust(_RECORD_BYTES))

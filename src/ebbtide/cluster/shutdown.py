@@ -9,9 +9,8 @@ from typing import TYPE_CHECKING
 from msgspec import Struct
 
 from ebbtide.client import Client, ClientError
-from ebbtide.cluster import deployment
-from ebbtide.cluster.errors import ClusterError
-from ebbtide.cluster.processes import await_keepers, marked
+from ebbtide.cluster import ClusterError, deployment
+from ebbtide.cluster.processes import await_supervisors, marked
 from ebbtide.cluster.services import stop_all
 from ebbtide.store.blobs import means_full
 
@@ -30,14 +29,17 @@ POLL_S = 0.1
 
 
 class Shutdown(Struct):
+    """What taking a deployment down has done to its jobs and machines."""
+
     suspended: list[str] = []  # the jobs that it stopped, and that `resume` continues after the next `up`
     unsaved: dict[str, str] = {}  # those that had to stop without saving again, and what each was waiting for
     terminated: list[str] = []  # machines that no controller was there to release
-    heard: bool = False  # a controller took part; if none did, unfinished jobs resume at the next `up`
+    controller_answered: bool = False  # if none did, unfinished jobs resume at the next `up`
 
 
 def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) -> Shutdown:
-    outcome, left = Shutdown(), []
+    outcome = Shutdown()
+    left: list[str] = []
     local = cluster.local_services()
     elsewhere = [service for service in cluster.services() if service.manifest.host and service not in local]
     for service in local:
@@ -49,7 +51,7 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
     if any(service.running or service in elsewhere for service in cluster.services("controller")):
         with contextlib.suppress(ClientError), cluster.client(LEADER_S) as client:
             teardown = client.teardown(0, save=not erase)
-            outcome.suspended, outcome.heard = teardown.suspended, True
+            outcome.suspended, outcome.controller_answered = teardown.suspended, True
             if teardown.saving:
                 waited = _await_saving(client, report)
                 # Stops the jobs that found the store full, and any whose suspension on request was called off.
@@ -68,7 +70,7 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
     stop_all(cluster.services("controller"))
     if not confirmed and not own_cloud:
         report("terminating machines")
-        left += sweep_machines(cluster, outcome)
+        outcome.terminated, left = sweep_machines(cluster)
 
     report("stopping the other services")
     with contextlib.suppress(ClusterError):  # the next step names whatever is left
@@ -121,14 +123,16 @@ def _await_terminations(client: Client) -> None:
         time.sleep(0.05)
 
 
-def sweep_machines(cluster: "Cluster", outcome: Shutdown) -> list[str]:
-    """Terminates the deployment's machines through the cloud alone. Returns what may be left."""
+def sweep_machines(cluster: "Cluster") -> tuple[list[str], list[str]]:
+    """Terminates the deployment's machines through the cloud alone. Returns their ids, and what may be left."""
     import asyncio
 
     from ebbtide.cloud.provider import CloudError
     from ebbtide.cloud.spec import open_provider
 
     lag_s = LISTING_LAG_S / cluster.config.speed
+
+    terminated: set[str] = set()
 
     async def sweep() -> list[str]:
         provider = open_provider(cluster.provider, cluster.name)
@@ -140,7 +144,7 @@ def sweep_machines(cluster: "Cluster", outcome: Shutdown) -> list[str]:
                     if ids:
                         await provider.terminate(ids)
                     heard = time.monotonic()
-                    outcome.terminated = sorted({*outcome.terminated, *ids})
+                    terminated.update(ids)
                     left = [f"machines {', '.join(ids)}"] if ids else []
                 except CloudError as error:
                     left = [f"any machines tagged {cluster.name}, since the cloud cannot be asked ({error})"]
@@ -153,12 +157,13 @@ def sweep_machines(cluster: "Cluster", outcome: Shutdown) -> list[str]:
         finally:
             await provider.close()
 
-    return asyncio.run(sweep())
+    left = asyncio.run(sweep())
+    return sorted(terminated), left
 
 
 def _kill_strays(name: str) -> list[str]:
     """Repeats, since a process may fork between being listed and being killed."""
-    await_keepers(name)
+    await_supervisors(name)
     deadline = time.monotonic() + STRAY_S
     while (strays := marked(name)) and time.monotonic() < deadline:
         for process in strays:

@@ -1,11 +1,11 @@
-"""What `python -m ebbtide.control SETTINGS.json` reads."""
+"""The controller's settings, which `python -m ebbtide.control SETTINGS.json` reads."""
 
 from typing import Literal
 
 from msgspec import Struct, structs
 
 from ebbtide.cloud.spec import ProviderSpec
-from ebbtide.protocol.control import BEAT_S, SAVE_EVERY_S
+from ebbtide.protocol.control import HEARTBEAT_S, SAVE_EVERY_S
 from ebbtide.store.blobs import BlobsSpec
 from ebbtide.store.records import RecordsSpec
 
@@ -13,24 +13,24 @@ _OLD_DEFAULTS = {"retain_s": 7 * 86400.0, "max_ended_jobs": 10_000}
 
 
 class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
-    """The controller's patience, in real seconds."""
+    """The controller's timeouts and limits. Times are in real seconds."""
 
-    report_every_s: int = 1  # of an agent or coordinator with no news; a large fleet goes to 2 by itself
-    quiet_s: float = 1.75  # a machine that has been silent for this long gets no new seats
+    report_every_s: int = 1  # the heartbeat of an agent or coordinator; raised to 2 for a large fleet
+    quiet_s: float = 1.75  # a machine that has been silent for this long gets no new tasks
     silence_s: float = 5.0  # a machine that has been silent for this long is lost
-    roll_call_s: float = 0.5  # how long a broken term's machines have to show that they are alive
-    redial_s: float = 15.0  # how long all have to dial in after a takeover, or after the controller could not hear
-    mass_silence_s: float = 120.0  # when most machines fall silent at once, it blames its own network for this long
-    coordinator_s: float = 15.0  # a job with no word from a coordinator in charge for this long starts a new term
-    start_s: float = 300.0  # the same for a new term, whose coordinator must first load the job's code
+    roll_call_s: float = 0.5  # how long a failed attempt's machines have to show that they are alive
+    redial_s: float = 15.0  # how long peers have to reconnect after a takeover, or a pause of the controller
+    mass_silence_s: float = 120.0  # how long the controller suspects its own network if most machines go silent
+    coordinator_s: float = 15.0  # a job whose coordinator is silent for this long starts a new attempt
+    start_s: float = 300.0  # the same for a new attempt, whose coordinator must first load the job's code
     suspend_s: float = 300.0  # how long a suspension waits for its checkpoint before it is called off
     save_every_s: float = SAVE_EVERY_S  # the least time between a job's checkpoints; `speed` shortens this one
-    max_rollbacks: int = 10  # in a row without progress, and the job fails
+    max_rollbacks: int = 10  # a job fails after this many in a row without progress
     retain_s: float | None = None  # if set, a job is deleted this long after it ended, with all that it stores
     max_ended_jobs: int | None = None  # if set, the jobs that ended first are deleted to keep to this number
     store_capacity_gib: float | None = None  # what jobs may store in all, for a store that cannot tell its free space
     max_jobs: int = 10_000  # unfinished ones
-    max_keys: int = 100_000  # idempotency keys; beyond this the oldest go early
+    max_keys: int = 100_000  # idempotency keys; beyond this the oldest are dropped early
     cost_period_s: int = 3600  # the finest period of the cost report
     cost_retain_s: float = 400 * 86400.0
 
@@ -40,24 +40,27 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
                 raise ValueError(f"{name} must be above 0, not {getattr(self, name)}")
         if not self.report_every_s < self.quiet_s <= self.silence_s:
             raise ValueError(f"quiet_s must be above report_every_s ({self.report_every_s}), and at most silence_s")
-        if self.beats > 1 and not self.bears(self.beats):
+        if self.report_every > 1 and not self.allows_heartbeat(self.report_every):
             raise ValueError("redial_s and coordinator_s must be at least 7 times report_every_s")
 
-    def bears(self, beats: int) -> bool:
-        """Whether peers that report so seldom would still find a new leader before they are blamed."""
-        return 7 * beats * BEAT_S <= min(self.redial_s, self.coordinator_s)
+    def allows_heartbeat(self, report_every: int) -> bool:
+        """Whether peers that report once in this many heartbeats would find a new leader before they count as lost."""
+        return 7 * report_every * HEARTBEAT_S <= min(self.redial_s, self.coordinator_s)
 
     def without_old_defaults(self) -> "Tuning":
-        """For settings stored in format 1, which wrote out defaults that deleted jobs, though nobody chose them."""
+        """Removes the retention limits that settings of format 1 stored as defaults, since no operator chose them."""
         unchosen = [name for name, value in _OLD_DEFAULTS.items() if getattr(self, name) == value]
         return structs.replace(self, **dict.fromkeys(unchosen))
 
     @property
-    def beats(self) -> int:
-        return round(self.report_every_s / BEAT_S)
+    def report_every(self) -> int:
+        """`report_every_s`, in heartbeats."""
+        return round(self.report_every_s / HEARTBEAT_S)
 
 
 class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    """The size of each machine, and the initial limits of the pool of machines."""
+
     slots_per_machine: int = 16
     max_machines: int = 1000  # the quota; this and the next hold until the API changes them
     spare_machines: int = 0
@@ -65,6 +68,8 @@ class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """All that one controller process needs to start."""
+
     name: str  # of this controller
     deployment: str
     api: str  # "host:port" of the HTTP API, which uses TLS unless the host is a loopback address

@@ -13,6 +13,8 @@ from ebbtide import Block, Graph, Job
 
 
 class ConjugateGradients(Job):
+    """Solves the system by conjugate gradients, with each block holding some rows of the matrix."""
+
     def __init__(
         self, size: int = 256, blocks: int = 128, inner: int = 5, tolerance: float = 1e-8, iterations: int = 100_000
     ) -> None:

@@ -18,6 +18,8 @@ MAX_HALVINGS = 22
 
 
 class Integrate(Job):
+    """Computes the integrals, with each block holding some of the decay rates."""
+
     def __init__(
         self,
         cases: int = 256,

@@ -15,6 +15,8 @@ DIAGONAL = 4.5  # the equation in each cell: DIAGONAL * u - (the sum of its four
 
 
 class Relax(Job):
+    """Relaxes the grid while the source moves, and then until it converges."""
+
     def __init__(
         self,
         size: int = 512,

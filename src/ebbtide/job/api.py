@@ -7,8 +7,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias
 
-from ebbtide.job.construction import recorded
-from ebbtide.protocol.jobs import MAX_BLOCKS
+from ebbtide.job.ranks.construction import recorded
+from ebbtide.job.spec import MAX_BLOCKS
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -26,7 +26,7 @@ PART_CHARS = 1_500  # for one frame or message of a traceback, so that a huge me
 
 
 class JobError(Exception):
-    """The job's own fault, which no retry would mend. Its text is the whole traceback or cause."""
+    """The job's own fault, which no retry would fix. Its text is the whole traceback or cause."""
 
     block: int | None = None  # the block whose code raised, if one did
 

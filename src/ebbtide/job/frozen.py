@@ -15,6 +15,8 @@ def _refuse(*_args: object, **_kwargs: object) -> NoReturn:
 
 
 class FrozenDict(dict[Any, Any]):
+    """A dict that refuses every change."""
+
     __setitem__ = __delitem__ = __ior__ = clear = pop = popitem = setdefault = update = _refuse
 
     def __reduce__(self) -> tuple[Any, ...]:  # so that copy.deepcopy gives a dict that can be changed
@@ -22,6 +24,8 @@ class FrozenDict(dict[Any, Any]):
 
 
 class FrozenList(list[Any]):
+    """A list that refuses every change."""
+
     __setitem__ = __delitem__ = __iadd__ = __imul__ = _refuse
     append = clear = extend = insert = pop = remove = reverse = sort = _refuse
 
@@ -30,6 +34,8 @@ class FrozenList(list[Any]):
 
 
 class FrozenNamespace(SimpleNamespace):
+    """A namespace that refuses every change."""
+
     __setattr__ = __delattr__ = _refuse
 
     def __reduce__(self) -> tuple[Any, ...]:

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.job.api import Block
-from ebbtide.job.gathering import ROUND_CELLS, gather_regions
+from ebbtide.job.grid import ROUND_CELLS, gather_regions
 
 
 class Graph:

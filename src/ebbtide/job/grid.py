@@ -1,7 +1,7 @@
 """Cuts an N-dimensional grid into blocks, and keeps their ghost cells filled."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import product
 from typing import Any
 
@@ -9,7 +9,9 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from ebbtide.job.api import Block
-from ebbtide.job.gathering import gather_regions
+
+# `gather_regions` moves at most this many cells in a round. It counts cells, not bytes, so that all blocks agree.
+ROUND_CELLS = 4 << 20
 
 Region = tuple[slice, ...]
 _Routes = dict[int, list[Region]]  # by partner, which a periodic grid may have on several sides
@@ -121,3 +123,27 @@ class Grid:
                 there = place + direction
                 if all((there == there % self.parts) | self.periodic):
                     yield direction, int(np.ravel_multi_index(tuple(there), self.parts, mode="wrap"))
+
+
+def gather_regions(
+    block: Block, own: NDArray[Any], shape: Sequence[int], region_of: Callable[[int], Region], root: int
+) -> NDArray[Any] | None:
+    """Returns to block `root` an array of `shape`, with each block's `own` values in that block's region.
+
+    The values travel in rounds, so that no process on the way holds much of the array.
+    """
+    rounds = max(1, -(-math.prod(shape) // ROUND_CELLS))
+    whole = np.empty(shape, own.dtype) if block.index == root else None
+    for number in range(rounds):
+        pieces = block.gather(_part_for_round(own, number, rounds), root)
+        if whole is not None and pieces is not None:
+            for index, piece in enumerate(pieces):
+                _part_for_round(whole[region_of(index)], number, rounds)[...] = piece
+    return whole
+
+
+def _part_for_round(array: NDArray[Any], number: int, rounds: int) -> NDArray[Any]:
+    """A view of the cells that go in one round. It cuts the first axis that is long enough, or the longest."""
+    axis = int(np.argmax(np.minimum(array.shape, rounds)))
+    length = array.shape[axis]
+    return array[(slice(None),) * axis + (slice(length * number // rounds, length * (number + 1) // rounds),)]

@@ -31,6 +31,8 @@ class Opened(NamedTuple):
 
 
 class Source(Protocol):
+    """Opens inputs: from files on the user's computer, or from the store on a machine."""
+
     def open(self, path: str, dataset: str | None) -> Opened: ...
 
 

@@ -10,9 +10,10 @@ from typing import Any, NamedTuple
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
 
-from ebbtide.job import collectives, values
+from ebbtide.job import values
 from ebbtide.job.api import Job, JobError
-from ebbtide.job.engine import Engine, Stage
+from ebbtide.job.engine import collectives
+from ebbtide.job.engine.core import Engine, Stage
 from ebbtide.job.mpi_guard import refuse_earlier_calls, refusing_mpi
 from ebbtide.job.output import Emitted, Placement
 from ebbtide.job.ranks.cloning import cloned_ranks
@@ -23,6 +24,8 @@ _ONE_AT_A_TIME = threading.RLock()  # a process has one current block, and one n
 
 
 class Output(NamedTuple):
+    """One value that a block has emitted."""
+
     iteration: int
     block: int
     value: Any
@@ -30,6 +33,8 @@ class Output(NamedTuple):
 
 @dataclass(frozen=True)
 class Outcome:
+    """All that `ebbtide.run` has computed."""
+
     result: Any
     iterations: int
     outputs: list[Output]  # by iteration, then block, then the order emitted
@@ -39,27 +44,27 @@ class Outcome:
     arrays: dict[str, dict[int, NDArray[Any]]] = field(default_factory=dict)
 
 
-def perform(stage: Stage, iteration: int, crew: Mapping[Engine, Sequence[int]]) -> bool:
+def perform(stage: Stage, iteration: int, engines: Mapping[Engine, Sequence[int]]) -> bool:
     """Take engines, each with the blocks that it owns, through one stage. Return whether every block would stop."""
-    owner = {index: engine for engine, owned in crew.items() for index in owned}
+    owner = {index: engine for engine, owned in engines.items() for index in owned}
     collector = collectives.Collector(len(owner))
     owners = [id(owner[index]) for index in sorted(owner)]
-    for engine, owned in crew.items():
-        engine.board.owners = owners
+    for engine, owned in engines.items():
+        engine.shared.owners = owners
         engine.begin(stage, iteration, owned)
-    while busy := [engine for engine in crew if engine.runnable]:
+    while busy := [engine for engine in engines if engine.runnable]:
         for engine in busy:
             engine.run()
-            for source, destination, payload in engine.take_letters():
+            for source, destination, payload in engine.take_outbox():
                 owner[destination].deliver(source, destination, payload)
-            if (contribution := engine.take_contribution()) and (verdict := collector.add(contribution)):
-                for member in crew:
-                    member.resolve(verdict)
-    if waits := [line for engine in crew for line in engine.waiting()]:
+            if (contribution := engine.take_contribution()) and (result := collector.add(contribution)):
+                for member in engines:
+                    member.resolve(result)
+    if waits := [line for engine in engines for line in engine.waiting()]:
         waits.sort(key=lambda line: "exchange" not in line)  # blocks in a collective are seldom the cause
         more = [f"and {len(waits) - _WAITS_SHOWN} more"] if len(waits) > _WAITS_SHOWN else []
         raise JobError(f"deadlock in {collectives.when(iteration)}: {'; '.join(waits[:_WAITS_SHOWN] + more)}")
-    return all(engine.all_stop for engine in crew)
+    return all(engine.all_stop for engine in engines)
 
 
 def encode_state(state: Any, block: int, iteration: int) -> bytearray:
@@ -111,18 +116,18 @@ def run(job: Job, max_iterations: int | None = None) -> Outcome:
 
 def _run(engine: Engine, max_iterations: int | None) -> Outcome:
     blocks = range(engine.blocks)
-    crew = {engine: blocks}
-    perform(Stage.SETUP, -1, crew)
+    engines = {engine: blocks}
+    perform(Stage.SETUP, -1, engines)
     iterations, stop = 0, False
     while not stop and (max_iterations is None or iterations < max_iterations):
-        stop = perform(Stage.STEP, iterations, crew)
+        stop = perform(Stage.STEP, iterations, engines)
         if iterations == 0:  # a state that cannot move is better reported now than at the end
             for index in blocks:
                 encode_state(engine.held[index].state, index, 0)
         iterations += 1
     encoded = [encode_state(engine.held[index].state, index, iterations - 1) for index in blocks]
     digest = values.digest(values.checksum([state]) for state in encoded)
-    perform(Stage.RESULT, iterations, crew)
+    perform(Stage.RESULT, iterations, engines)
     assert engine.result is not None
     emitted = [item for held in engine.held.values() for item in held.outputs]
     result, states = values.loads(engine.result), [values.loads(state) for state in encoded]

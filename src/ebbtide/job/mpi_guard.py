@@ -16,8 +16,8 @@ from contextlib import contextmanager
 from typing import Any
 
 from ebbtide.job.api import Job, JobError
-from ebbtide.job.callers import is_users_file
-from ebbtide.job.imports import after_import
+from ebbtide.job.loading.import_hooks import after_import
+from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks.context import process
 
 _MODULE = "mpi4py.MPI"

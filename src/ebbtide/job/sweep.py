@@ -8,7 +8,7 @@ from ebbtide.job.api import Block
 
 
 class Sweep:
-    """Cases are dealt like cards, since neighbouring cases tend to cost alike and should not share a block."""
+    """Independent cases, dealt to blocks round-robin so that neighbours, which tend to cost alike, are spread out."""
 
     def __init__(self, cases: Iterable[Any], blocks: int) -> None:
         if isinstance(cases, set | frozenset):

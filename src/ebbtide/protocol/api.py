@@ -6,6 +6,7 @@ repeated key takes no further effect. `{job}` is a job's id, or its name (the ne
 
     POST /v1/jobs                          Submission    -> JobStatus
     GET  /v1/jobs?state=A,B&limit=N&before=P             -> list[JobSummary]   the newest N before P, oldest first
+    GET  /v1/jobs?match=TEXT                             -> list[JobSummary]   with TEXT in their name, id or state
     GET  /v1/jobs/{job}?wait=S                           -> JobStatus          waits up to S for the job to end
     GET  /v1/jobs/{job}/logs?after=N&wait=S              -> Logs               waits up to S for more
     GET  /v1/jobs/{job}/result                           -> Result
@@ -14,7 +15,7 @@ repeated key takes no further effect. `{job}` is a job's id, or its name (the ne
     GET  /v1/jobs/{job}/explain                          -> Explanation
     GET  /v1/jobs/{job}/series                           -> Series
     GET  /v1/jobs/{job}/resizes                          -> list[Resize]
-    GET  /v1/jobs/{job}/seats                            -> list[SeatView]
+    GET  /v1/jobs/{job}/seats                            -> list[TaskView]
     POST /v1/jobs/{job}/scale              Scale         -> ScaleStatus        pins the size
     GET  /v1/jobs/{job}/scale/{key}?wait=S               -> ScaleStatus        waits up to S while it is queued
     POST /v1/jobs/{job}/unpin                            -> JobStatus
@@ -30,8 +31,8 @@ repeated key takes no further effect. `{job}` is a job's id, or its name (the ne
     POST /v1/pool                          PoolChange    -> PoolLimits
     GET  /v1/cost?since=T&until=T&period=S               -> Cost
     GET  /v1/fleet                                       -> Fleet
-    GET  /v1/fleet/series                                -> list[FleetSample]  since this controller took the lead
-    GET  /v1/handoff?wait=S&resize=1&phase=switching     -> Handoff | null     the next one to begin within S
+    GET  /v1/fleet/series                                -> list[FleetSample]  a crash of the leader restarts it
+    GET  /v1/handoff?wait=S&resize=1&phase=switching     -> HandoffView | null the next one to begin within S
     POST /v1/teardown?wait=S&save=0                      -> Teardown           suspends jobs, releases machines
     GET  /metrics                                        -> Prometheus text, from standbys too
     GET  /health                                         -> Health             no token; 200 from standbys too
@@ -47,8 +48,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol.control import Role
-from ebbtide.protocol.jobs import JobSpec, Limits
 
 KEY_HEADER = "Idempotency-Key"
 MAX_KEY_CHARS = 128
@@ -56,6 +57,8 @@ MAX_CODE_BYTES = 32 << 20
 MAX_SPEC_BYTES = 64 << 10
 MAX_WAIT_S = 60.0
 MAX_PAGE = 2000  # jobs in one page of a list
+DIFFERENT_JOB = "was used for a different job"  # in the refusal of a submission whose key has made another job
+COPY_S = 1800.0  # how long a submission waits for the state that it starts from, or for another's upload of its files
 CANCEL_S = 15.0  # how long a cancellation waits for the job to save
 
 JobState = Literal[
@@ -66,18 +69,24 @@ StopCause = Literal["request", "limit", "shutdown", "full_store", "cancel"]
 
 
 class Problem(Struct, frozen=True):
+    """The body of every answer that reports a failure."""
+
     error: str
 
 
 class Submission(Struct, frozen=True):
+    """A request to run a job."""
+
     spec: JobSpec
-    code: bytes  # the zip that `loader.bundle` makes
+    code: bytes  # the zip that `shipping.write` makes
     from_job: str | None = None  # start from this job's saved state, instead of from `setup`
     keep_iterating: bool | None = None  # with `from_job`; False computes only the result. See `Origin`
     upload: str | None = None  # holds the job's large files; see `ebbtide.protocol.data`
 
 
 class JobSummary(Struct, frozen=True, kw_only=True):
+    """One job, as listings show it."""
+
     id: str
     name: str
     state: JobState
@@ -89,7 +98,7 @@ class JobSummary(Struct, frozen=True, kw_only=True):
     pinned: int | None
     iteration: int  # whole iterations done
     saved: int | None  # of which this many are durable
-    load: float | None
+    load: float | None  # None once it is suspended or has ended, and likewise the next three
     upper: float | None
     lower: float | None
     slack_s: float | None
@@ -101,10 +110,11 @@ class JobSummary(Struct, frozen=True, kw_only=True):
     finished_at: float | None  # the end of its last, or when it failed or was cancelled
     run_s: float = 0.0  # for how long it has held workers, which `Limits.max_time_s` limits
     stop_cause: StopCause | None = None  # why it is suspending or suspended
-    time_s: float = 0.0  # by the wall, from its first workers until its result is stored, in policy time
-    late: str | None = None  # a sentence with the cause, if it is late or will be
+    time_s: float = 0.0  # from its first workers until its result is stored, less suspensions, in policy time
+    late: str | None = None  # a sentence with the cause, if it is late, will be, or was when it stopped
     stored_bytes: int | None = None  # in the checkpoint store; None until it has been measured
     claim: float | None = None  # the cores that it is guaranteed, if it shares them; None if each worker has its own
+    how_to_resume: str | None = None  # if it has failed, or is cancelled or suspended: what is saved, and the command
 
     @property
     def has_stopped(self) -> bool:
@@ -113,7 +123,7 @@ class JobSummary(Struct, frozen=True, kw_only=True):
 
 
 def job_id(key: str) -> str:
-    """Derived from the submission's key, so that a retry names the same job whichever controller hears it."""
+    """Derived from the submission's key, so that a retry names the same job whichever controller receives it."""
     return "j" + hashlib.sha256(key.encode()).hexdigest()[:10]
 
 
@@ -128,6 +138,8 @@ def list_position(job: JobSummary) -> str:
 
 
 class Deletion(Struct, frozen=True):
+    """The answer to a request to delete a job."""
+
     job: str  # the id
     erased: bool  # if not, the job is gone all the same, and its objects will follow
 
@@ -139,9 +151,12 @@ class StoreUse(Struct, frozen=True, kw_only=True):
     free_bytes: int | None  # None: the store cannot tell, and no capacity is stated
     reserved_bytes: int  # for running jobs. New jobs are refused while less than this is free
     largest: list[JobSummary]  # the ended jobs that store the most
+    unfinished_bytes: int = 0  # of writes and uploads that are under way, or whose writer was killed
 
 
 class ScaleStatus(Struct, frozen=True):
+    """What has become of one request to pin a job's size."""
+
     key: str
     workers: int
     state: Literal["queued", "granted", "refused"]  # granted: the job has run at exactly this size
@@ -157,14 +172,17 @@ class Origin(Struct, frozen=True):
 
 
 class JobStatus(JobSummary, frozen=True, kw_only=True):
+    """One job in full."""
+
     spec: JobSpec
-    term: int
+    term: int  # the number of its current attempt, which rises with each restart from a checkpoint
     phase: str | None  # the coordinator's
     machines: dict[str, int]  # workers on each
     error: str | None  # the whole traceback or cause
     save_trouble: str | None
     request: ScaleStatus | None  # the newest
-    shadow_s: float = 0.0  # the shadow clock: what its iterations so far would have taken at fixed size, in policy time
+    shadow_s: float = 0.0  # the baseline estimate: what its iterations so far would take at fixed size, in policy time
+    fixed_machine_minutes: float = 0.0  # what it would have been charged so far at fixed size: a core for each worker
     from_job: str | None = None
     origin: Origin | None = None
     arithmetic: dict[str, str] = {}  # the fingerprint of the machines that computed its saved state
@@ -172,31 +190,39 @@ class JobStatus(JobSummary, frozen=True, kw_only=True):
 
 
 class LogLine(Struct, frozen=True):
+    """One entry of a job's log."""
+
     at: float
-    seat: int | None  # None: the controller's own remark
+    seat: int | None  # the task that printed it; None for a line from the controller
     text: str  # one or more lines, as printed
 
 
 class Logs(Struct, frozen=True):
+    """One page of a job's log."""
+
     lines: list[LogLine]
     next: int  # the `after` of the next call
     ended: bool
 
 
 class Result(Struct, frozen=True):
+    """What a completed job's `result` returned."""
+
     value: bytes  # for `values.loads`
     digest: str
     iterations: int
 
 
 class Output(Struct, frozen=True):
+    """One value that a block has emitted."""
+
     iteration: int
     block: int
     value: bytes  # for `values.loads`
 
 
 class Decision(Struct):
-    """Repeats fold into one entry, which keeps the newest message."""
+    """Something that the controller decided about a job. Repeats fold into one entry, with the newest message."""
 
     kind: str
     message: str
@@ -206,6 +232,8 @@ class Decision(Struct):
 
 
 class Explanation(Struct, frozen=True):
+    """Why a job has the size that it has."""
+
     job: JobStatus
     size: str  # why it has this size
     not_growing: str
@@ -214,6 +242,8 @@ class Explanation(Struct, frozen=True):
 
 
 class Sample(Struct, frozen=True):
+    """One point of a job's time series. One with no workers marks where the job lost or gave up all of them."""
+
     at: float
     iteration: int
     workers: int
@@ -237,19 +267,23 @@ class Series(Struct, frozen=True):
 
 
 class Resize(Struct, frozen=True):
+    """One finished change of a job's workers or partition map."""
+
     at: float
     term: int
     epoch: int
     iteration: int
     from_workers: int
-    to_workers: int  # the same, for a mere move
+    to_workers: int  # equal to `from_workers` if blocks only moved
     moved_blocks: int
     pause_s: float
     reason: str
 
 
-class SeatView(Struct, frozen=True):
-    seat: int
+class TaskView(Struct, frozen=True):
+    """One task of a job: a worker or a coordinator."""
+
+    seat: int  # the task's number
     role: Role
     machine: str
     host: str
@@ -258,6 +292,8 @@ class SeatView(Struct, frozen=True):
 
 
 class Scale(Struct, frozen=True, forbid_unknown_fields=True):
+    """A request to pin a job's size."""
+
     workers: int
 
 
@@ -280,6 +316,8 @@ class Resume(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class MachineView(Struct, frozen=True):
+    """One machine of the pool."""
+
     id: str
     state: str
     host: str | None
@@ -294,28 +332,42 @@ class MachineView(Struct, frozen=True):
 
 
 class PoolLimits(Struct, frozen=True):
+    """The most machines that the pool may hold, and how many it keeps idle."""
+
     max_machines: int
     spare_machines: int
 
 
 class PoolChange(Struct, frozen=True, forbid_unknown_fields=True):
+    """A change to `PoolLimits`. None leaves a limit as it is."""
+
     max_machines: int | None = None
     spare_machines: int | None = None
 
 
 class CostLine(Struct, frozen=True):
+    """What one job used in one period."""
+
     period_at: float  # the period's start
-    job: str | None  # None: spare, that is booting, idle and rounded-up time
+    job: str | None  # None for time that no job used: booting, idle and rounded-up minutes
     name: str
     machine_minutes: float
+    # The same work at fixed size, each job on machines of its own. A job's line counts a core for each worker, and the
+    # line of no job counts the rest of those machines' bill: other cores, boots and rounded-up minutes.
+    fixed_machine_minutes: float = 0.0
 
 
 class Cost(Struct, frozen=True):
+    """The bill, by period and job."""
+
     lines: list[CostLine]
     machine_minutes: float  # their sum
+    fixed_machine_minutes: float = 0.0
 
 
 class FleetSample(Struct, frozen=True, kw_only=True):
+    """The pool at one moment."""
+
     at: float
     machines: int  # held, booting ones included
     booting: int
@@ -326,6 +378,8 @@ class FleetSample(Struct, frozen=True, kw_only=True):
 
 
 class Fleet(FleetSample, frozen=True, kw_only=True):
+    """The pool now, with its unfinished jobs."""
+
     speed: float
     limits: PoolLimits
     draining: int
@@ -336,7 +390,9 @@ class Fleet(FleetSample, frozen=True, kw_only=True):
     jobs: list[JobSummary]  # unfinished jobs, least slack first
 
 
-class Handoff(Struct, frozen=True):
+class HandoffView(Struct, frozen=True):
+    """A move of blocks between workers that is under way."""
+
     job: str
     name: str
     term: int
@@ -344,10 +400,12 @@ class Handoff(Struct, frozen=True):
     phase: str
     from_workers: int
     to_workers: int
-    parties: list[SeatView]  # those that join or leave come first
+    parties: list[TaskView]  # the tasks that take part; those that join or leave come first
 
 
 class Teardown(Struct, frozen=True):
+    """The progress of stopping all jobs and releasing all machines."""
+
     cancelled: list[str]  # always empty, since a teardown suspends jobs
     machines_left: list[str]  # empty once the cloud lists none and no launch is in doubt
     suspended: list[str] = []  # the jobs that this request stopped
@@ -355,8 +413,10 @@ class Teardown(Struct, frozen=True):
 
 
 class Health(Struct, frozen=True):
+    """One controller's own view of its state."""
+
     name: str
     leading: bool
-    leader: int | None  # the number of its spell
+    leader: int | None  # the number of its leader term
     pid: int
     warnings: list[str] = []  # what the operator must mend, such as a full disk

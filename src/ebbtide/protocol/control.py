@@ -1,41 +1,42 @@
 """Messages between the controller and its agents and coordinators.
 
-Each one states its sender's whole wish or view, and is sent on any change and again every `BEAT_S` (by the controller,
-every other). So one that is lost, late or repeated does no harm. Agents and coordinators dial; only the leading
-controller keeps the link.
+Each message holds the whole state that its sender wants or sees. It is sent on any change, and again with each
+heartbeat (the controller answers every second heartbeat). So a message that is lost, late or repeated does no harm.
+Agents and coordinators dial the controllers, and only the leader keeps the link.
 
-A **seat** is one process of one job: a worker or a coordinator. Its number is never used twice in a job. It belongs to
-one term, lives on one machine and is started at most once. A worker's seat takes a slot; a coordinator's does not.
+A **task** is one process of one job: a worker or a coordinator. Its number is never used twice in a job. It belongs to
+one attempt, lives on one machine and is started at most once. A worker takes a slot on its machine; a coordinator does
+not. An **attempt** is one run of a job between two rollbacks, and the field `term` holds its number.
 
-`(leader, serial)` orders what controllers say, and a receiver ignores anything older than what it has seen. `leader`
-rises with each change of leadership.
+`(leader, serial)` orders the controllers' messages, and a receiver ignores any that is older than one it has seen.
+`leader` is the number of the leader term, which rises with each change of leadership.
 """
 
 from typing import Literal
 
 from msgspec import Struct
 
-from ebbtide.net.identity import Identity
-from ebbtide.policy.load import Load
-from ebbtide.protocol.jobs import CheckpointRef, JobSpec, Limits
+from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
+from ebbtide.model.load import Load
 from ebbtide.store.blobs import BlobsSpec
+from ebbtide.transport.identity import Identity
 
-BEAT_S = 1.0
-ABANDONED_S = 90.0  # a machine that hears no controller and serves no live job for this long powers itself off
-VOUCH_EVERY_S = 10.0  # a live job's coordinator tells each member so at least this often
-SAVE_EVERY_S = 10.0  # policy seconds; with the boundaries on either side, a crash loses at most about 15
+HEARTBEAT_S = 1.0
+ABANDONED_S = 90.0  # a machine with no controller and no live job for this long powers itself off
+LEASE_RENEWAL_S = 10.0  # a live job's coordinator renews each member's lease at least this often
+SAVE_EVERY_S = 10.0  # policy seconds. Saves wait for boundaries, so a crash loses up to about 15 s of work
 
 Role = Literal["worker", "coordinator"]
 
-# Whose doing it is that a process or a term has ended.
+# What caused a process or an attempt to end.
 #   job      the job's own code: it exited, crashed, ran out of memory or hung
 #   kill     a signal from somewhere unknown, which may be an operator, a supervisor or the job itself
 #   machine  a machine, the network or a store
 Blame = Literal["job", "kill", "machine"]
 
 
-class Ticket(Struct, frozen=True):
-    """All that a machine needs to run seats of one job."""
+class LaunchSpec(Struct, frozen=True):
+    """All that a machine needs in order to run the tasks of one job."""
 
     spec: JobSpec
     identity: Identity  # named "job-<id>"
@@ -45,44 +46,54 @@ class Ticket(Struct, frozen=True):
     speed: float = 1.0  # policy seconds to a real second
 
 
-class SeatOrder(Struct, frozen=True, array_like=True, gc=False):
+class TaskOrder(Struct, frozen=True, array_like=True, gc=False):
+    """One task that a machine should run."""
+
     job: str
     term: int
-    seat: int
+    task: int
     role: Role
 
 
 class Orders(Struct, frozen=True, tag=True):
-    """Controller to agent: run exactly these seats. Sent only once they are recorded."""
+    """Controller to agent: run exactly these tasks. The controller records the tasks before it sends this."""
 
     leader: int
     serial: int
-    incarnation: str  # an agent ignores orders meant for an earlier run of itself
-    seats: list[SeatOrder]
-    tickets: dict[str, Ticket] = {}  # for the jobs that the agent's last report did not list
-    beats: int = 1  # with no news, report once in this many
-    renews: bool = True  # if not, the machine stays on while it hears this, and gets no `ABANDONED_S` afterwards
-    released: bool = False  # power off. A release is final, so this is for every run of the agent, and names none
+    incarnation: str  # an agent ignores orders that were meant for an earlier run of the agent
+    tasks: list[TaskOrder]
+    launch_specs: dict[str, LaunchSpec] = {}  # for the jobs that the agent's last report did not list
+    report_every: int = 1  # while nothing changes, report once in this many heartbeats
+    # Whether this renews the machine's lease for `ABANDONED_S`. If not, the machine stays on only while orders arrive.
+    renews: bool = True
+    released: bool = False  # power off. A release is final, so it holds whatever the agent's incarnation
 
 
-class SeatStatus(Struct, frozen=True, array_like=True, gc=False):
+class TaskStatus(Struct, frozen=True, array_like=True, gc=False):
+    """One task, as its machine's agent sees it."""
+
     job: str
-    seat: int
-    port: int  # 0 until it listens
+    task: int
+    port: int  # 0 until the task listens
     pid: int
     ended: str | None = None  # why the process is gone (or was stopped for so long that the agent ended it)
     blame: Blame = "machine"  # for `ended`
 
 
 class LogChunk(Struct, frozen=True, array_like=True):
+    """Some text that one task has printed."""
+
     job: str
-    seat: int
+    task: int
     text: str
-    number: int  # rises with each chunk of the agent's incarnation, so that one which is sent again is taken once
+    number: int  # rises with each chunk of one incarnation, so that the controller can drop a repeated chunk
 
 
 class MachineReport(Struct, frozen=True, tag=True):
-    """Agent to controller. A seat stays listed, ended or not, until it leaves the orders and its process is gone."""
+    """Agent to controller: the machine and its tasks.
+
+    A task stays listed, even after it has ended, until it has left the orders and its process is gone.
+    """
 
     machine: str  # the provider's id
     incarnation: str  # drawn afresh each time that the agent starts
@@ -90,35 +101,36 @@ class MachineReport(Struct, frozen=True, tag=True):
     host: str
     slots: int
     memory_bytes: int
-    seats: list[SeatStatus]
-    tickets: list[str]  # the jobs whose tickets it has
+    tasks: list[TaskStatus]
+    launch_specs: list[str]  # the jobs whose launch specs the agent has
     preempted: bool = False  # the cloud has given notice
     logs: list[LogChunk] = []  # what jobs printed since the last report; a new link repeats the latest
     arithmetic: str = ""  # the machine's fingerprint; see `ebbtide.arithmetic`
 
 
 class Assignment(Struct, frozen=True):
-    """The seats that a job should have. Numbers rise over the job's whole life, and a newer one replaces an older.
+    """The tasks that a job should have. Numbers rise over the job's whole life, and a newer one replaces an older.
 
-    A coordinator applies a number at most once. It declines one that names a seat that is lost or that it has let go.
+    A coordinator applies each number at most once. It declines an assignment that names a task which is lost, or which
+    the coordinator has already released.
     """
 
     number: int
-    workers: dict[int, str]  # seat to machine
+    workers: dict[int, str]  # the machine of each task
     coordinator: int
 
 
 class Directive(Struct, frozen=True, tag=True):
-    """Controller to each coordinator of the job's current term. Sent only once what it states is recorded."""
+    """Controller to each coordinator of the job's current attempt. It is sent only once all this is recorded."""
 
     leader: int
     serial: int
     term: int
-    founder: int  # the coordinator that begins the term; any other waits to succeed it
-    restore: CheckpointRef | None  # where the term begins; None runs the job's setup
+    founder: int  # the coordinator that begins the attempt; any other waits to take over from it
+    restore: CheckpointRef | None  # where the attempt begins; None runs the job's setup
     assignment: Assignment
-    addresses: dict[int, str]  # "host:port" of each held seat that listens
-    lost: list[int]  # held seats whose process or machine is gone
+    addresses: dict[int, str]  # "host:port" of each of the job's tasks that listens
+    lost: list[int]  # the job's tasks whose process or machine is gone
     saved: CheckpointRef | None  # the newest recorded checkpoint
     keep_from: int  # checkpoints of strictly earlier iterations may be deleted
     limits: Limits
@@ -126,17 +138,17 @@ class Directive(Struct, frozen=True, tag=True):
     save_every_s: float = SAVE_EVERY_S
     save_now: bool = False  # save at the next boundary, as before a suspension
     keeps_output: bool = False  # some output that is later than `restore` is published, and must not be deleted
-    beats: int = 1  # with no news, report once in this many
+    report_every: int = 1  # while nothing changes, report once in this many heartbeats
     claim: float | None = None  # the cores that the job is guaranteed; None if each worker keeps a whole core
-    lag_s: float = 0.0  # policy seconds of the job's time that lie outside the iterations that its gauge has counted
+    lag_s: float = 0.0  # policy seconds of the job's time that lie outside the iterations in its performance model
 
 
 class Change(Struct, frozen=True):
-    """One finished decision that changed the members or the partition map."""
+    """A finished resize or rebalance, which changed the members or the partition map."""
 
-    epoch: int  # the number of its last epoch; with the term, it names the change
+    epoch: int  # the number of its last epoch; with the attempt, it names the change
     assignment: int | None  # None for a rebalance
-    iteration: int  # the first that ran under it
+    iteration: int  # the first that ran after the change
     from_workers: int
     to_workers: int
     moved_blocks: int
@@ -144,7 +156,7 @@ class Change(Struct, frozen=True):
 
 
 class Broken(Struct, frozen=True):
-    """The term cannot go on. The controller starts another."""
+    """The attempt cannot go on, so the controller should start another from a checkpoint."""
 
     cause: str
     damaged: bool = False  # `Directive.restore` failed its checksum or is missing: begin from an earlier one
@@ -156,29 +168,31 @@ Phase = Literal["waiting", "starting", "running", "preparing", "switching", "fin
 
 
 class JobReport(Struct, frozen=True, tag=True):
-    """Coordinator to controller.
+    """Coordinator to controller: the job's progress, and the tasks that it still needs.
 
-    A coordinator in phase "waiting" (not yet in charge) or "succeeded" (no longer in charge) vouches only for being
-    alive, and for `broken`. From one in charge, this is the word that frees seats: a seat that was first named by an
-    assignment numbered `seen` or lower and is not in `holding` will never be used again.
+    A coordinator in phase "waiting" is not yet in charge, and one in phase "succeeded" has handed over. Their reports
+    count only as heartbeats, and for `broken`.
+
+    A report from the coordinator in charge lets the controller free tasks. A task will never be used again if it is
+    missing from `holding` and was first named by an assignment numbered `seen` or lower.
     """
 
     job: str
     term: int
-    seat: int
-    serial: int  # rises with each report of this seat
+    task: int
+    serial: int  # rises with each report of this coordinator
     phase: Phase
-    seen: int = 0  # the newest assignment that it has taken up
-    settled: int = 0  # the newest that it has finished with, applied or declined
+    seen: int = 0  # the newest assignment that the coordinator has begun to work on
+    settled: int = 0  # the newest assignment that it has finished with, by applying or declining it
     declined: str | None = None  # why `settled` was not applied
     members: list[int] = []  # the workers that own blocks
-    holding: list[int] = []  # every seat still needed, coordinators included
+    holding: list[int] = []  # every task that is still needed, coordinators included
     iteration: int = 0  # whole iterations done
-    running_s: float | None = None  # real seconds since this term's first iteration began; stops when the last ends
+    running_s: float | None = None  # real seconds since this attempt's first iteration began; stops when the last ends
     load: Load | None = None
-    changes: list[Change] = []  # the last few
-    offer: CheckpointRef | None = None  # stored, and waiting to be recorded; a final one ends the job
+    changes: list[Change] = []  # the last few that have finished
+    offer: CheckpointRef | None = None  # a checkpoint that is stored but not yet recorded; a final one ends the job
     has_newer: bool = False  # a checkpoint newer than `offer` is stored, and is offered once `offer` is recorded
     save_trouble: str | None = None  # why saving is delayed
     broken: Broken | None = None
-    failed: str | None = None  # the job's own fault, with its traceback or cause: it ends
+    failed: str | None = None  # the traceback or cause, if the job's own code has failed. This ends the job

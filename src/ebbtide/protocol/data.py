@@ -14,8 +14,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from ebbtide.job.spec import CheckpointRef, JobSpec
 from ebbtide.protocol.api import JobState
-from ebbtide.protocol.jobs import CheckpointRef, JobSpec
 from ebbtide.store.checkpoint import Manifest
 
 MISSING_STATUS = 410  # the store has no such object, or a shorter one

@@ -1,21 +1,22 @@
-"""Messages among the seats of one job.
+"""Messages among the tasks of one job.
 
-They travel on links that name the job and term, and only seats of that same term are let in. A link delivers in order
-and once, or it breaks; a broken link between members ends the term. Messages from different seats may overtake one
-another, so a receiver keeps any that is early.
+They travel on links that name the job and the attempt, and only tasks of that attempt are let in. A link delivers each
+message once and in order, or it breaks. A broken link between members ends the attempt. Messages from different tasks
+may overtake one another, so a receiver keeps any that has come early.
 
-The coordinator names each iteration's epoch once, one iteration ahead: `Go` for k+1 leaves when every member has
-finished k-1. So naming is never on an iteration's path, and no two workers are more than one iteration apart.
+An **epoch** is a run of iterations with one partition map. The coordinator announces each iteration's epoch once, one
+iteration ahead: `Go` for k+1 leaves when every member has finished k-1. So no worker has to wait for the announcement,
+and no two workers are more than one iteration apart.
 """
 
 from msgspec import Struct
 
-from ebbtide.job.collectives import Contribution, Verdict
+from ebbtide.autoscale.priority import Priority
+from ebbtide.job.engine.collectives import CollectiveResult, Contribution
 from ebbtide.job.output import Emitted
-from ebbtide.net.pace import Urgency
-from ebbtide.policy.priority import Priority
 from ebbtide.protocol.control import Change
 from ebbtide.store.checkpoint import Extent, Manifest, Piece
+from ebbtide.transport.pacing import UploadPriority
 
 SETUP = -1  # the number of the round in which the blocks are set up
 
@@ -25,12 +26,14 @@ class _Message(Struct, frozen=True, array_like=True, tag=True):
 
 
 class Place(Struct, frozen=True, array_like=True):
+    """Where a task can be reached."""
+
     address: str  # "host:port"
     machine: str
 
 
 class Epoch(Struct, frozen=True, array_like=True):
-    """Who owns each block from iteration `first` on. The members are the seats that own any."""
+    """Which task owns each block from iteration `first` on. The members are the tasks that own any block."""
 
     number: int
     first: int
@@ -39,34 +42,35 @@ class Epoch(Struct, frozen=True, array_like=True):
 
 
 class SaveOrder(Struct, frozen=True, array_like=True):
-    constants: bool  # they are not stored yet
+    """Tells a worker how to store its part of a checkpoint."""
+
+    constants: bool  # store the blocks' constant data too, since no checkpoint has yet
     inline_bytes: int  # a part this small goes to the coordinator, which stores many as one object
-    files: bool = False  # the term may end with this checkpoint, so store the job's files first
+    files: bool = False  # the attempt may end with this checkpoint, so store the job's files first
 
 
 # Coordinator to worker.
 
 
 class Prepare(_Message, frozen=True):
-    """Get ready, while iterating, for a new map. A higher `plan` cancels a lower."""
+    """Get ready for a new partition map, while still iterating. A higher `handoff_id` cancels a lower one."""
 
-    plan: int
-    places: dict[int, Place]  # of the seats not yet introduced
-    peers: list[int]  # connect to these
-    gives: dict[int, int]  # block to its future owner
-    takes: list[int]
+    handoff_id: int
+    places: dict[int, Place]  # of the tasks that the receiver has not been told of
+    peers: list[int]  # the tasks to connect to
+    gives: dict[int, int]  # the future owner of each block that the receiver will give away
+    takes: list[int]  # the blocks that the receiver will be sent
 
 
 class Go(_Message, frozen=True):
-    """Names an iteration's epoch, to its members and to those of the iteration before."""
+    """Announces an iteration's epoch, to the epoch's members and to the members of the iteration before."""
 
     iteration: int
     epoch: int
-    new: Epoch | None = None  # if it begins here
+    new: Epoch | None = None  # if the epoch begins with this iteration
     save: SaveOrder | None = None  # copy the blocks at this boundary, before any moves
-    restore: list[Extent] | None = None  # where this worker's blocks are, when a term begins from a checkpoint
-    pieces: list[Piece] = []  # those very blocks, if they are small: opening the store costs more than reading them
-    moving: bool = False  # a handoff is under way, so memory that is ready for arriving blocks is still wanted
+    restore: list[Extent] | None = None  # where this worker's blocks are, when an attempt begins from a checkpoint
+    pieces: list[Piece] = []  # the saved blocks themselves, if they are so small that opening the store would cost more
     save_soon: bool = False  # have memory ready for a copy
     stopped: bool = False  # with `restore`: the iterations are over, so wait for `Finish`
     new_constants: bool = False  # with `restore`: the states come from another job, so call this job's `constant`
@@ -75,7 +79,7 @@ class Go(_Message, frozen=True):
 
 
 class Proceed(_Message, frozen=True):
-    """To a worker whose blocks all voted to stop after `iteration`: another block did not."""
+    """To a worker whose blocks all voted to stop after `iteration`: go on, since some other block did not."""
 
     iteration: int
 
@@ -94,64 +98,73 @@ class Finish(_Message, frozen=True):
     save: SaveOrder
 
 
-class Urge(_Message, frozen=True):
+class PaceUpload(_Message, frozen=True):
     """How much of the network the worker's part of a large checkpoint may take, from now on."""
 
-    urgency: Urgency
+    priority: UploadPriority
 
 
 class Probe(_Message, frozen=True):
-    wave: int
+    """Asks whether the worker is blocked, for deadlock detection. It also renews the lease of the worker's machine."""
+
+    probe_id: int
     iteration: int
-    serving: bool  # the iteration is not yet overdue, so the worker's machine should stay on even with no controller
+    serving: bool  # the iteration is not yet overdue, so the worker's machine should stay on even without a controller
 
 
 # Worker to coordinator.
 
 
 class Ready(_Message, frozen=True):
-    plan: int
+    """The worker has done all that `Prepare` asked of it."""
+
+    handoff_id: int
 
 
 class Delayed(_Message, frozen=True):
-    """`Ready` may take this much longer, since blocks are being built or newcomers are warming up."""
+    """`Ready` may take this much longer, since blocks are being built or new workers are warming up."""
 
-    plan: int
+    handoff_id: int
     for_s: float
 
 
 class Done(_Message, frozen=True):
+    """The worker has finished an iteration. The measurements feed the job's performance model."""
+
     iteration: int
     epoch: int
-    stop: bool
+    stop: bool  # all of the worker's blocks voted to stop
     timings: bytes  # float32 seconds, [owned block, phase]
     sent: int  # messages of this iteration, to other workers
     received: int
-    partners: dict[int, list[int]] | None = None  # now and then
+    partners: dict[int, list[int]] | None = None  # the blocks that each block sends to; in some iterations only
     sizes: dict[int, int] | None = None  # bytes of state and variables
     edge_bytes: int = 0  # with `partners`: what one block sent to one partner on another worker, on average
     queued_s: float = 0.0  # the part of `timings` in which the kernel ran other processes on the worker's core
-    ideal_s: float = 0.0  # the worker's ideal clock, which restarts with each epoch
-    probe_s: float = 0.0  # what a fixed computation took on the worker's core; now and then
+    ideal_s: float = 0.0  # the worker's critical-path clock, which restarts with each epoch
+    probe_s: float = 0.0  # what a fixed computation took on the worker's core; in some iterations only
     machine_cores: int = 0  # 0 if its blocks slept instead of computing
     used_s: float = 0.0  # core-seconds that other jobs could not have had, since the last iteration
     core_wait_s: float = 0.0  # spent waiting for the core scheduler, with a block ready to run
     turns: int = 0  # stretches of computing, each ended by a wait for other workers
     sent_bytes: int = 0  # to other workers
-    memory_bytes: int = 0  # the worker's own memory; now and then
+    memory_bytes: int = 0  # the worker's own memory; in some iterations only
 
 
 class Blocked(_Message, frozen=True):
-    """Answers a probe, if none of this worker's blocks can run."""
+    """Answers a `Probe`, if none of this worker's blocks can run."""
 
-    wave: int
+    probe_id: int
     sent: int
     received: int
     waits: list[str]
 
 
 class Cleared(_Message, frozen=True):
-    """Every block given away at this boundary has been acknowledged. A leaver has stored its files too."""
+    """Every block that the worker gave away at this boundary has been acknowledged.
+
+    A worker that is leaving the job has stored its files too.
+    """
 
     iteration: int
     seconds: float
@@ -165,22 +178,31 @@ class Part(_Message, frozen=True):
     pieces: list[Piece]
     cpu_s: float  # to copy and store it
     has_files: bool = False  # the job has written files in this worker's working directory
+    unused_libraries: tuple[str, ...] = ()  # see `arithmetic.libraries`
 
 
 class SaveDelayed(_Message, frozen=True):
+    """The checkpoint store refuses or does not answer. The worker keeps trying."""
+
     cause: str
 
 
 class Lost(_Message, frozen=True):
-    seat: int
+    """The worker has lost its connection to another task."""
+
+    task: int
     cause: str
 
 
 class Damaged(_Message, frozen=True):
+    """The checkpoint that the worker was told to restore is missing or corrupt."""
+
     cause: str
 
 
 class Failed(_Message, frozen=True):
+    """The job's own code has failed, which ends the job."""
+
     cause: str
 
 
@@ -188,17 +210,19 @@ class Failed(_Message, frozen=True):
 
 
 class Large(Struct, frozen=True, array_like=True, gc=False):
-    """Stands for a large message. The sender keeps its memory unchanged until the receiver has the bytes."""
+    """Stands for a large message (a rendezvous send). The sender leaves its buffer alone until it has been read."""
 
     number: int
     nbytes: int
     table: bytes  # where the receiver is to read them in the sender's memory; if empty, they follow as fragments
 
 
-class Letters(_Message, frozen=True):
+class BlockMessages(_Message, frozen=True):
+    """Messages from the sender's blocks to the receiver's blocks."""
+
     iteration: int
     epoch: int
-    letters: list[tuple[int, int, bytes | Large, float]]  # key, destination block, payload, ideal time of arrival
+    messages: list[tuple[int, int, bytes | Large, float]]  # key, destination block, payload, ideal time of arrival
 
 
 class Fragment(_Message, frozen=True):
@@ -209,7 +233,7 @@ class Fragment(_Message, frozen=True):
     pieces: list[memoryview]
 
 
-class Returned(_Message, frozen=True):
+class BuffersRead(_Message, frozen=True):
     """These large messages have been read from their sender's memory."""
 
     iteration: int
@@ -217,14 +241,14 @@ class Returned(_Message, frozen=True):
 
 
 class Contribute(_Message, frozen=True):
-    """A part in a collective, on its way to the worker that merges it."""
+    """One worker's share of a collective, on its way to the worker that merges the shares."""
 
     iteration: int
     contribution: Contribution
 
 
-class TableOffer(Struct, array_like=True, frozen=True):
-    """Where to find a table for reductions. `worker.table_reductions` explains the steps."""
+class AllreduceOffer(Struct, array_like=True, frozen=True):
+    """Where to find the table for an allreduce in shared memory. `worker.shared_allreduce` explains the steps."""
 
     pid: int
     descriptor: int
@@ -236,12 +260,12 @@ class Resolve(_Message, frozen=True):
     """A collective's result, on its way back."""
 
     iteration: int
-    verdict: Verdict
-    table: TableOffer | None = None
+    result: CollectiveResult
+    table: AllreduceOffer | None = None
 
 
 class OfferRing(_Message, frozen=True):
-    """Offers a queue in shared memory for the sender's further traffic. `worker.neighbours` explains the steps."""
+    """Offers a queue in shared memory for the sender's further traffic. `worker.shared_memory` explains the steps."""
 
     pid: int
     descriptor: int
@@ -250,6 +274,8 @@ class OfferRing(_Message, frozen=True):
 
 
 class AcceptRing(_Message, frozen=True):
+    """Answers `OfferRing`. It also says whether the receiver can read the sender's memory directly."""
+
     reads_memory: bool
 
 
@@ -268,48 +294,53 @@ class Slice(_Message, frozen=True):
     last: bool
 
 
-class Stock(_Message, frozen=True):
-    """Heads a parcel: the constant data of a block that the receiver will own."""
+class Prefetch(_Message, frozen=True):
+    """Heads a payload: the constant data of a block that the receiver will own."""
 
-    plan: int
+    handoff_id: int
     block: int
     state_bytes: int = 0
 
 
 class Move(_Message, frozen=True):
-    """Heads a parcel: a block's state and variables, to compute `iteration` from. Its unsaved output comes along."""
+    """Heads a payload: a block's state and variables, to compute `iteration` from. Its unsaved output comes along."""
 
     iteration: int
     block: int
     outputs: list[Emitted]
-    variable_bytes: int = 0  # at the end of the parcel
+    variable_bytes: int = 0  # at the end of the payload
+    unused_libraries: tuple[str, ...] = ()  # by the sender, which may leave before the next checkpoint
 
 
 class WarmUp(_Message, frozen=True):
-    """Heads a parcel: a recorded step, for a newcomer to replay before it joins. It answers with `Warmed`."""
+    """Heads a payload: a recorded step, for a new worker to replay before it joins. It answers with `Warmed`."""
 
-    plan: int
+    handoff_id: int
     slow_s: float  # what the first calls cost the sender
 
 
 class Warmed(_Message, frozen=True):
-    plan: int
+    """The new worker has replayed the step that `WarmUp` brought."""
+
+    handoff_id: int
 
 
-class Parcel(_Message, frozen=True):
-    """A parcel that is small enough for an ordinary link."""
+class Payload(_Message, frozen=True):
+    """A payload with its head. Only a small one travels on a link; the bulk channel carries the others."""
 
-    head: Stock | Move | WarmUp
+    head: Prefetch | Move | WarmUp
     body: memoryview
 
 
 class Acknowledge(_Message, frozen=True):
+    """The receiver of a `Move` now holds the block, so the sender may drop its own copy."""
+
     iteration: int
     block: int
 
 
 class BulkPort(_Message, frozen=True):
-    """Asks where to send large parcels (port 0), or answers."""
+    """With port 0, asks for the port of the receiver's bulk channel. With any other port, answers."""
 
     port: int
 
@@ -318,18 +349,18 @@ class BulkPort(_Message, frozen=True):
 
 
 class Succeed(_Message, frozen=True):
-    """Take charge from `epoch.first`, which is named already. Every earlier iteration is done."""
+    """Take charge from iteration `epoch.first`, which is announced already. Every earlier iteration is done."""
 
     epoch: Epoch
     assignment: int
-    plan: int
+    handoff_id: int
     retired: list[int]
     changes: list[Change]
     running_s: float
-    gauge: bytes
+    model: bytes  # the encoded state of the performance model
     base: Manifest | None
     save_in_s: float
-    roads: tuple[float, bool]  # how slow moves have been, and whether any was timed
+    bandwidth: tuple[float, bool]  # how slow moves have been, and whether any was timed
     eligible_s: float = 0.0  # until the job is within its claim again
 
 
@@ -340,7 +371,7 @@ PeerMessage = (
     | Proceed
     | SaveFinalStates
     | Finish
-    | Urge
+    | PaceUpload
     | Probe
     | Ready
     | Delayed
@@ -353,15 +384,15 @@ PeerMessage = (
     | Lost
     | Damaged
     | Failed
-    | Letters
+    | BlockMessages
     | Fragment
-    | Returned
+    | BuffersRead
     | OfferRing
     | AcceptRing
     | UseRing
     | Wake
     | Slice
-    | Parcel
+    | Payload
     | Warmed
     | Acknowledge
     | BulkPort

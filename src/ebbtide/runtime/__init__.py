@@ -1,1 +1,13 @@
-"""One job's workers and its coordinator."""
+"""The processes that run one job: its workers and its coordinator. Each is called a task.
+
+A worker computes blocks. The coordinator schedules iterations, resizes and checkpoints, and computes nothing. Each is a
+state machine with no I/O (`core.py`), inside a shell that connects it to sockets, the store and the clock (`shell.py`).
+Start with the docstring of `coordinator`, which defines the terms and follows a resize step by step.
+
+    main.py, context.py, loading.py   how a task starts, what the agent tells it, and how it builds the job
+    actions.py, shell.py              what the state machines ask for, and the part that both shells share
+    mesh.py, store_io.py              links to the other tasks, and background calls to the checkpoint store
+    collective_routes.py              which worker sends to which in a collective
+    core_table.py, shared_lock.py     the scheduler through which the jobs on a machine share its cores
+    warmup/                           has a new worker make its slow first calls before it joins
+"""

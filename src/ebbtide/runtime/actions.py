@@ -4,79 +4,73 @@ A shell carries actions out in order. In particular a `Note` is written before a
 """
 
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
+from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.control import JobReport
-from ebbtide.protocol.jobs import CheckpointRef
-from ebbtide.protocol.peer import Fragment, Move, PeerMessage, Place, Stock, WarmUp
+from ebbtide.protocol.peer import Fragment, Move, PeerMessage, Place, Prefetch, WarmUp
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import Draft, Extent, Kind, Piece
 
 
 @dataclass(slots=True)
 class Send:
-    """Dials any of the seats that has no link yet."""
+    """Send a message to these tasks, dialling any that has no link yet."""
 
-    seats: Sequence[int]
+    tasks: Sequence[int]
     message: PeerMessage
 
 
 @dataclass(slots=True)
 class Stream:
-    """Send these in order, as fast as the link takes them. Each must be encoded before the next is asked for.
+    """Send these fragments in order, as fast as the link takes them. Encode each before asking for the next.
 
-    Asking for one more than there are lets the sending block go on.
+    Exhausting the iterator lets the sending block go on.
     """
 
-    seat: int
+    task: int
     fragments: Iterator[Fragment]
 
 
 @dataclass(slots=True)
 class Connect:
-    """Learn these places and open links to `seats`. Each is answered by `on_connected` or `on_link_lost`."""
+    """Learn these places and open links to `tasks`. Each is answered by `on_connected` or `on_link_lost`."""
 
     places: dict[int, Place]
-    seats: Sequence[int]
+    tasks: Sequence[int]
 
 
 @dataclass(slots=True)
 class Note:
+    """Write a line in the history."""
+
     event: str
-    facts: dict[str, object]
+    facts: Mapping[str, object]
 
 
 @dataclass(slots=True)
-class Ship:
-    """Send a parcel, which may overtake messages or be overtaken. Its parts stay unchanged until it is acknowledged."""
+class SendPayload:
+    """Send a block's data, in no order with other messages. The parts stay unchanged until it is acknowledged."""
 
-    seat: int
-    head: Stock | Move | WarmUp
+    task: int
+    head: Prefetch | Move | WarmUp
     parts: Sequence[Buffer]
-    bulk: bool  # on a connection of its own, which flows while user code computes
-
-
-@dataclass(slots=True)
-class Reserve:
-    """Get memory ready for arriving blocks of these sizes. Answered by `on_reserved`."""
-
-    plan: int
-    sizes: list[int]
+    bulk: bool  # use the bulk channel, which keeps sending while user code computes
 
 
 @dataclass(slots=True)
 class Copy:
-    """Take these, in order, and turn them into pieces. Each stays unchanged until `on_copied` has answered for it."""
+    """Serialise these values for a checkpoint, in order. Each stays unchanged until `on_copied` is called for it."""
 
     originals: deque[tuple[Kind, int, object]]  # kind, block, value
     bulk: bool  # in a thread, while the blocks that are already copied compute
-    cpu_s: float = 0.0  # that saving the variables has taken already
+    cpu_s: float = 0.0  # the CPU time that saving the variables has taken already
 
 
 @dataclass(slots=True)
 class Store:
-    """Answered by `on_stored`, after any number of `on_store_delayed`."""
+    """Upload a worker's part of a checkpoint. Answered by `on_stored`, after any number of `on_store_delayed`."""
 
     iteration: int
     pieces: list[Piece]
@@ -92,19 +86,21 @@ class StoreFiles:
 
 @dataclass(slots=True)
 class Fetch:
-    """Answered by `on_fetched` for each piece, states last, or by `on_damaged`."""
+    """Read blocks from a checkpoint. Answered by `on_fetched` for each piece, states last, or by `on_damaged`."""
 
     extents: list[Extent]
 
 
 @dataclass(slots=True)
-class Report:
+class SendReport:
+    """Send a report to the controller."""
+
     report: JobReport
 
 
 @dataclass(slots=True)
 class FetchManifest:
-    """Answered by `on_manifest`, with the checkpoint's pieces too if they are this small; or by `on_damaged`."""
+    """Read a manifest, and the pieces too if they fit `most_bytes`. Answered by `on_manifest` or `on_damaged`."""
 
     ref: CheckpointRef
     most_bytes: int
@@ -112,14 +108,14 @@ class FetchManifest:
 
 @dataclass(slots=True)
 class Commit:
-    """Answered by `on_committed`, after any number of `on_store_delayed`."""
+    """Store a checkpoint's manifest. Answered by `on_committed`, after any number of `on_store_delayed`."""
 
     draft: Draft
 
 
 @dataclass(slots=True)
-class Announce:
-    """Make a checkpoint findable in the store, and delete the one that it replaces. Answered by `on_announced`."""
+class WriteMarker:
+    """Write a checkpoint's marker, and delete the checkpoint that it replaces. Answered by `on_marker_written`."""
 
     ref: CheckpointRef
     replaced: CheckpointRef | None
@@ -127,16 +123,20 @@ class Announce:
 
 @dataclass(slots=True)
 class DiscardRolledBack:
-    """Delete what earlier terms stored after the checkpoint that this term began from."""
+    """Delete what earlier attempts stored after the checkpoint that this attempt began from."""
 
     restored: CheckpointRef | None
 
 
 @dataclass(slots=True)
 class Sweep:
+    """Delete the checkpoints of iterations before `keep_from`."""
+
     keep_from: int
 
 
-WorkerAction = Send | Stream | Connect | Note | Ship | Reserve | Copy | Store | StoreFiles | Fetch
-CoordinatorAction = Send | Connect | Note | Report | FetchManifest | Commit | Announce | DiscardRolledBack | Sweep
+WorkerAction = Send | Stream | Connect | Note | SendPayload | Copy | Store | StoreFiles | Fetch
+CoordinatorAction = (
+    Send | Connect | Note | SendReport | FetchManifest | Commit | WriteMarker | DiscardRolledBack | Sweep
+)
 Action = WorkerAction | CoordinatorAction

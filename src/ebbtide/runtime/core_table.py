@@ -1,7 +1,7 @@
 """A machine's core scheduler: a table in shared memory of who holds each core and who waits for one.
 
 There is no scheduler process. Whoever changes the table then hands the free cores to the best waiters, in the order
-that `policy.priority` defines. A holder normally gives way between two blocks. One that stays in a block for over
+that `autoscale.priority` defines. A holder normally gives way between two blocks. One that stays in a block for over
 `TURN_S` while a better worker waits is suspended with SIGSTOP, and continued when it is the best waiter again.
 See journal/core-scheduler.md.
 
@@ -20,8 +20,8 @@ from collections.abc import Iterator
 import numpy as np
 from msgspec import Struct
 
-from ebbtide import linux
-from ebbtide.history import History
+from ebbtide.base import linux
+from ebbtide.base.history import History
 from ebbtide.runtime.shared_lock import LOCK_BYTES, SharedLock
 
 WORKERS_PER_CORE = 32  # the most that a machine runs
@@ -30,8 +30,9 @@ MARGIN_S = 0.01  # a core is taken from its holder only for a deadline that is t
 REVIEW_GAP_S = 0.005  # however many workers wait, the table is reviewed no more often
 NOBODY = 0  # places are numbered from 1
 WHOLE = -1e12  # the deadline of a worker that keeps a whole core
-_INELIGIBLE_S = 1e9  # is added to the deadline of a worker that has used up its job's claim
+_INELIGIBLE_S = 1e9  # added to the deadline of a worker whose job has used up its claim
 _COLUMNS = 15
+_WAITER_COLUMNS = [0, 1, 2, 6, 7, 9]  # those that order the waiters
 
 
 class Cores(Struct, frozen=True):
@@ -53,7 +54,7 @@ class Cores(Struct, frozen=True):
 class CoreTable:
     """One process's view of the table.
 
-    Each worker has a place, which indexes the columns. Times are those of `time.perf_counter`, which on Linux is the
+    Each worker has a place: its index in every column. Times are those of `time.perf_counter`, which on Linux is the
     same clock in every process.
     """
 
@@ -65,14 +66,15 @@ class CoreTable:
         columns: list[memoryview[float]] = [column.data.cast("B").cast("d") for column in words]
         # The worker writes these without the lock.
         self.due_at, self.eligible_at = columns[:2]  # its job's priority
-        self.charged_until, self.share, self.charged_at = columns[2:5]  # its own virtual clock, within an iteration
+        # Its virtual clock, which runs 1/share as fast while it has a core.
+        self.charged_until, self.share, self.charged_at = columns[2:5]
         self.turn_ends_at = columns[5]  # from then on it may be suspended
         self.progress = columns[6]  # orders the workers of one job: the iteration, and then the time computed in it
         # These change only under the lock.
-        self.waiting, self.pid, self.job, self.bell, self.suspended_at, self.suspended_s = columns[7:13]
+        self.waiting, self.pid, self.job, self.socket_name, self.suspended_at, self.suspended_s = columns[7:13]
         self.holder = columns[13][: cores.count]  # by core
         self.best_waiter, self.crowded, self._reviewed_at = (columns[14][word : word + 1] for word in range(3))
-        self._arrays = [*words[:3], words[6], words[7], words[9]]  # the columns that order the waiters
+        self._words = words
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._to_wake: list[int] = []
 
@@ -83,7 +85,7 @@ class CoreTable:
         with self.changing():
             place = self.pid.tolist().index(0, 1)
             self.pid[place], self.job[place] = os.getpid(), job
-            self.bell[place], self.suspended_s[place] = int(self.socket.getsockname()[1:], 16), 0.0
+            self.socket_name[place], self.suspended_s[place] = int(self.socket.getsockname()[1:], 16), 0.0
         return place
 
     def remove(self, pid: int) -> None:
@@ -97,22 +99,27 @@ class CoreTable:
         """The pids of the workers that the scheduler has stopped."""
         return {int(pid) for pid, since in zip(self.pid, self.suspended_at, strict=True) if since}
 
+    def time_suspended(self) -> dict[int, float]:
+        """By pid, the seconds for which the scheduler has stopped each worker so far."""
+        now, rows = time.perf_counter(), zip(self.pid, self.suspended_s, self.suspended_at, strict=True)
+        return {int(pid): total_s + (since and now - since) for pid, total_s, since in rows if pid}
+
     def core_of(self, place: int) -> int | None:
         holders = self.holder.tolist()
         return holders.index(place) if place in holders else None
 
     def rank(self, place: int, now: float) -> float:
-        """The lowest goes first."""
+        """The worker's place in the order for cores. The lowest goes first."""
         ineligible = self.eligible_at[place] > now or self.charged_until[place] > now
         return self.due_at[place] + _INELIGIBLE_S * ineligible
 
     def outranks(self, place: int, holder: int, now: float) -> bool:
-        """Workers of one job differ only in whether they are eligible."""
+        """Whether a waiter should get the holder's core. Within one job only eligibility counts."""
         margin_s = _INELIGIBLE_S / 2 if self.job[place] == self.job[holder] else MARGIN_S
         return self.rank(place, now) < self.rank(holder, now) - margin_s
 
     def lags(self, place: int, holder: int, by_s: float) -> bool:
-        """Whether a waiter of the holder's own job is this far behind it. Taking turns, the two finish together."""
+        """Whether a waiter is this far behind a holder of the same job. By taking turns, the two finish together."""
         return self.job[place] == self.job[holder] and self.progress[place] + by_s < self.progress[holder]
 
     def charge(self, place: int, now: float) -> None:
@@ -128,7 +135,7 @@ class CoreTable:
             self.holder[core] = NOBODY
 
     def review(self) -> None:
-        """Acts on what time alone has changed: who is eligible, and whose turn is over."""
+        """Acts on changes that come with time alone: who is eligible, and whose turn is over."""
         if time.perf_counter() - self._reviewed_at[0] > REVIEW_GAP_S:
             with self.changing():
                 pass
@@ -140,29 +147,30 @@ class CoreTable:
             yield
             self._reviewed_at[0] = now = time.perf_counter()
             self._hand_out(now)
-        while self._to_wake:  # after unlocking, since a worker that wakes may take our CPU
+        while self._to_wake:  # after unlocking, since a worker that wakes may take this process's CPU
             with contextlib.suppress(OSError):  # it has ended, or has not yet read earlier wake-ups
-                self.socket.sendto(b"!", b"\0%05x" % int(self.bell[self._to_wake.pop()]))
+                self.socket.sendto(b"!", b"\0%05x" % int(self.socket_name[self._to_wake.pop()]))
 
     def _hand_out(self, now: float) -> None:
         holder, best = self.holder, self._find_best_waiter(now)
         while best and (core := self._free_core_for(best, now)) is not None:
-            self._grant(core, best, now)
+            self._grant(core, best)
             best = self._find_best_waiter(now)
         # A job never suspends its own workers, so its waiters must not stand in the way of another job's.
         while best and (rival := self._find_best_waiter(now, self.job[best])):
             if (core := self._free_core_for(rival, now)) is None:
                 break
-            self._grant(core, rival, now)
+            self._grant(core, rival)
             best = self._find_best_waiter(now)
-        # If whole cores leave none for a waiter, their holders must lend too, or two jobs could wait for each other.
+        # If workers with whole cores hold them all, those must lend theirs too, or two jobs could wait for each other.
         crowded = bool(best) and all(self.due_at[int(place)] == WHOLE for place in holder)
         if crowded:
             self._to_wake += map(int, holder)
         self.best_waiter[0], self.crowded[0] = best, crowded
 
     def _find_best_waiter(self, now: float, but_job: float | None = None) -> int:
-        due_at, eligible_at, charged_until, progress, waiting, job = self._arrays
+        # It works on a copy, since a process that has lost the lock may still be writing.
+        due_at, eligible_at, charged_until, progress, waiting, job = self._words[_WAITER_COLUMNS]
         places = waiting.nonzero()[0]
         if but_job is not None:
             places = places[job[places] != but_job]
@@ -188,26 +196,29 @@ class CoreTable:
             return None
         pid, core = int(self.pid[worst]), holders.index(worst)
         self.holder[core] = NOBODY
+        now = time.perf_counter()  # see `_grant`
         self._history.note("core_taken", pid=pid, at=round(now, 6))
-        if linux.is_running(pid):  # a process that someone else has stopped is not ours to continue
+        if linux.is_running(pid):  # the scheduler must not continue a process that someone else has stopped
             self.suspended_at[worst], self.waiting[worst] = now, 1.0
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGSTOP)
         return core
 
-    def _grant(self, core: int, place: int, now: float) -> None:
-        pid, since = int(self.pid[place]), self.suspended_at[place]
+    def _grant(self, core: int, place: int) -> None:
+        # Each change of holder reads the clock afresh. A process that is short of CPU can take a second to hand out
+        # the cores, during which the earlier holders still had them.
+        now, pid, since = time.perf_counter(), int(self.pid[place]), self.suspended_at[place]
         with contextlib.suppress(ProcessLookupError):  # the agent will remove it
             if self.cpus:
                 os.sched_setaffinity(pid, [self.cpus[core]])  # for its wake-up only; `Turns` undoes it
             if since:
                 self._history.note("core_returned", pid=pid, at=round(now, 6))
                 self.suspended_s[place] += now - since
-                os.kill(pid, signal.SIGCONT)  # while it is still a waiter, in case we are killed here
+                os.kill(pid, signal.SIGCONT)  # while it is still a waiter, in case this process is killed here
                 if self.cpus:
                     os.sched_setaffinity(pid, self.cpus)
             elif pid != os.getpid():
                 self._to_wake.append(place)
-        # A block that is continued has had its turn, so a better worker need not wait for it again.
+        # A continued worker has had its turn, so a better one need not wait for it again.
         self.charged_at[place], self.turn_ends_at[place] = now, now if since else now + TURN_S
         self.holder[core], self.waiting[place], self.suspended_at[place] = place, 0.0, 0.0

@@ -1,4 +1,4 @@
-"""Builds a job in a process on a cluster's machine. The process belongs to that job from then on."""
+"""Builds a job in a worker's process, which belongs to that job from then on, and gives it its stored inputs."""
 
 import sys
 from functools import partial
@@ -7,37 +7,40 @@ from typing import Any
 
 from numpy.typing import NDArray
 
+from ebbtide.arithmetic.libraries import imports
 from ebbtide.job.api import JobError
 from ebbtide.job.inputs import Opened, portable_name, use_source
+from ebbtide.job.loading.program import Program
 from ebbtide.job.mpi_guard import refuse_mpi
 from ebbtide.job.numerics import build_dtype
-from ebbtide.job.program import Program
 from ebbtide.job.ranks.rank import ProgramRanks
 from ebbtide.job.tiles import Box, TiledArray
-from ebbtide.protocol.control import Ticket
-from ebbtide.runtime.patience import PatientStore
-from ebbtide.store.catalog import beside, read_catalog
+from ebbtide.protocol.control import LaunchSpec
+from ebbtide.runtime.store_io import RetryingStore
+from ebbtide.store.bundle import beside, read_bundle_index
 from ebbtide.store.chunks import ChunkReader
 from ebbtide.store.redundancy import DamagedError
+from ebbtide.transport.network import Network
 
 CODE_FOLDER = "code"  # within a process's own folder: its copy of the shipped files
 
 
-def build_job(ticket: Ticket, folder: Path) -> ProgramRanks:
+def build_job(launch: LaunchSpec, network: Network, folder: Path) -> ProgramRanks:
     """Imports and builds the job from this process's own copy of its files. Raises JobError."""
-    spec = ticket.spec
+    spec = launch.spec
     refuse_mpi()
-    use_source(StoredInputs(ticket, folder))
+    use_source(StoredInputs(launch, network, folder))
+    imports.start()
     return ProgramRanks(Program(folder, spec.entry).__enter__(), spec.params, spec.blocks)
 
 
 class StoredInputs:
     """The `Source` that reads a job's inputs from the store. `folder` is this process's copy of the job's files."""
 
-    def __init__(self, ticket: Ticket, folder: Path) -> None:
-        self._code_key, self._folder = ticket.code_key, folder
-        self._reader = ChunkReader(PatientStore(ticket.blobs, self._note_trouble))
-        self._inputs = {(name, one.dataset): one for one in read_catalog(folder).inputs for name in one.names}
+    def __init__(self, launch: LaunchSpec, network: Network, folder: Path) -> None:
+        self._code_key, self._folder = launch.code_key, folder
+        self._reader = ChunkReader(RetryingStore(launch.blobs, network, self._note_trouble))
+        self._inputs = {(name, one.dataset): one for one in read_bundle_index(folder).inputs for name in one.names}
         self._trouble: str | None = None
 
     def open(self, path: str, dataset: str | None) -> Opened:

@@ -1,4 +1,4 @@
-"""Where a seat's process begins."""
+"""The entry point of a task's process."""
 
 import asyncio
 from functools import partial
@@ -6,17 +6,17 @@ from typing import Any
 
 import uvloop
 
-from ebbtide.history import History
-from ebbtide.job.position import tracker
+from ebbtide.base.history import History
+from ebbtide.job.process.position import tracker
 from ebbtide.protocol import peer
+from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.coordinator.shell import CoordinatorShell
 from ebbtide.runtime.mesh import Mesh
-from ebbtide.runtime.seat import Seat
 from ebbtide.runtime.worker.shell import WorkerShell
 
 
-def run(seat: Seat) -> None:
-    """Serves until the agent ends the process. An error of our own ends it too: a new term is always safe."""
+def run(context: TaskContext) -> None:
+    """Runs the task until the agent ends it. An internal error ends it too, since a new attempt is always safe."""
     loop = uvloop.new_event_loop()
     ended: asyncio.Future[None] = loop.create_future()
 
@@ -28,29 +28,29 @@ def run(seat: Seat) -> None:
     tracker.on_enter = partial(asyncio._set_running_loop, None)
     tracker.on_leave = partial(asyncio._set_running_loop, loop)
     loop.set_exception_handler(crash)
-    loop.run_until_complete(_serve(seat, ended))
+    loop.run_until_complete(_serve(context, ended))
 
 
-async def _serve(seat: Seat, ended: asyncio.Future[None]) -> None:
-    order = seat.order
-    history = History(order.role, job=order.job, term=order.term, seat=order.seat, machine=seat.machine)
-    if order.role == "coordinator" or seat.ranks is None:
-        mesh = CoordinatorShell(seat, history).mesh
-    elif isinstance(seat.ranks, str):
-        mesh = _refusing(seat, seat.ranks)
+async def _serve(context: TaskContext, ended: asyncio.Future[None]) -> None:
+    order = context.order
+    history = History(order.role, job=order.job, term=order.term, seat=order.task, machine=context.machine)
+    if order.role == "coordinator" or context.ranks is None:
+        mesh = CoordinatorShell(context, history).mesh
+    elif isinstance(context.ranks, str):
+        mesh = _refusing(context, context.ranks)
     else:
-        mesh = WorkerShell(seat, seat.ranks, history).mesh
+        mesh = WorkerShell(context, context.ranks, history).mesh
     await mesh.listen()
     await ended
 
 
-def _refusing(seat: Seat, cause: str) -> Mesh:
-    """A worker on whose machine the job would not load can only say why."""
+def _refusing(context: TaskContext, cause: str) -> Mesh:
+    """Stands in for a worker that could not load the job. It answers each `Prepare` with the cause."""
 
     def refuse(sender: int, messages: list[peer.PeerMessage]) -> None:
         if any(isinstance(message, peer.Prepare) for message in messages):
             mesh.post([sender], peer.Failed(cause))
             mesh.flush()
 
-    mesh = Mesh(seat, refuse, lambda _: None, lambda _, __: None)
+    mesh = Mesh(context, refuse, lambda _: None, lambda _, __: None)
     return mesh

@@ -1,19 +1,19 @@
-"""The links from one seat to the other seats of its term."""
+"""The links from one task to the other tasks of its attempt, and the slicing of messages that are too long for them."""
 
 import asyncio
 import contextlib
 import select
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 
 import msgspec
 
-from ebbtide.net.handshake import only
-from ebbtide.net.link import DialledLink, Link, Server
+from ebbtide.base.linux import name_file_limit
 from ebbtide.protocol.peer import PeerMessage, Place, Slice
-from ebbtide.runtime.seat import Seat
-from ebbtide.runtime.slices import Joiner, sliced
+from ebbtide.runtime.context import TaskContext
+from ebbtide.transport.handshake import only
+from ebbtide.transport.link import DialledLink, Link, Server
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(list[PeerMessage]).decode
@@ -21,111 +21,146 @@ _decode = msgspec.msgpack.Decoder(list[PeerMessage]).decode
 _MOST_EVENTS = 64
 SLICE_BYTES = 64 << 20  # a longer message is cut up, since a link limits its frames
 
+_decode_one = msgspec.msgpack.Decoder(PeerMessage).decode
 
-def target_name(term: int, seat: int) -> str:
-    """A dialler's proof is bound to this, so a link never reaches another term, or a seat that has reused a port."""
-    return f"{term}/{seat}"
+
+def sliced(encoded: bytes, most_bytes: int) -> list[bytes]:
+    """The encoded message itself, or encoded slices of it that each hold `most_bytes`."""
+    if len(encoded) <= most_bytes:
+        return [encoded]
+    view = memoryview(encoded)
+    return [
+        _encode(Slice(view[start : start + most_bytes], start + most_bytes >= len(view)))
+        for start in range(0, len(view), most_bytes)
+    ]
+
+
+class Joiner:
+    """Joins `peer.Slice` messages again. Slices from one sender must arrive in order."""
+
+    def __init__(self) -> None:
+        self._joined: defaultdict[int, bytearray] = defaultdict(bytearray)
+
+    def add(self, task: int, piece: Slice) -> PeerMessage | None:
+        """Returns the message, once it is whole."""
+        self._joined[task] += piece.data
+        return _decode_one(self._joined.pop(task)) if piece.last else None
+
+    def forget(self, task: int) -> None:
+        self._joined.pop(task, None)
+
+
+def target_name(attempt: int, task: int) -> str:
+    """The name that a dialler must ask for, so that a link never reaches another attempt or a reused port."""
+    return f"{attempt}/{task}"
 
 
 class Mesh:
-    """Either end may dial. Each end sends on the first link that it had, so order holds even if both do.
+    """One task's links, which are dialled on first use.
 
-    A seat whose link has broken is never dialled again: what was in flight is unknown.
+    Either end may dial. Each end sends on the first link that it had, so order holds even if both do. A task whose link
+    has broken is never dialled again, since it is unknown which messages were lost.
     """
 
     def __init__(
         self,
-        seat: Seat,
+        context: TaskContext,
         on_messages: Callable[[int, list[PeerMessage]], None],
         on_connected: Callable[[int], None],
         on_lost: Callable[[int, str], None],
+        on_room: Callable[[], None] = lambda: None,
     ) -> None:
+        """`on_room` is called when `has_room` may have become true for some task."""
         self.places: dict[int, Place] = {}
-        self._seat = seat
+        self._context = context
         self._on_messages, self._on_connected, self._on_lost = on_messages, on_connected, on_lost
-        self._name = target_name(seat.order.term, seat.order.seat)
+        self._name = target_name(context.order.term, context.order.task)
         self._links: dict[int, Link] = {}
         self._open: set[int] = set()
         self._lost: set[int] = set()
         self._outbox: defaultdict[int, list[bytes]] = defaultdict(list)
         self._joiner = Joiner()
         self._loop = asyncio.get_running_loop()
-        self._poller, self._polled = select.epoll(), dict[int, tuple[int, Link]]()  # seat and link, by descriptor
+        self._poller, self._polled = select.epoll(), dict[int, tuple[int, Link]]()  # task and link, by descriptor
         self._take: Callable[[int, PeerMessage], bool] | None = None  # set during a `pull`
-        self._put_off: deque[Callable[[], None]] = deque()  # what a `pull` found for the event loop, in order
-        self._congested: set[int] = set()  # seats whose link may hold bytes that the kernel has not taken
-        self._unpulled = False
-        self.on_room: Callable[[], None] | None = None  # called when `has_room` may have become true for some seat
+        # Events that a `pull` has deferred to the event loop, in order.
+        self._deferred: deque[Callable[[], None]] = deque()
+        self._congested: set[int] = set()  # tasks whose link may hold bytes that the kernel has not taken
+        self._unpulled = False  # a link has data that only the event loop can read
+        self._on_room = on_room
 
     async def listen(self) -> None:
-        identity = self._seat.ticket.identity
+        identity = self._context.launch.identity
         Server(
-            self._seat.listener,
+            self._context.listener,
             identity,
+            self._context.network,
             target=self._name,
             secret_for=only(identity),
             on_link=self._accept,
             large_records=True,
         )
 
-    def connect(self, seats: Iterable[int]) -> list[int]:
-        """Returns those that are connected already."""
-        for seat in seats:
-            self._link(seat)
-        return [seat for seat in seats if seat in self._open]
+    def add_places(self, places: Mapping[int, Place]) -> None:
+        self.places |= places
 
-    def post(self, seats: Iterable[int], message: PeerMessage) -> None:
-        """Queues the message until `flush`, so that all for one seat take one system call."""
+    def connect(self, tasks: Iterable[int]) -> list[int]:
+        """Dials the tasks, and returns those that are connected already."""
+        for task in tasks:
+            self._link(task)
+        return [task for task in tasks if task in self._open]
+
+    def post(self, tasks: Iterable[int], message: PeerMessage) -> None:
+        """Queues the message until `flush`, so that all for one task take one system call."""
         encoded = _encode(message)
-        for seat in seats:
-            self.post_encoded(seat, encoded)
+        for task in tasks:
+            self.post_encoded(task, encoded)
 
-    def post_encoded(self, seat: int, encoded: bytes) -> None:
-        self._outbox[seat] += sliced(encoded, SLICE_BYTES)
+    def post_encoded(self, task: int, encoded: bytes) -> None:
+        self._outbox[task] += sliced(encoded, SLICE_BYTES)
 
     def flush(self) -> None:
         self._unpulled = False
         if not self._outbox:
             return
         outbox, self._outbox = self._outbox, defaultdict(list)
-        for seat, messages in outbox.items():
-            if not (link := self._link(seat)):
+        for task, messages in outbox.items():
+            if not (link := self._link(task)):
                 continue
             if len(messages) > 1 and sum(map(len, messages)) < SLICE_BYTES:
                 link.send(_encode([*map(msgspec.Raw, messages)]))
             else:
-                self._send_singly(seat, link, messages)
+                self._send_singly(task, link, messages)
             if not link.has_room:
-                self._congested.add(seat)
+                self._congested.add(task)
 
-    def _send_singly(self, seat: int, link: Link, messages: list[bytes]) -> None:
+    def _send_singly(self, task: int, link: Link, messages: list[bytes]) -> None:
         for at, message in enumerate(messages):
             # A full slice waits for the one before it, because the event loop breaks a link that holds 2 GiB unsent.
             if len(message) > SLICE_BYTES and not link.has_room:
-                self._outbox[seat] = messages[at:]
+                self._outbox[task] = messages[at:]
                 return
-            link.send(b"\x91" + message)
+            link.send(b"\x91" + message)  # 0x91 begins a msgpack array of one item
 
     def _found_room(self) -> None:
         if self._outbox:
             self._loop.call_soon(self.flush)
-        if self.on_room:
-            self.on_room()
+        self._on_room()
 
-    def send_now(self, seat: int, encoded: bytes) -> None:
-        """Sends at once if nothing is queued for the seat, and else posts. It needs no running event loop."""
-        if seat not in self._open or seat in self._outbox or len(encoded) > SLICE_BYTES:
-            self.post_encoded(seat, encoded)
+    def send_now(self, task: int, encoded: bytes) -> None:
+        """Sends at once if nothing is queued for the task, and otherwise queues. It needs no running event loop."""
+        if task not in self._open or task in self._outbox or len(encoded) > SLICE_BYTES:
+            self.post_encoded(task, encoded)
             return
-        link = self._links[seat]
+        link = self._links[task]
         link.send(b"\x91" + encoded)
         if not link.has_room:
-            self._congested.add(seat)
+            self._congested.add(task)
 
     def pull(self, take: Callable[[int, PeerMessage], bool]) -> bool:
-        """Reads the links with no turn of the event loop, which need not be running. Returns whether any had news.
+        """Reads the links directly, since a turn of the event loop is slow. Returns whether any had data.
 
-        Each message is offered to `take`. Those that it refuses, and all other events, wait for the loop.
+        Each message is offered to `take`. Those that it refuses, and all other events, are deferred to the loop.
         """
         events, self._unpulled = self._poller.poll(0, _MOST_EVENTS), False
         if not events:
@@ -143,49 +178,50 @@ class Mesh:
     def needs_loop(self) -> bool:
         """Whether something waits for `flush` and a turn of the event loop."""
         if self._congested:
-            self._congested = {seat for seat in self._congested if seat in self._open and not self.has_room(seat)}
-        return bool(self._outbox or self._put_off or self._congested or self._unpulled)
+            self._congested = {task for task in self._congested if task in self._open and not self.has_room(task)}
+        return bool(self._outbox or self._deferred or self._congested or self._unpulled)
 
-    def has_room(self, seat: int) -> bool:
-        """Whether a message for the seat would leave at once."""
-        link = self._link(seat)
-        return link is not None and link.has_room and seat not in self._outbox
+    def has_room(self, task: int) -> bool:
+        """Whether a message for the task would leave at once."""
+        link = self._link(task)
+        return link is not None and link.has_room and task not in self._outbox
 
-    def _link(self, seat: int) -> Link | None:
-        link = self._links.get(seat)
-        if link is None and seat not in self._lost:
-            place, identity = self.places[seat], self._seat.ticket.identity
-            link = self._links[seat] = DialledLink(
+    def _link(self, task: int) -> Link | None:
+        link = self._links.get(task)
+        if link is None and task not in self._lost:
+            place, identity = self.places[task], self._context.launch.identity
+            link = self._links[task] = DialledLink(
                 place.address,
                 identity,
+                self._context.network,
                 server=identity.name,
-                target=target_name(self._seat.order.term, seat),
+                target=target_name(self._context.order.term, task),
                 label=self._name,
-                on_frame=partial(self._receive, seat),
-                on_close=partial(self._close, seat),
-                on_open=partial(self._opened, seat),
-                machine_local=place.machine == self._seat.machine,
+                on_frame=partial(self._receive, task),
+                on_close=partial(self._close, task),
+                on_open=partial(self._opened, task),
+                machine_local=place.machine == self._context.machine,
                 large_records=True,
             )
             link.on_room = self._found_room
         return link
 
     def _accept(self, link: Link) -> None:
-        term, _, number = link.label.partition("/")
-        if term != str(self._seat.order.term) or (seat := int(number)) in self._lost:
+        attempt, _, number = link.label.partition("/")
+        if attempt != str(self._context.order.term) or (task := int(number)) in self._lost:
             link.close()
             return
-        link.on_frame, link.on_close = partial(self._receive, seat), partial(self._close, seat)
+        link.on_frame, link.on_close = partial(self._receive, task), partial(self._close, task)
         link.on_room = self._found_room
-        if self._links.setdefault(seat, link) is link:
-            self._opened(seat)
+        if self._links.setdefault(task, link) is link:
+            self._opened(task)
         else:
-            self._watch(seat, link)
+            self._watch(task, link)
 
-    def _watch(self, seat: int, link: Link) -> None:
+    def _watch(self, task: int, link: Link) -> None:
         if link.descriptor in self._polled:
             self._unwatch(link.descriptor)
-        self._polled[link.descriptor] = seat, link
+        self._polled[link.descriptor] = task, link
         self._poller.register(link.descriptor, select.EPOLLIN)
 
     def _unwatch(self, descriptor: int) -> None:
@@ -193,39 +229,39 @@ class Mesh:
         with contextlib.suppress(OSError):  # its socket is closed already
             self._poller.unregister(descriptor)
 
-    def _opened(self, seat: int) -> None:
-        self._open.add(seat)
-        self._watch(seat, self._links[seat])
-        self._on_connected(seat)
+    def _opened(self, task: int) -> None:
+        self._open.add(task)
+        self._watch(task, self._links[task])
+        self._on_connected(task)
 
-    def _receive(self, seat: int, frame: bytes) -> None:
+    def _receive(self, task: int, frame: bytes) -> None:
         messages = _decode(frame)
         if type(piece := messages[0]) is Slice:
-            messages = [whole] if (whole := self._joiner.add(seat, piece)) else []
+            messages = [whole] if (whole := self._joiner.add(task, piece)) else []
         if take := self._take:
-            messages = [message for message in messages if not take(seat, message)]
+            messages = [message for message in messages if not take(task, message)]
         if messages:
-            self._in_order(partial(self._on_messages, seat, messages))
+            self._in_order(partial(self._on_messages, task, messages))
 
     def _in_order(self, event: Callable[[], None]) -> None:
         """Handles the event after all earlier ones: now, or from the event loop if this is during a `pull`."""
-        self._put_off.append(event)
+        self._deferred.append(event)
         if self._take:
             self._loop.call_soon(self._catch_up)
         else:
             self._catch_up()
 
     def _catch_up(self) -> None:
-        while self._put_off:
-            self._put_off.popleft()()
+        while self._deferred:
+            self._deferred.popleft()()
 
-    def _close(self, seat: int, cause: str) -> None:
-        if seat not in self._lost:
-            self._lost.add(seat)
-            self._open.discard(seat)
-            self._joiner.forget(seat)
+    def _close(self, task: int, cause: str) -> None:
+        if task not in self._lost:
+            self._lost.add(task)
+            self._open.discard(task)
+            self._joiner.forget(task)
             with contextlib.suppress(KeyError):
-                self._links.pop(seat).close()
-            for descriptor in [descriptor for descriptor, (other, _) in self._polled.items() if other == seat]:
+                self._links.pop(task).close()
+            for descriptor in [descriptor for descriptor, (other, _) in self._polled.items() if other == task]:
                 self._unwatch(descriptor)
-            self._in_order(partial(self._on_lost, seat, cause))
+            self._in_order(partial(self._on_lost, task, name_file_limit(cause)))

@@ -17,6 +17,8 @@ _libc = ctypes.CDLL(None)
 
 
 class SharedLock:
+    """A context manager that locks the mutex at the start of `memory`."""
+
     def __init__(self, memory: memoryview) -> None:
         start = ctypes.addressof(ctypes.c_char.from_buffer(memory))
         self._mutexes = [ctypes.c_void_p(start + number * MUTEX_BYTES) for number in range(MUTEXES)]

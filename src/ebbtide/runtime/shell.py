@@ -5,46 +5,53 @@ from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from typing import Protocol
 
-from ebbtide.history import History
+from ebbtide.base.history import History
 from ebbtide.protocol.peer import PeerMessage
 from ebbtide.runtime.actions import Action, Connect, Note, Send
+from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.mesh import Mesh
-from ebbtide.runtime.seat import Seat
 
 
 class Core(Protocol):
+    """What a shell needs from either state machine."""
+
     def take_actions(self) -> Sequence[Action]: ...
 
-    def on_connected(self, seat: int) -> None: ...
+    def on_connected(self, task: int) -> None: ...
 
 
 class Shell(ABC):
+    """Connects a state machine to its links and its history."""
+
     _core: Core
 
-    def __init__(self, seat: Seat, history: History) -> None:
-        self._seat, self._history = seat, history
+    def __init__(self, context: TaskContext, history: History) -> None:
+        self._context, self._history = context, history
         self._loop = asyncio.get_running_loop()
-        self.mesh = Mesh(seat, self._on_messages, self._on_connected, self._on_lost)
+        self.mesh = Mesh(context, self._on_messages, self._on_connected, self._on_lost, self._wake)
 
     @abstractmethod
     def _on_messages(self, sender: int, messages: list[PeerMessage]) -> None: ...
 
     @abstractmethod
-    def _on_lost(self, seat: int, cause: str) -> None: ...
+    def _on_lost(self, task: int, cause: str) -> None: ...
 
     @abstractmethod
     def _perform(self, action: Action) -> None:
-        """Carries out an action that only this kind of seat asks for."""
+        """Carries out an action that only this kind of task asks for."""
 
-    def _on_connected(self, seat: int) -> None:
-        self._core.on_connected(seat)
+    def _wake(self) -> None:  # noqa: B027
+        """Something that the task may be waiting for has become available. Only a worker ever waits so."""
+
+    def _on_connected(self, task: int) -> None:
+        self._core.on_connected(task)
         self._act()
 
     def _send(self, action: Send) -> None:
-        self.mesh.post(action.seats, action.message)
+        self.mesh.post(action.tasks, action.message)
 
     def _act(self) -> None:
-        """Called after every event."""
+        """Carries out the state machine's actions. Called after every event."""
         while actions := self._core.take_actions():
             for action in actions:
                 match action:
@@ -53,9 +60,9 @@ class Shell(ABC):
                     case Note():
                         self._history.note(action.event, **action.facts)
                     case Connect():
-                        self.mesh.places |= action.places
-                        for seat in self.mesh.connect(action.seats):
-                            self._core.on_connected(seat)
+                        self.mesh.add_places(action.places)
+                        for task in self.mesh.connect(action.tasks):
+                            self._core.on_connected(task)
                     case _:
                         self._perform(action)
         self.mesh.flush()

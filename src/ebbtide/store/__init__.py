@@ -1,1 +1,20 @@
-"""Durable records and checkpoints."""
+"""Durable storage. Ebbtide has two stores, each with an embedded backend and a replicated one.
+
+The record store holds the controller's small, changing records, and elects the leader:
+
+    records       the interface, and what a commit guarantees
+    sqlite, etcd  the backends; `etcd_gateway` is the HTTP client for etcd
+
+The checkpoint store holds large objects, which are never overwritten:
+
+    blobs               the interface
+    directory, s3       the backends; `disk` writes files that survive a power loss
+    redundancy, chunks  checksums and repair: by a second copy, or by parity
+    checkpoint          a job's checkpoints; `markers` names those that no controller has recorded
+    published           a checkpoint's result and output, as clients read them
+    bundle, files       a job's large input files, and the files that its workers wrote
+    origin              the copied state of a job that starts from another job
+    tree                the sorted map that holds the catalogue of archived jobs
+
+`servers` runs the etcd and Garage processes of a replicated deployment.
+"""

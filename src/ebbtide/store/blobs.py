@@ -1,6 +1,6 @@
-"""The checkpoint store: objects under keys that are never written twice.
+"""The interface of the checkpoint store: immutable objects, under keys that are never written twice.
 
-Both backends check keys and ranges with the functions here, so that they behave alike.
+Both backends validate keys and ranges with the functions here, so that they behave alike.
 """
 
 import re
@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 
 from msgspec import Struct
 
-from ebbtide.net.sockets import is_loopback
+from ebbtide.transport.sockets import is_loopback
 
 Buffer = bytes | bytearray | memoryview
 
@@ -20,7 +20,7 @@ _FULL = "the checkpoint store is full"
 _SEGMENT = r"[A-Za-z0-9_-][A-Za-z0-9_.=-]{0,199}"
 _KEY = re.compile(rf"{_SEGMENT}(/{_SEGMENT}){{0,15}}")
 MAX_KEY_LENGTH = 900
-SPACE_KEY = ".space"  # no object's key; our Garage nodes answer a read of it with their free space
+SPACE_KEY = ".space"  # not a valid key; Ebbtide's Garage nodes answer a read of it with their free space
 
 
 class BlobsError(Exception):
@@ -49,6 +49,7 @@ class Space(Struct, frozen=True):
     free_bytes: int
     total_bytes: int
     keeps_deleted_s: float = 0.0  # a deleted object's space is free only after this long
+    draft_bytes: int = 0  # of objects that are being written, or whose writer was killed
 
 
 class Objects(Protocol):
@@ -80,10 +81,14 @@ class Blobs(Objects, Protocol):
 
 
 class DirectorySpec(Struct, frozen=True, tag="directory", tag_field="kind"):
+    """Settings of a checkpoint store in a folder."""
+
     path: str
 
 
 class S3Spec(Struct, frozen=True, tag="s3", tag_field="kind"):
+    """Settings of a checkpoint store in an S3 bucket."""
+
     endpoints: list[str]  # any of them serves; the next is tried when one fails
     bucket: str
     access_key: str
@@ -109,7 +114,7 @@ BlobsSpec = DirectorySpec | S3Spec
 
 
 def open_blobs(spec: BlobsSpec) -> Blobs:
-    """Imports only the backend in use: each costs every worker memory."""
+    """Imports only the backend in use, because each one adds to every worker's memory."""
     if isinstance(spec, DirectorySpec):
         from ebbtide.store.directory import DirectoryBlobs
 

@@ -1,22 +1,25 @@
-"""A job's checkpoints, as they lie in the checkpoint store.
+"""Reads and writes a job's checkpoints in the checkpoint store.
 
-    jobs/<id>/state/<iteration>-<term>-<nonce>     blocks' states and variables, or the result, or a manifest
+    jobs/<id>/state/<iteration>-<attempt>-<nonce>  blocks' states and variables, or the result, or a manifest
     jobs/<id>/constant/...                         constant data: written once, and named by every later manifest
-    jobs/<id>/output/...                           emitted output, and the chain of indexes that publishes it
+    jobs/<id>/output/...                           emitted output, and the chain of indexes that lists it
 
-A manifest is indexed by block, so a job of any size can restore it. Nothing is read without checking its checksum,
-which is kept by whatever points to it, and in the end by the controller's record. Blocks' states can be recomputed
-from an earlier checkpoint, and are stored once. Everything else is stored twice.
+The field `term` holds the number of the job's attempt. A *piece* is one block's data of one kind, an *extent*
+says where a piece is stored, and a *manifest* lists the extents of one checkpoint. The manifest is indexed by block, so
+a job can restore it on any number of workers.
 
-Format 2 added the second copies, the `spares` of the chain of indexes, parts of arrays, and values and states that
-are stored in chunks. A checkpoint of format 1 is one of format 2 that has none of these. Format 3 added
-each block's variables, which lie beside its state. A block that has none saved is restored as it is built.
+Every read is verified. An extent holds its piece's checksum, and the controller's record holds the manifest's. Blocks'
+states can be recomputed from an earlier checkpoint, so they are stored once. Everything else is stored twice.
+
+Format 2 added the second copies, the `spares` in the chain of indexes, parts of arrays, and values stored in chunks.
+Format 3 added each block's variables, which are stored beside its state; a block without saved variables keeps those
+that it was constructed with. A checkpoint of an older format reads as one that lacks these additions.
 """
 
 import secrets
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from functools import partial
 from itertools import groupby
 from typing import Literal
@@ -24,18 +27,26 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
+from ebbtide.arithmetic.libraries import unused_by_both
 from ebbtide.job import values
 from ebbtide.job.output import Emitted
+from ebbtide.job.spec import CheckpointRef
 from ebbtide.job.tiles import ReadBytes, bytes_reader
-from ebbtide.protocol.jobs import CheckpointRef
-from ebbtide.store.blobs import Blobs, BlobsError, Buffer, MissingBlobError, Objects, StoreFullError
+from ebbtide.store.blobs import Blobs, Buffer, MissingBlobError, Objects, StoreFullError
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, Span, in_background
-from ebbtide.store.redundancy import COPY_SUFFIX, get_checked, put_twice
-from ebbtide.store.redundancy import DamagedError as DamagedError
+from ebbtide.store.redundancy import (
+    DamagedError,
+    from_either_copy,
+    get_checked,
+    get_unchecked,
+    put_twice,
+    undoing_writes,
+    verify,
+)
 
 FORMAT = 3
-READ_BYTES = 32 << 20  # neighbouring pieces are fetched together, up to about this much
-SPARE_LINKS = 3  # so many indexes in a row can be lost without losing the way to those before them
+READ_BYTES = 32 << 20  # adjacent pieces are fetched in one request, up to about this size
+SPARE_LINKS = 3  # this many consecutive output indexes can be lost without breaking the chain
 _ENTRY_BYTES = 64  # about what an extent adds to the two compressed copies of a manifest
 
 Kind = Literal["state", "variables", "constant", "output", "result"]
@@ -49,7 +60,7 @@ _FOLDERS: dict[Kind, str] = {
 
 
 class Piece(Struct, frozen=True, array_like=True):
-    """One block's state, variables or constant data, the result, or a list of `Emitted`: copied, and not yet stored."""
+    """Data in memory: one block's state, variables or constant data, the job's result, or a list of `Emitted`."""
 
     kind: Kind
     block: int
@@ -57,7 +68,7 @@ class Piece(Struct, frozen=True, array_like=True):
 
 
 class Extent(Struct, frozen=True, array_like=True):
-    """Where a stored piece lies."""
+    """Where a piece is stored, and its checksum."""
 
     kind: Kind
     block: int
@@ -65,7 +76,7 @@ class Extent(Struct, frozen=True, array_like=True):
     offset: int
     length: int
     checksum: str
-    span: Span | None = None  # if it lies in chunks with parity, and not in the one object `key`
+    span: Span | None = None  # set if the piece is stored in chunks with parity, not in the single object `key`
 
 
 class _Versioned(Struct):
@@ -81,30 +92,32 @@ class OutputIndex(Struct, frozen=True):
 
 
 class Manifest(Struct, frozen=True):
-    """All that one checkpoint consists of."""
+    """The table of contents of one checkpoint."""
 
     format: int
     iteration: int
     term: int
     extents: list[Extent]  # each block's state, variables and any constant data, and at the end the result
     output: Extent | None  # the newest `OutputIndex`
-    gauge: bytes  # the shadow clock, so that a rollback counts no work twice
+    gauge: bytes  # the performance model's state, so that after a rollback no work is counted twice
     spares: list[Extent] = []  # the few indexes before `output`, newest first, in case that one is lost
+    unused_libraries: tuple[str, ...] = ()  # optional libraries that had no part in this state or any earlier one
 
     @property
     def states(self) -> list[Extent]:
-        """In the order of their blocks."""
+        """The extents of the blocks' states, in block order."""
         return sorted((extent for extent in self.extents if extent.kind == "state"), key=lambda extent: extent.block)
 
     @property
     def blocks(self) -> list[Extent]:
-        """The states and the variables."""
+        """The extents of the blocks' states and variables."""
         return [extent for extent in self.extents if extent.kind in ("state", "variables")]
 
     @property
     def size_bytes(self) -> int:
         """About how much of the store is freed when a later checkpoint replaces this one."""
-        return sum(extent.length + _ENTRY_BYTES for extent in self.blocks)
+        lengths = {(extent.key, extent.offset): extent.length for extent in self.blocks}  # some share their bytes
+        return sum(lengths.values()) + _ENTRY_BYTES * len(self.blocks)
 
     @property
     def digest(self) -> str:
@@ -123,17 +136,18 @@ class Manifest(Struct, frozen=True):
 
 
 class Draft(Struct, frozen=True):
-    """All that the workers have handed in for one checkpoint."""
+    """A checkpoint that is ready to commit: the extents that workers have stored, and the pieces still to store."""
 
     iteration: int
     term: int
     pieces: list[Piece]
     extents: list[Extent]
-    base: Manifest | None  # the checkpoint that this run has come from
+    base: Manifest | None  # the previous checkpoint, whose constant data and output this one carries forward
     gauge: bytes
     final: bool
     stopped: bool = False  # every block has voted to stop, and only the result is still to be computed
     unsaved_files: bool = False  # as in `CheckpointRef`
+    unused_libraries: tuple[str, ...] = ()  # by the workers of this attempt
 
 
 class OutputBatch(Struct, frozen=True):
@@ -160,14 +174,15 @@ class CheckpointReader:
         return msgspec.msgpack.decode(data, type=Manifest)
 
     def reopen(self, ref: CheckpointRef, most_bytes: int) -> tuple[Manifest, list[Piece]]:
-        """A manifest; and all its pieces as well, if they are intact and come to no more than this."""
+        """Returns the manifest, and also all its pieces if they are intact and take at most `most_bytes` together."""
         manifest = self.manifest(ref)
         small = sum(extent.length for extent in manifest.extents) <= most_bytes
-        with suppress(DamagedError):  # the workers will meet it too, and by then the caller has the manifest
+        with suppress(DamagedError):  # the workers will find and report the damage when they read their blocks
             return manifest, list(self.read(manifest.extents)) if small else []
         return manifest, []
 
     def read(self, extents: Sequence[Extent]) -> Iterator[Piece]:
+        """Yields the pieces in storage order. One that is damaged in a combined request is read again by itself."""
         for run in _runs(extents):
             start, data = run[0].offset, memoryview(b"")
             if len(run) > 1 and run[0].span is None:
@@ -189,16 +204,16 @@ class CheckpointReader:
             return partial(self.chunks.read, extent.span)
         if extent.length <= READ_BYTES:
             return bytes_reader(self.piece(extent))
-        for key in (extent.key, extent.key + COPY_SUFFIX):
-            read = partial(self._read_range, key, extent.offset)
-            reads = (partial(read, *chunk) for chunk in _in_chunks(extent))
-            with suppress(DamagedError):
-                if values.checksum(in_background(reads)) == extent.checksum:
-                    return read
-        raise DamagedError(f"{extent.key} is missing or fails its checksum, and has no intact copy")
+
+        def check(copy: str) -> ReadBytes:
+            read = partial(self._read_range, copy, extent.offset)
+            verify(copy, in_background(partial(read, *chunk) for chunk in _in_chunks(extent)), extent.checksum)
+            return read
+
+        return from_either_copy(extent.key, check)
 
     def copy_state(self, extent: Extent, write: Callable[[Buffer], object]) -> None:
-        """Passes a block's state to `write`, one chunk at a time. Damage is raised only after it has been written."""
+        """Passes a block's state to `write` chunk by chunk. `DamagedError` may be raised after bad data was passed."""
         read = self.ranges_of(extent) if extent.span else partial(self._read_range, extent.key, extent.offset)
 
         def written() -> Iterator[Buffer]:
@@ -206,14 +221,10 @@ class CheckpointReader:
                 write(data := read(*chunk))
                 yield data
 
-        if values.checksum(written()) != extent.checksum:
-            raise DamagedError(f"{extent.key} fails its checksum")
+        verify(extent.key, written(), extent.checksum)
 
     def _read_range(self, key: str, start: int, offset: int, length: int) -> Buffer:
-        try:
-            return self._objects.get(key, start + offset, length)
-        except MissingBlobError:
-            raise DamagedError(f"{key} is missing or cut short") from None
+        return get_unchecked(self._objects, key, start + offset, length)
 
     def batches(self, output_links: bytes, since: int = -1) -> Iterator[OutputBatch]:
         """The batches of output that a checkpoint publishes, newest first, as far back as iteration `since`."""
@@ -231,56 +242,61 @@ class CheckpointReader:
         return msgspec.msgpack.decode(self.piece(extent), type=list[Emitted])
 
 
-class Shelf(CheckpointReader):
-    """One job's part of the checkpoint store. With a `folder`, which ends in a slash, it writes and deletes there."""
+class CheckpointStore(CheckpointReader):
+    """One job's part of the checkpoint store. `folder`, which ends in a slash, confines it to a subfolder."""
 
     def __init__(self, blobs: Blobs, job: str, folder: str = "") -> None:
         super().__init__(blobs)
         self.blobs = blobs
         self._root = f"jobs/{job}/{folder}"
 
-    def new_key(self, kind: Kind, iteration: int, term: int) -> str:
-        return _new_key(self._root, kind, iteration, term)
+    def new_key(self, kind: Kind, iteration: int, attempt: int) -> str:
+        return _new_key(self._root, kind, iteration, attempt)
 
-    def store(self, iteration: int, term: int, pieces: Sequence[Piece]) -> list[Extent]:
+    def store(self, iteration: int, attempt: int, pieces: Sequence[Piece]) -> list[Extent]:
         """Writes one object for each kind of piece, but puts states and variables together."""
-        with self._attempt(iteration, term) as attempt:
-            return attempt.store(pieces)
+        with undoing_writes(self.blobs, on=StoreFullError) as blobs:
+            return self._put_pieces(blobs, iteration, attempt, pieces)
 
     def commit(self, draft: Draft) -> tuple[CheckpointRef, Manifest]:
-        """Stores the rest of a checkpoint, its manifest last. It is saved only once the controller records it."""
-        with self._attempt(draft.iteration, draft.term) as attempt:
-            stored = [*draft.extents, *attempt.store(draft.pieces)]
+        """Stores the rest of a checkpoint, the manifest last. It counts as saved once the controller records it."""
+        with undoing_writes(self.blobs, on=StoreFullError) as blobs:
+            stored = [*draft.extents, *self._put_pieces(blobs, draft.iteration, draft.term, draft.pieces)]
             extents = [extent for extent in stored if extent.kind != "output"]
             output, spares = (draft.base.output, draft.base.spares) if draft.base else (None, [])
+            unused = draft.unused_libraries
             if draft.base:
+                unused = unused_by_both(unused, draft.base.unused_libraries)
                 extents += [extent for extent in draft.base.extents if extent.kind == "constant"]
             if emitted := [extent for extent in stored if extent.kind == "output"]:
                 index = OutputIndex(emitted, output, spares)
                 spares = [output, *spares][:SPARE_LINKS] if output else []
                 # What the job's `result` wrote counts as the output of one more iteration.
-                output = attempt.store_index("output", index, draft.iteration + draft.final)
-            manifest = Manifest(FORMAT, draft.iteration, draft.term, extents, output, draft.gauge, spares)
-            where = attempt.store_index("state", manifest, draft.iteration)
-        facts = draft.final, draft.stopped, draft.unsaved_files, manifest.size_bytes
+                output = self._put_index(blobs, draft.iteration + draft.final, draft.term, "output", index)
+            manifest = Manifest(FORMAT, draft.iteration, draft.term, extents, output, draft.gauge, spares, unused)
+            where = self._put_index(blobs, draft.iteration, draft.term, "state", manifest)
+        facts = draft.final, draft.stopped, draft.unsaved_files, manifest.size_bytes, unused
         return CheckpointRef(draft.iteration, draft.term, where.key, where.checksum, *facts), manifest
 
     def obsolete(self, keep_from: int) -> list[str]:
-        """The objects of checkpoints of strictly earlier iterations, finished or not, but for constants and output."""
+        """The keys of the states and manifests of iterations before `keep_from`, whether or not they were committed."""
         return [key for key in self._keys("state") if _name_of(key)[0] < keep_from]
 
     def sweep(self, keep_from: int) -> None:
         self._delete(self.obsolete(keep_from))
 
-    def discard(self, iteration: int, term: int) -> None:
+    def discard(self, iteration: int, attempt: int) -> None:
         """Deletes the states and manifests of one checkpoint. Its constant data and output stay."""
-        self._delete([key for key in self._keys("state") if _name_of(key) == (iteration, term)])
+        self._delete([key for key in self._keys("state") if _name_of(key) == (iteration, attempt)])
 
-    def discard_rolled_back(self, term: int, restored: CheckpointRef | None) -> None:
-        """Deletes what earlier terms stored after the checkpoint from which `term` began. Nothing can name it again."""
+    def discard_rolled_back(self, attempt: int, restored: CheckpointRef | None) -> None:
+        """Deletes what attempts before `attempt` stored after `restored`, the checkpoint that it began from.
+
+        No later manifest can refer to those objects.
+        """
         kept = restored.iteration + restored.final if restored else -1
         keys = [*self._keys("state"), *self._keys("output"), *([] if restored else self._keys("constant"))]
-        self._delete([key for key in keys if _name_of(key)[0] > kept and _name_of(key)[1] < term])
+        self._delete([key for key in keys if _name_of(key)[0] > kept and _name_of(key)[1] < attempt])
 
     def erase(self) -> None:
         self.blobs.delete(self.blobs.keys(self._root))
@@ -292,63 +308,47 @@ class Shelf(CheckpointReader):
         if keys:
             self.blobs.delete(keys)
 
-    @contextmanager
-    def _attempt(self, iteration: int, term: int) -> Iterator["_Attempt"]:
-        """An attempt that finds the store full takes back what it wrote, or its retries would use up any room made."""
-        attempt = _Attempt(self, iteration, term)
-        try:
-            yield attempt
-        except StoreFullError:
-            with suppress(BlobsError):
-                self._delete([key + suffix for key in attempt.keys for suffix in ("", COPY_SUFFIX)])
-            raise
-
-
-class _Attempt:
-    """One try at writing a part of a checkpoint. It remembers the keys that it has used."""
-
-    def __init__(self, shelf: Shelf, iteration: int, term: int) -> None:
-        self._shelf, self._iteration, self._term = shelf, iteration, term
-        self.keys: list[str] = []
-
-    def store(self, pieces: Sequence[Piece]) -> list[Extent]:
+    def _put_pieces(self, blobs: Blobs, iteration: int, attempt: int, pieces: Sequence[Piece]) -> list[Extent]:
         ordered = sorted(pieces, key=lambda piece: (piece.kind, piece.block))
         extents = []
         for kind, group in groupby(ordered, key=lambda piece: piece.kind.replace("variables", "state")):
-            extents += self._put(list(group), self._iteration, twice=kind != "state")
+            extents += self._put_object(blobs, iteration, attempt, list(group), twice=kind != "state")
         return extents
 
-    def store_index(self, kind: Kind, index: Struct, iteration: int) -> Extent:
+    def _put_index(self, blobs: Blobs, iteration: int, attempt: int, kind: Kind, index: Struct) -> Extent:
         data = zlib.compress(msgspec.msgpack.encode(index), 1)
-        return self._put([Piece(kind, 0, memoryview(data))], iteration, twice=True)[0]
+        return self._put_object(blobs, iteration, attempt, [Piece(kind, 0, memoryview(data))], twice=True)[0]
 
-    def _put(self, pieces: list[Piece], iteration: int, twice: bool) -> list[Extent]:
-        key, offset, extents = self._shelf.new_key(pieces[0].kind, iteration, self._term), 0, []
+    def _put_object(self, blobs: Blobs, iteration: int, attempt: int, pieces: list[Piece], twice: bool) -> list[Extent]:
+        key, end, extents, parts = self.new_key(pieces[0].kind, iteration, attempt), 0, [], []
+        variables_at: dict[str, int] = {}  # by checksum: blocks often have equal variables, and those are stored once
         for piece in pieces:
-            length = piece.data.nbytes
-            extents.append(Extent(piece.kind, piece.block, key, offset, length, values.checksum([piece.data])))
-            offset += length
-        self.keys.append(key)
+            length, checksum = piece.data.nbytes, values.checksum([piece.data])
+            offset = variables_at.setdefault(checksum, end) if piece.kind == "variables" else end
+            extents.append(Extent(piece.kind, piece.block, key, offset, length, checksum))
+            if offset == end:
+                parts.append(piece.data)
+                end += length
         if twice:
-            put_twice(self._shelf.blobs, key, [piece.data for piece in pieces])
+            put_twice(blobs, key, parts)
         else:
-            self._shelf.blobs.put(key, [piece.data for piece in pieces])
+            blobs.put(key, parts)
         return extents
 
 
-def output_key(job: str, iteration: int, term: int) -> str:
-    """For output that is stored ahead of the checkpoint that publishes it, which is of `iteration` or later."""
-    return _new_key(f"jobs/{job}/", "output", iteration, term)
+def output_key(job: str, iteration: int, attempt: int) -> str:
+    """A key for output that is stored before the checkpoint that will list it, which is of `iteration` or later."""
+    return _new_key(f"jobs/{job}/", "output", iteration, attempt)
 
 
-def _new_key(root: str, kind: Kind, iteration: int, term: int) -> str:
-    return f"{root}{_FOLDERS[kind]}/{iteration:012d}-{term}-{secrets.token_hex(8)}"
+def _new_key(root: str, kind: Kind, iteration: int, attempt: int) -> str:
+    return f"{root}{_FOLDERS[kind]}/{iteration:012d}-{attempt}-{secrets.token_hex(8)}"
 
 
 def _name_of(key: str) -> tuple[int, int]:
-    """The iteration and the term in a key that `_new_key` made."""
-    iteration, term, _ = key.rpartition("/")[2].split("-", 2)
-    return int(iteration), int(term)
+    """The iteration and the attempt in a key that `_new_key` made."""
+    iteration, attempt, _ = key.rpartition("/")[2].split("-", 2)
+    return int(iteration), int(attempt)
 
 
 def _in_chunks(extent: Extent) -> Iterator[tuple[int, int]]:
@@ -357,10 +357,12 @@ def _in_chunks(extent: Extent) -> Iterator[tuple[int, int]]:
 
 
 def _runs(extents: Sequence[Extent]) -> Iterator[list[Extent]]:
+    """Groups extents that are adjacent in one object, so that each group takes one request."""
     run: list[Extent] = []
-    for extent in sorted(extents, key=lambda extent: (extent.key, extent.offset)):
+    for extent in sorted(extents, key=lambda extent: (extent.key, extent.offset, extent.length)):
         if run:
-            follows = (extent.key, extent.offset) == (run[-1].key, run[-1].offset + run[-1].length)
+            last = run[-1]
+            follows = extent.key == last.key and extent.offset in (last.offset, last.offset + last.length)
             if not follows or extent.offset - run[0].offset >= READ_BYTES:
                 yield run
                 run = []

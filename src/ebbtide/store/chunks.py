@@ -73,21 +73,21 @@ def with_parity(size: int) -> int:
 
 
 def as_reference(span: Span) -> bytes:
-    """What stands in a checkpoint for an encoded value that is stored already."""
+    """The bytes that a checkpoint holds in place of an encoded value that is already stored in chunks."""
     return _REFERENCE + msgspec.msgpack.encode(span)
 
 
 def referenced(value: Buffer) -> Span | None:
-    """Where the value lies, or None if these bytes are the value itself."""
+    """The span that an `as_reference` value points to, or None if these bytes are the value itself."""
     return msgspec.msgpack.decode(value[1:], type=Span) if value[:1] == _REFERENCE else None
 
 
-def in_background(tasks: Iterable[Callable[[], T]]) -> Iterator[T]:
-    """Yields the tasks' results in order, while the next few tasks run in threads."""
+def in_background(calls: Iterable[Callable[[], T]]) -> Iterator[T]:
+    """Yields the results of the calls in order, while the next few calls run in threads."""
     running: deque[Future[T]] = deque()
     with ThreadPoolExecutor(TRANSFERS_AT_ONCE) as threads:
-        for task in tasks:
-            running.append(threads.submit(task))
+        for call in calls:
+            running.append(threads.submit(call))
             if len(running) > TRANSFERS_AT_ONCE:
                 yield running.popleft().result()
         while running:
@@ -97,7 +97,7 @@ def in_background(tasks: Iterable[Callable[[], T]]) -> Iterator[T]:
 class ChunkWriter:
     """A file that can only be written, from start to end. After its `with` block, `span` points to all that it stored.
 
-    Chunks are stored in threads while the caller fills the next. It holds at most `TRANSFERS_AT_ONCE` + 2 of them.
+    Threads store full chunks while the caller fills the next. At most `TRANSFERS_AT_ONCE` + 2 chunks are in memory.
     """
 
     span: Span
@@ -246,7 +246,7 @@ class ChunkReader:
 
 
 class SpanFile(io.RawIOBase):
-    """A span as a file that can be read and sought in. Wrap it in an `io.BufferedReader` with a large buffer."""
+    """A span as a readable, seekable file. Wrap it in an `io.BufferedReader` with a large buffer."""
 
     def __init__(self, reader: ChunkReader, span: Span) -> None:
         self._reader, self._span, self._position = reader, span, 0

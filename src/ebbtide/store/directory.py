@@ -30,13 +30,15 @@ _RENAME_ATTEMPTS = 20
 _DRAFTS = ".drafts"
 
 
-def found(path: Path) -> DirectorySpec:
-    """Makes a new store. Opening one never does: a folder that is not mounted would pass for an empty store."""
+def create(path: Path) -> DirectorySpec:
+    """Creates a new store. Opening never does, or a folder that is not mounted would look like an empty store."""
     disk.make_folder(path.absolute() / _DRAFTS)
     return DirectorySpec(str(path))
 
 
 class DirectoryBlobs:
+    """Implements `Blobs`. An object is written as a draft file, synced, and then renamed into place."""
+
     def __init__(self, spec: DirectorySpec) -> None:
         self._root = Path(spec.path).absolute()
         self._drafts = self._root / _DRAFTS
@@ -98,8 +100,9 @@ class DirectoryBlobs:
 
     def space(self) -> Space | None:
         with self._errors("measure the free space"):
+            draft_bytes = self._collect_drafts()
             usage = shutil.disk_usage(self._drafts)
-        return Space(usage.free, usage.total)
+        return Space(usage.free, usage.total, draft_bytes=draft_bytes)
 
     def delete(self, keys: Sequence[str]) -> None:
         paths = [Path(check_key(key)) for key in keys]
@@ -123,14 +126,19 @@ class DirectoryBlobs:
                 if not attempts_left:
                     raise
 
-    def _collect_drafts(self) -> None:
+    def _collect_drafts(self) -> int:
+        """Deletes the abandoned drafts, and returns the size of the others."""
+        kept_bytes = 0
         for draft in self._drafts.iterdir():
             with contextlib.suppress(FileNotFoundError):
-                if time.time() - draft.stat().st_mtime > ABANDONED_AFTER_S:
+                if time.time() - (status := draft.stat()).st_mtime > ABANDONED_AFTER_S:
                     draft.unlink()
+                else:
+                    kept_bytes += status.st_size
+        return kept_bytes
 
     def _check_present(self) -> None:
-        """A folder that was unmounted or moved is unreachable. Calling its objects missing would roll jobs back."""
+        """Raises if the folder is unmounted or moved. That is an outage: reporting missing objects would roll back."""
         self._drafts.stat()
 
     @contextlib.contextmanager

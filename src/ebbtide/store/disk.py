@@ -12,7 +12,7 @@ import numpy as np
 
 from ebbtide.store.blobs import Buffer
 
-DIRECT_BYTES = 4 << 20  # in one write that passes the page cache by
+DIRECT_BYTES = 4 << 20  # the size of one write that bypasses the page cache (O_DIRECT)
 
 
 def sync(path: Path) -> None:
@@ -34,12 +34,12 @@ def write_new(path: Path, parts: Sequence[Buffer]) -> None:
 
 
 def _write_direct(descriptor: int, parts: Sequence[Buffer]) -> memoryview:
-    """Returns the end, which is too short to write in this way.
+    """Writes with O_DIRECT, and returns the tail, which is too short for that and is left to the caller.
 
     A checkpoint is seldom read, and filling the page cache with it can take more CPU than all the rest of saving it.
     """
     flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
-    with contextlib.suppress(OSError):  # not every file system can
+    with contextlib.suppress(OSError):  # not every file system supports O_DIRECT
         fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
     aligned, filled = np.frombuffer(mmap.mmap(-1, DIRECT_BYTES, mmap.MAP_PRIVATE), np.uint8), 0
     for part in parts:

@@ -1,12 +1,15 @@
 """The replicated record store. Under the prefix, etcd holds:
 
-    leader      the current spell; rewritten unchanged as its heartbeat
-    fence       the spell's number and that of its latest step
+    leader      the holder of the current leader term, who rewrites the same value as its heartbeat
+    fence       the number of the leader term, and the number of its latest atomic step
     records/    the records
 
-Every write is a transaction that needs `leader` to be ours and `fence` to be behind it, so neither a deposed controller
-nor a delayed request can change anything. Clocks decide only when to try a takeover. We use no etcd lease: etcd renews
-them all whenever it elects a leader of its own, which would make a dead controller's last longer.
+Every write is a transaction with two conditions: `leader` names the writer, and `fence` is lower than the write's own
+step. So neither a deposed controller nor a delayed request can change anything. Clocks decide only when a standby tries
+to take over.
+
+etcd's leases are not used. etcd renews them all whenever it elects a leader of its own, which would delay the takeover
+from a dead controller.
 """
 
 import asyncio
@@ -22,13 +25,13 @@ import aiohttp
 import msgspec
 from msgspec import Struct
 
-from ebbtide.store import gateway
-from ebbtide.store.gateway import Pair, TooLargeError, Transaction
+from ebbtide.store import etcd_gateway
+from ebbtide.store.etcd_gateway import Pair, TooLargeError, Transaction
 from ebbtide.store.records import DeposedError, EtcdSpec, Leadership, RecordsError, prefix_end, split
 
 FORMAT = 1
 POLL_S = 0.2
-BEAT_S = 0.5
+HEARTBEAT_S = 0.5
 ATTEMPT_S = 1.0  # for the first round of the members; each further round allows this much more
 LONGEST_ATTEMPT_S = 5.0
 PAGE = 500
@@ -38,6 +41,8 @@ Operation = dict[str, Any]
 
 
 class _Holder(Struct, frozen=True):
+    """The value of the `leader` key."""
+
     format: int
     number: int
     name: str = ""
@@ -56,12 +61,12 @@ def _get(key: bytes, **options: Any) -> Operation:
     return {"request_range": {"key": key, **options}}
 
 
-def _fence(spell: int, step: int) -> bytes:
-    return b"%020d/%020d" % (spell, step)
+def _fence(term: int, step: int) -> bytes:
+    return b"%020d/%020d" % (term, step)
 
 
 class _Members:
-    """Sticks to one member for as long as it answers."""
+    """Sends transactions to one etcd member for as long as it answers, and then fails over to the next."""
 
     def __init__(self, spec: EtcdSpec) -> None:
         if not spec.endpoints or not all(endpoint.startswith("https://") for endpoint in spec.endpoints):
@@ -81,14 +86,16 @@ class _Members:
         self, compare: list[Operation], success: list[Operation], failure: list[Operation]
     ) -> Transaction:
         """Retries until answered or cancelled, so the transaction must be safe to repeat."""
-        self._session = session = self._session or gateway.open_session(self._context)
+        self._session = session = self._session or etcd_gateway.open_session(self._context)
         request = {"compare": compare, "success": success, "failure": failure}
         count = len(self._endpoints)
         for attempt in itertools.count():
             member = self._current
             seconds = min(ATTEMPT_S * (1 + attempt // count), LONGEST_ATTEMPT_S)
             try:
-                reply = await gateway.call(session, self._endpoints[member], "kv/txn", request, Transaction, seconds)
+                reply = await etcd_gateway.call(
+                    session, self._endpoints[member], "kv/txn", request, Transaction, seconds
+                )
                 self.trouble = None
                 return reply
             except TooLargeError:
@@ -115,11 +122,13 @@ class _Members:
 
 
 class EtcdRecords:
+    """Implements `Records` on etcd."""
+
     def __init__(self, spec: EtcdSpec) -> None:
         self._spec = spec
         self._members = _Members(spec)
         self._leader_key = _key(spec, "leader")
-        self._spell: _Spell | None = None
+        self._term: _LeaderTerm | None = None
 
     @property
     def trouble(self) -> str | None:
@@ -127,7 +136,7 @@ class EtcdRecords:
 
     async def lead(self, name: str) -> Leadership:
         while True:
-            last, revision = await self._vacancy()
+            last, revision = await self._wait_for_vacancy()
             holder = _Holder(FORMAT, last + 1, name, uuid.uuid4().hex)
             claim = msgspec.json.encode(holder)
             unchanged = {"key": self._leader_key, "target": "MOD", "result": "EQUAL", "mod_revision": revision}
@@ -135,23 +144,23 @@ class EtcdRecords:
             reply = await self._members.transact([unchanged], writes, [_get(self._leader_key)])
             # An earlier attempt may have won, and its reply been lost.
             if reply.succeeded or [pair.value for pair in reply.ranges[0].kvs] == [claim]:
-                self._spell = _Spell(self._spec, self._members, holder)
-                return self._spell
+                self._term = _LeaderTerm(self._spec, self._members, holder)
+                return self._term
 
     async def close(self) -> None:
-        if self._spell is not None:
-            await self._spell.resign()
+        if self._term is not None:
+            await self._term.resign()
         await self._members.close()
 
-    async def _vacancy(self) -> tuple[int, int]:
-        """Wait until the last spell is over or silent. Returns its number and the revision of its last heartbeat."""
+    async def _wait_for_vacancy(self) -> tuple[int, int]:
+        """Waits until the leader resigns or is silent. Returns its term's number and its last heartbeat's revision."""
         seen, silent_s, asked = 0, 0.0, time.monotonic()
         while pairs := (await self._members.transact([], [_get(self._leader_key)], [])).ranges[0].kvs:
             holder, revision, now = self._decode(pairs[0]), pairs[0].mod_revision, time.monotonic()
             # A long gap was etcd's outage or our own pause, and says little about the leader.
             silent_s = silent_s + min(now - asked, 2 * POLL_S) if revision == seen else 0.0
             seen, asked = revision, now
-            ours_and_over = self._spell is not None and self._spell.holder == holder and self._spell.over.is_set()
+            ours_and_over = self._term is not None and self._term.holder == holder and self._term.over.is_set()
             if not holder.token or ours_and_over or silent_s >= self._spec.lease_s:
                 return holder.number, revision
             await asyncio.sleep(POLL_S)
@@ -167,7 +176,9 @@ class EtcdRecords:
         return holder
 
 
-class _Spell:
+class _LeaderTerm:
+    """Implements `Leadership`."""
+
     def __init__(self, spec: EtcdSpec, members: _Members, holder: _Holder) -> None:
         self.holder = holder
         self.number = holder.number
@@ -179,15 +190,15 @@ class _Spell:
         self._claim = msgspec.json.encode(holder)
         self._still_leads = {"key": self._leader_key, "target": "VALUE", "result": "EQUAL", "value": self._claim}
         self._steps = 0
-        self._turn = asyncio.Lock()
+        self._lock = asyncio.Lock()
         self._resigned = False
-        self._heart = asyncio.create_task(self._beat(spec.lease_s))
+        self._heartbeat = asyncio.create_task(self._send_heartbeats(spec.lease_s))
 
     async def load(self, prefix: str) -> dict[str, bytes]:
         start = self._records + prefix.encode()
         end, limit = prefix_end(start), PAGE
         found: dict[str, bytes] = {}
-        async with self._turn:  # we are the only writer, so the pages agree with each other
+        async with self._lock:  # we are the only writer, so the pages agree with each other
             while True:
                 try:
                     page = (await self._transact([], [_get(start, range_end=end, limit=limit)])).ranges[0]
@@ -202,13 +213,13 @@ class _Spell:
 
     async def commit(self, *parts: Mapping[str, bytes | None]) -> None:
         steps = [step for writes in parts for step in split(writes)]
-        async with self._turn:
+        async with self._lock:
             for step in steps:
                 self._steps += 1
                 fence = _fence(self.number, self._steps)
                 behind = {"key": self._fence_key, "target": "VALUE", "result": "LESS", "value": fence}
                 puts = [_put(self._records + key.encode(), value) for key, value in step]
-                # If only the fence refuses, an earlier attempt at this very step has landed.
+                # If only the condition on the fence fails, an earlier try of this same step was applied.
                 await self._transact([behind], [_put(self._fence_key, fence), *puts])
 
     async def deposed(self) -> None:
@@ -219,19 +230,21 @@ class _Spell:
             return
         self._resigned = True
         self.over.set()
-        self._heart.cancel()
+        self._heartbeat.cancel()
         vacant = _put(self._leader_key, msgspec.json.encode(_Holder(FORMAT, self.number)))
         try:
             async with asyncio.timeout(2 * ATTEMPT_S):
                 await self._members.transact([self._still_leads], [vacant], [])
         except (TimeoutError, RecordsError):
-            log.warning("could not tell etcd that spell %d is over; a successor will wait out its lease", self.number)
+            log.warning(
+                "could not tell etcd that leader term %d is over; a successor will wait out its lease", self.number
+            )
 
-    async def _beat(self, lease_s: float) -> None:
+    async def _send_heartbeats(self, lease_s: float) -> None:
         try:
             while True:
                 async with asyncio.timeout(lease_s):
-                    await asyncio.sleep(BEAT_S)
+                    await asyncio.sleep(HEARTBEAT_S)
                     await self._transact([], [_put(self._leader_key, self._claim)])
         except (TimeoutError, DeposedError, RecordsError):
             pass
@@ -239,13 +252,13 @@ class _Spell:
             self.over.set()
 
     async def _transact(self, compare: list[Operation], operations: list[Operation]) -> Transaction:
-        """Guarded by this spell, and abandoned when it ends."""
+        """Runs a transaction on condition that this leader term lasts, and abandons it when the term ends."""
         if not self.over.is_set():
             work = asyncio.create_task(
                 self._members.transact([self._still_leads, *compare], operations, [_get(self._leader_key)])
             )
             try:
-                await asyncio.wait([work, self._heart], return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.wait([work, self._heartbeat], return_when=asyncio.FIRST_COMPLETED)
             finally:
                 abandoned = work.cancel()
             if not abandoned:
@@ -253,4 +266,4 @@ class _Spell:
                 if reply.succeeded or [pair.value for pair in reply.ranges[0].kvs] == [self._claim]:
                     return reply
         self.over.set()
-        raise DeposedError(f"spell {self.number} is over")
+        raise DeposedError(f"leader term {self.number} is over")

@@ -1,10 +1,10 @@
-"""The files that a job's workers wrote in their working directories, as they lie in the checkpoint store.
+"""The files that a job's workers wrote in their working directories, as they are kept in the checkpoint store.
 
-    jobs/<id>/files/<seat>/<number>-<nonce>          the contents of files, end to end, in chunks with parity
-    jobs/<id>/files/<seat>/<number>-<nonce>.index    a document that lists all of that worker's files at that time
+    jobs/<id>/files/<task>/<number>-<nonce>          the contents of files, end to end, in chunks with parity
+    jobs/<id>/files/<task>/<number>-<nonce>.index    a document that lists all of that worker's files at that time
 
-A worker may store its files more than once. Its newest index counts, and may point into its earlier contents. No
-checkpoint names these objects, so a rollback does not undo them.
+A worker may store its files more than once. Only its newest index is read, which may point into contents that it stored
+earlier. No checkpoint refers to these objects, so a rollback does not undo them.
 """
 
 import secrets
@@ -15,12 +15,14 @@ from msgspec import Struct, structs
 
 from ebbtide.store.blobs import Blobs
 from ebbtide.store.chunks import Span
-from ebbtide.store.redundancy import DamagedError, Documents, original
+from ebbtide.store.redundancy import DamagedError, original, read_document
 
 INDEX_SUFFIX = ".index"
 
 
 class StoredFile(Struct, frozen=True):
+    """One version of one file. `seat` and `term` are the stored names of the task and the attempt that wrote it."""
+
     name: str  # relative to the working directory
     seat: int
     term: int
@@ -30,12 +32,14 @@ class StoredFile(Struct, frozen=True):
 
 
 class StoredFiles(Struct, frozen=True):
+    """The files of all of a job's workers."""
+
     files: list[StoredFile]
     losses: list[str]  # indexes that are damaged in both copies
 
 
-def files_key(job: str, seat: int, number: int) -> str:
-    return f"jobs/{job}/files/{seat}/{number:09d}-{secrets.token_hex(8)}"
+def files_key(job: str, task: int, number: int) -> str:
+    return f"jobs/{job}/files/{task}/{number:09d}-{secrets.token_hex(8)}"
 
 
 def list_files(blobs: Blobs, job: str) -> StoredFiles:
@@ -44,16 +48,17 @@ def list_files(blobs: Blobs, job: str) -> StoredFiles:
     files, losses = [], []
     for key in {key.rpartition("/")[0]: key for key in indexes}.values():
         try:
-            files += Documents(blobs).read(key, list[StoredFile])
+            files += read_document(blobs, key, list[StoredFile])
         except DamagedError as error:
             losses.append(f"the list of one worker's files: {error}")
     return StoredFiles(with_distinct_names(files), losses)
 
 
 def with_distinct_names(files: list[StoredFile]) -> list[StoredFile]:
-    """Of the files with one name, the last written keeps it, and the others get their seat's number in it.
+    """Resolves clashes of name: the file written last keeps the name, and the others get their task's number added.
 
-    Equal contents count once. An empty file counts only if all of its name are empty.
+    Files with the same name and contents are listed once. An empty file is dropped if another of that name is not
+    empty.
     """
     versions: defaultdict[str, dict[str, StoredFile]] = defaultdict(dict)
     for file in sorted(files, key=lambda file: (file.term, file.modified_ns), reverse=True):

@@ -1,4 +1,4 @@
-"""Reads what one checkpoint publishes, in bounded memory: the result, emitted values, and arrays written in parts."""
+"""Reads a checkpoint's result, emitted values and arrays that were written in parts, in bounded memory."""
 
 import threading
 from collections import defaultdict
@@ -73,9 +73,10 @@ class Record:
 
 
 class Published:
-    """What one checkpoint publishes. Output that is damaged beyond repair is left out, and described in `losses`.
+    """The result and output of one checkpoint. Output damaged beyond repair is left out, and described in `losses`.
 
-    `kept` is the job's `kept_output`. The job has recomputed those iterations, but what it first published stands.
+    `kept` is the job's `kept_output`: the output of checkpoints that were given up as damaged. The job has recomputed
+    those iterations, but readers may have seen the first output, so that is what is returned.
     """
 
     def __init__(self, reader: CheckpointReader, manifest: Manifest | None, kept: Mapping[int, bytes] = {}) -> None:
@@ -87,7 +88,7 @@ class Published:
         self._chains = list(zip([-1, *ends], [*ends, ALL_ITERATIONS.stop], links, strict=True))
         self.losses: dict[str, None] = {}
         self._lock = threading.Lock()
-        # Values are read in order, so only threads at the seam of two batches need an older one.
+        # Values are read in order, so threads need at most the current batch and the one before it.
         self._cached_batch = lru_cache(2)(self._load_batch)
 
     def result(self) -> StoredValue:
@@ -101,9 +102,10 @@ class Published:
         return (record for record in self._records(iterations) if record.part is None)
 
     def emitted_in_groups(self, iterations: range) -> Iterator[list[Record]]:
-        """As `emitted`, with small values grouped so that each group is worth a task in a thread.
+        """As `emitted`, with small values grouped so that each group is worth handing to a thread.
 
-        A group holds its tiny values. They lie in many batches, which threads would keep evicting from the cache.
+        Tiny values are read into memory here. They are spread over many batches, which threads would keep evicting from
+        the cache.
         """
         group, size = [], 0
         for record in self.emitted(iterations):
@@ -123,7 +125,7 @@ class Published:
             parts = defaultdict(list)
             for record in records:
                 if record.part and name in (None, record.part.name):
-                    parts[record.part.name].append((record.part, self.forgiving(record), record.value.size))
+                    parts[record.part.name].append((record.part, self.tolerant_reader(record), record.value.size))
             for each, its_parts in parts.items():
                 found[each][iteration] = TiledArray.from_parts(iteration, its_parts)
         return dict(found)
@@ -135,8 +137,8 @@ class Published:
                 return self.arrays(range(max(found), max(found) + 1), name)[name]
         return {}
 
-    def forgiving(self, record: Record) -> ReadBytes:
-        """Reads the record's value. Bytes that are beyond repair are noted in `losses`, and come as `LOST_BYTE`."""
+    def tolerant_reader(self, record: Record) -> ReadBytes:
+        """Returns a reader of the record's value that fills damaged bytes with `LOST_BYTE`, and notes the loss."""
 
         def read(offset: int, length: int) -> Buffer:
             try:
@@ -148,7 +150,7 @@ class Published:
         return read
 
     def batches(self, since: int = -1) -> Iterator[OutputBatch]:
-        """Newest first, each narrowed to the iterations for which it counts."""
+        """The batches of output, newest first, each narrowed to the iterations that no kept output overrides."""
         for start, stop, links in reversed(self._chains):
             for batch in self._reader.batches(links, max(since, start)):
                 if (first := max(batch.first, start)) <= (last := min(batch.last, stop - 1)):

@@ -1,6 +1,7 @@
-"""The record store: the controller's durable memory, and the judge of who leads.
+"""The interface of the record store, which holds the controller's durable state and elects the leader.
 
-Both backends cut a commit into atomic steps with `split`, so that they behave alike.
+A *leader term* is one unbroken period in which one controller is the only writer. Both backends cut a commit into
+atomic steps with `split`, so that they behave alike.
 """
 
 from collections.abc import Mapping
@@ -23,31 +24,33 @@ class DeposedError(Exception):
 
 
 class Leadership(Protocol):
-    """One unbroken spell as the only writer."""
+    """One leader term: the right to read and write the records until another controller takes over."""
 
     @property
     def number(self) -> int:
-        """Higher than that of every earlier spell."""
+        """Higher than the number of every earlier leader term."""
 
     async def load(self, prefix: str) -> dict[str, bytes]: ...
 
     async def commit(self, *parts: Mapping[str, bytes | None]) -> None:
-        """Write durably (None deletes), in order, each only if this spell still leads.
+        """Write durably (None deletes), in order, each only if this leader term has not ended.
 
         Up to 100 writes, within 1 MiB, are atomic; more are applied as several such steps. The call retries while the
         store is unreachable, and an abandoned attempt can never land after a later commit. It raises `DeposedError`
-        once the spell is over.
+        once the leader term is over.
 
         Each of several `parts` begins a step of its own.
         """
 
     async def deposed(self) -> None:
-        """Returns once this spell is over, or can no longer be shown to last."""
+        """Returns once this leader term is over, or the store can no longer confirm that it lasts."""
 
     async def resign(self) -> None: ...
 
 
 class Records(Protocol):
+    """A controller's connection to the record store, whether it leads or stands by."""
+
     @property
     def trouble(self) -> str | None:
         """Why the store cannot be used at present, if it cannot."""
@@ -59,11 +62,15 @@ class Records(Protocol):
 
 
 class SqliteSpec(Struct, frozen=True, tag="sqlite", tag_field="kind"):
+    """Settings of a record store in SQLite, for controllers on one host."""
+
     path: str  # a folder on a local disk, made if need be
     lease_s: float = 5.0  # how long a leader may be silent; a dead one is replaced at once
 
 
 class EtcdSpec(Struct, frozen=True, tag="etcd", tag_field="kind"):
+    """Settings of a record store in etcd."""
+
     endpoints: list[str]
     ca_file: str
     cert_file: str
@@ -86,7 +93,10 @@ def open_records(spec: RecordsSpec) -> Records:
 
 
 def split(writes: Mapping[str, bytes | None]) -> list[Step]:
-    """Always at least one step: committing nothing still proves that the spell lasts."""
+    """Cuts writes into steps that are small enough to be atomic.
+
+    There is always at least one step, because even an empty commit must prove that the leader term lasts.
+    """
     steps: list[Step] = [[]]
     room = MAX_STEP_BYTES
     for key, value in writes.items():

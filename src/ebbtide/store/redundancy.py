@@ -1,16 +1,16 @@
-"""Stores an object twice, and reads whichever copy passes its checksum.
+"""Checked reads and redundant writes: an object is stored twice, and a read returns a copy that passes its checksum.
 
-This protects what cannot be recomputed and is small enough to read at once: manifests, output, constant data and code.
-`chunks.py` protects larger data.
+This protects data that cannot be recomputed and is small enough to read at once: manifests, output, constant data and
+code. `chunks.py` protects larger data with parity.
 
-Whatever points to an object usually keeps its checksum. A document (format 1) carries its own: it is 32 characters of
-checksum, and then the compressed MessagePack of the pair [format, value].
+An object's checksum is usually kept by whatever points to the object. A *document* (format 1) is an object that carries
+its own: 32 characters of checksum, followed by the compressed MessagePack of the pair [format, value].
 """
 
 import contextlib
 import zlib
-from collections.abc import Iterator, Sequence
-from typing import TypeVar
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -18,8 +18,6 @@ from ebbtide.job.values import checksum
 from ebbtide.store.blobs import Blobs, BlobsError, Buffer, MissingBlobError, Objects
 
 COPY_SUFFIX = ".copy"
-FILES_SUFFIX = ".files/"  # the large files that belong to a code bundle lie under its key plus this
-
 FORMAT = 1  # of documents
 _CHECKSUM_CHARS = 32
 
@@ -27,7 +25,7 @@ T = TypeVar("T")
 
 
 class DamagedError(Exception):
-    """Stored data is missing or fails its checksum, and no other copy can replace it."""
+    """Stored data is missing or fails its checksum. Unlike after a `BlobsError`, trying again does not help."""
 
 
 def put_twice(objects: Objects, key: str, parts: Sequence[Buffer]) -> None:
@@ -35,72 +33,89 @@ def put_twice(objects: Objects, key: str, parts: Sequence[Buffer]) -> None:
     objects.put(key, parts)
 
 
-def get_checked(objects: Objects, key: str, expected: str, offset: int = 0, length: int | None = None) -> memoryview:
-    """Returns the bytes that have the `expected` checksum, from the object or else from its copy, if it has one."""
-    faults = []
-    for name in (key, key + COPY_SUFFIX):
-        try:
-            data = memoryview(objects.get(name, offset, length)).toreadonly()
-        except MissingBlobError:
-            faults.append("is missing or cut short")
-            continue
-        if checksum([data]) == expected:
-            return data
-        faults.append("fails its checksum")
-    raise DamagedError(f"{key} {faults[0]}, and has no intact copy")
-
-
-def delete_with_parts(blobs: Blobs, key: str) -> None:
-    """Deletes a code bundle, its copy and its large files."""
-    blobs.delete([*blobs.keys(key + FILES_SUFFIX), key + COPY_SUFFIX, key])
-
-
 def original(key: str) -> str:
-    """The key of an object, given that of either copy."""
+    """The key of an object, given the key of either copy."""
     return key.removesuffix(COPY_SUFFIX)
 
 
+def get_unchecked(objects: Objects, key: str, offset: int = 0, length: int | None = None) -> memoryview:
+    """Reads from an object that ought to exist, so that its absence is damage. The caller must `verify` the bytes."""
+    try:
+        return memoryview(objects.get(key, offset, length)).toreadonly()
+    except MissingBlobError:
+        raise DamagedError(f"{key} is missing or cut short") from None
+
+
+def verify(key: str, parts: Iterable[Buffer], expected: str) -> None:
+    if checksum(parts) != expected:
+        raise DamagedError(f"{key} fails its checksum")
+
+
+def from_either_copy(key: str, read: Callable[[str], T]) -> T:
+    """Calls `read` with the object's key, and again with the second copy's key if it raises `DamagedError`."""
+    try:
+        return read(key)
+    except DamagedError as error:
+        with contextlib.suppress(DamagedError):
+            return read(key + COPY_SUFFIX)
+        raise DamagedError(f"{error}, and has no intact copy") from None
+
+
+def get_checked(objects: Objects, key: str, expected: str, offset: int = 0, length: int | None = None) -> memoryview:
+    """Returns the bytes that have the `expected` checksum, from the object or else from its copy, if it has one."""
+
+    def read(copy: str) -> memoryview:
+        data = get_unchecked(objects, copy, offset, length)
+        verify(copy, [data], expected)
+        return data
+
+    return from_either_copy(key, read)
+
+
 def write_document(objects: Objects, key: str, value: object) -> int:
-    """Returns the bytes that both copies take."""
+    """Returns the number of bytes that both copies take."""
     body = zlib.compress(msgspec.msgpack.encode((FORMAT, value)), 1)
     put_twice(objects, key, [checksum([body]).encode(), body])
     return 2 * (_CHECKSUM_CHARS + len(body))
 
 
-class Documents:
-    """Reads and writes documents. Calls block, and may come from any thread."""
+def read_document(objects: Objects, key: str, kind: type[T]) -> T:
+    def read(copy: str) -> memoryview:
+        data = get_unchecked(objects, copy)
+        verify(copy, [data[_CHECKSUM_CHARS:]], str(data[:_CHECKSUM_CHARS], "latin-1"))
+        return data[_CHECKSUM_CHARS:]
 
-    def __init__(self, blobs: Blobs) -> None:
-        self.blobs = blobs
-        self.written: list[str] = []
-
-    def write(self, key: str, value: object) -> int:
-        self.written += [key, key + COPY_SUFFIX]
-        return write_document(self.blobs, key, value)
-
-    def read(self, key: str, kind: type[T]) -> T:
-        """Raises `DamagedError` only if neither copy is whole."""
-        for copy in (key, key + COPY_SUFFIX):
-            try:
-                data = memoryview(self.blobs.get(copy))
-            except MissingBlobError:
-                continue
-            body = data[_CHECKSUM_CHARS:]
-            if data[:_CHECKSUM_CHARS] == checksum([body]).encode():
-                found, value = msgspec.msgpack.decode(zlib.decompress(body), type=tuple[int, msgspec.Raw])
-                if found != FORMAT:
-                    raise ValueError(f"{key} has format {found}, and this Ebbtide reads format {FORMAT}")
-                return msgspec.msgpack.decode(value, type=kind)
-        raise DamagedError(f"both copies of {key} are missing or fail their checksum")
+    found, value = msgspec.msgpack.decode(zlib.decompress(from_either_copy(key, read)), type=tuple[int, msgspec.Raw])
+    if found != FORMAT:
+        raise ValueError(f"{key} has format {found}, and this Ebbtide reads format {FORMAT}")
+    return msgspec.msgpack.decode(value, type=kind)
 
 
 @contextlib.contextmanager
-def all_or_none(blobs: Blobs) -> Iterator[Documents]:
-    """After an error, deletes what was written, so that failed attempts cannot use up the last of the space."""
-    documents = Documents(blobs)
+def undoing_writes(blobs: Blobs, on: type[Exception] = Exception) -> Iterator[Blobs]:
+    """Yields the store. If the block raises `on`, every object that it wrote is deleted.
+
+    Otherwise each retry on a nearly full store would leave more objects behind, and use up the last of the space.
+    """
+    tracked = _TrackedBlobs(blobs)
     try:
-        yield documents
-    except Exception:
+        yield tracked
+    except on:
         with contextlib.suppress(BlobsError):
-            blobs.delete(documents.written)
+            blobs.delete(tracked.written)
         raise
+
+
+class _TrackedBlobs:
+    """A store that remembers the key of every write that was begun through it."""
+
+    def __init__(self, blobs: Blobs) -> None:
+        self.written: list[str] = []
+        self._blobs = blobs
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._blobs, name)
+
+    def put(self, key: str, parts: Sequence[Buffer]) -> None:
+        self.written.append(key)
+        self._blobs.put(key, parts)

@@ -1,7 +1,7 @@
 """The replicated checkpoint store: any S3 service, through obstore.
 
-The spec alone decides where requests go and how they are signed; the environment has no say. An object counts as
-missing only if the server says just that, since a missing object makes a job give up a checkpoint.
+Only the spec, never an environment variable, decides where requests go and how they are signed. An object counts as
+missing only if the server answers `NoSuchKey`, since a missing object makes a job give up a checkpoint.
 """
 
 import contextlib
@@ -54,6 +54,8 @@ T = TypeVar("T")
 
 
 class S3Blobs:
+    """Implements `Blobs`, and fails over between the spec's endpoints."""
+
     def __init__(self, spec: S3Spec) -> None:
         if not spec.endpoints:
             raise ValueError("the S3 store needs at least one endpoint")
@@ -105,7 +107,7 @@ class S3Blobs:
         )
 
     def space(self) -> Space | None:
-        """Only our own Garage nodes can tell. To any other server this is a read of an object that does not exist."""
+        """Only Ebbtide's Garage nodes answer this. To any other server it is a read of a missing object."""
         try:
             answer = self._anywhere("ask for free space", lambda store: bytes(_fetch(store, SPACE_KEY).bytes()))
         except MissingBlobError:

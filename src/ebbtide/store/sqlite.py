@@ -1,17 +1,17 @@
 """The embedded record store, for controllers on one host.
 
-A leader paused inside a transaction holds SQLite's write lock for as long as it sleeps. So a successor never needs that
-lock: each spell writes a database of its own, which starts as a copy of the last one. The store is a folder of:
+A leader that is paused inside a transaction keeps SQLite's write lock. So that a successor never needs that lock, each
+leader term writes a database of its own, which starts as a copy of the previous one. The store's folder holds:
 
-    N.claim    made by whoever won spell N; locked while that process lives, and rewritten as its heartbeat
-    N.sqlite   the records, complete once it has this name
+    N.claim    created by the winner of leader term N; locked while that process lives, and rewritten as its heartbeat
+    N.sqlite   the records, complete once the file has this name
     reserve    no data: disk space set aside, so that commits and a change of leader go on when the disk is full
 
 A successor claims first and copies afterwards. A leader commits first, and afterwards checks that its claim is still
 the highest. So every confirmed write is in the copy, and a late write lands in a file that nobody reads again.
 
-A copy takes room, which a full disk lacks. So if nobody has the last database open, as after a crash or a restart, the
-successor only gives that file a new name.
+A full disk has no room for a copy. So if no process has the previous database open, as after a crash or a restart, the
+successor links that file under the new name instead.
 """
 
 import asyncio
@@ -27,7 +27,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-from ebbtide.diskspace import Reserve, is_full
+from ebbtide.base.diskspace import Reserve, is_full
 from ebbtide.store import disk
 from ebbtide.store.records import DeposedError, Leadership, RecordsError, SqliteSpec, Step, prefix_end, split
 
@@ -39,8 +39,8 @@ RESERVE_BYTES = 4 << 20
 T = TypeVar("T")
 
 
-def found(path: Path) -> SqliteSpec:
-    """Makes a new store. Leading never does: a folder that is not mounted would pass for a store with no jobs."""
+def create(path: Path) -> SqliteSpec:
+    """Creates a new store. Leading never does, or a folder that is not mounted would look like a store with no jobs."""
     disk.make_folder(path)
     return SqliteSpec(str(path))
 
@@ -51,10 +51,12 @@ def reserve_in(folder: Path) -> Reserve:
 
 
 class SqliteRecords:
+    """Implements `Records` on SQLite."""
+
     def __init__(self, spec: SqliteSpec) -> None:
         self._folder = Path(spec.path).absolute()
         self._lease_s = spec.lease_s
-        self._spell: _Spell | None = None
+        self._term: _LeaderTerm | None = None
         self.trouble: str | None = None
 
     async def lead(self, name: str) -> Leadership:
@@ -69,35 +71,35 @@ class SqliteRecords:
     async def _win(self, name: str) -> Leadership:
         while True:
             try:
-                self._spell = spell = _Spell(self._folder, await self._vacancy() + 1, name)
+                self._term = term = _LeaderTerm(self._folder, await self._wait_for_vacancy() + 1, name)
             except FileExistsError:
                 continue  # another standby was quicker
             except OSError as error:
                 raise RecordsError(f"cannot use {self._folder}: {error}") from error
             try:
-                await spell.begin()
-                return spell
+                await term.begin()
+                return term
             except DeposedError:
-                await spell.resign()
+                await term.resign()
             except BaseException:
-                await spell.resign()
+                await term.resign()
                 raise
 
     async def close(self) -> None:
-        if self._spell is not None:
-            await self._spell.resign()
+        if self._term is not None:
+            await self._term.resign()
 
-    async def _vacancy(self) -> int:
-        """Wait until the last spell's holder is dead or silent, and return that spell's number."""
+    async def _wait_for_vacancy(self) -> int:
+        """Waits until the leader is dead or silent, and returns the number of its term."""
         seen, silent_polls = None, 0
-        # Silence is counted in polls, not by the clock, so that our own pause accuses nobody.
+        # Silence is counted in polls, not by the clock, so that a pause of this process deposes nobody.
         while number := _highest(self._folder, ".claim"):
             with contextlib.suppress(FileNotFoundError), (self._folder / f"{number}.claim").open("rb") as claim:
                 with contextlib.suppress(BlockingIOError):
                     fcntl.flock(claim, fcntl.LOCK_SH | fcntl.LOCK_NB)
                     break
-                beat = (number, claim.read())
-                seen, silent_polls = beat, silent_polls + 1 if beat == seen else 0
+                heartbeat = (number, claim.read())
+                seen, silent_polls = heartbeat, silent_polls + 1 if heartbeat == seen else 0
             if silent_polls * POLL_S >= self._lease_s:
                 break
             self.trouble = None  # another controller leads
@@ -105,7 +107,9 @@ class SqliteRecords:
         return max(number, _highest(self._folder, ".sqlite") if number == 0 else 0)
 
 
-class _Spell:
+class _LeaderTerm:
+    """Implements `Leadership`. The constructor raises `FileExistsError` if another process has claimed the number."""
+
     def __init__(self, folder: Path, number: int, name: str) -> None:
         self.number = number
         self._folder = folder
@@ -117,7 +121,7 @@ class _Spell:
         self._database: sqlite3.Connection | None = None
         # One thread, so that a cancelled commit still lands before the next.
         self._thread = ThreadPoolExecutor(1, "records")
-        self._heart = asyncio.create_task(self._beat(name))
+        self._heartbeat = asyncio.create_task(self._send_heartbeats(name))
 
     async def begin(self) -> None:
         await self._run(self._inherit)
@@ -143,13 +147,13 @@ class _Spell:
             return
         self._resigned = True
         self._over.set()
-        self._heart.cancel()
+        self._heartbeat.cancel()
         released = self._thread.submit(self._release)
         self._thread.shutdown(wait=False)
         await asyncio.shield(asyncio.wrap_future(released))
 
-    async def _beat(self, name: str) -> None:
-        """On the event loop, so that a controller whose loop is stuck loses its place."""
+    async def _send_heartbeats(self, name: str) -> None:
+        """Runs on the event loop, not in a thread, so that a controller whose loop is stuck loses the lead."""
         with contextlib.suppress(DeposedError, OSError):
             while True:
                 self._check_highest()
@@ -168,7 +172,7 @@ class _Spell:
                 self._check_highest()
 
         if self._over.is_set():
-            raise DeposedError(f"spell {self.number} is over")
+            raise DeposedError(f"leader term {self.number} is over")
         try:
             return await asyncio.wrap_future(self._thread.submit(fenced))
         except DeposedError:
@@ -179,10 +183,10 @@ class _Spell:
 
     def _check_highest(self) -> None:
         if (highest := _highest(self._folder, ".claim")) != self.number:
-            raise DeposedError(f"spell {self.number} was succeeded by spell {highest}")
+            raise DeposedError(f"leader term {self.number} was succeeded by term {highest}")
 
     def _inherit(self) -> None:
-        # What earlier attempts left goes first, or a disk that stays full would collect one claim for each attempt.
+        # Delete old claims first, or a disk that stays full would collect one for each failed takeover.
         self._delete_older(keep=".sqlite")
         last = _highest(self._folder, ".sqlite")
         source = self._folder / f"{last}.sqlite" if last else None
@@ -200,8 +204,8 @@ class _Spell:
 
     def _delete_older(self, keep: str | None = None) -> None:
         for old in self._folder.iterdir():
-            spell = old.name.partition(".")[0]
-            if spell.isdigit() and int(spell) < self.number and not (keep and keep in old.name):
+            term = old.name.partition(".")[0]
+            if term.isdigit() and int(term) < self.number and not (keep and keep in old.name):
                 old.unlink(missing_ok=True)
 
     def _write(self, parts: Sequence[Iterable[Step]]) -> None:
@@ -213,7 +217,7 @@ class _Spell:
             if not _means_full(error):
                 raise
             # Once the write-ahead log is merged into the database, SQLite reuses the space that the log has.
-            # The merge is paid for first, or the log would grow until it had swallowed the whole reserve.
+            # So the reserve is spent on the merge first, or the log would grow until it had used the whole reserve.
             self._reserve.spend_on(lambda: database.execute("PRAGMA wal_checkpoint").fetchall())
             self._reserve.spend_on(lambda: _transact(database, parts))
         self._reserve.fill()
@@ -222,7 +226,7 @@ class _Spell:
         try:
             if self._database is not None:
                 self._database.close()
-                self._reserve.fill()  # with the space of the log, before anybody else takes it
+                self._reserve.fill()  # takes the space that the log has freed, before another process does
         finally:
             os.close(self._claim)
 
@@ -230,7 +234,7 @@ class _Spell:
 def _transact(database: sqlite3.Connection, parts: Sequence[Iterable[Step]]) -> None:
     with database:
         for step in itertools.chain(*parts):
-            # Not a statement a row: after each, this thread must win the GIL back from a busy event loop.
+            # Many rows go in one statement: after each, this thread must win the GIL back from a busy event loop.
             if gone := [key.encode() for key, value in step if value is None]:
                 database.execute(f"DELETE FROM records WHERE key IN ({','.join('?' * len(gone))})", gone)
             if cells := [cell for key, value in step if value is not None for cell in (key.encode(), value)]:
@@ -287,7 +291,7 @@ def _highest(folder: Path, suffix: str) -> int:
 
 def _claim(folder: Path, number: int) -> int:
     """Create a claim that is locked from its first moment. Raises `FileExistsError` if somebody else has."""
-    draft = folder / f"{number + 1}.{uuid.uuid4().hex}"  # numbered so that this spell's winner does not sweep it away
+    draft = folder / f"{number + 1}.{uuid.uuid4().hex}"  # numbered so that this term's winner does not sweep it away
     descriptor = os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX)

@@ -15,7 +15,8 @@ from itertools import groupby
 
 from msgspec import Struct
 
-from ebbtide.store.redundancy import Documents, original
+from ebbtide.store.blobs import Blobs
+from ebbtide.store.redundancy import original, read_document, write_document
 
 PAGE_BYTES = 96 << 10  # before compression
 _CACHED_PAGES = 32
@@ -44,9 +45,9 @@ class _Page(Struct, frozen=True, gc=False):
 class Tree:
     """Reads and updates any version. Calls block, and may come from any thread."""
 
-    def __init__(self, documents: Documents) -> None:
-        self._documents = documents
-        self._page = functools.lru_cache(_CACHED_PAGES)(lambda key: documents.read(key, _Page))
+    def __init__(self, blobs: Blobs) -> None:
+        self._blobs = blobs
+        self._page = functools.lru_cache(_CACHED_PAGES)(lambda key: read_document(blobs, key, _Page))
 
     def get(self, root: Root, key: str) -> bytes | None:
         return next((value for _, value in self._rows(root.page, key, f"{key}\0", False)), None)
@@ -69,12 +70,13 @@ class Tree:
     def collect(self, root: Root) -> None:
         """Deletes the pages that neither this version nor any later one can need. `root` must have been recorded.
 
-        A later version names only pages of this one and pages of later generations, so this is safe at any time.
+        A later version refers only to pages of this version and of later generations, so this is safe however late it
+        runs.
         """
         needed = set(self._pages_under(root.page)) if root.page else set()
-        stored = self._documents.blobs.keys(f"{root.folder}/")
+        stored = self._blobs.keys(f"{root.folder}/")
         old = [key for key in stored if int(key.rpartition("/")[2].partition("-")[0]) <= root.generation]
-        self._documents.blobs.delete([key for key in old if original(key) not in needed])
+        self._blobs.delete([key for key in old if original(key) not in needed])
 
     def _rows(self, name: str | None, start: str, stop: str, backwards: bool) -> Iterator[Row]:
         if name is None:
@@ -108,12 +110,12 @@ class Tree:
         for number in range(count):
             part = rows[len(rows) * number // count : len(rows) * (number + 1) // count]
             name = f"{new.folder}/{new.generation}-{secrets.token_hex(8)}"
-            self._documents.write(name, _Page(height, [key for key, _ in part], [value for _, value in part]))
+            write_document(self._blobs, name, _Page(height, [key for key, _ in part], [value for _, value in part]))
             parents.append((part[0][0], name.encode()))
         return parents
 
     def _pages_under(self, name: str) -> Iterator[str]:
-        """Reads no leaf but a root."""
+        """The keys of a page and of all pages below it. Leaves are named by their parents, and are not read."""
         yield name
         page = self._page(name)
         for child in map(bytes.decode, page.values if page.height else ()):

@@ -17,8 +17,9 @@ _HEADERS = {
     "Cache-Control": "no-cache",
 }
 _FILES = {
-    "/" if file.name == "index.html" else f"/static/{file.name}": file
-    for file in files("ebbtide.web").joinpath("static").iterdir()
+    "/" if file.name == "index.html" else f"/{folder}/{file.name}": file
+    for folder in ("static", "static/vendor")
+    for file in files("ebbtide.web").joinpath(folder).iterdir()
     if PurePath(file.name).suffix in _TYPES
 }
 

@@ -2,7 +2,7 @@
 
 from tests.mutation.mutant import mutant
 
-GATE, RANK, SAVING = "runtime/warmup/gate.py", "job/ranks/rank.py", "job/ranks/saving.py"
+GATE, RANK, SAVING = "runtime/warmup/barrier.py", "job/ranks/rank.py", "job/ranks/saving.py"
 LOADING, MPI_GUARD, CONTEXT = "runtime/loading.py", "job/mpi_guard.py", "job/ranks/context.py"
 LIKE_A_RANK, WARM_UP = "tests/ranks/test_like_a_rank.py::test_", "tests/ranks/test_warm_up.py::test_"
 MOVED = LIKE_A_RANK + "a_job_that_is_moved_and_restored_gives_the_answer_of_one_process_for_each_block"
@@ -11,8 +11,12 @@ MUTANTS = [
     mutant(
         "mixed-arithmetic",
         "A job is given only machines that compute alike",
-        "tests/pool/test_matching.py::test_a_restore_with_no_match_waits_names_the_difference_and_stops_buying",
-        ("pool/matching.py", "if len(kinds) <= 1 and not self._searches and not parked:", "if not parked:"),
+        "tests/scheduler/test_matching.py::test_a_restore_with_no_match_waits_names_the_difference_and_stops_buying",
+        (
+            "scheduler/admit_arithmetic.py",
+            "if len(kinds) <= 1 and not self._searches and not unplaceable:",
+            "if not unplaceable:",
+        ),
     ),
     mutant(
         "shared-stream",
@@ -24,7 +28,7 @@ MUTANTS = [
         "variables-unmoved",
         "A block's variables move with it",
         MOVED + "[Counters]",
-        ("runtime/worker/cargo.py", "variables = held.save_variables()", "variables = []"),
+        ("runtime/worker/migration.py", "variables = held.save_variables()", "variables = []"),
     ),
     mutant(
         "variables-unsaved",
@@ -48,13 +52,38 @@ MUTANTS = [
         "changed-array-left",
         "A large array is left behind only while it has not changed",
         MOVED + "[SwapsWithItsCache]",
-        (SAVING, "if item.mark and inventory.mark_of(root) != item.mark:", "if False:"),
+        (SAVING, "if item.checksum and inventory.checksum_of(root) != item.checksum:", "if False:"),
+    ),
+    mutant(
+        "stale-variables-reused",
+        "A block's last saved variables are used again only while nothing in them has changed",
+        "tests/ranks/test_saving.py::test_a_change_after_a_save_is_in_the_next_save",
+        ("job/ranks/snapshot.py", "all(_same(read(obj), before) for read, obj, before in self._readings)", "True"),
+    ),
+    mutant(
+        "number-taken-for-pid",
+        "A number that equals the process id by chance keeps its value when its block moves",
+        "tests/ranks/test_saving.py::"
+        "test_a_number_that_happens_to_equal_the_process_id_or_a_descriptor_keeps_its_value",
+        ("job/ranks/restoring.py", "return built if is_local else int(saved)", "return built"),
+    ),
+    mutant(
+        "table-taken-for-descriptors",
+        "Nor is one of many numbers in a collection taken for a descriptor",
+        "tests/ranks/test_saving.py::test_a_drawn_number_that_equals_a_descriptor_stays_in_its_list",
+        ("job/ranks/inventory.py", "not is_table and self._is_local(value)", "self._is_local(value)"),
+    ),
+    mutant(
+        "inherited-descriptor-moved",
+        "A descriptor stays known for one in a job that started from another",
+        "tests/ranks/test_saving.py::test_a_descriptor_is_still_renewed_at_a_move_after_the_job_started_from_another",
+        ("job/ranks/restoring.py", "= dict.fromkeys(built, Keep)", "= dict(built)"),
     ),
     mutant(
         "random-array-left",
         "A large array from the constructor is left behind only if two builds agree on it",
         LIKE_A_RANK + "each_block_draws_for_itself_and_keeps_what_it_drew",
-        ("job/ranks/inventory.py", "self.mark] > 1)", "self.mark] > 0)"),
+        ("job/ranks/inventory.py", "self.checksum] > 1)", "self.checksum] > 0)"),
     ),
     mutant(
         "statics-left",
@@ -72,7 +101,7 @@ MUTANTS = [
         "files-left-open",
         "A block that leaves closes its files first",
         LIKE_A_RANK + "files_that_the_build_opens_are_written_whole",
-        ("runtime/worker/cargo.py", "held.rank.close()", "pass"),
+        ("runtime/worker/migration.py", "held.rank.close()", "pass"),
     ),
     mutant(
         "build-pauses",
@@ -84,7 +113,7 @@ MUTANTS = [
         "warm-up-unconfined",
         "Warming up changes none of the job's files",
         WARM_UP + "warming_up_writes_and_prints_nothing",
-        ("runtime/warmup/replay.py", "if not sandbox.confine(private, seat.ticket.blobs):", "if False:"),
+        ("runtime/warmup/replay.py", "if not sandbox.confine(private, context.launch.blobs):", "if False:"),
     ),
     mutant(
         "joins-cold",
@@ -120,20 +149,20 @@ MUTANTS = [
         "mpi-imported-late",
         "MPI is guarded even if a hook is the first to import it",
         "tests/job/test_mpi_guard.py::test_a_leftover_call_is_named",
-        ("job/imports.py", "sys.meta_path.insert(0, _finder)", "pass"),
+        ("job/loading/import_hooks.py", "sys.meta_path.insert(0, _finder)", "pass"),
     ),
     mutant(
         "mpi-at-import",
-        "`ebbtide.run` refuses an MPI call that the job made when it was imported",
-        "tests/job/test_mpi_guard.py::test_a_leftover_call_is_named",
+        "`ebbtide.run` refuses an MPI call that the job made before the run began",
+        "tests/job/test_mpi_guard.py::test_a_leftover_call_in_the_constructor_is_named",
         ("job/local.py", "refuse_earlier_calls(job)", "pass"),
     ),
     mutant(
         "layout-unsent",
         "An array that is not in C order travels with its layout",
-        "tests/job/test_like_mpi4py.py::test_arrays_of_every_layout_and_type",
+        "tests/job/test_like_mpi4py.py::test_arrays_of_every_layout_and_type_arrive_as_under_mpi4py",
         (
-            "job/messages.py",
+            "job/engine/point_to_point.py",
             " not in PLAIN_KEYS or (buf.ndim > 1 and not buf.flags.c_contiguous):",
             " not in PLAIN_KEYS:",
         ),
@@ -142,13 +171,13 @@ MUTANTS = [
         "unlike-dtypes",
         "Both ends of a message have the same byte order, unit and fields",
         "tests/job/test_like_mpi4py.py::test_unlike_types_are_refused",
-        ("job/arrays.py", "if sent.dtype != type_name(target.dtype):", "if False:"),
+        ("job/engine/buffers.py", "if sent.dtype != type_name(target.dtype):", "if False:"),
     ),
     mutant(
         "shipped-mixed",
         "A shipped file is read twice, since its time stamp misses some writes",
         "tests/data/test_changing_files.py::test_a_shipped_file",
-        ("job/loader.py", "_crc_of(path) != member.CRC or ", ""),
+        ("job/loading/shipping.py", "_crc_of(path) != member.CRC or ", ""),
     ),
     mutant(
         "saved-promoted",

@@ -2,37 +2,37 @@
 
 from tests.mutation.mutant import mutant
 
-SHARED = "tests/policy/test_shared_cores.py::test_"
+SHARED = "tests/autoscale/test_shared_cores.py::test_"
 
 MUTANTS = [
     mutant(
         "slowest-machine-believed",
         "A spread job is held to its median machine",
         SHARED + "a_spread_job_is_held_to_its_median_machine_and_deals_its_blocks_by_speed",
-        ("policy/gauge.py", "if needed < len(names) else 1.0", "if False else 1.0"),
+        ("model/timing.py", "if needed < len(names) else 1.0", "if False else 1.0"),
     ),
     mutant(
         "neighbours-believed",
         "Neighbours that slow every machine earn little slack",
         SHARED + "neighbours_that_slow_every_machine_earn_no_more_than_machines_wander",
-        ("policy/speeds.py", "min(math.exp(now), WANDER * math.exp(usual))", "math.exp(now)"),
+        ("model/speeds.py", "min(math.exp(now), WANDER * math.exp(usual))", "math.exp(now)"),
     ),
     mutant(
         "light-block-stands-in",
         "Work that grows in light blocks is not multiplied into heavy ones",
         SHARED + "work_that_grows_around_a_hot_spot_is_not_taken_for_a_slow_core",
-        ("policy/gauge.py", "weights.settled() if weights.seen else weights.mean", "np.ones(self._blocks)"),
+        ("model/timing.py", "weights.denoised() if weights.seen else weights.mean", "np.ones(len(weights.mean))"),
     ),
     mutant(
         "any-change-is-speed",
         "A large change in one worker's time is not put down to its core",
         SHARED + "work_that_grows_around_a_hot_spot_is_not_taken_for_a_slow_core",
-        ("policy/speeds.py", "common * (same_work[stand_ins] & same_work[ranks])", "common"),
+        ("model/speeds.py", "common * (same_work[stand_ins] & same_work[ranks])", "common"),
     ),
     mutant(
         "preemption-believed",
         "Another process's time on the core is not work",
         "tests/runtime/test_meter.py::test_time_in_which_another_process_had_the_core_is_lost_and_earns_no_slack",
-        ("runtime/coordinator/rounds.py", "by_seat * kept.repeat(self._counts, axis=0)", "by_seat"),
+        ("runtime/coordinator/rounds.py", "by_task * kept.repeat(self._counts, axis=0)", "by_task"),
     ),
 ]

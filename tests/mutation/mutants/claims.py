@@ -1,9 +1,9 @@
 """The allocator and the controller: claims fit their machines, are never cut for another job, and are charged."""
 
-from tests.mutation.mutant import OCCUPANCY, PLACEMENT, SEATING, mutant
+from tests.mutation.mutant import OCCUPANCY, PLACEMENT, TASKS, mutant
 
-CLAIMS, PROVISION = "pool/claims.py", "pool/provision.py"
-SHARING, CONTROL = "tests/pool/test_sharing.py::test_", "tests/control/test_claims.py::test_"
+CLAIMS, PROVISION = "scheduler/claim.py", "scheduler/provision.py"
+SHARING, CONTROL = "tests/scheduler/test_sharing.py::test_", "tests/control/test_claims.py::test_"
 STORM = SHARING + "after_any_storm_every_job_is_served_and_nothing_moves"
 
 MUTANTS = [
@@ -11,8 +11,20 @@ MUTANTS = [
         "claims-overbook",
         "A claim rises only into cores that are granted to nobody",
         SHARING + "in_a_drought_nobody_loses_a_claim_to_a_job_with_less_slack",
-        (CLAIMS, "machines[m].slots - occupancy.granted[m] + ROUNDING / 8", "machines[m].slots"),
-        ("pool/allocator.py", "if supply.short:", "if False:"),
+        (CLAIMS, "machines[m].slots - taken[m] + ROUNDING / 8", "machines[m].slots"),
+        ("scheduler/allocator.py", "if supply.short:", "if False:"),
+    ),
+    mutant(
+        "raise-outlives-move",
+        "A claim that rises with a move also fits if the move is declined",
+        SHARING + "a_claim_that_rises_with_a_move_still_fits_if_the_move_is_declined",
+        (CLAIMS, "tenant.weights() + tenant.fallback_weights() for", "tenant.weights() for"),
+    ),
+    mutant(
+        "raise-into-leavers",
+        "No claim rises into cores that a handoff has yet to free",
+        SHARING + "no_claim_rises_into_cores_that_another_job_has_not_yet_left",
+        (CLAIMS, "taken[machine] += weight * tenant.has", "pass"),
     ),
     mutant(
         "narrowing-loses-claim",
@@ -24,7 +36,7 @@ MUTANTS = [
         "widening-overbooks",
         "A job is widened only where its claim fits",
         STORM,
-        ("pool/picking.py", "return is_within and is_usable", "return is_usable"),
+        ("scheduler/place_picker.py", "return is_within and is_usable", "return is_usable"),
     ),
     mutant(
         "memory-ignored",
@@ -43,7 +55,7 @@ MUTANTS = [
         "held-back-stays",
         "A job leaves a machine that holds its claim back",
         SHARING + "a_job_that_one_machine_holds_back_leaves_it_even_for_a_machine_where_it_has_its_fill",
-        ("pool/allocator.py", "balancer.run(self._held_back)", "balancer.run(())"),
+        ("scheduler/allocator.py", "balancer.run(self._held_back)", "balancer.run(())"),
     ),
     mutant(
         "held-back-unserved",
@@ -55,22 +67,22 @@ MUTANTS = [
         "half-emptied",
         "Workers leave a machine to save money only if it can be emptied",
         SHARING + "no_worker_leaves_a_machine_that_cannot_be_emptied",
-        (PROVISION, "if not heap or heap[0][0] + share > ROUNDING:", "if not heap:"),
+        ("scheduler/consolidate.py", "if not heap or heap[0][0] + share > ROUNDING:", "if not heap:"),
     ),
     mutant(
         "borrowing-is-free",
         "A job pays for the cores that it borrows",
         CONTROL + "a_job_that_uses_more_than_it_claims_pays_for_what_it_borrows_and_only_once",
-        (SEATING, "sum(self.record.slot_s.values())) > 0:", "sum(self.record.slot_s.values())) > math.inf:"),
+        (TASKS, "sum(self.record.slot_s.values())) > 0:", "sum(self.record.slot_s.values())) > math.inf:"),
     ),
     mutant(
         "claim-unrecorded",
         "A claim is recorded before the coordinator hears of it",
         CONTROL + "a_new_claim_reaches_the_coordinator_and_moves_no_worker",
         (
-            SEATING,
+            TASKS,
             "self.record.claim = claim\n        self._changed()",
-            "self.record.claim = claim\n        self._outbox.stale_jobs[self._job] = None",
+            "self.record.claim = claim\n        self._outbox.resend_directives([self._job])",
         ),
     ),
 ]

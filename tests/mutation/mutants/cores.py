@@ -9,6 +9,12 @@ REPLAY = LIVE + "a_suspended_replay_sleeps_its_whole_cost_on_a_core_and_is_no_st
 
 MUTANTS = [
     mutant(
+        "runs-on-after-a-wait",
+        "After a wait, no block runs until the worker has been told that it may keep its core",
+        "tests/cores/test_driver.py::test_after_a_wait_no_block_runs_without_the_leave_of_the_core_scheduler",
+        ("runtime/worker/driver.py", "self._core.engine.interrupt()", "pass"),
+    ),
+    mutant(
         "always-eligible",
         "A job that has used up its claim goes after those that have not",
         UNIT + "a_free_core_goes_to_the_eligible_waiter_with_the_nearest_deadline",
@@ -63,9 +69,9 @@ MUTANTS = [
         (WATCHDOG, "passed_s * min(share, 1.0)", "passed_s"),
     ),
     mutant(
-        "debt-forgotten",
-        "A coordinator's successor inherits the job's debt for cores",
-        "tests/cores/test_claim.py::test_a_debt_for_cores_outlasts_a_change_of_coordinator",
-        (COORDINATOR, "now + word.eligible_s", "now"),
+        "core-overuse-forgotten",
+        "A coordinator's successor inherits the job's use of cores beyond its claim",
+        "tests/cores/test_claim.py::test_use_of_cores_beyond_the_claim_outlasts_a_change_of_coordinator",
+        (COORDINATOR, "now + state.eligible_s", "now"),
     ),
 ]

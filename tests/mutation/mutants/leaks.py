@@ -23,7 +23,7 @@ MUTANTS = [
     mutant(
         "launch-twice",
         "A launch in doubt is repeated with the same token",
-        "tests/pool/test_ledger.py::test_row_15_one_request_gives_one_set_of_machines",
+        "tests/scheduler/test_ledger.py::test_one_request_gives_one_set_of_machines",
         (
             LEDGER,
             "            self._in_doubt[token] = now\n        elif",
@@ -33,13 +33,13 @@ MUTANTS = [
     mutant(
         "untagged",
         "A deployment ends only machines that bear its tag",
-        "tests/cloud/test_books.py::test_deployments_share_nothing_but_capacity",
-        ("cloud/simulated/books.py", "listed = self.accounts[deployment].listed", "listed = self.machines"),
+        "tests/cloud/test_inventory.py::test_deployments_share_nothing_but_capacity",
+        ("cloud/simulated/inventory.py", "listed = self.accounts[deployment].listed", "listed = self.machines"),
     ),
     mutant(
         "orphans-kept",
         "The cloud's listing is compared with the ledger, and orphans end",
-        "tests/pool/test_ledger.py::test_an_orphan_ends_within_30_s",
+        "tests/scheduler/test_ledger.py::test_an_orphan_ends_within_30_s",
         (LEDGER, "if launch is None or self.closed:", "if self.closed:"),
     ),
     mutant(
@@ -76,13 +76,13 @@ MUTANTS = [
         "cut-off-renews",
         "An idle machine does not outlast by long a leader that has lost the cloud",
         SCENARIOS + "an_idle_machine_does_not_outlast_by_long_a_leader_that_was_cut_off_from_the_cloud",
-        (AGENTS, "renews = self._keeps_idle or bool(seats)", "renews = True"),
+        (AGENTS, "renews = self._keeps_idle or bool(tasks)", "renews = True"),
     ),
     mutant(
-        "seats-unrenewed",
-        "One with seats does",
+        "tasks-unrenewed",
+        "One with tasks does",
         SCENARIOS + "a_job_that_waits_for_the_store_outlasts_a_leader_that_was_cut_off_from_the_cloud",
-        (AGENTS, "renews = self._keeps_idle or bool(seats)", "renews = self._keeps_idle"),
+        (AGENTS, "renews = self._keeps_idle or bool(tasks)", "renews = self._keeps_idle"),
     ),
     mutant(
         "stranded-kept",
@@ -91,22 +91,22 @@ MUTANTS = [
         ("control/core/machines.py", "            self._release_stranded(now)\n", "            pass\n"),
     ),
     mutant(
-        "stale-vouch",
+        "stale-lease-renewal",
         "What a cut link held keeps no machine on",
         SCENARIOS + "with_no_controller_what_a_cut_link_held_keeps_no_machine_on",
-        ("runtime/worker/vouching.py", "if now >= self._doubted_until:", "if True:"),
+        ("runtime/worker/lease_renewal.py", "if now >= self._doubted_until:", "if True:"),
     ),
     mutant(
         "lively-unvouched",
         "A long iteration keeps its machines, however lively it is",
         "tests/runtime/test_watchdog.py::test_a_long_round_is_probed_however_lively_it_is",
-        (WATCHDOG, "(quiet or self._round_s >= VOUCH_EVERY_S)", "quiet"),
+        (WATCHDOG, "(quiet or self._round_s >= LEASE_RENEWAL_S)", "quiet"),
     ),
     mutant(
         "successor-dropped",
         "A deposed leader's last word does not cut a machine off from its successor",
-        "tests/net/test_uplink.py::test_a_deposed_leaders_last_word_does_not_cut_its_successor_off",
-        ("net/uplink.py", " and not other.open:", ":"),
+        "tests/transport/test_uplink.py::test_a_deposed_leaders_last_message_does_not_cut_its_successor_off",
+        ("transport/uplink.py", " and not other.open:", ":"),
     ),
     mutant(
         "no-reaper",
@@ -126,8 +126,8 @@ MUTANTS = [
     ),
     mutant(
         "unbegun-kept",
-        "Nor does a term that cannot begin",
-        SCENARIOS + "a_term_that_cannot_begin_without_a_controller_keeps_no_machine",
+        "Nor does an attempt that cannot begin",
+        SCENARIOS + "an_attempt_that_cannot_begin_without_a_controller_keeps_no_machine",
         (
             COORDINATOR,
             "current is None:\n            return False",
@@ -147,25 +147,25 @@ MUTANTS = [
     mutant(
         "unled-stalls",
         "Waiting for a controller is not a stall",
-        SCENARIOS + "a_term_that_waits_for_a_controller_to_begin_has_not_stalled",
-        (COORDINATOR, " or unled):", "):"),
+        SCENARIOS + "an_attempt_that_waits_for_a_controller_to_begin_has_not_stalled",
+        (COORDINATOR, " or controller_away):", "):"),
     ),
     mutant(
         "restore-stalls",
         "Nor is waiting for the store in mid-restore",
-        SCENARIOS + "a_term_that_waits_for_the_store_in_mid_restore_has_not_stalled",
-        (COORDINATOR, "if self.iteration == self._first:", "if False:"),
+        SCENARIOS + "an_attempt_that_waits_for_the_store_in_mid_restore_has_not_stalled",
+        (COORDINATOR, "if self.rounds.in_first:", "if False:"),
     ),
     mutant(
         "stale-launch",
         "A failed launch is repeated only while its machines are wanted",
-        "tests/pool/test_cloud_errors.py::test_mending_buys_only_the_machines_that_are_still_wanted",
+        "tests/scheduler/test_cloud_errors.py::test_mending_buys_only_the_machines_that_are_still_wanted",
         (LEDGER, "elif self._is_wanted(now, launch) and self._rate", "elif self._rate"),
     ),
     mutant(
-        "keeper-spares",
+        "supervisor-spares",
         "A worker's descendants end with it",
         "tests/agent/test_descendants.py::test_children_grandchildren_daemons_and_files_end_with_their_worker",
-        ("job/keeper.py", "    end_descendants()\n    for folder", "    for folder"),
+        ("job/process/supervisor.py", "    end_descendants()\n    for folder", "    for folder"),
     ),
 ]

@@ -2,16 +2,16 @@
 
 from tests.mutation.mutant import CHATTY_SEEDS, SEEDS, mutant
 
-TRAFFIC, NEIGHBOURS = "runtime/worker/traffic.py", "runtime/worker/neighbours.py"
-SHARING = "tests/runtime/test_sharing.py::test_"
-TABLE, TABLE_TESTS = "runtime/worker/table_reductions.py", "tests/runtime/test_table_reductions.py::test_"
+TRAFFIC, NEIGHBOURS = "runtime/worker/traffic.py", "runtime/worker/shared_memory.py"
+SHARING = "tests/runtime/test_shared_memory.py::test_"
+TABLE, TABLE_TESTS = "runtime/worker/shared_allreduce.py", "tests/runtime/test_shared_allreduce.py::test_"
 
 MUTANTS = [
     mutant(
         "arrival-order",
         "Reductions combine in an order fixed by block number",
         SEEDS,
-        ("job/collectives.py", "first.size, keys, operands)", "first.size, tuple(sorted(keys)), operands)"),
+        ("job/engine/collectives.py", "first.size, keys, operands)", "first.size, tuple(sorted(keys)), operands)"),
     ),
     mutant(
         "turns-mixed",
@@ -20,13 +20,16 @@ MUTANTS = [
         (TRAFFIC, "name = part.group, part.turn", "name = part.group, 0"),
     ),
     mutant(
-        "output-twice", "Output is published once", SEEDS, ("runtime/worker/copies.py", "one.outputs.clear()", "pass")
+        "output-twice",
+        "Output is published once",
+        "tests/runtime/test_ending.py::test_each_output_is_stored_with_one_checkpoint_only",
+        ("runtime/worker/copies.py", "one.outputs.clear()", "pass"),
     ),
     mutant(
         "output-dropped",
         "Output that is not yet saved moves with its block",
         SEEDS,
-        ("runtime/worker/cargo.py", "Move(iteration, block, held.outputs,", "Move(iteration, block, [],"),
+        ("runtime/worker/migration.py", "Move(iteration, block, held.outputs,", "Move(iteration, block, [],"),
     ),
     mutant(
         "lost-wake-up",
@@ -38,19 +41,23 @@ MUTANTS = [
         "ring-overwritten",
         "A ring's memory is used again only after it has been read",
         SHARING + "a_fault_amid_messages_of_every_kind_costs_time_and_not_the_answer",
-        ("net/ring.py", "if words[_TAKEN] == written:", "if True:"),
+        ("transport/ring.py", "if words[_TAKEN] == written:", "if True:"),
     ),
     mutant(
-        "loan-returned-early",
-        "A sender's array stays lent until the receiver has copied it",
+        "send-buffer-freed-early",
+        "A sender's array stays untouched until the receiver has copied it",
         SHARING + "a_fault_amid_messages_of_every_kind_costs_time_and_not_the_answer",
-        (TRAFFIC, "self._lent[self._loans] = loan", "self._lent[self._loans] = loan; loan.give_back()"),
+        (
+            TRAFFIC,
+            "self._unread[self._large_sent] = pending",
+            "self._unread[self._large_sent] = pending; pending.release()",
+        ),
     ),
     mutant(
         "ring-across-machines",
         "Workers share memory only within a machine",
         SHARING + "workers_share_memory_only_with_those_of_their_own_machine",
-        (NEIGHBOURS, " and self._mesh.places[seat].machine == self._machine", ""),
+        (NEIGHBOURS, " and self._mesh.places[task].machine == self._machine", ""),
     ),
     mutant(
         "table-mixes-iterations",

@@ -1,6 +1,6 @@
 """Requests, reports and links that are repeated or out of date."""
 
-from tests.mutation.mutant import AGENT, AGENTS, COMMANDS, SEEDS, TERMS, mutant
+from tests.mutation.mutant import AGENT, AGENTS, ATTEMPTS, COMMANDS, SEEDS, mutant
 
 MUTANTS = [
     mutant(
@@ -32,26 +32,26 @@ MUTANTS = [
     mutant(
         "any-incarnation",
         "An agent ignores orders for an earlier run of itself",
-        "tests/agent/test_machine.py::test_row_13_an_older_controller_has_no_effect",
+        "tests/agent/test_machine.py::test_an_older_controller_has_no_effect",
         (AGENT, "orders.incarnation != self._incarnation or ", ""),
     ),
     mutant(
         "stale-agent",
         "Reports of an agent's earlier run count for nothing",
-        TERMS + "a_restarted_agent_has_lost_its_seats_and_its_old_reports_count_for_nothing",
+        ATTEMPTS + "a_restarted_agent_has_lost_its_tasks_and_its_old_reports_count_for_nothing",
         (AGENTS, "return report.incarnation in agent.record.retired", "return False"),
     ),
     mutant(
         "restart-unnoticed",
-        "A restarted agent has lost its seats",
+        "A restarted agent has lost its tasks",
         SEEDS,
         (AGENTS, "return known is not None", "return False"),
     ),
     mutant(
-        "other-term-joins",
-        "A link is let in only by the seat and term that it was meant for",
-        "tests/runtime/test_fencing.py::test_a_seat_of_another_term_is_not_let_in",
-        ("runtime/mesh.py", 'return f"{term}/{seat}"', 'return f"0/{seat}"'),
-        ("runtime/mesh.py", "term != str(self._seat.order.term) or ", ""),
+        "other-attempt-joins",
+        "A link is let in only by the task and attempt that it was meant for",
+        "tests/runtime/test_fencing.py::test_a_task_of_another_attempt_is_not_let_in",
+        ("runtime/mesh.py", 'return f"{attempt}/{task}"', 'return f"0/{task}"'),
+        ("runtime/mesh.py", "attempt != str(self._context.order.term) or ", ""),
     ),
 ]

@@ -8,9 +8,9 @@ FILES = "tests/runtime/test_files.py::test_"
 MUTANTS = [
     mutant(
         "adopt-unfenced",
-        "A controller closes a term to deletions before it adopts a checkpoint",
-        "tests/store/test_offers.py::test_what_is_adopted_is_never_deleted_by_a_coordinator_that_runs_on",
-        ("store/offers.py", "if any(key.startswith(folder + _CLOSED) for key in keys):", "if False:"),
+        "A controller closes an attempt to deletions before it adopts a checkpoint",
+        "tests/store/test_markers.py::test_what_is_adopted_is_never_deleted_by_a_coordinator_that_runs_on",
+        ("store/markers.py", "if any(key.startswith(folder + _CLOSED) for key in keys):", "if False:"),
     ),
     mutant(
         "offer-deleted",
@@ -24,15 +24,15 @@ MUTANTS = [
     ),
     mutant(
         "never-adopts",
-        "A term is not ended without the checkpoints that it announced",
+        "An attempt is not ended without the checkpoints that it announced",
         SEEDS,
-        ("control/core/adoption.py", "if self._search is None and not self.is_current(now):", "if False:"),
+        ("control/core/checkpoint_search.py", "if self._request is None and not self.is_current(now):", "if False:"),
     ),
     mutant(
         "step-after-last",
-        "A term that is restored from the final states takes no step",
+        "An attempt that is restored from the final states takes no step",
         SEEDS,
-        ("runtime/coordinator/saving.py", "        self.has_final_states = ref.stopped\n", ""),
+        ("runtime/coordinator/checkpointer.py", "        self.has_final_states = ref.stopped\n", ""),
     ),
     mutant(
         "origin-forgotten",
@@ -44,23 +44,27 @@ MUTANTS = [
         "machines-blamed",
         "Lost machines never fail a job",
         SAVED_WORK + "lost_machines_never_fail_a_job_and_it_waits_longer_each_time",
-        ("control/core/setbacks.py", 'record.kills += blame == "kill"', 'record.kills += blame != "job"'),
+        (JOB, 'record.kills += blame == "kill"', 'record.kills += blame != "job"'),
     ),
     mutant(
         "down-unsaved",
         "A teardown releases no machine before its jobs have saved",
         SAVED_WORK + "a_teardown_releases_no_machine_before_its_jobs_have_saved",
-        ("control/core/machines.py", "if not (self.cluster.torn_down and all_idle):", "if not self.cluster.torn_down:"),
+        (
+            "control/core/machines.py",
+            "if not (self._cluster.torn_down and all_idle):",
+            "if not self._cluster.torn_down:",
+        ),
     ),
     mutant(
         "down-cuts-log",
         "A teardown waits for the last lines of its jobs' logs",
-        "tests/control/test_logs.py::test_a_teardown_releases_a_machine_only_after_its_seats_last_lines",
+        "tests/control/test_logs.py::test_a_teardown_releases_a_machine_only_after_its_tasks_last_lines",
         ("control/core/machines.py", " and not awaits_lines:", ":"),
     ),
     mutant(
         "release-cuts-log",
-        "A machine's release waits for the last lines that its seats printed",
+        "A machine's release waits for the last lines that its tasks printed",
         "tests/control/test_logs.py::test_a_release_waits_for_the_last_lines_but_not_for_ever",
         ("control/core/machines.py", "del plan.release[machine]", "pass"),
     ),
@@ -68,13 +72,13 @@ MUTANTS = [
         "stop-drops-log",
         "A controller that is stopped records its jobs' whole logs",
         "tests/live/test_logs.py::test_restart_and_down_lose_no_line_of_a_running_job",
-        ("control/shell/spell.py", "await self._save_logs()", "pass"),
+        ("control/shell/leader.py", "await self._save_logs()", "pass"),
     ),
     mutant(
         "resent-lines-doubled",
         "Lines that an agent sends again are logged once",
         "tests/control/test_logs.py::test_the_next_leader_has_every_line_once_though_the_job_has_ended",
-        ("control/core/diary.py", "chunk.number > last[1]", "True"),
+        ("control/core/job_log.py", "chunk.number > last[1]", "True"),
     ),
     mutant(
         "leaver-loses-files",
@@ -86,7 +90,7 @@ MUTANTS = [
         "ends-before-leaver",
         "A job does not end while a leaver stores its files",
         FILES + "the_job_ends_only_after_leavers_and_members_have_stored_their_files",
-        (COORDINATOR, "if self.steering.unacknowledged:", "if False:"),
+        (COORDINATOR, "if self.reconfig.unacknowledged:", "if False:"),
     ),
     mutant(
         "suspends-before-leaver",
@@ -109,8 +113,8 @@ MUTANTS = [
     mutant(
         "erase-unfenced",
         "Listed keys are deleted only after a write has shown that this controller still leads",
-        ARCHIVE + "the_late_chores_of_a_deposed_leader_harm_nothing",
-        ("control/core/clearing.py", "self._outbox.prove_leadership()", "pass"),
+        ARCHIVE + "the_late_store_requests_of_a_deposed_leader_harm_nothing",
+        ("control/core/garbage.py", "self._outbox.prove_leadership()", "pass"),
     ),
     mutant(
         "collect-later-pages",
@@ -132,7 +136,7 @@ MUTANTS = [
         "id-reused-early",
         "A deleted job's id is not used again while a machine may hold the old job",
         ARCHIVE + "a_deleted_jobs_id_is_not_reused_while_a_machine_that_was_cut_off_may_run_it",
-        ("control/core/retention.py", "not self._remnants.remain(job)", "True"),
+        ("control/core/retention.py", "not self._lingering.remain(job)", "True"),
     ),
     mutant(
         "erased-upload-claimed",

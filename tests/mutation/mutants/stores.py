@@ -1,6 +1,6 @@
 """Rules that detect damage, limit what it costs, and keep the stores sound."""
 
-from tests.mutation.mutant import JOB, SEEDS, SHELF, mutant
+from tests.mutation.mutant import CHECKPOINT, JOB, SEEDS, mutant
 
 CHECKPOINTS = "tests/data/test_checkpoints.py::test_"
 
@@ -9,13 +9,13 @@ MUTANTS = [
         "no-checksums",
         "A damaged checkpoint is never restored",
         SEEDS,
-        ("store/redundancy.py", "if checksum([data]) == expected:", "if True:"),
+        ("store/redundancy.py", "verify(copy, [data], expected)", "pass"),
     ),
     mutant(
         "run-unchecked",
         "Pieces that are read in one request are each checked",
         SEEDS,
-        (SHELF, "intact = values.checksum([part]) == extent.checksum", "intact = len(part) == extent.length"),
+        (CHECKPOINT, "intact = values.checksum([part]) == extent.checksum", "intact = len(part) == extent.length"),
     ),
     mutant(
         "damage-retried",
@@ -33,25 +33,29 @@ MUTANTS = [
         "large-unchecked",
         "A large piece of a checkpoint is checked before a range of it is read",
         "tests/data/test_large_pieces.py::test_a_large_piece_is_checked_before_a_range_of_it_is_read",
-        (SHELF, "if values.checksum(in_background(reads)) == extent.checksum:", "if True:"),
+        (
+            CHECKPOINT,
+            "verify(copy, in_background(partial(read, *chunk) for chunk in _in_chunks(extent)), extent.checksum)",
+            "pass",
+        ),
     ),
     mutant(
         "no-second-copy",
         "What cannot be recomputed is stored twice",
         CHECKPOINTS + "every_object_but_the_states_can_be_lost",
-        (SHELF, 'twice=kind != "state")', "twice=False)"),
+        (CHECKPOINT, 'twice=kind != "state")', "twice=False)"),
     ),
     mutant(
         "discard-final",
         "Only output that was rolled back is discarded",
         CHECKPOINTS + "only_what_was_rolled_back_is_discarded",
-        (SHELF, "restored.iteration + restored.final if", "restored.iteration if"),
+        (CHECKPOINT, "restored.iteration + restored.final if", "restored.iteration if"),
     ),
     mutant(
         "no-spares",
         "A lost index costs only its own output",
         CHECKPOINTS + "lost_indexes_cost_only_their_own_output",
-        (SHELF, "[output, *spares][:SPARE_LINKS] if output", "[] if output"),
+        (CHECKPOINT, "[output, *spares][:SPARE_LINKS] if output", "[] if output"),
     ),
     mutant(
         "takes-an-open-database",
@@ -77,7 +81,7 @@ MUTANTS = [
         "tests/store/test_etcd_members.py::test_a_member_is_defragmented_only_while_it_is_stopped_and_the_other_two_serve",
         (
             "store/servers/etcd/member.py",
-            "return all(standing and standing.ready for standing in found)",
+            "return all(status and status.ready for status in found)",
             "return True",
         ),
     ),

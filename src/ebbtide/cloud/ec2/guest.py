@@ -21,9 +21,9 @@ import msgspec
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 
-from ebbtide.agent.settings import PREEMPTED_FILE, Settings
+from ebbtide.base.service import ServiceError, run_service
 from ebbtide.cloud.ec2.launch import ENLISTED_TAG, GuestSettings
-from ebbtide.service import ServiceError, run_service
+from ebbtide.protocol.agent_settings import PREEMPTED_FILE, Settings
 
 T = TypeVar("T")
 
@@ -46,15 +46,15 @@ class _Document(msgspec.Struct, rename="camel"):
 async def serve(guest: GuestSettings) -> None:
     folder = Path(guest.directory)
     async with aiohttp.ClientSession(guest.metadata_url, timeout=aiohttp.ClientTimeout(5)) as metadata:
-        text = await _insist("read its metadata", lambda: _ask(metadata, "dynamic/instance-identity/document"))
+        text = await _retry("read its metadata", lambda: _ask(metadata, "dynamic/instance-identity/document"))
         document = msgspec.json.decode(text, type=_Document)
-        await _insist("mark itself as enlisted", lambda: asyncio.to_thread(_mark, guest, document))
+        await _retry("mark itself as enlisted", lambda: asyncio.to_thread(_mark, guest, document))
         settings = Settings(
             machine=document.instance_id,
             host=document.private_ip,
             slots=guest.slots,
             directory=guest.directory,
-            enlistment=guest.enlistment,
+            bootstrap=guest.bootstrap,
             cpus=sorted(os.sched_getaffinity(0)),
             launched_at=document.pending_time.timestamp(),
         )
@@ -92,7 +92,7 @@ def _mark(guest: GuestSettings, document: _Document) -> None:
     ec2.create_tags(Resources=[document.instance_id], Tags=[{"Key": ENLISTED_TAG, "Value": "true"}])
 
 
-async def _insist(what: str, attempt: Callable[[], Awaitable[T]]) -> T:
+async def _retry(what: str, attempt: Callable[[], Awaitable[T]]) -> T:
     loop = asyncio.get_running_loop()
     deadline = loop.time() + PATIENCE_S
     while True:

@@ -6,8 +6,8 @@ from typing import Any
 
 import msgspec
 
-from ebbtide.cloud.provider import Enlistment
 from ebbtide.cloud.spec import Ec2Spec
+from ebbtide.protocol.agent_settings import Bootstrap
 
 DEPLOYMENT_TAG = "ebbtide:deployment"
 TOKEN_TAG = "ebbtide:token"
@@ -19,14 +19,14 @@ AFTER_REBOOT = "/var/lib/cloud/scripts/per-boot/ebbtide-power-off"
 class GuestSettings(msgspec.Struct, frozen=True, kw_only=True):
     """For `python -m ebbtide.cloud.ec2.guest`. It travels as user data, so it holds no key to the cloud."""
 
-    enlistment: Enlistment
+    bootstrap: Bootstrap
     slots: int
     directory: str
     metadata_url: str
     endpoint: str | None
 
 
-def run_request(spec: Ec2Spec, deployment: str, token: str, count: int, enlistment: Enlistment) -> dict[str, Any]:
+def run_request(spec: Ec2Spec, deployment: str, token: str, count: int, bootstrap: Bootstrap) -> dict[str, Any]:
     tags = {"Name": f"ebbtide-{deployment}", **spec.tags, DEPLOYMENT_TAG: deployment, TOKEN_TAG: token}
     tag_list = [{"Key": key, "Value": value} for key, value in sorted(tags.items())]
     request: dict[str, Any] = {
@@ -42,7 +42,7 @@ def run_request(spec: Ec2Spec, deployment: str, token: str, count: int, enlistme
         "InstanceInitiatedShutdownBehavior": "terminate",
         "MetadataOptions": {"HttpTokens": "required", "HttpPutResponseHopLimit": 1},
         "TagSpecifications": [{"ResourceType": kind, "Tags": tag_list} for kind in ("instance", "volume")],
-        "UserData": user_data(spec, enlistment),  # boto3 encodes it
+        "UserData": user_data(spec, bootstrap),  # boto3 encodes it
     }
     if spec.spot:
         options = {"SpotInstanceType": "one-time", "InstanceInterruptionBehavior": "terminate"}
@@ -50,10 +50,10 @@ def run_request(spec: Ec2Spec, deployment: str, token: str, count: int, enlistme
     return request
 
 
-def user_data(spec: Ec2Spec, enlistment: Enlistment) -> str:
+def user_data(spec: Ec2Spec, bootstrap: Bootstrap) -> str:
     """A script for cloud-init. However the guest ends, or fails to begin, the machine powers off."""
     settings = GuestSettings(
-        enlistment=enlistment,
+        bootstrap=bootstrap,
         slots=spec.slots_per_machine,
         directory=spec.directory,
         metadata_url=spec.metadata_url,

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from email.utils import parsedate_to_datetime
 from http import HTTPStatus
 from typing import TYPE_CHECKING, TypeVar
 
@@ -17,11 +18,12 @@ from botocore.exceptions import (
 )
 
 from ebbtide.cloud.ec2.launch import DEPLOYMENT_TAG, ENLISTED_TAG, TOKEN_TAG, run_request
-from ebbtide.cloud.provider import CloudError, Enlistment, Instance, NoCapacityError, RejectedError, ThrottledError
+from ebbtide.cloud.provider import CloudError, Instance, NoCapacityError, RejectedError, ThrottledError
 from ebbtide.cloud.spec import Ec2Spec
+from ebbtide.protocol.agent_settings import Bootstrap
 
 if TYPE_CHECKING:
-    from mypy_boto3_ec2.type_defs import FilterTypeDef, InstanceTypeDef
+    from mypy_boto3_ec2.type_defs import FilterTypeDef, InstanceStatusSummaryTypeDef, InstanceTypeDef
 
 T = TypeVar("T")
 
@@ -45,19 +47,21 @@ _TOKEN_SPENT = ("IdempotentParameterMismatch", "IdempotentInstanceTerminated")
 _ONE_BAD_ID = ("InvalidInstanceID.NotFound", "OperationNotPermitted")
 _HELD_STATES = ["pending", "running", "stopping", "stopped"]  # a stopped machine's disk is still billed
 
-# The caller retries, at its own pace. Were boto3 to, a refusal might follow a try that was carried out.
+# Only the caller retries. If boto3 did, it might report a refusal after an earlier try had been carried out.
 _CONFIG = Config(retries={"total_max_attempts": 1}, connect_timeout=5, read_timeout=30, max_pool_connections=THREADS)
 
 
 class Ec2Provider:
+    """The `Provider` for EC2. It finds a deployment's machines by their tags."""
+
     def __init__(self, spec: Ec2Spec, deployment: str) -> None:
         self._spec, self._deployment = spec, deployment
         session = boto3.Session(spec.access_key, spec.secret_key, region_name=spec.region)
         self._ec2 = session.client("ec2", endpoint_url=spec.endpoint, config=_CONFIG)
         self._threads = ThreadPoolExecutor(THREADS, "ec2")  # its own, so that hung calls hold up nothing else
 
-    async def launch(self, token: str, count: int, enlistment: Enlistment) -> list[Instance]:
-        return await self._call(lambda: self._launch(token, count, enlistment))
+    async def launch(self, token: str, count: int, bootstrap: Bootstrap) -> list[Instance]:
+        return await self._call(lambda: self._launch(token, count, bootstrap))
 
     async def instances(self) -> list[Instance]:
         return await self._call(lambda: list(self._describe({"Name": "instance-state-name", "Values": _HELD_STATES})))
@@ -67,6 +71,9 @@ class Ec2Provider:
 
     async def terminate(self, ids: Sequence[str]) -> None:
         await self._call(lambda: self._terminate(list(ids)))
+
+    async def now(self) -> float:
+        return await self._call(self._now)
 
     async def close(self) -> None:
         self._threads.shutdown(wait=False, cancel_futures=True)
@@ -82,9 +89,9 @@ class Ec2Provider:
         except BotoCoreError as error:
             raise CloudError(f"no answer from EC2: {error}") from error
 
-    def _launch(self, token: str, count: int, enlistment: Enlistment) -> list[Instance]:
+    def _launch(self, token: str, count: int, bootstrap: Bootstrap) -> list[Instance]:
         try:
-            reply = self._ec2.run_instances(**run_request(self._spec, self._deployment, token, count, enlistment))
+            reply = self._ec2.run_instances(**run_request(self._spec, self._deployment, token, count, bootstrap))
         except ClientError as error:
             # The token has launched before, perhaps under settings that have since been changed.
             if _code(error) in _TOKEN_SPENT and (earlier := list(self._describe(_tagged(TOKEN_TAG, token)))):
@@ -113,7 +120,28 @@ class Ec2Provider:
             ],
             PaginationConfig={"PageSize": PAGE_SIZE},
         )
-        return self._ours([status["InstanceId"] for page in pages for status in page["InstanceStatuses"]])
+        # The filters only shorten the answer. A server that ignores them must not get healthy machines terminated.
+        return self._ours(
+            [
+                item["InstanceId"]
+                for page in pages
+                for item in page["InstanceStatuses"]
+                if _reachability(item.get("InstanceStatus", {})) == "failed"
+                and _reachability(item.get("SystemStatus", {})) == "passed"
+            ]
+        )
+
+    def _now(self) -> float:
+        """Every reply is dated. That includes the refusal which a host gets if its own clock is far off."""
+        try:
+            reply = self._ec2.describe_instances(Filters=[_tagged(TOKEN_TAG, "none")])
+            headers = reply["ResponseMetadata"]["HTTPHeaders"]
+        except ClientError as error:
+            headers = error.response["ResponseMetadata"]["HTTPHeaders"]
+        try:
+            return parsedate_to_datetime(headers.get("date", "")).timestamp()
+        except ValueError:
+            raise CloudError("EC2's reply has no date") from None
 
     def _ours(self, ids: list[str]) -> list[str]:
         """Those of `ids` that are listed as this deployment's."""
@@ -146,6 +174,12 @@ class Ec2Provider:
             if _code(error) != "InvalidInstanceID.NotFound":
                 return [error]
         return []
+
+
+def _reachability(checks: "InstanceStatusSummaryTypeDef") -> str | None:
+    return next(
+        (check.get("Status") for check in checks.get("Details", []) if check.get("Name") == "reachability"), None
+    )
 
 
 def _batches(ids: list[str]) -> list[list[str]]:

@@ -7,10 +7,11 @@ from urllib.parse import quote
 import aiohttp
 import msgspec
 
-from ebbtide.cloud.provider import CloudError, Enlistment, Instance, NoCapacityError, RejectedError, ThrottledError
+from ebbtide.cloud.provider import CloudError, Instance, NoCapacityError, RejectedError, ThrottledError
 from ebbtide.cloud.simulated.messages import HISTORY_CHUNK_BYTES, Fault, Launch, Statement, Status, Terminate, Terms
 from ebbtide.cloud.spec import SimulatedSpec
-from ebbtide.net.identity import client_context
+from ebbtide.protocol.agent_settings import Bootstrap
+from ebbtide.transport.identity import client_context
 
 T = TypeVar("T")
 
@@ -33,13 +34,15 @@ def server_name(spec: SimulatedSpec) -> str | None:
 
 
 class SimulatedProvider:
+    """The `Provider` for a simulated cloud. It can also inject faults and read the bill."""
+
     def __init__(self, spec: SimulatedSpec, deployment: str) -> None:
         self._spec = spec
         self._session = open_session(spec)
         self._account = f"/deployments/{quote(deployment, safe='')}"
 
-    async def launch(self, token: str, count: int, enlistment: Enlistment) -> list[Instance]:
-        return await self._call("POST", f"{self._account}/launch", list[Instance], Launch(token, count, enlistment))
+    async def launch(self, token: str, count: int, bootstrap: Bootstrap) -> list[Instance]:
+        return await self._call("POST", f"{self._account}/launch", list[Instance], Launch(token, count, bootstrap))
 
     async def instances(self) -> list[Instance]:
         return await self._call("GET", f"{self._account}/instances", list[Instance])
@@ -49,6 +52,10 @@ class SimulatedProvider:
 
     async def terminate(self, ids: Sequence[str]) -> None:
         await self._send("POST", f"{self._account}/terminate", Terminate(list(ids)))
+
+    async def now(self) -> float:
+        status = await self.status()
+        return status.origin + status.now_s / status.speed
 
     async def close(self) -> None:
         await self._session.close()

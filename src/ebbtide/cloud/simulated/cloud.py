@@ -1,7 +1,8 @@
-"""Runs the books and the placement on a real clock, and tells the hosts what follows from them."""
+"""The simulated cloud's service: it runs the inventory and the placement on a real clock, and instructs the hosts."""
 
 import asyncio
 import contextlib
+import hashlib
 import itertools
 import secrets
 import time
@@ -10,31 +11,56 @@ from pathlib import Path
 
 import msgspec
 
-from ebbtide.cloud.provider import CloudError, Enlistment, Instance
+from ebbtide.base.history import History
+from ebbtide.cloud.provider import CloudError, Instance, NoCapacityError
 from ebbtide.cloud.simulated import messages as m
-from ebbtide.cloud.simulated.books import Books, Machine
+from ebbtide.cloud.simulated.inventory import CloudMachine, Inventory
 from ebbtide.cloud.simulated.placement import Placement
-from ebbtide.cloud.simulated.receipts import Receipts
 from ebbtide.cloud.simulated.settings import Settings
-from ebbtide.history import History
+from ebbtide.protocol.agent_settings import Bootstrap
+from ebbtide.store import disk
 
 LOCAL = "(local)"  # no host can sign up under this name
 STRIKE_TIMEOUT_S = 10.0
 FETCH_TIMEOUT_S = 150.0
 STOP_TIMEOUT_S = 5.0
 
-Line = Callable[[m.ToHost], None]
+SendToHost = Callable[[m.ToHost], None]
+
+
+class _UsedTokens:
+    """An empty file for each launch token, so that a restarted cloud does not honour a token twice."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._ours: set[str] = set()
+
+    def claim(self, deployment: str, token: str) -> None:
+        """Refuses a token that an earlier run has seen. Whatever it bought died with that run."""
+        name = hashlib.sha256(msgspec.json.encode((deployment, token))).hexdigest()
+        if name in self._ours:
+            return
+        try:
+            if (self._folder / name).exists():
+                raise NoCapacityError(f"token {token} was used before the cloud restarted")
+            disk.make_folder(self._folder)
+            disk.replace(self._folder / name, b"")
+        except OSError as error:
+            raise NoCapacityError(f"the cloud cannot record a launch: {error}") from error
+        self._ours.add(name)
 
 
 class Cloud:
+    """Answers the calls of clients and the reports of hosts. `server.py` connects it to HTTP."""
+
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
         # Ids differ from run to run, so that a controller's old records never name a restarted cloud's machine.
-        self._books = Books(settings.boot_s, settings.capacity, settings.seed, f"m{secrets.token_hex(3)}")
-        self._receipts = Receipts(Path(settings.directory, "receipts"))
+        self._inventory = Inventory(settings.boot_s, settings.capacity, settings.seed, f"m{secrets.token_hex(3)}")
+        self._used_tokens = _UsedTokens(Path(settings.directory, "receipts"))
         self._placement = Placement()
         self._boots: dict[str, m.Boot] = {}
-        self._lines: dict[str, Line] = {}
+        self._senders: dict[str, SendToHost] = {}
         self._frozen: dict[str, list[str]] = {}  # as each connected host last reported
         self._asked: dict[tuple[str, int], asyncio.Future[m.Answer]] = {}
         self._requests = itertools.count()
@@ -53,8 +79,8 @@ class Cloud:
     def launch(self, deployment: str, call: m.Launch) -> list[Instance]:
         asked = {"deployment": deployment, "token": call.token, "count": call.count}
         try:
-            self._receipts.claim(deployment, call.token)
-            machines, fresh = self._books.launch(
+            self._used_tokens.claim(deployment, call.token)
+            machines, fresh = self._inventory.launch(
                 self.now, deployment, call.token, call.count, self._placement.ceiling()
             )
         except CloudError as error:
@@ -63,10 +89,10 @@ class Cloud:
         self._history.note("launch", **asked, machines=[machine.id for machine in machines], repeat=not fresh)
         if fresh:
             for machine in machines:
-                self._request(machine, call.enlistment)
+                self._request(machine, call.bootstrap)
         return [self._instance(machine, machine.up_s is not None) for machine in machines]
 
-    def _request(self, machine: Machine, enlistment: Enlistment) -> None:
+    def _request(self, machine: CloudMachine, bootstrap: Bootstrap) -> None:
         fails = machine.boots_s is None
         self._history.note(
             "requested", machine=machine.id, deployment=machine.deployment, token=machine.token, fails=fails
@@ -74,40 +100,40 @@ class Cloud:
 
         def booted() -> None:
             if machine.ended_s is None:
-                self._boots[machine.id] = m.Boot(
-                    machine.id, self.settings.slots_per_machine, self._launched_at(machine), enlistment
-                )
+                # The agent works out its machine's age by the wall clock, which may have stepped since `_origin`.
+                launched_at = time.time() - (self.now - machine.requested_s) / self.settings.speed
+                self._boots[machine.id] = m.Boot(machine.id, self.settings.slots_per_machine, launched_at, bootstrap)
                 self._placement.boot(machine.id)
-                self._tell(())
+                self._send_wanted(())
 
         if machine.boots_s is not None:
             self._after(machine.boots_s - machine.requested_s, booted)
 
     def instances(self, deployment: str) -> list[Instance]:
-        return [self._instance(machine, up) for machine, up in self._books.listing(self.now, deployment)]
+        return [self._instance(machine, up) for machine, up in self._inventory.listing(self.now, deployment)]
 
     def frozen(self, deployment: str) -> list[str]:
-        return [machine.id for machine in self._books.running(deployment, itertools.chain(*self._frozen.values()))]
+        return [machine.id for machine in self._inventory.running(deployment, itertools.chain(*self._frozen.values()))]
 
-    def _instance(self, machine: Machine, up: bool) -> Instance:
+    def _instance(self, machine: CloudMachine, up: bool) -> Instance:
         return Instance(machine.id, machine.token, self._launched_at(machine), up)
 
-    def _launched_at(self, machine: Machine) -> float:
+    def _launched_at(self, machine: CloudMachine) -> float:
         return self._origin + machine.requested_s / self.settings.speed
 
     def terminate(self, deployment: str, call: m.Terminate) -> None:
         self._history.note("terminate", deployment=deployment, machines=call.ids)
-        self._end({machine.id: "terminated" for machine in self._books.running(deployment, call.ids)})
+        self._end({machine.id: "terminated" for machine in self._inventory.running(deployment, call.ids)})
 
     def loses_reply(self, deployment: str) -> bool:
-        lost = self._books.loses_reply(deployment)
+        lost = self._inventory.loses_reply(deployment)
         if lost:
             self._history.note("reply_lost", deployment=deployment)
         return lost
 
     def set_terms(self, terms: m.Terms) -> m.Status:
         self._history.note("terms", **msgspec.structs.asdict(terms))
-        self._books.set_terms(self.now, terms.boot_s, terms.capacity, terms.seed)
+        self._inventory.set_terms(self.now, terms.boot_s, terms.capacity, terms.seed)
         return self.status()
 
     def status(self) -> m.Status:
@@ -117,30 +143,32 @@ class Cloud:
             for name, host in self._placement.hosts.items()
             if name != LOCAL
         ]
-        capacity = min(self._books.capacity(now), self._placement.ceiling())
+        capacity = min(self._inventory.capacity(now), self._placement.ceiling())
         return m.Status(
-            now, self._origin, settings.speed, settings.slots_per_machine, capacity, self._books.held, hosts
+            now, self._origin, settings.speed, settings.slots_per_machine, capacity, self._inventory.held, hosts
         )
 
     def statement(self, deployment: str) -> m.Statement:
-        account = self._books.accounts[deployment]
-        return m.Statement(self.now, self._books.statement(deployment), account.boots_to_fail, account.replies_to_lose)
+        account = self._inventory.accounts[deployment]
+        return m.Statement(
+            self.now, self._inventory.statement(deployment), account.boots_to_fail, account.replies_to_lose
+        )
 
     async def strike(self, deployment: str, fault: m.Fault) -> bool:
         self._history.note("fault", deployment=deployment, **msgspec.to_builtins(fault))
         match fault:
             case m.FailBoot():
-                self._books.accounts[deployment].boots_to_fail += fault.count
+                self._inventory.accounts[deployment].boots_to_fail += fault.count
             case m.LoseReply():
-                self._books.accounts[deployment].replies_to_lose += fault.count
+                self._inventory.accounts[deployment].replies_to_lose += fault.count
             case m.SetCapacity():
-                self._books.set_capacity(self.now, fault.machines)
+                self._inventory.set_capacity(self.now, fault.machines)
             case _:
                 return await self._strike_machine(deployment, fault)
         return True
 
     async def _strike_machine(self, deployment: str, fault: m.MachineFault) -> bool:
-        if not self._books.running(deployment, [fault.machine]):
+        if not self._inventory.running(deployment, [fault.machine]):
             return False
         host = self._placement.homes.get(fault.machine)
         if isinstance(fault, m.Preempt):
@@ -157,10 +185,10 @@ class Cloud:
         return await self._ask(host, m.Fetch(next(self._requests), offset), FETCH_TIMEOUT_S)
 
     async def _ask(self, host: str, question: m.Strike | m.Fetch, timeout_s: float) -> m.Answer:
-        if host in self._lines:
+        if host in self._senders:
             answer = self._asked[host, question.request] = asyncio.Future[m.Answer]()
             try:
-                self._lines[host](question)
+                self._senders[host](question)
                 with contextlib.suppress(TimeoutError):
                     return await asyncio.wait_for(answer, timeout_s)
             finally:
@@ -169,8 +197,8 @@ class Cloud:
 
     async def stop(self) -> None:
         """End every machine, and give the hosts a moment to say that they are gone."""
-        self._books.set_terms(self.now, self.settings.boot_s, [(0, 0)], 0)
-        self._end(dict.fromkeys(self._books.machines, "the cloud stopped"))
+        self._inventory.set_terms(self.now, self.settings.boot_s, [(0, 0)], 0)
+        self._end(dict.fromkeys(self._inventory.machines, "the cloud stopped"))
         deadline = time.monotonic() + STOP_TIMEOUT_S
         hosts = self._placement.hosts.values()
         while any(host.connected and host.ending for host in hosts) and time.monotonic() < deadline:
@@ -178,18 +206,18 @@ class Cloud:
 
     # What hosts say.
 
-    def sign_up(self, name: str, incarnation: str, room: int, line: Line) -> None:
+    def sign_up(self, name: str, incarnation: str, room: int, send: SendToHost) -> None:
         self._history.note("host_joined", host=name, incarnation=incarnation, room=room)
-        self._lines[name] = line
+        self._senders[name] = send
         self._end(dict.fromkeys(self._placement.sign_up(name, incarnation, room), "its host restarted"), also={name})
 
-    def hang_up(self, name: str) -> None:
+    def disconnect(self, name: str) -> None:
         self._history.note("host_left", host=name)
-        del self._lines[name]
+        del self._senders[name]
         self._frozen.pop(name, None)
-        self._placement.hang_up(name)
+        self._placement.disconnect(name)
 
-    def hear(self, name: str, message: m.FromHost) -> None:
+    def on_host_message(self, name: str, message: m.FromHost) -> None:
         if isinstance(message, m.Answer):
             answer = self._asked.get((name, message.request))
             if answer and not answer.done():
@@ -198,22 +226,22 @@ class Cloud:
         wanted = self._placement.hosts[name].wanted
         self._frozen[name] = sorted(wanted.intersection(message.frozen))
         for id in wanted.intersection(message.up):
-            if self._books.come_up(self.now, id):
+            if self._inventory.come_up(self.now, id):
                 self._history.note("up", machine=id, host=name)
-        self._placement.heard(name, set(message.present))
+        self._placement.on_report(name, set(message.present))
         self._end({id: why for id, why in message.ended.items() if id in wanted})
 
     def _end(self, reasons: dict[str, str], also: Iterable[str] = ()) -> None:
         hosts = set(also)
         for id, why in reasons.items():
-            if self._books.end(self.now, id, why):
-                self._history.note("ended", machine=id, why=why, minutes=self._books.machines[id].minutes(self.now))
+            if self._inventory.end(self.now, id, why):
+                self._history.note("ended", machine=id, why=why, minutes=self._inventory.machines[id].minutes(self.now))
                 self._boots.pop(id, None)
                 if host := self._placement.end(id):
                     hosts.add(host)
-        self._tell(hosts)
+        self._send_wanted(hosts)
 
-    def _tell(self, hosts: Iterable[str]) -> None:
+    def _send_wanted(self, hosts: Iterable[str]) -> None:
         for name in self._placement.assign().union(hosts):
-            if name in self._lines:
-                self._lines[name](m.Wanted([self._boots[id] for id in sorted(self._placement.hosts[name].wanted)]))
+            if name in self._senders:
+                self._senders[name](m.Wanted([self._boots[id] for id in sorted(self._placement.hosts[name].wanted)]))

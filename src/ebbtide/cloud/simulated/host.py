@@ -14,12 +14,12 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
+from ebbtide.base.service import ServiceError, run_service
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.client import open_session, server_name
 from ebbtide.cloud.simulated.messages import Outbox
-from ebbtide.cloud.simulated.rack import Rack, divide_cpus
+from ebbtide.cloud.simulated.runner import MachineRunner, divide_cpus
 from ebbtide.cloud.simulated.settings import HostSettings
-from ebbtide.service import ServiceError, run_service
 
 log = logging.getLogger(__name__)
 
@@ -29,6 +29,8 @@ LONGEST_RETRY_S = 5.0
 
 
 class Host:
+    """Keeps a WebSocket to the cloud, and passes its messages to this host's `MachineRunner`."""
+
     def __init__(self, settings: HostSettings) -> None:
         self._settings = settings
         self._cpu_sets = divide_cpus(settings.machines, settings.slots_per_machine, settings.own_cores)
@@ -38,7 +40,7 @@ class Host:
             self._sign_up = msgspec.convert({**sign_up, "room": room}, m.SignUp)
         except msgspec.ValidationError as error:
             raise ServiceError(f"this host cannot sign up as {sign_up['name']!r}: {error}") from None
-        self._rack: Rack | None = None  # made on the first connection, which tells the host its own address
+        self._runner: MachineRunner | None = None  # made on the first connection, which tells the host its own address
 
     async def run(self) -> None:
         cloud, retry_s = self._settings.cloud, FIRST_RETRY_S
@@ -63,27 +65,27 @@ class Host:
                     await asyncio.sleep(retry_s * random.uniform(0.5, 1.5))
                     retry_s = min(2 * retry_s, LONGEST_RETRY_S)
             finally:
-                if self._rack:
-                    await self._rack.close()
+                if self._runner:
+                    await self._runner.close()
 
     async def _serve(self, link: aiohttp.ClientWebSocketResponse) -> None:
         if (own := link.get_extra_info("sockname")) is None:
             return  # it has closed already
-        if self._rack is None:
+        if self._runner is None:
             directory = Path(self._settings.directory)
             history = Path(self._settings.history or directory / "history")
-            self._rack = Rack(directory, self._settings.address or own[0], history, self._cpu_sets)
+            self._runner = MachineRunner(directory, self._settings.address or own[0], history, self._cpu_sets)
         async with Outbox(link) as outbox:
             outbox.put(self._sign_up)
-            self._rack.send = outbox.put
+            self._runner.report_to(outbox.put)
             try:
-                self._rack.report()
+                self._runner.report()
                 async for frame in link:
                     if frame.type is not aiohttp.WSMsgType.BINARY:
                         break
-                    self._rack.handle(msgspec.msgpack.decode(frame.data, type=m.ToHost))
+                    self._runner.handle(msgspec.msgpack.decode(frame.data, type=m.ToHost))
             finally:
-                self._rack.send = lambda message: None
+                self._runner.report_to(None)
         if link.close_code == m.REPLACED:
             raise ServiceError(f"another host has signed up as {self._sign_up.name!r}: give each its own `name`")
         with contextlib.suppress(TimeoutError):

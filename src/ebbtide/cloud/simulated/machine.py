@@ -1,4 +1,4 @@
-"""One simulated machine: an agent in a process group of its own, an empty disk, and the switches that fault it."""
+"""One simulated machine, and the faults that can be injected into it."""
 
 import asyncio
 import contextlib
@@ -12,14 +12,13 @@ from pathlib import Path
 
 import msgspec
 
-from ebbtide import linux
-from ebbtide.agent.__main__ import ENVIRONMENT
-from ebbtide.agent.settings import ENLISTED_FILE, PREEMPTED_FILE
-from ebbtide.agent.settings import Settings as AgentSettings
+from ebbtide.base import linux
+from ebbtide.base.history import DIRECTORY_VARIABLE
+from ebbtide.cloud.simulated import cable, slowdown
 from ebbtide.cloud.simulated import messages as m
-from ebbtide.cloud.simulated import slowdown
-from ebbtide.history import DIRECTORY_VARIABLE
-from ebbtide.net import cable
+from ebbtide.job.process.environment import ENVIRONMENT
+from ebbtide.protocol.agent_settings import ENLISTED_FILE, PREEMPTED_FILE
+from ebbtide.protocol.agent_settings import Settings as AgentSettings
 
 ENLISTED_POLL_S = 0.05
 FROZEN_POLL_S = 1.0
@@ -32,10 +31,12 @@ class Site:
     directory: Path
     address: str
     history: Path | None
-    fuse: Callable[[str], None]  # takes a line for `fuse.py`
+    tell_killer: Callable[[str], None]  # takes a line for `kill_on_exit.py`
 
 
 class SimulatedMachine:
+    """An agent in a process group of its own, with an empty folder for a disk."""
+
     def __init__(self, boot: m.Boot, site: Site, cpus: list[int] | None) -> None:
         self.cpus = cpus
         self.enlisted = self.frozen = False
@@ -43,31 +44,31 @@ class SimulatedMachine:
         self._home = site.directory / "machines" / boot.id
         self._disk = self._home / "disk"
         self._group: int | None = None
-        self._cut: str | None = None  # why its power was cut
-        self._spells: list[m.MachineFault] = []  # the faults in force, which may overlap
+        self._why_off: str | None = None  # why its power was cut
+        self._faults: list[m.MachineFault] = []  # the faults in force, which may overlap
 
     @property
     def _powered(self) -> bool:
-        return self._group is not None and self._cut is None
+        return self._group is not None and self._why_off is None
 
     async def run(self, on_change: Callable[[], None]) -> str:
         """Returns why it ended, once its processes are killed and its disk is gone."""
         try:
             agent = await self._start()
             self._group = agent.pid
-            self._site.fuse(f"+{agent.pid}")
-            if self._cut:
+            self._site.tell_killer(f"+{agent.pid}")
+            if self._why_off:
                 self._signal(signal.SIGKILL)
             watching = asyncio.create_task(self._watch(agent.pid, on_change))
             status = await agent.wait()
             watching.cancel()
             self.cut_power("powered off" if status == 0 else f"its agent ended with status {status}")
             self._group = None
-            self._site.fuse(f"-{agent.pid}")
+            self._site.tell_killer(f"-{agent.pid}")
         except OSError as error:
             self.cut_power(f"it could not start: {error}")
         await asyncio.to_thread(shutil.rmtree, self._home, ignore_errors=True)
-        return str(self._cut)
+        return str(self._why_off)
 
     async def _watch(self, agent: int, on_change: Callable[[], None]) -> None:
         """Observes the machine from outside, as a hypervisor would."""
@@ -90,12 +91,13 @@ class SimulatedMachine:
             host=site.address,
             slots=boot.slots,
             directory=str(self._disk),
-            enlistment=boot.enlistment,
+            bootstrap=boot.bootstrap,
             cpus=self.cpus,
             launched_at=boot.launched_at,
+            network=f"{cable.__name__}:{cable.Cable.__name__}",
         )
         (home / "agent.json").write_bytes(msgspec.json.encode(settings))
-        (home / "cable").write_bytes(b"\0")
+        cable.set_cut(home / "cable", False)
         slowdown.set_factor(home / "slowdown", 1.0)
         environment = {
             **os.environ,
@@ -117,11 +119,11 @@ class SimulatedMachine:
             )
 
     def cut_power(self, why: str) -> None:
-        self._cut = self._cut or why
+        self._why_off = self._why_off or why
         self._signal(signal.SIGKILL)
 
     def strike(self, fault: m.MachineFault, speed: float) -> bool:
-        """A spell is timed here, so that it ends even if the host is cut off from the cloud."""
+        """Injects a fault. Its duration is timed here, so that it ends even if the host is cut off from the cloud."""
         if not self._powered:
             return False
         match fault:
@@ -132,7 +134,7 @@ class SimulatedMachine:
             case m.Preempt():
                 (self._disk / PREEMPTED_FILE).touch()
             case _:
-                self._spells.append(fault)
+                self._faults.append(fault)
                 self._apply(fault)
                 asyncio.get_running_loop().call_later(fault.for_s / speed, self._lift, fault)
         return True
@@ -145,21 +147,20 @@ class SimulatedMachine:
         return False
 
     def _lift(self, fault: m.MachineFault) -> None:
-        self._spells.remove(fault)
+        self._faults.remove(fault)
         if self._powered:
             self._apply(fault)
 
     def _apply(self, changed: m.MachineFault) -> None:
-        """Set the switch for this kind of fault to what the spells in force call for."""
-        spells = [spell for spell in self._spells if type(spell) is type(changed)]
+        """Brings the machine into line with all active faults of the same kind as `changed`."""
+        active = [one for one in self._faults if type(one) is type(changed)]
         match changed:
             case m.PauseMachine():
-                self._signal(signal.SIGSTOP if spells else signal.SIGCONT)
+                self._signal(signal.SIGSTOP if active else signal.SIGCONT)
             case m.IsolateMachine():
-                with open(self._home / "cable", "r+b") as file:  # in place: the machine's processes have it mapped
-                    file.write(bytes([bool(spells)]))
+                cable.set_cut(self._home / "cable", bool(active))
             case m.SlowMachine():
-                factors = [spell.factor for spell in spells if isinstance(spell, m.SlowMachine)]
+                factors = [one.factor for one in active if isinstance(one, m.SlowMachine)]
                 slowdown.set_factor(self._home / "slowdown", max(factors, default=1.0))
 
     def _signal(self, number: signal.Signals) -> None:

@@ -8,8 +8,8 @@ import msgspec
 from aiohttp import ClientWebSocketResponse, web
 from msgspec import Meta, Struct
 
-from ebbtide.cloud.provider import Enlistment
-from ebbtide.cloud.simulated.books import Machine
+from ebbtide.cloud.simulated.inventory import CloudMachine
+from ebbtide.protocol.agent_settings import Bootstrap
 
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z")]  # safe in a path and in a URL
 Count = Annotated[int, Meta(ge=1, le=100_000)]
@@ -20,17 +20,21 @@ Capacity = list[tuple[Seconds, Annotated[int, Meta(ge=0)]]]
 
 
 class Launch(Struct):
+    """A request for up to `count` machines."""
+
     token: Annotated[str, Meta(min_length=1, max_length=64)]
     count: Count
-    enlistment: Enlistment
+    bootstrap: Bootstrap
 
 
 class Terminate(Struct):
+    """A request to end these machines."""
+
     ids: list[str]
 
 
 class Terms(Struct):
-    """Replaces what the settings said. The steps of `capacity` count from the moment of the call."""
+    """New boot times and capacity. The steps of `capacity` count from the moment of the call."""
 
     boot_s: tuple[Seconds, Seconds]
     capacity: Capacity
@@ -38,6 +42,8 @@ class Terms(Struct):
 
 
 class HostView(Struct):
+    """One host that has signed up."""
+
     name: str
     room: int
     machines: int
@@ -45,6 +51,8 @@ class HostView(Struct):
 
 
 class Status(Struct):
+    """The whole cloud at one moment."""
+
     now_s: float
     origin: float  # the Unix time of its second 0
     speed: float
@@ -55,57 +63,75 @@ class Status(Struct):
 
 
 class Statement(Struct):
-    """One deployment's page of the books, with no lag."""
+    """Every machine that one deployment has had, with no lag, and the faults that still wait for its calls."""
 
     now_s: float
-    machines: list[Machine]
+    machines: list[CloudMachine]
     boots_to_fail: int
     replies_to_lose: int
 
 
 class Tagged(Struct, frozen=True, tag_field="what", forbid_unknown_fields=True):
-    pass
+    """A fault that can be injected."""
 
 
 class KillWorker(Tagged, frozen=True, tag="kill_worker"):
+    """Sends SIGKILL to one process of a machine."""
+
     machine: str
     pid: Annotated[int, Meta(ge=2, le=2**31 - 1)]  # passed over unless it is one of that machine's processes
 
 
 class KillMachine(Tagged, frozen=True, tag="kill_machine"):
+    """The machine's processes and its disk vanish."""
+
     machine: str
 
 
 class PauseMachine(Tagged, frozen=True, tag="pause_machine"):
+    """Stops all of the machine's processes for a while."""
+
     machine: str
     for_s: Seconds
 
 
 class IsolateMachine(Tagged, frozen=True, tag="isolate_machine"):
+    """Holds the machine's traffic with other machines and the stores for a while. No connection closes."""
+
     machine: str
     for_s: Seconds
 
 
 class SlowMachine(Tagged, frozen=True, tag="slow_machine"):
+    """For a while, replayed jobs take `factor` times as long on the machine."""
+
     machine: str
     for_s: Seconds
     factor: Annotated[float, Meta(gt=0, le=1000)]
 
 
 class Preempt(Tagged, frozen=True, tag="preempt"):
+    """The machine's agent gets notice, and the machine ends `notice_s` later."""
+
     machine: str
     notice_s: Seconds = 120.0
 
 
 class FailBoot(Tagged, frozen=True, tag="fail_boot"):
+    """The deployment's next machines are billed, and never come up."""
+
     count: Count = 1
 
 
 class LoseReply(Tagged, frozen=True, tag="lose_reply"):
+    """The deployment's next launches or terminations are carried out, but their answers are lost."""
+
     count: Count = 1
 
 
 class SetCapacity(Tagged, frozen=True, tag="set_capacity"):
+    """Sets the cloud's capacity until its next step."""
+
     machines: Annotated[int, Meta(ge=0)]
 
 
@@ -129,10 +155,12 @@ class SignUp(Struct):
 
 
 class Boot(Struct, frozen=True):
+    """What a host needs in order to start one machine."""
+
     id: Name
     slots: Count
     launched_at: float  # Unix time
-    enlistment: Enlistment
+    bootstrap: Bootstrap
 
 
 class Wanted(Struct, tag=True):
@@ -142,6 +170,8 @@ class Wanted(Struct, tag=True):
 
 
 class Strike(Struct, tag=True):
+    """Inject this fault, and answer whether its victim was found."""
+
     request: int
     fault: MachineFault
     speed: float
@@ -155,6 +185,8 @@ class Fetch(Struct, tag=True):
 
 
 class Running(Struct, tag=True):
+    """A host's report of its machines."""
+
     present: list[str]  # the machines that have processes, or are about to
     up: list[str]  # those whose agent has started
     ended: dict[str, str]  # wanted machines that are gone, with why
@@ -162,6 +194,8 @@ class Running(Struct, tag=True):
 
 
 class Answer(Struct, tag=True):
+    """A host's answer to a `Strike` or a `Fetch`."""
+
     request: int
     done: bool
     data: bytes = b""

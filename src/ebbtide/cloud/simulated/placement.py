@@ -5,6 +5,8 @@ from dataclasses import dataclass, field
 
 @dataclass
 class Host:
+    """What the cloud knows of one host."""
+
     incarnation: str
     room: int
     connected: bool = True
@@ -17,7 +19,10 @@ class Host:
 
 
 class Placement:
-    """A silent host keeps its machines, however long: only it can tell whether they still run."""
+    """Spreads booted machines over the hosts.
+
+    A silent host keeps its machines however long it is silent, since only the host can tell whether they still run.
+    """
 
     def __init__(self) -> None:
         self.hosts: dict[str, Host] = {}
@@ -36,7 +41,7 @@ class Placement:
             del self.homes[machine]
         return lost
 
-    def hang_up(self, name: str) -> None:
+    def disconnect(self, name: str) -> None:
         self.hosts[name].connected = False
 
     def ceiling(self) -> int:
@@ -70,6 +75,6 @@ class Placement:
             self.hosts[name] = self.hosts.pop(name)  # to the back, or a slow machine's host would run its replacement
         return name
 
-    def heard(self, name: str, present: set[str]) -> None:
+    def on_report(self, name: str, present: set[str]) -> None:
         """The host has processes of just these machines."""
         self.hosts[name].ending &= present

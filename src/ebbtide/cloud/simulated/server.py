@@ -17,9 +17,9 @@ from ebbtide.cloud.provider import NoCapacityError, ThrottledError
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.cloud import LOCAL, Cloud
 from ebbtide.cloud.simulated.messages import Outbox
-from ebbtide.cloud.simulated.rack import Rack, divide_cpus
+from ebbtide.cloud.simulated.runner import MachineRunner, divide_cpus
 from ebbtide.cloud.simulated.settings import Settings, host_token
-from ebbtide.net.identity import server_context
+from ebbtide.transport.identity import server_context
 
 log = logging.getLogger(__name__)
 
@@ -31,26 +31,26 @@ LOST_REPLY_SILENCE_S = 5.0  # the workload's seconds
 async def serve(settings: Settings) -> None:
     """Until it is cancelled."""
     cloud = Cloud(settings)
-    runner = web.AppRunner(application(cloud), access_log=None, shutdown_timeout=1.0)
-    await runner.setup()
-    rack = None
+    web_runner = web.AppRunner(application(cloud), access_log=None, shutdown_timeout=1.0)
+    await web_runner.setup()
+    runner = None
     try:
         tls = server_context(settings.identity) if settings.identity else None
-        await web.TCPSite(runner, settings.host, settings.port, ssl_context=tls, backlog=2048).start()
+        await web.TCPSite(web_runner, settings.host, settings.port, ssl_context=tls, backlog=2048).start()
         if settings.local:
             # Only now that the port is ours: a second cloud started by mistake must not wipe the first one's disks.
             most = max((machines for _, machines in settings.capacity), default=LOCAL_ROOM)
             cpu_sets = divide_cpus(most, settings.slots_per_machine, settings.own_cores)
             history = Path(settings.history) if settings.history else None
-            rack = Rack(Path(settings.directory), settings.machine_host, history, cpu_sets)
-            rack.send = functools.partial(cloud.hear, LOCAL)
-            cloud.sign_up(LOCAL, "", len(cpu_sets) if settings.own_cores else LOCAL_ROOM, rack.handle)
+            runner = MachineRunner(Path(settings.directory), settings.machine_host, history, cpu_sets)
+            runner.report_to(functools.partial(cloud.on_host_message, LOCAL))
+            cloud.sign_up(LOCAL, "", len(cpu_sets) if settings.own_cores else LOCAL_ROOM, runner.handle)
         await asyncio.Future()
     finally:
         await cloud.stop()
-        if rack:
-            await rack.close()
-        await runner.cleanup()
+        if runner:
+            await runner.close()
+        await web_runner.cleanup()
 
 
 def application(cloud: Cloud) -> web.Application:
@@ -76,6 +76,8 @@ def application(cloud: Cloud) -> web.Application:
 
 
 class Routes:
+    """The HTTP handlers, and the WebSocket of each host that has signed up."""
+
     def __init__(self, cloud: Cloud) -> None:
         self._cloud = cloud
         self._links: dict[str, web.WebSocketResponse] = {}
@@ -147,11 +149,11 @@ class Routes:
                 async for frame in socket:
                     if frame.type is not WSMsgType.BINARY or self._links.get(host.name) is not socket:
                         break
-                    self._cloud.hear(host.name, msgspec.msgpack.decode(frame.data, type=m.FromHost))
+                    self._cloud.on_host_message(host.name, msgspec.msgpack.decode(frame.data, type=m.FromHost))
             finally:
                 if self._links.get(host.name) is socket:
                     del self._links[host.name]
-                    self._cloud.hang_up(host.name)
+                    self._cloud.disconnect(host.name)
 
     async def close_links(self, app: web.Application) -> None:
         with contextlib.suppress(TimeoutError):

@@ -6,7 +6,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from ebbtide.cloud.spec import SimulatedSpec
-from ebbtide.net.identity import Identity
+from ebbtide.transport.identity import Identity
 
 Positive = Annotated[int, Meta(ge=1)]
 Seconds = Annotated[float, Meta(ge=0)]

@@ -1,1 +1,1 @@
-"""The archive: ended jobs as they lie in the checkpoint store. `control.core.archiver` decides what goes there."""
+"""The archive: ended jobs as they are kept in the checkpoint store. `control.core.archiver` moves them there."""

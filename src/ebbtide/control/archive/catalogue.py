@@ -1,10 +1,10 @@
-"""Reads and writes the archive. The catalogue is one sorted map, which lists each job in five orders:
+"""Reads and writes the archive. Its catalogue is one sorted map, which has five rows for each job:
 
-submitted/<time>-<job>        its `Entry`
-id/<job>                      its position, which is the `<time>-<job>` above
-name/<name>/<time>-<job>      nothing
-ended/<time>-<job>            its `Spending`
-size/<bytes>-<job>            nothing
+submitted/<time>-<job>        the job's `Entry`
+id/<job>                      the job's position in the list, which is the `<time>-<job>` above
+name/<name>/<time>-<job>      no value: an index by name
+ended/<time>-<job>            the job's `Spending`
+size/<bytes>-<job>            no value: an index by stored size
 """
 
 import re
@@ -15,10 +15,10 @@ from msgspec import structs
 
 from ebbtide.control.archive.formats import ArchiveRecord, Entry, Query, Spending, StoredJob, View
 from ebbtide.control.core import records
-from ebbtide.control.core.diary import Archive
+from ebbtide.control.core.job_log import LogSnapshot
 from ebbtide.protocol.api import list_position, sortable
-from ebbtide.store.blobs import MissingBlobError
-from ebbtide.store.redundancy import DamagedError, Documents, original
+from ebbtide.store.blobs import Blobs, MissingBlobError
+from ebbtide.store.redundancy import DamagedError, original, read_document, write_document
 from ebbtide.store.tree import Root, Row, Tree
 
 _REBUILT_AT_ONCE = 5000  # entries, which bounds the memory that a rebuild takes
@@ -29,9 +29,9 @@ _decode_spending = msgspec.msgpack.Decoder(Spending).decode
 class Catalogue:
     """The ended jobs in one checkpoint store. Calls block, may come from any thread, and raise the store's errors."""
 
-    def __init__(self, documents: Documents) -> None:
-        self._documents = documents
-        self._tree = Tree(documents)
+    def __init__(self, blobs: Blobs) -> None:
+        self._blobs = blobs
+        self._tree = Tree(blobs)
 
     def find(self, query: Query) -> Entry | None:
         view, name = query.view, query.name
@@ -41,7 +41,7 @@ class Catalogue:
         return entry if entry and entry.summary.submitted_at > query.submitted_after else None
 
     def by_submission(self, view: View, before: str = "~", *, backwards: bool = False) -> Iterator[Entry]:
-        """`before` is a `list_position`."""
+        """The entries in order of submission, up to the `list_position` `before`."""
         rows = self._tree.scan(view.root, "submitted/", stop=before, backwards=backwards)
         return (_decode_entry(value) for _, value in _shown(view, rows))
 
@@ -52,33 +52,36 @@ class Catalogue:
         return self._entries(view, self._tree.scan(view.root, "ended/"))
 
     def spending(self, view: View, since: float) -> Iterator[Spending]:
-        """Of the jobs that ended at `since` or later."""
+        """The spending of the jobs that ended at `since` or later."""
         rows = self._tree.scan(view.root, "ended/", start=sortable(since))
-        return (_decode_spending(value) for _, value in _shown(view, rows))
+        for _, value in _shown(view, rows):
+            spent = _decode_spending(value)
+            entry = None if spent.workers else self._entry(view.root, spent.job)
+            yield entry.spending if entry else spent
 
     def load(self, entry: Entry) -> StoredJob:
-        return self._documents.read(entry.key, StoredJob)
+        return read_document(self._blobs, entry.key, StoredJob)
 
-    def store(self, job: StoredJob, old_diary: str | None) -> Entry:
+    def store(self, job: StoredJob, old_log_key: str | None) -> Entry:
         """Stores a job, and returns its entry with the new objects counted. The catalogue does not list it yet."""
-        job = structs.replace(job, diary=self.whole_diary(old_diary, job.diary))
+        job = structs.replace(job, log=self.whole_log(old_log_key, job.log))
         summary = job.entry.summary
-        stored_bytes = (summary.stored_bytes or 0) + self._documents.write(job.entry.key, job)
+        stored_bytes = (summary.stored_bytes or 0) + write_document(self._blobs, job.entry.key, job)
         return structs.replace(job.entry, summary=structs.replace(summary, stored_bytes=stored_bytes))
 
-    def whole_diary(self, old_key: str | None, diary: Archive) -> Archive:
-        """Before there was an archive, an ended job's log was stored by itself, once, with no checksum."""
+    def whole_log(self, old_key: str | None, log: LogSnapshot) -> LogSnapshot:
+        """Prepends the log that a release without an archive stored under `old_key`, once and with no checksum."""
         if old_key is None:
-            return diary
+            return log
         try:
-            old = records.decode(old_key, bytes(self._documents.blobs.get(old_key)), Archive)
+            old = records.decode(old_key, bytes(self._blobs.get(old_key)), LogSnapshot)
         except (MissingBlobError, ValueError):  # a lost log must not cost the job its result
-            return diary
+            return log
         parts = ("lines", "decisions", "samples", "resizes")
-        return Archive(*(getattr(old, part) + getattr(diary, part) for part in parts))
+        return LogSnapshot(*(getattr(old, part) + getattr(log, part) for part in parts))
 
     def update(self, record: ArchiveRecord, add: Sequence[Entry], remove: Iterable[str]) -> ArchiveRecord:
-        """Writes a new version, which counts only once it is recorded. An added job replaces its older entry."""
+        """Writes a new version, which takes effect once it is recorded. An added job replaces its older entry."""
         ids = [*remove, *(entry.id for entry in add)]
         old = [entry for job in sorted(ids) if (entry := self._entry(record.root, job))]
         if not old and not add:
@@ -96,7 +99,7 @@ class Catalogue:
 
     def rebuild(self, damaged: View) -> ArchiveRecord:
         """A new catalogue from the jobs' own objects, for when both copies of a page are lost."""
-        copies = (key for key in self._documents.blobs.keys("jobs/") if is_stored_job(key))
+        copies = (key for key in self._blobs.keys("jobs/") if is_stored_job(key))
         originals = {original(key) for key in copies if key.split("/")[1] not in damaged.hidden}
         keys = sorted(originals, key=_write_order)
         record = ArchiveRecord(Root(damaged.root.folder, damaged.root.generation))
@@ -108,7 +111,7 @@ class Catalogue:
     def _readable(self, keys: Iterable[str]) -> Iterator[Entry]:
         for key in keys:
             try:
-                yield self._documents.read(key, StoredJob).entry
+                yield read_document(self._blobs, key, StoredJob).entry
             except DamagedError:
                 continue
 

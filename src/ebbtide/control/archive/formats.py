@@ -1,25 +1,25 @@
 """What is stored about an archived job (format 1).
 
-In the checkpoint store, each object twice:
+In the checkpoint store, where each object is stored twice:
 
     jobs/<job>/ended-<leader>-<serial>   `StoredJob`: the job's records and its log
-    archive/<name>/...                   the pages of the catalogue, which holds an `Entry` for each job
+    archive/<name>/...                   the pages of the catalogue, a tree that holds an `Entry` for each job
 
-In the record store, whose use does not grow with the archive:
+In the record store, whose size does not grow with the archive:
 
-    archive/root        `ArchiveRecord`: the version of the catalogue that counts
-    withdrawn/<job>     `WithdrawnRecord`: the job was deleted or brought back, and the catalogue may still list it
-    erasing/<job>       `ErasingRecord`: the job was deleted, and its objects may still be there
-    namesakes/<job>     the job is in the records, and the archive may hold a newer job of the same name
+    archive/root        `ArchiveRecord`: the current version of the catalogue
+    withdrawn/<job>     `TombstoneRecord`: the job was deleted or restored, so its catalogue entry must be ignored
+    erasing/<job>       `ErasingRecord`: the job was deleted, and some of its objects may remain
+    namesakes/<job>     the job's name is shadowed: the archive may hold a newer job of the same name
 
-Where both stores know a job, the record store is right.
+If both stores hold a job, the record store's version is the valid one.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
-from msgspec import Struct, structs
+from msgspec import Struct, field, structs
 
-from ebbtide.control.core.diary import Archive
+from ebbtide.control.core.job_log import LogSnapshot
 from ebbtide.control.core.records import Record
 from ebbtide.protocol.api import JobSummary
 from ebbtide.store.tree import Root
@@ -31,6 +31,15 @@ class Spending(Struct, frozen=True, gc=False):
     job: str
     name: str
     slot_s: dict[int, float]  # slot-seconds held, by the start of each period
+    workers: int = 0  # its fixed size; 0 in the catalogue rows of release 0.3.0, which also lack the next two
+    fixed_minutes: dict[int, float] = {}  # by period: for how long it would have run on machines of its own
+    fixed_bill: float = 0.0  # the machine-minutes that they would have been billed, with boots and started minutes
+
+
+def apportion(total: float, weights: Mapping[int, float]) -> dict[int, float]:
+    """Splits a total over periods in proportion to their weights, where its true split was not recorded."""
+    whole = sum(weights.values())
+    return {period: total * weight / whole for period, weight in weights.items()} if total and whole else {}
 
 
 class Totals(Struct, frozen=True):
@@ -56,13 +65,14 @@ class Totals(Struct, frozen=True):
 
 
 class Entry(Struct, frozen=True):
-    """Enough of an ended job to list it, to count its cost and to delete it."""
+    """A job's row in the catalogue: enough to list the job, to count its cost and to delete it."""
 
     summary: JobSummary
     key: str  # of its `StoredJob`
     ended_at: float
     slot_s: dict[int, float]
-    fixed_minutes: float
+    fixed_minutes: float  # `Spending.fixed_bill`
+    fixed_by_period: dict[int, float] = {}  # `Spending.fixed_minutes`
 
     @property
     def id(self) -> str:
@@ -70,7 +80,8 @@ class Entry(Struct, frozen=True):
 
     @property
     def spending(self) -> Spending:
-        return Spending(self.id, self.summary.name, self.slot_s)
+        fixed = self.fixed_by_period or apportion(self.fixed_minutes, self.slot_s)
+        return Spending(self.id, self.summary.name, self.slot_s, self.summary.limits.workers, fixed, self.fixed_minutes)
 
     @property
     def totals(self) -> Totals:
@@ -88,36 +99,42 @@ class Entry(Struct, frozen=True):
 
 
 class StoredJob(Struct, frozen=True):
-    """All that the controller knew of a job. It repeats the entry, so that a lost catalogue can be rebuilt."""
+    """All that the controller knew about a job. It repeats the entry, so that a lost catalogue can be rebuilt."""
 
     entry: Entry
     records: dict[str, bytes]  # as they were in the record store
-    diary: Archive
+    log: LogSnapshot = field(name="diary")  # its name in format 1
 
 
 class ArchiveRecord(Record):
+    """Points to the current version of the catalogue. A new version takes effect when this record is committed."""
+
     root: Root
     totals: Totals = Totals()
     first_ended_at: float | None = None  # of all the jobs in the catalogue
 
 
-class WithdrawnRecord(Record):
+class TombstoneRecord(Record):
+    """Hides a job's catalogue entry, until an update of the catalogue removes or replaces that entry."""
+
     totals: Totals = Totals()  # what the job adds to the catalogue's totals, where that is known
 
 
 class ErasingRecord(Record):
+    """Marks a deleted job whose objects have yet to be removed. Its id cannot be used again meanwhile."""
+
     quiet_at: float  # before this time, the job's processes may still be writing
 
 
 class View(Struct, frozen=True):
-    """The archive at one moment: a version of the catalogue, less the jobs for which that is out of date."""
+    """The archive at one moment: a version of the catalogue, and the jobs whose entries in it must be ignored."""
 
     root: Root
     hidden: frozenset[str]
 
 
 class Query(Struct, frozen=True):
-    """Asks for the job with this id, or else for the newest of this name, if it was submitted after that time."""
+    """Asks for the job with this id, or else for the newest job of this name submitted after `submitted_after`."""
 
     name: str
     submitted_after: float

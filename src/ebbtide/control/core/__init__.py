@@ -1,1 +1,21 @@
-"""The controller's decisions. `controller.Controller` is the way in."""
+"""The controller's decisions, as state machines with no I/O and no clock. `controller.Controller` is the way in.
+
+    controller, commands       events from agents, runtimes and the cloud; the operator's requests
+    outbox                     the output of each step, and the rule that it is recorded before it is acted on
+    records, keys              what is kept in the record store; idempotency keys
+    lifecycle, job             a job's table of transitions, and the state machine that follows it
+    tasks, sizing, backoff     a job's processes, its policy, and its restarts
+    checkpoint_search          finds checkpoints that were stored while no controller was listening
+    runtime                    the interface to the runtime that executes a job
+    planning                   runs the allocator, and gives jobs what it grants
+    machines, agents           the machine ledger, and each machine's orders
+    failure_detector, rollcall which machines and jobs have been silent for too long
+    accounts, save_budget      each job's share of the bill, and how often jobs may save
+
+The other modules keep job logs, archive and delete ended jobs, and build the API's views.
+
+A resize passes through them in this order. A report's load reaches the policy (`Job.update_load`). The allocator
+grants the size that the policy recommends (`Planner.plan`). The job records an assignment of tasks (`Job.grant`), and
+only then are agents and the runtime told. The runtime moves the work and reports which tasks it still needs, and only
+then are the others freed (`Job.update_members`).
+"""

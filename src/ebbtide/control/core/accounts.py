@@ -1,35 +1,43 @@
-"""Who spent the bill. A job pays for the cores that it claims, or that it uses if that is more; the rest is spare.
+"""Each job's share of the bill.
 
-Spare is the ledger's bill less the jobs' parts, so the lines always add up to the bill.
+A job pays for the cores that it claims, or that it uses if that is more. The rest of the ledger's bill is spare, so the
+lines always add up to the bill.
+
+Each line is compared with the same thing at fixed size, where every job has machines of its own for as long as its
+baseline estimate. A job would pay for a core for each worker. The other cores of its machines would be spare, and so
+would their boots and the rest of their last billing period.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from itertools import chain
 
 from msgspec import structs
 
-from ebbtide.control.archive.formats import Spending
+from ebbtide.control.archive.formats import Spending, apportion
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import CLUSTER, BillRecord, ClusterRecord
 from ebbtide.control.settings import Tuning
 from ebbtide.protocol.api import Cost, CostLine
+from ebbtide.scheduler.ledger import Ledger
 
 SPARE = "(spare)"
 EXPIRED = "(expired jobs)"
 
 
 class Accounts:
+    """Records the bill at the start of each period, and works out each job's part of it."""
+
     def __init__(
         self,
         outbox: Outbox,
         tuning: Tuning,
         speed: float,
         slots_per_machine: int,
-        billed: Callable[[float], float],
+        ledger: Ledger,
         cluster: ClusterRecord,
         bills: dict[str, BillRecord],
     ) -> None:
@@ -37,7 +45,8 @@ class Accounts:
         self._tuning = tuning
         self._slots = slots_per_machine
         self._minutes_a_slot_second = speed / 60 / slots_per_machine
-        self.billed = billed
+        self._speed = speed
+        self._ledger = ledger
         self._cluster = cluster
         self._bills = dict(sorted((int(period), bill) for period, bill in bills.items()))
 
@@ -51,29 +60,75 @@ class Accounts:
             del self._bills[old]
             self._outbox.write_last(f"bill/{old}", None)
 
+    def billed(self, now: float) -> float:
+        return self._ledger.billed_minutes(now * self._speed)
+
     def minutes(self, now: float, job: Job) -> float:
-        return sum(job.seating.slot_seconds(now).values()) * self._minutes_a_slot_second
+        """The machine-minutes that the job has cost."""
+        return sum(job.tasks.slot_seconds(now).values()) * self._minutes_a_slot_second
 
     def fixed_minutes(self, job: Job) -> float:
-        return job.record.shadow_s / 60 * math.ceil(job.spec.limits.workers / self._slots)
+        """What `minutes` would be at the job's fixed size."""
+        return job.record.shadow_s / 60 * job.spec.limits.workers / self._slots
 
     def all_fixed_minutes(self, jobs: Iterable[Job]) -> float:
-        return self._cluster.expired_fixed_minutes + sum(map(self.fixed_minutes, jobs))
+        """What the bill for these jobs and the deleted ones would be at fixed size."""
+        return self._cluster.expired_fixed_minutes + sum(map(self._fixed_bill, jobs))
 
-    def forget(self, slot_seconds: Mapping[int, float], fixed_minutes: float) -> None:
+    def spending(self, now: float, job: Job) -> Spending:
+        slot_s, machines = job.tasks.slot_seconds(now), self._fixed_machines(job)
+        fixed = {period: seconds / 60 * machines for period, seconds in _baseline_by_period(job, slot_s).items()}
+        return Spending(job.id, job.spec.name, slot_s, job.spec.limits.workers, fixed, self._fixed_bill(job))
+
+    def forget(self, spent: Spending) -> None:
         """Keeps a deleted job's spending from turning into spare."""
-        for period, slot_s in slot_seconds.items():
+        for period, minutes, fixed, fixed_spare in _by_period(spent, self._slots, self._minutes_a_slot_second):
             if bill := self._bills.get(period):
-                bill.expired += slot_s * self._minutes_a_slot_second
+                bill.expired += minutes
+                bill.expired_fixed += fixed
+                bill.expired_fixed_spare += fixed_spare
                 self._outbox.write_last(f"bill/{period}", bill)
-        self._cluster.expired_fixed_minutes += fixed_minutes
+        self._cluster.expired_fixed_minutes += spent.fixed_bill
         self._outbox.write(CLUSTER, CLUSTER, self._cluster)
 
     def statement(self, now: float, jobs: Iterable[Job]) -> "Statement":
         """The bill as it stands, and what these jobs have spent."""
         bills = {period: structs.replace(bill) for period, bill in self._bills.items()}
-        spending = [Spending(job.id, job.spec.name, job.seating.slot_seconds(now)) for job in jobs]
-        return Statement(bills, self.billed(now), spending, self._tuning.cost_period_s, self._minutes_a_slot_second)
+        spending, finest_s = [self.spending(now, job) for job in jobs], self._tuning.cost_period_s
+        return Statement(bills, self.billed(now), spending, finest_s, self._slots, self._minutes_a_slot_second)
+
+    def _fixed_bill(self, job: Job) -> float:
+        """The machine-minutes that machines of the job's own would have been billed, with an average boot."""
+        if job.record.launched_at is None and not job.record.shadow_s:
+            return 0.0
+        boots_s, billing_s = self._ledger.totals.boots_s, self._ledger.settings.billing_s
+        held_s = sum(boots_s) / max(len(boots_s), 1) + job.record.shadow_s
+        return self._fixed_machines(job) * math.ceil(held_s / billing_s) * billing_s / 60
+
+    def _fixed_machines(self, job: Job) -> int:
+        return math.ceil(job.spec.limits.workers / self._slots)
+
+
+def _baseline_by_period(job: Job, slot_s: dict[int, float]) -> dict[int, float]:
+    """How much the job's baseline grew in each period. What it had before its first mark is split as its cost is."""
+    marks, total_s = job.tasks.record.baseline_before, job.record.shadow_s
+    unmarked_s, *ends = *marks.values(), total_s
+    first = next(iter(marks), None)
+    earlier = {period: seconds for period, seconds in slot_s.items() if first is None or period <= first}
+    split = apportion(unmarked_s, earlier)
+    for (period, before_s), after_s in zip(marks.items(), ends, strict=True):
+        split[period] = split.get(period, 0.0) + after_s - before_s
+    return split
+
+
+def _by_period(spent: Spending, slots: int, minutes_a_slot_second: float) -> Iterator[tuple[int, float, float, float]]:
+    """Each period, with the job's machine-minutes, those at fixed size, and those that would then have been spare."""
+    used = spent.workers / (math.ceil(spent.workers / slots) * slots) if spent.workers else 1.0
+    idle = spent.fixed_bill - sum(spent.fixed_minutes.values())  # boots and rounding, which go to the first period
+    for period in sorted(spent.slot_s | spent.fixed_minutes):
+        fixed = spent.fixed_minutes.get(period, 0.0)
+        yield period, spent.slot_s.get(period, 0.0) * minutes_a_slot_second, fixed * used, fixed * (1 - used) + idle
+        idle = 0.0
 
 
 @dataclass(frozen=True)
@@ -84,27 +139,31 @@ class Statement:
     billed: float
     spending: list[Spending]
     finest_s: int
+    slots: int
     minutes_a_slot_second: float
 
     def cost(self, since: float, until: float, period_s: int | None, archived: Iterable[Spending] = ()) -> Cost:
         """Covers every finest period that overlaps the span. With no `period_s`, each job gets one line."""
         finest_s = self.finest_s
         sums: dict[tuple[float, str | None, str], float] = defaultdict(float)
+        fixed_sums = sums.copy()
         first = next((period for period in self.bills if period + finest_s > since), 0)
 
-        def add(period: int, job: str | None, name: str, minutes: float) -> None:
+        def add(period: int, job: str | None, name: str, minutes: float, fixed: float) -> None:
             if since < period + finest_s and period < until and period >= first:
-                sums[period // period_s * period_s if period_s else first, job, name] += minutes
+                key = period // period_s * period_s if period_s else first, job, name
+                sums[key] += minutes
+                fixed_sums[key] += fixed
 
         for spent in chain(archived, self.spending):
-            for period, slot_s in spent.slot_s.items():
-                add(period, spent.job, spent.name, slot_s * self.minutes_a_slot_second)
-                add(period, None, SPARE, -slot_s * self.minutes_a_slot_second)
+            for period, minutes, fixed, fixed_spare in _by_period(spent, self.slots, self.minutes_a_slot_second):
+                add(period, spent.job, spent.name, minutes, fixed)
+                add(period, None, SPARE, -minutes, fixed_spare)
         ends = [*(bill.billed_before for bill in self.bills.values()), self.billed][1:]
         for (period, bill), billed_after in zip(self.bills.items(), ends, strict=True):
-            add(period, None, SPARE, billed_after - bill.billed_before - bill.expired)
+            add(period, None, SPARE, billed_after - bill.billed_before - bill.expired, bill.expired_fixed_spare)
             if bill.expired:
-                add(period, "expired", EXPIRED, bill.expired)
-        lines = [CostLine(*key, minutes) for key, minutes in sums.items()]
+                add(period, "expired", EXPIRED, bill.expired, bill.expired_fixed)
+        lines = [CostLine(*key, minutes, fixed_sums[key]) for key, minutes in sums.items()]
         lines.sort(key=lambda line: (line.period_at, line.job is None, -line.machine_minutes))
-        return Cost(lines, round(math.fsum(sums.values()), 6))
+        return Cost(lines, round(math.fsum(sums.values()), 6), round(math.fsum(fixed_sums.values()), 6))

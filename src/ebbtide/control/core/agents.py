@@ -3,69 +3,74 @@
 from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass, field
 
-from ebbtide.control.core.beats import Beats
+from ebbtide.control.core.failure_detector import Heartbeats
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import AgentRecord
-from ebbtide.protocol.control import MachineReport, Orders, SeatOrder, SeatStatus, Ticket
+from ebbtide.protocol.control import LaunchSpec, MachineReport, Orders, TaskOrder, TaskStatus
 
-SeatKey = tuple[str, int]
+TaskKey = tuple[str, int]  # a job, and the number of one of its tasks
 _RETIRED_KEPT = 16
 
 
 @dataclass(slots=True)
 class Agent:
+    """What one machine's agent last reported. An incarnation is one run of the agent's process."""
+
     record: AgentRecord
     serial: int = -1
-    seats: list[SeatStatus] = field(default_factory=list)
-    status: dict[SeatKey, SeatStatus] = field(default_factory=dict)
-    tickets: list[str] | None = None  # None until it has reported to this controller
+    tasks: list[TaskStatus] = field(default_factory=list)
+    status: dict[TaskKey, TaskStatus] = field(default_factory=dict)
+    launch_specs: list[str] | None = None  # the jobs whose launch specs it has; None until it reports to this leader
 
 
 class Agents:
-    def __init__(self, outbox: Outbox, records: dict[str, AgentRecord], beats: Beats) -> None:
+    """Keeps the tasks that each machine is to run, and builds the machines' orders from them."""
+
+    def __init__(self, outbox: Outbox, records: dict[str, AgentRecord], heartbeats: Heartbeats) -> None:
         self._outbox = outbox
-        self._beats = beats
+        self._heartbeats = heartbeats
         self.known = {machine: Agent(record) for machine, record in records.items()}
         self.slot_memory_bytes = 0
         self.released: dict[str, None] = {}  # told to power off, and not yet known to be gone
         self._keeps_idle = False
-        self._ordered: dict[str, dict[SeatKey, SeatOrder]] = {}
+        self._ordered: dict[str, dict[TaskKey, TaskOrder]] = {}
 
-    def order(self, machine: str, order: SeatOrder) -> None:
-        self._ordered.setdefault(machine, {})[order.job, order.seat] = order
-        self._outbox.stale_machines[machine] = None
+    def order(self, machine: str, order: TaskOrder) -> None:
+        self._ordered.setdefault(machine, {})[order.job, order.task] = order
+        self._outbox.resend_orders([machine])
 
-    def withdraw(self, machine: str, job: str, seat: int) -> None:
+    def withdraw(self, machine: str, job: str, task: int) -> None:
         ordered = self._ordered.get(machine, {})
-        if ordered.pop((job, seat), None):
-            self._outbox.stale_machines[machine] = None
+        if ordered.pop((job, task), None):
+            self._outbox.resend_orders([machine])
             if not ordered:
                 del self._ordered[machine]
 
-    def ordered(self, machine: str) -> list[SeatOrder]:
+    def ordered(self, machine: str) -> list[TaskOrder]:
         return list(self._ordered.get(machine, {}).values())
 
     def is_busy(self, machine: str) -> bool:
         return machine in self._ordered
 
-    def runs_seats(self, machine: str) -> bool:
-        """Until its agent reports that it runs none. That report carries the last lines that its seats printed."""
+    def runs_tasks(self, machine: str) -> bool:
+        """True until its agent reports that it runs none. That report carries the last lines that its tasks printed."""
         agent = self.known.get(machine)
-        return agent is not None and (agent.tickets is None or bool(agent.seats))
+        return agent is not None and (agent.launch_specs is None or bool(agent.tasks))
 
     @property
     def all_idle(self) -> bool:
         return not self._ordered
 
-    def status(self, machine: str, job: str, seat: int) -> SeatStatus | None:
+    def status(self, machine: str, job: str, task: int) -> TaskStatus | None:
         agent = self.known.get(machine)
-        return agent.status.get((job, seat)) if agent else None
+        return agent.status.get((job, task)) if agent else None
 
     def host(self, machine: str) -> str:
         agent = self.known.get(machine)
         return agent.record.host if agent else ""
 
     def is_stale(self, report: MachineReport) -> bool:
+        """Whether the report is older than one already taken, or comes from an earlier incarnation."""
         agent = self.known.get(report.machine)
         if agent is None:
             return False
@@ -73,8 +78,8 @@ class Agents:
             return report.serial <= agent.serial
         return report.incarnation in agent.record.retired
 
-    def meet(self, report: MachineReport) -> bool:
-        """Records an incarnation on its first report. True if it replaces another, whose seats are then lost."""
+    def register(self, report: MachineReport) -> bool:
+        """Records an incarnation on its first report. True if it replaces another, whose tasks are then lost."""
         known = self.known.get(report.machine)
         if known and known.record.incarnation == report.incarnation:
             return False
@@ -85,63 +90,63 @@ class Agents:
         self._outbox.note("agent", machine=report.machine, incarnation=report.incarnation)
         return known is not None
 
-    def absorb(self, report: MachineReport) -> list[SeatStatus]:
+    def apply_report(self, report: MachineReport) -> list[TaskStatus]:
         """Returns the statuses that have changed."""
         agent = self.known[report.machine]
         agent.serial = report.serial
-        if report.tickets != agent.tickets:
-            # Orders need rebuilding only if the tickets that ride with them would differ.
-            moved = set(report.tickets).symmetric_difference(agent.tickets or ())
-            if agent.tickets is None or any(order.job in moved for order in self.ordered(report.machine)):
-                self._outbox.stale_machines[report.machine] = None
-            agent.tickets = report.tickets
+        if report.launch_specs != agent.launch_specs:
+            # Orders need rebuilding only if the launch specs that go with them would differ.
+            moved = set(report.launch_specs).symmetric_difference(agent.launch_specs or ())
+            if agent.launch_specs is None or any(order.job in moved for order in self.ordered(report.machine)):
+                self._outbox.resend_orders([report.machine])
+            agent.launch_specs = report.launch_specs
             self.slot_memory_bytes = report.memory_bytes // max(report.slots, 1)
-        if report.seats is agent.seats or report.seats == agent.seats:
+        if report.tasks is agent.tasks or report.tasks == agent.tasks:
             return []
-        before, agent.seats = agent.status, report.seats
-        agent.status = {(status.job, status.seat): status for status in report.seats}
+        before, agent.tasks = agent.status, report.tasks
+        agent.status = {(status.job, status.task): status for status in report.tasks}
         return [status for key, status in agent.status.items() if before.get(key) != status]
 
     def forget(self, machine: str) -> None:
         if self.known.pop(machine, None):
             self._outbox.write_last(f"agents/{machine}", None)
-            self._outbox.batch.messages[machine] = None
+            self._outbox.send(machine, None)
 
-    def restate(self) -> None:
-        self._outbox.stale_machines.update(dict.fromkeys(self.known))
+    def resend_all(self) -> None:
+        self._outbox.resend_orders(self.known)
 
     def keep_idle(self, keeps: bool) -> None:
-        """Whether machines without seats are to outlast this controller, as those with seats do."""
+        """Whether machines without tasks are to outlast this controller, as those with tasks do."""
         if keeps != self._keeps_idle:
             self._keeps_idle = keeps
-            self.restate()
+            self.resend_all()
 
     def release(self, machine: str) -> None:
-        """As final as a call to terminate, so only for a batch that may make one."""
+        """Tells a machine to power off. That is as final as terminating it, so the ledger must have released it."""
         self.released[machine] = None
-        self._outbox.batch.messages[machine] = Orders(self._outbox.leader, self._outbox.serial(), "", [], released=True)
+        self._outbox.send(machine, Orders(self._outbox.leader, self._outbox.serial(), "", [], released=True))
 
     def forget_released(self, but: Container[str]) -> None:
         for machine in [machine for machine in self.released if machine not in but]:
             del self.released[machine]
-            self._outbox.batch.messages[machine] = None
+            self._outbox.send(machine, None)
 
-    def orders(self, machine: str, ticket_of: Callable[[str], Ticket]) -> Orders | None:
+    def orders(self, machine: str, launch_spec_of: Callable[[str], LaunchSpec]) -> Orders | None:
         agent = self.known.get(machine)
-        if agent is None or agent.tickets is None:
+        if agent is None or agent.launch_specs is None:
             return None
-        seats = self.ordered(machine)
-        lacking = sorted({order.job for order in seats}.difference(agent.tickets))
-        tickets = {job: ticket_of(job) for job in lacking}
+        tasks = self.ordered(machine)
+        lacking = sorted({order.job for order in tasks}.difference(agent.launch_specs))
+        launch_specs = {job: launch_spec_of(job) for job in lacking}
         stamp = self._outbox.leader, self._outbox.serial()
-        renews = self._keeps_idle or bool(seats)
-        return Orders(*stamp, agent.record.incarnation, seats, tickets, self._beats.machines, renews)
+        renews = self._keeps_idle or bool(tasks)
+        return Orders(*stamp, agent.record.incarnation, tasks, launch_specs, self._heartbeats.machines, renews)
 
 
-class Remnants:
+class LingeringTasks:
     """Whether any machine may still hold a job's code or run its processes, though the job has ended.
 
-    A deleted job's id is not used again before its remnants are gone, or they would pass for the new job's.
+    A deleted job's id is not used again while any may, or the old tasks would pass for the new job's.
     """
 
     def __init__(self, agents: Agents, releasing: Mapping[str, object]) -> None:
@@ -152,11 +157,11 @@ class Remnants:
     def losing(self, machine: str) -> None:
         """Call it before the machine's agent is forgotten."""
         if agent := self._agents.known.get(machine):
-            self._last_held[machine] = agent.tickets
+            self._last_held[machine] = agent.launch_specs
 
     def tick(self) -> None:
         self._last_held = {machine: jobs for machine, jobs in self._last_held.items() if machine in self._releasing}
 
     def remain(self, job: str) -> bool:
-        held = [*(agent.tickets for agent in self._agents.known.values()), *self._last_held.values()]
+        held = [*(agent.launch_specs for agent in self._agents.known.values()), *self._last_held.values()]
         return any(jobs is None or job in jobs for jobs in held)

@@ -1,20 +1,25 @@
-"""What an operator may ask. Each command checks everything before it changes anything, and takes effect once a key."""
+"""The operator's requests.
+
+Each command checks everything before it changes anything. It carries an idempotency key, which is recorded in the same
+atomic write as its effect, so a repeated request takes effect at most once.
+"""
 
 import math
 import re
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import NoReturn
 
 import msgspec
 from msgspec import structs
 
+from ebbtide.autoscale.registry import make_policy
 from ebbtide.control.archive.formats import Entry
-from ebbtide.control.core import stopping
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.records import CLUSTER, KeyRecord, SpecRecord
-from ebbtide.policy.registry import make_policy
-from ebbtide.protocol.api import MAX_SPEC_BYTES, LimitsChange, PoolChange, Resume, ScaleStatus, job_id
-from ebbtide.protocol.jobs import MAX_BLOCKS, MAX_WORKERS, CheckpointRef, JobSpec, Limits
+from ebbtide.job.spec import MAX_BLOCKS, MAX_WORKERS, CheckpointRef, JobSpec, Limits
+from ebbtide.protocol.api import DIFFERENT_JOB, MAX_SPEC_BYTES, LimitsChange, PoolChange, Resume, ScaleStatus, job_id
 
 MAX_MACHINES = 1_000_000
 MAX_NAME_CHARS = 100
@@ -28,15 +33,15 @@ class Refusal(Exception):
 
 
 class InvalidError(Refusal):
-    pass
+    """The request is malformed, or asks for something impossible."""
 
 
 class UnknownError(Refusal):
-    pass
+    """The request names something that does not exist."""
 
 
 class ConflictError(Refusal):
-    pass
+    """The state of the job or the cluster forbids the request."""
 
 
 class BusyError(Refusal):
@@ -44,10 +49,13 @@ class BusyError(Refusal):
 
 
 class Commands:
+    """Checks each request, and passes it to the job or the machines. A request that is refused raises `Refusal`."""
+
     def __init__(self, core: Controller) -> None:
         self._core = core
 
     def find(self, name: str) -> Job:
+        """The job with this id, or else the newest with this name."""
         jobs = self._core.jobs
         named = (job for job in reversed(jobs.values()) if job.spec.name == name)
         job = jobs.get(name) or max(named, key=lambda job: job.submitted.submitted_at, default=None)
@@ -63,7 +71,7 @@ class Commands:
             # The name of the job that it started from may have passed to another job since, so that is not compared.
             same_start = (known.from_job is None) == (from_job is None)
             if (known.key, known.spec, known.code_checksum) != (key, spec, code_checksum) or not same_start:
-                raise ConflictError(f"the key {key!r} was used for a different job, {job.id}")
+                raise ConflictError(f"the key {key!r} {DIFFERENT_JOB}, {job.id}")
             return job
         if job_id(key) in core.retention.erasing:
             raise BusyError(f"the job that the key {key!r} made before is still being deleted")
@@ -102,19 +110,19 @@ class Commands:
             return job
         if upload is not None and not core.uploads.claim(upload):
             raise BusyError("the upload of the job's code was given up")
-        core.machines.reopen()
-        job = core.add_job(job_id(key), SpecRecord(key, spec, code_checksum, now, upload, from_job, origin))
-        if source:
-            job.record.arithmetic = source.record.arithmetic
-        core.outbox.note("request", key=key, action=f"submit {spec.name}", job=job.id, origin=origin)
+        submitted = SpecRecord(key, spec, code_checksum, now, upload, from_job, origin)
+        with core.outbox.all_or_nothing():
+            core.machines.reopen()
+            job = core.add_job(job_id(key), submitted, source.record.arithmetic if source else "")
+            core.outbox.note("request", key=key, action=f"submit {spec.name}", job=job.id, origin=origin)
         return job
 
     def scale(self, now: float, key: str, name: str, workers: int) -> ScaleStatus:
-        """A request that cannot be met is recorded too, as refused, so that its key has one fate for good."""
+        """A request that cannot be met is recorded too, as refused, so that its key keeps one outcome."""
         if abs(workers) >= 2**31:
             raise InvalidError(f"a job may have from 1 to {MAX_WORKERS} workers")
         keys, action = self._core.keys, f"scale {name} {workers}"
-        if not self._repeats(key, action):
+        if not self._is_repeat(key, action):
             job = self._writable(name)
             limits = job.record.limits
             if job.ended:
@@ -124,12 +132,10 @@ class Commands:
             else:
                 refusal = self._misfit(workers)
             status = ScaleStatus(key, workers, "refused" if refusal else "queued", refusal or "", now)
-            if refusal is None:
-                keys.conclude(now, job, "refused", f"replaced by a later request, for {workers} workers")
-                job.record.pinned, job.record.request = workers, key
-                job.diary.decide(now, "request", f"pinned at {workers} workers")
-            keys.add(key, KeyRecord(action, now, job.id, status))
-            self._changed(now, job)
+            with self._carrying_out(now, key, action, job, status):
+                if refusal is None:
+                    keys.conclude(now, job, "refused", f"replaced by a later request, for {workers} workers")
+                    job.pin(now, workers, key)
         scale = keys.known[key].scale
         assert scale is not None
         return scale
@@ -138,10 +144,10 @@ class Commands:
         if job := self._repeated(key, action := f"unpin {name}"):
             return job
         job = self._unfinished(now, key, action, name)
-        self._core.keys.conclude(now, job, "refused", "the job was unpinned first")
-        job.record.pinned = None
-        job.diary.decide(now, "request", "unpinned: its policy chooses its size again")
-        return self._done(now, key, action, job)
+        with self._carrying_out(now, key, action, job):
+            self._core.keys.conclude(now, job, "refused", "the job was unpinned first")
+            job.unpin(now)
+        return job
 
     def change_limits(self, now: float, key: str, name: str, change: LimitsChange) -> Job:
         if job := self._repeated(key, action := f"limits {name} {change}"):
@@ -150,80 +156,71 @@ class Commands:
         limits, pinned = _changed_limits(job, change), job.record.pinned
         if pinned is not None and not limits.min_workers <= pinned <= limits.max_workers:
             raise ConflictError(f"the job is pinned at {pinned} workers, outside these limits; unpin it first")
-        job.record.limits = limits
-        text = f"{limits.min_workers} to {limits.max_workers} workers, and a stretch of {limits.stretch:g}"
-        text += "" if limits.max_time_s is None else f"; at most {limits.max_time_s:g} s"
-        text += "" if limits.max_cost is None else f"; at most {limits.max_cost:g} machine-minutes"
-        job.diary.decide(now, "request", f"its limits are now {text}")
-        return self._done(now, key, action, job)
+        with self._carrying_out(now, key, action, job):
+            job.set_limits(now, limits)
+        return job
 
     def suspend(self, now: float, key: str, name: str) -> Job:
         if job := self._repeated(key, action := f"suspend {name}"):
             return job
         job = self._unfinished(now, key, action, name)
-        stopping.begin(job, now, "request")
-        return self._done(now, key, action, job)
+        with self._carrying_out(now, key, action, job):
+            job.stop(now, "request")
+        return job
 
     def resume(self, now: float, key: str, name: str, change: Resume = _NO_CHANGE) -> Job:
         """Lets a job go on that is suspended, has failed or was cancelled. Any other unfinished job runs on."""
         if job := self._repeated(key, action := f"resume {name}" + ("" if change == _NO_CHANGE else f" {change}")):
             return job
         job = self._writable(name)
-        record = job.record
-        if record.state == "completed":
+        if job.record.state == "completed":
             self._refuse(now, key, action, f"job {job.id} has ended (completed); `submit --from` can start from it")
         if job.ended:
             self._check_room_for_a_job()
-        if change.new_arithmetic and job.seating.seats:
+        if change.new_arithmetic and job.has_tasks:
             self._refuse(now, key, action, f"job {job.id} has workers; suspend it before it moves to new arithmetic")
         limits = _changed_limits(job, LimitsChange(max_time_s=change.max_time_s, max_cost=change.max_cost))
-        if limit := stopping.limit_reached(job, now, limits):
+        if limit := job.limit_reached(now, limits):
             self._refuse(now, key, action, f"job {job.id} has reached {limit}; give a higher limit, or 0 for none")
-        record.limits, job.retry_at = limits, 0.0
-        if change.new_arithmetic:
-            record.arithmetic = ""
-            job.diary.remark(now, "resume", "its owner lets it go on with machines that compute differently")
-        if job.ended:
-            job.reopen(now, "resumed on request")
-        else:
-            stopping.call_off(job, now, "resumed on request")
-        self._core.machines.reopen()
-        return self._done(now, key, action, job)
+        with self._carrying_out(now, key, action, job):
+            job.resume(now, limits, change.new_arithmetic)
+            self._core.machines.reopen()
+        return job
 
     def cancel(self, now: float, key: str, name: str) -> Job:
         """A running job saves first, for `CANCEL_S` at most. A job that has ended stays as it ended."""
         if job := self._repeated(key, action := f"cancel {name}"):
             return job
         job = self._writable(name)
-        if not job.ended:
-            stopping.begin(job, now, "cancel")
-        return self._done(now, key, action, job)
+        with self._carrying_out(now, key, action, job):
+            if not job.ended:
+                job.stop(now, "cancel")
+        return job
 
     def delete(self, now: float, key: str, name: str, archived: Entry | None = None) -> str:
         """Deletes an ended job for good, and returns its id. If `name` means an archived job, pass its entry."""
         keys = self._core.keys
-        if not self._repeats(key, action := f"delete {name}"):
+        if not self._is_repeat(key, action := f"delete {name}"):
             job = archived or self._writable(name)
             if isinstance(job, Job) and not job.ended:
                 self._refuse(now, key, action, f"job {job.id} has not ended: it is {job.record.state}. Cancel it first")
-            self._core.retention.delete(now, job)
-            keys.add(key, KeyRecord(action, now, job.id))
+            with self._core.outbox.all_or_nothing():
+                self._core.retention.delete(now, job)
+                keys.add(key, KeyRecord(action, now, job.id))
         return keys.known[key].job or ""
 
     def drain(self, now: float, key: str, machine: str) -> None:
         """Needs no record of its key: nothing undoes a drain, so a repeat changes nothing."""
         core = self._core
-        known = core.ledger.machines.get(machine)
-        if known is None:
+        if machine not in core.ledger.machines:
             raise UnknownError(f"there is no machine {machine!r}")
-        at, reason = now * core.setup.speed, "an operator asked for it"
-        (core.ledger.drain if machine in core.machines.serving() else core.ledger.lost)(at, machine, reason)
-        core.machines.stirred = True
-        core.outbox.note("request", key=key, action=f"drain {machine}", job=None)
+        with core.outbox.all_or_nothing():
+            core.machines.drain(now, machine, "an operator asked for it")
+            core.outbox.note("request", key=key, action=f"drain {machine}", job=None)
 
     def change_pool(self, now: float, key: str, change: PoolChange) -> None:
         core = self._core
-        if self._repeats(key, action := f"pool {change}"):
+        if self._is_repeat(key, action := f"pool {change}"):
             return
         self._check_backlog(CLUSTER)
         limits = core.machines.limits
@@ -233,26 +230,29 @@ class Commands:
             raise InvalidError(f"max_machines must be from 0 to {MAX_MACHINES}, not {cap}")
         if floor < 0 or (change.spare_machines is not None and floor > cap):
             raise InvalidError(f"spare_machines must be from 0 to max_machines ({cap}), not {floor}")
-        core.machines.reopen()
-        core.machines.set_limits(change.max_machines, change.spare_machines)
-        core.keys.add(key, KeyRecord(action, now))
+        with core.outbox.all_or_nothing():
+            core.machines.reopen()
+            core.machines.set_limits(change.max_machines, change.spare_machines)
+            core.keys.add(key, KeyRecord(action, now))
 
     def tear_down(self, now: float, key: str, save: bool = True) -> list[str]:
         """Suspends every unfinished job, and then releases every machine. New work opens the pool again."""
         core = self._core
-        if self._repeats(key, "teardown"):
+        if self._is_repeat(key, "teardown"):
             return []
         self._check_backlog(CLUSTER)
         jobs = [job for job in core.active.values() if job.record.state != "suspended"]
-        for job in jobs:
-            stopping.begin(job, now, "shutdown", save)
-            core.review(now, job)
-        core.machines.tear_down()
-        core.keys.add(key, KeyRecord("teardown", now))
-        core.outbox.defer(CLUSTER)
+        with core.outbox.all_or_nothing():
+            for job in jobs:
+                job.stop(now, "shutdown", save)
+                core.follow_up(now, job)
+            core.machines.tear_down()
+            core.keys.add(key, KeyRecord("teardown", now))
+            core.outbox.defer(CLUSTER)  # a crash must not record the teardown as done while a job is still to stop
         return [job.id for job in jobs]
 
-    def _repeats(self, key: str, action: str) -> bool:
+    def _is_repeat(self, key: str, action: str) -> bool:
+        """Whether this request has been carried out before. If it was refused before, it is refused again."""
         record = self._core.keys.known.get(key)
         if record and record.action != action:
             raise ConflictError(f"the key {key!r} was used for a different request: {record.action}")
@@ -263,7 +263,7 @@ class Commands:
         return record is not None
 
     def _repeated(self, key: str, action: str) -> Job | None:
-        return self.find(self._core.keys.known[key].job or "") if self._repeats(key, action) else None
+        return self.find(self._core.keys.known[key].job or "") if self._is_repeat(key, action) else None
 
     def _writable(self, name: str) -> Job:
         job = self.find(name)
@@ -286,15 +286,18 @@ class Commands:
         if self._core.outbox.backlog(group) >= _MAX_UNCOMMITTED:
             raise BusyError("too many requests are waiting to be recorded")
 
-    def _done(self, now: float, key: str, action: str, job: Job) -> Job:
-        self._core.keys.add(key, KeyRecord(action, now, job.id))
-        self._changed(now, job)
-        return job
-
-    def _changed(self, now: float, job: Job) -> None:
-        job.stirred = True
-        job.save()
-        self._core.review(now, job)
+    @contextmanager
+    def _carrying_out(
+        self, now: float, key: str, action: str, job: Job, scale: ScaleStatus | None = None
+    ) -> Iterator[None]:
+        """Surrounds a request's change to a job, and records the job and the key together."""
+        core = self._core
+        with core.outbox.all_or_nothing():
+            yield
+            core.keys.add(key, KeyRecord(action, now, job.id, scale))
+            job.save()
+            core.planner.request_pass()
+            core.follow_up(now, job)
 
     def _misfit(self, workers: int) -> str | None:
         cap, slots = self._core.machines.limits.max_machines, self._core.setup.pool.slots_per_machine

@@ -1,79 +1,86 @@
-"""One spell of leadership, as a state machine. `now` is Unix time in real seconds, and never goes back.
+"""The controller's core: one leader term, as a state machine. `now` is the cluster's clock, in real seconds.
 
-A driver builds it from all the records, and then:
+A driver (`shell.leader`, or a test) builds the core from all the records, and then:
 
 1. passes in events as they come: `machine_report`, `job_report`, `link_closed`, the cloud's replies (to `machines`),
-   `chore_done`, `store_space` and the operator's `commands.Commands`;
+   `store_request_done`, `store_space` and the operator's `commands.Commands`;
 2. calls `tick` every `tick_s`, even while a commit is under way;
-3. whenever `pending` is true and no commit is under way, calls `step`, commits the batch's `steps`, and only then
-   carries out the rest of it. Events that come meanwhile share the next commit;
-4. drops it, with any batch not yet committed, on being deposed.
+3. whenever `pending` is true and no commit is under way, calls `step`, commits the batch's `steps`, calls `committed`,
+   and only then carries out the rest of the batch. Events that come meanwhile share the next commit;
+4. drops the core, with any batch not yet committed, when it is deposed or when `tick` or `step` raises.
 
-A driver that queues events sets `hearing.unread_since` before each tick and step. One whose ticks can be held up by a
-step calls `hearing.awake` meanwhile.
+So the state in memory runs ahead of the records, and nothing may leave except through an `outbox.Batch`. Whoever reads
+the state must wait for the next batch's commit before telling anyone, unless `is_recorded` says otherwise.
 
-So the state in memory runs ahead of the records, and nothing may leave except through a batch. Whoever reads the
-state must wait for the next batch's commit before telling anyone, unless `is_recorded` says otherwise.
+A bug never leaves a change half made. If it strikes in one job's report, grant, tick or rollback, the change is undone
+(`Job.transaction`) and the other jobs go on; those events all come again. Anywhere else it ends the leader term before
+the change is recorded (`Outbox.all_or_nothing`), and the next leader starts from the records, as after a crash.
 """
 
-from collections.abc import Callable, Mapping
+import math
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 
-from ebbtide.control.archive.formats import ErasingRecord
-from ebbtide.control.core import chores, reports, stopping, summaries
+from ebbtide.base.work import Work, finish
+from ebbtide.control.archive.formats import ErasingRecord, Spending
 from ebbtide.control.core import records as stored
+from ebbtide.control.core import store_requests, summaries
 from ebbtide.control.core.accounts import Accounts
-from ebbtide.control.core.agents import Agents, Remnants
+from ebbtide.control.core.agents import Agents, LingeringTasks
 from ebbtide.control.core.archiver import Archiver
-from ebbtide.control.core.beats import Beats
-from ebbtide.control.core.diary import Diary
-from ebbtide.control.core.hearing import TICK_S, Hearing
-from ebbtide.control.core.job import Job, Surroundings
+from ebbtide.control.core.failure_detector import TICK_S, FailureDetector, Heartbeats
+from ebbtide.control.core.job import Job, JobContext
+from ebbtide.control.core.job_log import JobLog
 from ebbtide.control.core.keys import Keys
 from ebbtide.control.core.machines import Machines
-from ebbtide.control.core.outbox import PULSE, Adopt, Batch, Chore, Discard, Outbox
+from ebbtide.control.core.outbox import PULSE, Adopt, Batch, Discard, Outbox, StoreRequest
 from ebbtide.control.core.planning import Planner
-from ebbtide.control.core.records import CLUSTER
+from ebbtide.control.core.records import CLUSTER, FLEET_SERIES
 from ebbtide.control.core.retention import Retention
 from ebbtide.control.core.rollcall import RollCalls
+from ebbtide.control.core.runtime import BlockRuntime, Runtime
 from ebbtide.control.core.save_budget import SaveBudget
 from ebbtide.control.core.storage import Storage
-from ebbtide.control.core.thinned import Thinned
 from ebbtide.control.core.uploads import Uploads
 from ebbtide.control.settings import PoolSettings, Tuning
-from ebbtide.net.identity import Identity
-from ebbtide.net.sockets import join_address
-from ebbtide.pool.machines import Actions, State
+from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.api import FleetSample, JobSummary
-from ebbtide.protocol.control import Broken, JobReport, MachineReport, Ticket
-from ebbtide.protocol.jobs import CheckpointRef
+from ebbtide.protocol.control import Blame, Broken, JobReport, LaunchSpec, MachineReport
+from ebbtide.scheduler.ledger_records import State
 from ebbtide.store.blobs import BlobsSpec, Space
-from ebbtide.work import Work, finish
+from ebbtide.transport.identity import Identity
+from ebbtide.transport.sockets import join_address
 
 _FASTEST_TICK_S = 0.05
 
 
 @dataclass(frozen=True)
 class Setup:
-    identify: Callable[[str], Identity]
+    """What stays the same from one leader term to the next."""
+
+    identify: Callable[[str], Identity]  # issues the credentials for a name
     blobs: BlobsSpec
     pool: PoolSettings = field(default_factory=PoolSettings)
     tuning: Tuning = field(default_factory=Tuning)
-    speed: float = 1.0
+    speed: float = 1.0  # policy seconds to a real second
+    runtime: Callable[[Job], Runtime] = BlockRuntime
 
 
 class Controller:
+    """Routes each event to the part that owns the state concerned, and gathers their decisions into batches."""
+
     def __init__(self, setup: Setup, leader: int, stem: str, records: Mapping[str, bytes], now: float) -> None:
-        """`stem` begins this spell's launch tokens, and must never have been used in this deployment."""
+        """`stem` begins this leader term's launch tokens, and must never have been used in this deployment."""
         self.setup = setup
         self.tick_s = min(TICK_S, max(_FASTEST_TICK_S, 1 / setup.speed))
         loaded, tuning, speed = stored.Loaded(records), setup.tuning, setup.speed
         cluster = loaded.one(CLUSTER, stored.ClusterRecord)
         self.outbox = outbox = Outbox(leader)
-        self.beats = Beats(tuning)
-        self.hearing = Hearing(tuning, self.beats, now)
-        self.agents = Agents(outbox, loaded.folder("agents", stored.AgentRecord), self.beats)
-        self.machines = Machines(now, setup.pool, speed, stem, records, cluster, outbox, self.hearing, self.agents)
+        self.heartbeats = Heartbeats(tuning)
+        self.detector = FailureDetector(tuning, self.heartbeats, now)
+        self.agents = Agents(outbox, loaded.folder("agents", stored.AgentRecord), self.heartbeats)
+        self.machines = Machines(now, setup.pool, speed, stem, records, cluster, outbox, self.detector, self.agents)
         self.ledger = ledger = self.machines.ledger
         self.keys = Keys(outbox, tuning, loaded.folder("keys", stored.KeyRecord))
         self.uploads = Uploads(outbox, loaded.folder("uploads", stored.UploadRecord))
@@ -82,135 +89,147 @@ class Controller:
             tuning,
             speed,
             setup.pool.slots_per_machine,
-            lambda at: ledger.billed_minutes(at * speed),
+            ledger,
             cluster,
             loaded.folder("bill", stored.BillRecord),
         )
         self.jobs: dict[str, Job] = {}  # all but those that are archived
-        self.active: dict[str, Job] = {}
-        self.planner = Planner(self.active, self.machines, outbox, self.hearing, speed, self.tick_s)
-        self.fleet_series: Thinned[FleetSample] = Thinned()
-        self._around = Surroundings(
+        self.active: dict[str, Job] = {}  # those that have not ended
+        self._runtimes: dict[str, Runtime] = {}  # of the active jobs
+        self.planner = Planner(self.active, self.machines, outbox, self.detector, speed, self.tick_s)
+        self.fleet_series = loaded.one(FLEET_SERIES, stored.FleetSeriesRecord).series
+        if self.fleet_series.samples:  # after a crash of this leader, the stored series would have a hole
+            outbox.write(FLEET_SERIES, FLEET_SERIES, None)
+        self._context = JobContext(
             outbox,
             self.agents,
-            self.hearing,
-            self.beats,
+            self.detector,
+            self.heartbeats,
             SaveBudget(outbox, cluster),
             tuning,
             speed,
             lambda: ledger.boot_s,
             self.accounts.minutes,
+            self.planner.request_pass,
         )
-        self._calls = RollCalls(outbox, self.hearing, tuning.roll_call_s)
-        self.storage = Storage(outbox, self.active)
-        self.archiver = Archiver(outbox, loaded, stem, self.jobs, self.storage, self._describe, self._load)
-        self._remnants = Remnants(self.agents, ledger.by_state[State.RELEASING])
+        self._roll_calls = RollCalls(outbox, self.detector, tuning.roll_call_s)
+        self.storage = Storage(outbox, self.jobs, self.active)
+        self.archiver = Archiver(
+            outbox, loaded, stem, self.jobs, self.storage, self._describe, self._load, self.jobs.pop
+        )
+        self._lingering = LingeringTasks(self.agents, ledger.by_state[State.RELEASING])
         erasing = loaded.folder("erasing", ErasingRecord)
-        self.retention = Retention(outbox, tuning, self.archiver, self.accounts, self._remnants, self.uploads, erasing)
-        self._chore_ended = self._logs_saved = False
-        self._tickets: dict[str, Ticket] = {}
+        self.retention = Retention(outbox, tuning, self.archiver, self.accounts, self._lingering, self.uploads, erasing)
+        self._store_request_ended = self._logs_saved = False
+        self._launch_specs: dict[str, LaunchSpec] = {}  # kept, since issuing credentials is slow
         self._ticked_at = now
-        self._ticked = True
         self._take_over(now, loaded)
 
     @property
     def pending(self) -> bool:
-        news = self._ticked or self.planner.stirred or self._calls.pending or self.machines.stirred
-        return news or self._chore_ended or self.outbox.pending
+        """Whether a step may have anything to do."""
+        news = self.planner.pending or self._roll_calls.pending or self.machines.needs_step
+        return news or self._store_request_ended or self.outbox.pending
+
+    def committed(self) -> None:
+        """The last batch's steps are in the records."""
+        self.outbox.committed()
 
     def is_recorded(self, now: float, job: str) -> bool:
         """Whether this job's state may be shown without waiting for a commit. A late tick may hide a pause."""
-        return self.hearing.is_fresh(now) and self.outbox.is_recorded(job) and self.outbox.is_recorded(PULSE)
+        return self.detector.is_fresh(now) and self.outbox.is_recorded(job) and self.outbox.is_recorded(PULSE)
 
     def is_being_recorded(self, now: float, job: str) -> bool:
         """Whether a job that is not `is_recorded` may be shown as soon as the batch under way is committed."""
-        return self.hearing.is_fresh(now) and self.outbox.is_sealed(job) and self.outbox.is_sealed(PULSE)
+        return self.detector.is_fresh(now) and self.outbox.is_sealed(job) and self.outbox.is_sealed(PULSE)
 
     def machine_report(self, now: float, name: str, report: MachineReport) -> bool:
         """`name` is what the link proved. False unless the sender is this machine's agent, and is to be answered."""
-        with self.outbox.containing(f"machine {report.machine}"):
-            return self._hear_machine(now, name, report)
-        return False
+        with self.outbox.all_or_nothing():
+            return self._apply_machine_report(now, name, report)
 
     def job_report(self, now: float, name: str, report: JobReport) -> bool:
-        """False if the sender is no coordinator of the job's current term."""
+        """`name` is what the link proved. False if the sender has no say in the job's current attempt."""
         job = self.active.get(report.job)
         if job is None or name != f"job-{report.job}":
             return False
         accepted = True
-        with self.outbox.containing(f"job {job.id}"):
-            accepted = reports.hear(job, now, report)
-        self.review(now, job)
+        with self._changing(now, job):
+            accepted = self._runtimes[job.id].receive(now, report)
         return accepted
 
     def link_closed(self, machine: str) -> None:
-        """Often the first sign of a machine's death, but no proof."""
-        self.hearing.hung_up(machine)
+        """A closed link is often the first sign of a machine's death, but no proof."""
+        self.detector.hung_up(machine)
         self._doubt(machine)
 
-    def chore_done(self, now: float, chore: Chore, outcome: chores.Outcome = None) -> None:
-        error = outcome.error if isinstance(outcome, chores.Failed) else None
-        self._chore_ended = True
-        match chore:
-            case Adopt() if job := self.active.get(chore.job):
-                job.adopt(now, chore, outcome if isinstance(outcome, CheckpointRef) else None, error)
-                self.review(now, job)
-            case Discard():
-                self.uploads.done(now, chore, error)
-            case chores.Measure():
-                self.storage.done(now, outcome)
-            case chores.ListUnneeded() | chores.DeleteKeys():
-                self.archiver.sweeps.done(now, chore, outcome)
-                self.retention.erasures.done(now, chore, outcome)
-            case chores.UpdateArchive() | chores.RebuildArchive() | chores.CollectPages():
-                self.archiver.done(now, chore, outcome)
-            case chores.FindExpired():
-                self.retention.found(now, chore, outcome)
+    def store_request_done(self, now: float, request: StoreRequest, outcome: store_requests.Outcome = None) -> None:
+        error = outcome.error if isinstance(outcome, store_requests.Failed) else None
+        self._store_request_ended = True
+        with self.outbox.all_or_nothing():
+            match request:
+                case Adopt() if job := self.active.get(request.job):
+                    job.search_done(now, request, outcome if isinstance(outcome, CheckpointRef) else None, error)
+                    self.follow_up(now, job)
+                case Discard():
+                    self.uploads.done(now, request, error)
+                case store_requests.Measure():
+                    self.storage.done(now, outcome)
+                case store_requests.ListUnneeded() | store_requests.DeleteKeys():
+                    self.archiver.sweeps.done(now, request, outcome)
+                    self.retention.erasures.done(now, request, outcome)
+                case store_requests.UpdateArchive() | store_requests.RebuildArchive() | store_requests.CollectPages():
+                    self.archiver.done(now, request, outcome)
+                case store_requests.FindExpired():
+                    self.retention.found(now, request, outcome)
 
     def store_space(self, now: float, space: Space) -> None:
         """Call it every few seconds with what the checkpoint store says of itself. It sets how often jobs save."""
-        around, before_s = self._around, self._around.save_every_s
+        context, before_s = self._context, self._context.save_every_s
         spare_bytes = space.free_bytes - self.storage.reserve_bytes(space.total_bytes)
-        around.save_budget.update(now, self.storage.round_bytes(), spare_bytes, space.keeps_deleted_s)
-        if around.save_every_s != before_s:
-            self.outbox.note("save_interval", every_s=around.save_every_s, free_bytes=space.free_bytes)
-            self.outbox.stale_jobs.update(dict.fromkeys(self.active))
+        context.save_budget.update(now, self.storage.round_bytes(), spare_bytes, space.keeps_deleted_s)
+        if context.save_every_s != before_s:
+            self.outbox.note("save_interval", every_s=context.save_every_s, free_bytes=space.free_bytes)
+            self.outbox.resend_directives(self.active)
 
     def save_logs(self) -> None:
         """Call it before stopping. Later lines are left to the next leader, to which the agents send them again."""
         self._logs_saved = True
         for job in self.jobs.values():
-            job.diary.save_with_whole_log()
+            job.log.save_with_whole_log()
+        self.fleet_series.add(self.fleet_sample(self._ticked_at))
+        self.outbox.write(FLEET_SERIES, FLEET_SERIES, stored.FleetSeriesRecord(series=self.fleet_series))
 
-    def add_job(self, id: str, submitted: stored.SpecRecord) -> Job:
-        record, diary = stored.JobRecord.new(submitted), Diary(id, self.outbox)
-        job = self.jobs[id] = self.active[id] = Job(id, submitted, record, stored.SeatsRecord(), diary, self._around)
+    def add_job(self, id: str, submitted: stored.SpecRecord, arithmetic: str = "") -> Job:
+        record, log = stored.JobRecord.new(submitted, arithmetic), JobLog(id, self.outbox)
+        job = self.jobs[id] = Job(id, submitted, record, stored.TasksRecord(), log, self._context)
+        self._activate(job)
         self.outbox.write(id, f"specs/{id}", submitted)
         job.save()
-        self.planner.stirred = True
+        self.planner.request_pass()
         return job
 
-    def review(self, now: float, job: Job) -> None:
-        """Follows up on whatever has just happened to a job."""
-        self.planner.stirred |= job.stirred
-        job.stirred = False
-        self.keys.review(now, job)
-        if job.broken is not None and not job.adoption.is_searching:
-            self._calls.open(job.id, job.seating.machines(), lingers=job.awaits_cause)
-        elif not job.seating.seats:
-            self._calls.cancel(job.id)
+    def follow_up(self, now: float, job: Job) -> None:
+        """Brings the rest of the core in line with a job that may have changed."""
+        self.keys.settle(now, job)
+        if job.broken is not None and not job.search.is_under_way:
+            self._roll_calls.open(job.id, job.tasks.machines(), awaits_cause=not job.tasks.lost())
+        elif not job.has_tasks:
+            self._roll_calls.cancel(job.id)
         if job.ended and job.id in self.active:
-            del self.active[job.id]
-            self._tickets.pop(job.id, None)
+            del self.active[job.id], self._runtimes[job.id]
+            self._launch_specs.pop(job.id, None)
             self.archiver.keep(job, now)
-            self.storage.measure_next(job)
+            self.storage.measure_soon(job)
         elif not job.ended and job.id not in self.active:
-            self.active[job.id] = job
+            self._activate(job)
             self.archiver.release(job.id)
 
-    def tick(self, now: float) -> None:
-        self._ticked_at, self._ticked = now, True
-        tuning, silence = self.setup.tuning, self.hearing.check(now)
+    def tick(self, now: float, unread_since: float = math.inf) -> None:
+        """Checks every deadline. A driver that queues events passes the arrival time of the oldest that still waits."""
+        self._ticked_at = now
+        self.detector.set_backlog(unread_since)
+        tuning, silence = self.setup.tuning, self.detector.check(now)
         if silence.paused:
             # Nothing leaves, and nothing is read, until this write shows that nobody took over meanwhile.
             self.outbox.write(PULSE, PULSE, stored.Record())
@@ -221,13 +240,13 @@ class Controller:
             self.ledger.lost(now * self.setup.speed, machine, f"it was silent for {tuning.silence_s:g} s or more")
             self._lose_machine(now, machine)
         for job in [self.active[id] for id in silence.jobs]:
-            job.break_term(Broken("no coordinator in charge was heard from in time"))
-            self.review(now, job)
-        for job in [job for job in self.active.values() if job.seating.seats]:
-            if job.adoption.tick(now) | stopping.tick(job, now):
-                self.review(now, job)
-        self._set_beats()
-        self._remnants.tick()
+            job.break_attempt(Broken("no coordinator in charge was heard from in time"))
+            self.follow_up(now, job)
+        for job in [job for job in self.active.values() if job.needs_tick(now)]:
+            with self._changing(now, job):
+                job.tick(now)
+        self._set_heartbeats()
+        self._lingering.tick()
         self.uploads.tick(now)
         self.keys.expire(now)
         self.machines.tick(now, self.agents.all_idle)
@@ -237,37 +256,32 @@ class Controller:
             self.fleet_series.add(self.fleet_sample(now))
         self.accounts.tick(now)
 
-    def step(self, now: float) -> Batch:
-        return finish(self.stepping(now))
+    def step(self, now: float, unread_since: float = math.inf) -> Batch:
+        """Makes the decisions that are due, and returns them with all that has been decided since the last step."""
+        return finish(self.stepping(now, unread_since))
 
-    def stepping(self, now: float) -> Work[Batch]:
-        """`step`, in slices. Between them the state may be read, but no event or tick may be passed in."""
+    def stepping(self, now: float, unread_since: float = math.inf) -> Work[Batch]:
+        """`step`, in slices. Between them the driver may read the state and call `detector.awake`, but nothing else."""
+        self.detector.set_backlog(unread_since)
         if now - self._ticked_at > 2 * self.tick_s:
-            self.tick(now)
+            self.tick(now, unread_since)
         yield from self._close_roll_calls(now)
         self.machines.close_if_idle(now, self.agents.all_idle)
         if self.planner.is_due(now):
-            with self.outbox.containing("the allocator"):
-                yield from self.planner.plan(now)
-        actions = Actions()
-        if self._ticked or self.machines.stirred:
-            with self.outbox.containing("the ledger"):
-                actions = self.ledger.step(now * self.setup.speed)
+            yield from self.planner.plan(now)
+        actions = self.machines.step(now)
         for machine in actions.lost:
             self._lose_machine(now, machine)
         for machine in actions.power_off:
             self.agents.release(machine)
         for note in actions.notes:
             self.outbox.note("pool", machine=note.machine, kind=note.kind, text=note.text)
-        with self.outbox.containing("the archive"):
-            self.archiver.advance(now, self.retention.erasing)
-            self.retention.advance(now)
-            self.storage.advance(now)
-        self._ticked = self.machines.stirred = self._chore_ended = False
-        yield from self._compose()
-        batch = self.outbox.take(actions.writes, actions.joined)
-        batch.launch, batch.terminate, batch.list_now = actions.launch, actions.terminate, actions.list_now
-        return batch
+        self.archiver.advance(now, self.retention.erasing)
+        self.retention.advance(now)
+        self.storage.advance(now)
+        self._store_request_ended = False
+        yield from self._build_messages()
+        return self.outbox.take(actions)
 
     def fleet_sample(self, now: float) -> FleetSample:
         ledger, by_state, archived = self.ledger, self.ledger.by_state, self.archiver.totals
@@ -276,33 +290,46 @@ class Controller:
             machines=len(ledger.machines) - len(by_state[State.GONE]),
             booting=len(by_state[State.BOOTING]),
             spare=sum(not self.agents.is_busy(machine) for machine in by_state[State.UP]),
-            slots_used=round(sum(job.seating.slots for job in self.active.values())),
+            slots_used=round(sum(job.tasks.slots for job in self.active.values())),
             machine_minutes=self.accounts.billed(now),
             fixed_machine_minutes=self.accounts.all_fixed_minutes(self.jobs.values()) + archived.fixed_minutes,
         )
 
-    def _describe(self, now: float, job: Job) -> tuple[JobSummary, float]:
-        return summaries.summary(self.accounts, self.storage, now, job), self.accounts.fixed_minutes(job)
+    @contextmanager
+    def _changing(self, now: float, job: Job) -> Iterator[None]:
+        """Surrounds an event that will come again. If it raises, the job is left as it was and the error reported."""
+        with self.outbox.containing(f"job {job.id}"):
+            with job.transaction(now):
+                yield
+            with self.outbox.all_or_nothing():
+                self.follow_up(now, job)
+
+    def _activate(self, job: Job) -> None:
+        self.active[job.id], self._runtimes[job.id] = job, self.setup.runtime(job)
+
+    def _describe(self, now: float, job: Job) -> tuple[JobSummary, Spending]:
+        return summaries.summary(self.accounts, self.storage, now, job), self.accounts.spending(now, job)
 
     def _load(self, id: str, submitted: stored.SpecRecord, loaded: stored.Loaded) -> Job:
-        record, seats = loaded.one(f"jobs/{id}", stored.JobRecord), loaded.one(f"seats/{id}", stored.SeatsRecord)
-        return Job(id, submitted, record, seats, Diary(id, self.outbox, loaded), self._around)
+        record, tasks = loaded.one(f"jobs/{id}", stored.JobRecord), loaded.one(f"seats/{id}", stored.TasksRecord)
+        job = self.jobs[id] = Job(id, submitted, record, tasks, JobLog(id, self.outbox, loaded), self._context)
+        return job
 
     def _take_over(self, now: float, loaded: stored.Loaded) -> None:
         specs = loaded.folder("specs", stored.SpecRecord)
         for id, submitted in sorted(specs.items(), key=lambda item: item[1].submitted_at):
-            self.jobs[id] = self._load(id, submitted, loaded)
+            job = self._load(id, submitted, loaded)
+            if not job.ended:
+                self._activate(job)
         for job in sorted((job for job in self.jobs.values() if job.ended), key=lambda job: job.record.ended_at or 0):
             self.archiver.keep(job, now)  # its last lines may still be with its agents
-        self.active.update((id, job) for id, job in self.jobs.items() if not job.ended)
 
         by_state = self.ledger.by_state
         cared_for = [machine for machine in self.ledger.machines if machine not in by_state[State.GONE]]
         states = {id: machine.state for id, machine in self.ledger.machines.items()}
         self.outbox.note("leading", leader=self.outbox.leader, machines=cared_for, states=states, jobs=list(self.jobs))
         for job in self.jobs.values():
-            record, tuning = job.record, self.setup.tuning
-            assignment = job.seating.record.assignment
+            record, assignment = job.record, job.tasks.record.assignment
             self.outbox.note(
                 "inherited",
                 job=job.id,
@@ -313,37 +340,35 @@ class Controller:
                 restore=record.restore,
                 origin=job.submitted.origin,
                 assignment=assignment and assignment.number,
-                seats={number: seat.machine for number, seat in job.seating.seats.items()},
-                lost=[number for number, seat in job.seating.seats.items() if seat.lost is not None],
+                seats={number: task.machine for number, task in job.tasks.by_number.items()},
+                lost=list(job.tasks.lost()),
             )
-            if job.seating.seats:
-                self.outbox.stale_jobs[job.id] = None
-                starting = record.term_began_at is None
-                self.hearing.expect_job(job.id, now + (tuning.start_s if starting else tuning.coordinator_s))
-                job.check_coordinator()
-        seated = [machine for job in self.active.values() for machine in job.seating.machines()]
-        # A commit that was cut short may have recorded seats on a machine, and not that it had come up.
-        self.ledger.were_up(now * self.setup.speed, seated)
-        for machine in dict.fromkeys([*self.machines.serving(), *self.agents.known, *seated]):
+            if job.has_tasks:
+                job.await_runtime(now)
+                self._judge_losses(job)
+        in_use = [machine for job in self.active.values() for machine in job.tasks.machines()]
+        # A commit that was cut short may have recorded tasks on a machine, and not that it had come up.
+        self.ledger.were_up(now * self.setup.speed, in_use)
+        for machine in dict.fromkeys([*self.machines.serving(), *self.agents.known, *in_use]):
             known = self.ledger.machines.get(machine)
             if known is None or known.state in (State.RELEASING, State.GONE):
                 self._lose_machine(now, machine)
             else:
-                self.hearing.expect(now, machine)
+                self.detector.expect(now, machine)
         for job in list(self.active.values()):
-            self.review(now, job)
-        self._set_beats()
+            self.follow_up(now, job)
+        self._set_heartbeats()
         self.accounts.tick(now)
 
-    def _set_beats(self) -> None:
-        beats, before = self.beats, (self.beats.machines, self.beats.jobs)
-        beats.follow(len(self.agents.known) + len(self.active))
-        if beats.machines != before[0]:
-            self.agents.restate()
-        if beats.jobs != before[1]:
-            self.outbox.stale_jobs.update(dict.fromkeys(self.active))
+    def _set_heartbeats(self) -> None:
+        heartbeats, before = self.heartbeats, (self.heartbeats.machines, self.heartbeats.jobs)
+        heartbeats.follow(len(self.agents.known) + len(self.active))
+        if heartbeats.machines != before[0]:
+            self.agents.resend_all()
+        if heartbeats.jobs != before[1]:
+            self.outbox.resend_directives(self.active)
 
-    def _hear_machine(self, now: float, name: str, report: MachineReport) -> bool:
+    def _apply_machine_report(self, now: float, name: str, report: MachineReport) -> bool:
         machine, token = report.machine, name.removeprefix("launch-")
         if token == name or self.agents.is_stale(report):
             return False
@@ -354,79 +379,81 @@ class Controller:
             now * self.setup.speed, machine, token, report.slots, report.preempted, report.arithmetic
         ):
             return False
-        self.planner.stirred |= returning
-        self.hearing.heard(now, machine)
-        self._calls.strike(machine)
-        if self.agents.meet(report):
-            self._lose_seats(now, machine, "its agent was restarted")
-        ran_seats = self.agents.runs_seats(machine)
-        for status in self.agents.absorb(report):
+        if returning:
+            self.planner.request_pass()
+        self.detector.heard(now, machine)
+        self._roll_calls.cross_off(machine)
+        if self.agents.register(report):
+            self._lose_tasks(now, machine, "its agent was restarted")
+        ran_tasks = self.agents.runs_tasks(machine)
+        for status in self.agents.apply_report(report):
             job = self.active.get(status.job)
-            seat = job.seating.seats.get(status.seat) if job else None
-            if job and seat and seat.machine == machine:
-                self.outbox.stale_jobs[job.id] = None
+            task = job.tasks.by_number.get(status.task) if job else None
+            if job and task and task.machine == machine:
+                self.outbox.resend_directives([job.id])
                 if status.port:
-                    job.seating.addresses[status.seat] = join_address(report.host, status.port)
+                    job.tasks.set_address(status.task, join_address(report.host, status.port))
                 if status.ended is not None:
-                    job.lose_seat(status.seat, status.ended, status.blame)
-                    self.review(now, job)
-        self.planner.stirred |= ran_seats and not report.seats
+                    self._lose_task(now, job, status.task, status.ended, status.blame)
+        if ran_tasks and not report.tasks:
+            self.planner.request_pass()
         for chunk in () if self._logs_saved else report.logs:
             if job := self.jobs.get(chunk.job):
-                job.diary.printed(now, machine, report.incarnation, chunk)
+                job.log.printed(now, machine, report.incarnation, chunk)
         return True
 
     def _doubt(self, machine: str) -> None:
-        self.hearing.doubt(machine)
+        """The machine gets no new tasks until it is heard again."""
+        self.detector.doubt(machine)
         self.ledger.quiet(machine)
-        self._calls.strike(machine)
+        self._roll_calls.cross_off(machine)
 
     def _lose_machine(self, now: float, machine: str) -> None:
         known = self.ledger.machines.get(machine)
-        self.hearing.forget(machine)
-        self._calls.strike(machine)
-        self._lose_seats(now, machine, f"its machine is gone: {known.reason}" if known else "its machine is gone")
-        self._remnants.losing(machine)
+        self.detector.forget(machine)
+        self._roll_calls.cross_off(machine)
+        self._lose_tasks(now, machine, f"its machine is gone: {known.reason}" if known else "its machine is gone")
+        self._lingering.losing(machine)
         self.agents.forget(machine)
 
-    def _lose_seats(self, now: float, machine: str, why: str) -> None:
+    def _lose_tasks(self, now: float, machine: str, why: str) -> None:
         for order in self.agents.ordered(machine):
-            with self.outbox.containing(f"job {order.job}"):
-                job = self.active[order.job]
-                job.lose_seat(order.seat, why)
-                self.review(now, job)
+            self._lose_task(now, self.active[order.job], order.task, why, "machine")
+
+    def _lose_task(self, now: float, job: Job, number: int, why: str, blame: Blame) -> None:
+        if job.lose_task(number, why, blame):
+            self._judge_losses(job)
+            self.follow_up(now, job)
+
+    def _judge_losses(self, job: Job) -> None:
+        if broken := self._runtimes[job.id].fatal_loss():
+            job.break_attempt(broken)
 
     def _close_roll_calls(self, now: float) -> Work[None]:
-        ids, absent = self._calls.close(now)
+        ids, absent = self._roll_calls.close(now)
         for machine in absent:
             self._doubt(machine)
-        for id in ids:
-            with self.outbox.containing(f"job {id}"):
-                job = self.active[id]
+        for job in [self.active[id] for id in ids]:
+            with self._changing(now, job):
                 job.roll_back(now)
-                self.review(now, job)
-                self.planner.urgent = True
+                self.planner.request_pass(urgent=True)
             yield
 
-    def _compose(self) -> Work[None]:
+    def _build_messages(self) -> Work[None]:
         outbox = self.outbox
-        machines, outbox.stale_machines = outbox.stale_machines, {}
-        jobs, outbox.stale_jobs = outbox.stale_jobs, {}
+        machines, jobs = outbox.take_stale()
         for machine in machines:
             with outbox.containing(f"machine {machine}"):
-                if orders := self.agents.orders(machine, self._ticket):
-                    outbox.batch.messages[machine] = orders
+                if orders := self.agents.orders(machine, self._launch_spec):
+                    outbox.send(machine, orders)
             yield
-        for job in filter(None, map(self.active.get, jobs)):
-            with outbox.containing(f"job {job.id}"):
-                if coordinators := job.seating.live_coordinators():
-                    outbox.batch.messages.update(dict.fromkeys([(job.id, n) for n in coordinators], job.directive()))
+        for id in filter(self.active.__contains__, jobs):
+            with outbox.containing(f"job {id}"):
+                for task, directive in self._runtimes[id].directives().items():
+                    outbox.send((id, task), directive)
             yield
 
-    def _ticket(self, id: str) -> Ticket:
-        if id not in self._tickets:
-            setup, job = self.setup, self.jobs[id]
-            identity, checksum = setup.identify(f"job-{id}"), job.submitted.code_checksum
-            code_key = stored.code_key(id, job.submitted.upload or checksum)
-            self._tickets[id] = Ticket(job.spec, identity, setup.blobs, code_key, checksum, setup.speed)
-        return self._tickets[id]
+    def _launch_spec(self, id: str) -> LaunchSpec:
+        if id not in self._launch_specs:
+            self._launch_specs[id] = self._runtimes[id].launch_spec(self.setup.identify(f"job-{id}"), self.setup.blobs)
+        return self._launch_specs[id]

@@ -1,58 +1,65 @@
-"""One job's life: its terms, checkpoints, suspensions and end.
+"""One job, as a state machine. `lifecycle` explains its states and attempts, and has the table of transitions.
 
-    queued -> starting -> running <-> recovering          any of these -> completed, failed, cancelled
-       ^                     |
-       +---- suspended <- suspending
-
-A job that has ended keeps its checkpoints. It is queued again if its owner resumes it. A completed job never
-runs again, since a second run could fail or differ.
-
-Whenever all of a job's seats are taken away, its term is raised or it ends, in the same atomic write. A term that has
-no seats yet is founded by the next grant.
+Only `Job` changes a job's record. Events come from four sources, and the class has a section for each: the allocator,
+the job's runtime, failures, and the operator. Nothing here knows what messages the runtime speaks; see `runtime`.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from copy import copy
 from dataclasses import dataclass
 
 from msgspec import structs
 
-from ebbtide.control.core import setbacks
-from ebbtide.control.core.adoption import Adoption
+from ebbtide.autoscale.policy import Situation
+from ebbtide.control.core import backoff, lifecycle
 from ebbtide.control.core.agents import Agents
-from ebbtide.control.core.beats import Beats
-from ebbtide.control.core.diary import Diary
-from ebbtide.control.core.hearing import Hearing
+from ebbtide.control.core.checkpoint_search import CheckpointSearch
+from ebbtide.control.core.failure_detector import FailureDetector, Heartbeats
+from ebbtide.control.core.job_log import JobLog
+from ebbtide.control.core.lifecycle import Event
 from ebbtide.control.core.outbox import Adopt, Outbox
-from ebbtide.control.core.records import JobRecord, SeatsRecord, SpecRecord
+from ebbtide.control.core.records import JobRecord, SpecRecord, TasksRecord
 from ebbtide.control.core.save_budget import SaveBudget
-from ebbtide.control.core.seating import Seating
-from ebbtide.control.core.setbacks import Suspects
 from ebbtide.control.core.sizing import Sizing
+from ebbtide.control.core.tasks import Membership, TaskSet
 from ebbtide.control.settings import Tuning
-from ebbtide.pool.glue import demand_of
-from ebbtide.pool.plan import Demand, Grant, Stage
-from ebbtide.protocol.api import ENDED, JobState, Sample
-from ebbtide.protocol.control import Blame, Broken, Directive, Phase
-from ebbtide.protocol.jobs import CheckpointRef
+from ebbtide.job.spec import CheckpointRef, Limits
+from ebbtide.model.lateness import Times, cautious_slack_s, lateness
+from ebbtide.model.load import Load
+from ebbtide.protocol.api import CANCEL_S, ENDED, Resize, Sample, StopCause
+from ebbtide.protocol.control import Blame, Broken, Change, Phase
+from ebbtide.scheduler.plan import Demand, Grant, Stage, Wait, demand_of
+from ebbtide.store.blobs import means_full
 
+# What a job's own code can put in its record is bounded, so that the record always fits one write.
 _ERROR_CHARS = 16_000
 _REF_CHARS = 1000
 _LINKS_BYTES = 2000
 
+_STOP_PURPOSES: dict[StopCause, str] = {
+    "request": "in order to suspend",
+    "limit": "because it has reached a limit",
+    "shutdown": "because the cluster is shutting down",
+    "full_store": "because the checkpoint store is full",
+    "cancel": "in order to be cancelled",
+}
+
 
 @dataclass(frozen=True)
-class Surroundings:
-    """What all jobs share."""
+class JobContext:
+    """The parts of the controller that every job uses."""
 
     outbox: Outbox
     agents: Agents
-    hearing: Hearing
-    beats: Beats
+    detector: FailureDetector
+    heartbeats: Heartbeats
     save_budget: SaveBudget
     tuning: Tuning
-    speed: float
-    boot_s: Callable[[], float]
+    speed: float  # policy seconds to a real second
+    boot_s: Callable[[], float]  # the longest expected boot of a machine
     machine_minutes: Callable[[float, "Job"], float]  # what a job has cost up to a time
+    request_pass: Callable[[], None]  # tells the allocator that a job's demand has changed
 
     @property
     def save_every_s(self) -> float:
@@ -61,60 +68,68 @@ class Surroundings:
 
 
 class Job:
-    """The controller's state of one job: its records, and what this leader has heard of its current term."""
+    """The controller's state of one job: its records, and what this leader has heard from its current attempt."""
 
     def __init__(
-        self, id: str, submitted: SpecRecord, record: JobRecord, seats: SeatsRecord, diary: Diary, around: Surroundings
+        self, id: str, submitted: SpecRecord, record: JobRecord, tasks: TasksRecord, log: JobLog, context: JobContext
     ) -> None:
         self.id = id
         self.submitted = submitted
         self.spec = submitted.spec
         self.record = record
-        self.diary = diary
-        self.seating = Seating(id, record.term, seats, around.outbox, around.agents, around.tuning.cost_period_s)
+        self.log = log
+        self.context = context
+        self._outbox = context.outbox
+        self.tasks = TaskSet(id, record.term, tasks, context.outbox, context.agents, context.tuning.cost_period_s)
         self.sizing = Sizing(self.spec)
+        self.search = CheckpointSearch(id, context.outbox)
+        self.former_slots: dict[str, int] = {}  # where the last attempt's workers were, by machine
+        self._suspects = backoff.Suspects()
+        self._retry_at = 0.0  # the restart back-off: the job asks for no machines until then
+        self._run_s_before_attempt = tasks.run_s
+        # The rest describes the current attempt, and is cleared when the attempt ends.
         self.phase: Phase | None = None
         self.save_trouble: str | None = None
-        self.trouble_since: float | None = None  # since when saving has been delayed, in this phase
-        self.broken: Broken | None = None  # the term is over, and is raised once the roll call ends
-        self.former: dict[str, int] = {}  # where its workers were before its seats were last taken away
-        self.stirred = False  # something has changed that the allocator should hear of soon
-        self.around = around
-        self._outbox = around.outbox
-        self.serials: dict[int, int] = {}  # of each coordinator's newest report
-        self.handoff: tuple[int, Phase | None] = (0, None)  # the last that was announced
-        self.adoption = Adoption(id, around.outbox)
-        self.retry_at = 0.0  # after many setbacks it asks for no machines until then
-        self._crash: str | None = None  # the stack of this term's first crash, which is too long for the record
-        self._run_s_before_term = seats.run_s
-        self._suspects = Suspects()
-        diary.listen_to(self.seating.machines())
+        self.broken: Broken | None = None  # once set, the attempt is rolled back as soon as its roll call ends
+        self._trouble_since: float | None = None  # since when saving has been delayed, in this phase
+        self._crash: str | None = None  # the stack of the first crash, which is too long for the tasks' record
+        self._report_due: float | None = None
+        log.listen_to(self.tasks.machines())
 
     @property
     def ended(self) -> bool:
         return self.record.state in ENDED
 
     @property
+    def is_stopped(self) -> bool:
+        """Whether it has ended or is suspended, so that it neither holds nor wants workers."""
+        return self.ended or self.record.state == "suspended"
+
+    @property
+    def has_tasks(self) -> bool:
+        return bool(self.tasks.by_number)
+
+    @property
     def size(self) -> int:
-        """The members; or, until the coordinator has named them, the workers that it was assigned."""
-        assignment = self.seating.record.assignment
-        return len(self.seating.members) or (len(assignment.workers) if assignment and self.seating.seats else 0)
+        """The number of members; or, until the runtime has named them, of the workers that the job was assigned."""
+        assignment = self.tasks.record.assignment
+        return len(self.tasks.members) or (len(assignment.workers) if assignment and self.has_tasks else 0)
 
     @property
     def wanted(self) -> int:
-        limits, wish = self.record.limits, self.sizing.wish
-        size = self.record.pinned or (wish.size if wish else self.size or limits.workers)
+        limits, advice = self.record.limits, self.sizing.recommendation
+        size = self.record.pinned or (advice.size if advice else self.size or limits.workers)
         return min(max(size, limits.min_workers), limits.max_workers)
 
     @property
-    def awaits_cause(self) -> bool:
-        """Whether no agent has said yet why this term broke. Without that, all of the job's machines are suspected."""
-        return all(seat.lost is None for seat in self.seating.seats.values())
+    def resume_point(self) -> CheckpointRef | None:
+        """Where a new attempt would begin. None stands for the job's setup."""
+        return self.record.checkpoints[-1] if self.record.checkpoints else self.submitted.origin
 
     @property
-    def resume_point(self) -> CheckpointRef | None:
-        """Where a new term would begin. None stands for the job's setup."""
-        return self.record.checkpoints[-1] if self.record.checkpoints else self.submitted.origin
+    def unused_libraries(self) -> tuple[str, ...]:
+        """The libraries in its machines' fingerprint that have had no part in its saved state."""
+        return self.resume_point.unused_libraries if self.resume_point else ()
 
     @property
     def restorable(self) -> list[CheckpointRef]:
@@ -127,100 +142,164 @@ class Job:
         return self.resume_point.iteration if self.resume_point else 0
 
     @property
-    def has_unsaved_files(self) -> bool:
-        """As of this term's last checkpoint."""
+    def _has_unsaved_files(self) -> bool:
+        """Whether this attempt's last checkpoint left out files that the job had written."""
         return any(ref.unsaved_files and ref.term == self.record.term for ref in self.record.checkpoints[-1:])
 
     def time_s(self, now: float) -> float:
-        """Real seconds from when it was first given workers until it ended, less any time suspended or ended."""
+        """Real seconds from when the job was first given workers until it ended, less any time suspended or ended."""
         record = self.record
         began = record.launched_at or record.started_at
         until = record.suspended_at or record.ended_at or now
         return 0.0 if began is None else max(0.0, until - began - record.suspended_s)
 
+    def lateness(self, now: float, foretell: bool = True) -> str | None:
+        """Why the job is or will be later than promised, or was when it stopped. None if it is on time."""
+        if self.is_stopped or self.sizing.load is None:
+            return self.record.late
+        return self._lateness(self._load_compared_at(now), self.sizing.load, foretell)
+
+    def slack_s(self, now: float) -> float | None:
+        """The policy seconds that the job could still lose, judged at the same moment as its lateness."""
+        if self.is_stopped or self.sizing.load is None:
+            return None
+        time_s = self.time_s(self._load_compared_at(now)) * self.context.speed
+        return cautious_slack_s(self.sizing.load, self.record.limits.stretch, time_s)
+
+    def _load_compared_at(self, now: float) -> float:
+        """While a job iterates, its newest load is set against the time at which that load was reported."""
+        return self.sizing.decided_at if self.phase in ("running", "preparing", "switching") else now
+
+    def limit_reached(self, now: float, limits: Limits | None = None) -> str | None:
+        """Names the limit on time or cost that the job has used up, and the option that raises it."""
+        limits = limits or self.record.limits
+        if limits.max_time_s is not None and self.tasks.run_seconds(now) >= limits.max_time_s:
+            return f"its time limit of {limits.max_time_s:g} s (--max-time)"
+        if limits.max_cost is not None and self.context.machine_minutes(now, self) >= limits.max_cost:
+            return f"its cost limit of {limits.max_cost:g} machine-minutes (--max-cost)"
+        return None
+
     def save(self) -> None:
+        """Puts the job's record in the next batch, as the record will stand when that batch is taken."""
         self._outbox.write(self.id, f"jobs/{self.id}", self.record)
-        self._outbox.stale_jobs[self.id] = None
-        self._outbox.changed[self.id] = None
+        self._outbox.resend_directives([self.id])
+        self._outbox.mark_changed(self.id)
+
+    @contextmanager
+    def transaction(self, now: float) -> Iterator[None]:
+        """If the body raises, puts the job and its tasks back as they were, with all that they had in the outbox.
+
+        The job log is not rewritten. It gets a line which says that the change was undone.
+        """
+        record, outbox_mark = self.record, self._outbox.savepoint()
+        before = vars(self) | {"sizing": copy(self.sizing), "search": copy(self.search), "tasks": self.tasks.copy()}
+        before["record"] = structs.replace(
+            record, checkpoints=[*record.checkpoints], kept_output={**record.kept_output}
+        )
+        try:
+            yield
+        except Exception:
+            abandoned = self.tasks
+            vars(self).update(before)
+            self._outbox.undo_to(outbox_mark)
+            self.tasks.replace(abandoned, self.record.term)
+            self._expect_report(self._report_due)
+            self.save()
+            self.log.event(now, "error", "the last change to this job was undone, after an error in the controller")
+            raise
+
+    # The allocator
 
     def demand(self, now: float) -> Demand | None:
-        record, seating = self.record, self.seating
-        if record.state == "suspended" or now < self.retry_at:
+        """What the job asks of the allocator's next pass. None if it neither holds nor wants machines."""
+        record, tasks = self.record, self.tasks
+        if record.state == "suspended" or now < self._retry_at:
             return None
-        wish, coordinator, others, members, busy = self.sizing.wish, None, [], self.former, False
+        coordinator, others, members, busy = None, [], self.former_slots, False
         stage = Stage.NEW if record.state == "queued" else Stage.RECOVERING
-        if seating.seats:
+        if self.has_tasks:
             stage = Stage.RUNNING
-            members = seating.assigned if seating.in_flight else seating.member_slots or seating.held
-            in_charge = seating.record.in_charge
-            coordinator = seating.seats[in_charge].machine
-            others = [seating.seats[number].machine for number in seating.coordinators if number != in_charge]
+            members = tasks.assigned if tasks.in_flight else tasks.member_slots or tasks.held
+            in_charge = tasks.record.in_charge
+            coordinator = tasks.by_number[in_charge].machine
+            others = [tasks.by_number[number].machine for number in tasks.coordinators if number != in_charge]
             unsteady = record.state != "running" or self.phase != "running" or self.broken is not None
-            busy = unsteady or seating.in_flight or bool(others) or now < self.sizing.retry_at
+            busy = unsteady or tasks.in_flight or bool(others) or now < self.sizing.retry_at
         demand = demand_of(
             self.id,
             record.limits,
             stage,
-            self.submitted.submitted_at * self.around.speed,
-            wish,
+            self.submitted.submitted_at * self.context.speed,
+            self.sizing.recommendation,
             members,
-            seating.held,
+            tasks.held,
             coordinator,
-            pinned=others,
+            other_coordinators=others,
             busy=busy,
             size=record.pinned,
             anchored=not self.sizing.policy.rebalances,
             memory_floor=record.memory_floor,
-            claim=seating.record.claim,
+            claim=tasks.record.claim,
         )
-        demand.suspects, demand.barred = self._suspects.verdict(now)
-        if seating.seats or self.resume_point or record.saved is not None:  # one that has saved nothing begins anywhere
+        if self.sizing.resize_reason and not record.pinned:
+            demand.reason = self.sizing.resize_reason
+        if tasks.in_flight:
+            demand.fallback = tasks.fallback
+        demand.suspects, demand.barred = self._suspects.rank(now)
+        if self.has_tasks or self.resume_point or record.saved is not None:  # otherwise any machine will do
             demand.arithmetic = record.arithmetic
+        if not self.has_tasks:  # its workers must all be alike, since they may import a library at any time
+            demand.unused_libraries = self.unused_libraries
         return demand
 
     def grant(self, now: float, grant: Grant) -> None:
-        founding, before, owed = not self.seating.seats, self.size, self._claim_facts(now)
-        assignment = self.seating.assign(now, self.record.term, grant)
-        self.diary.listen_to(self.seating.machines())
+        """Assigns tasks for a grant. For a job with tasks that begins a resize, and for one with none an attempt."""
+        record, had_tasks, before, claim_facts = self.record, self.has_tasks, self.size, self._claim_facts(now)
+        assignment = self.tasks.assign(now, record.term, grant)
+        self.log.listen_to(self.tasks.machines())
         self._outbox.note(
             "assignment",
             job=self.id,
-            term=self.record.term,
+            term=record.term,
             number=assignment.number,
             workers=assignment.workers,
             coordinator=assignment.coordinator,
             coordinator_machine=grant.coordinator,
-            request=self.record.request if self.record.pinned else None,
+            request=record.request if record.pinned else None,
             reason=grant.reason,
             before=before,
             wanted=self.wanted,
             claim=grant.claim,
-            **owed,
+            **claim_facts,
         )
-        if self.record.arithmetic != grant.arithmetic:
-            self.record.arithmetic = grant.arithmetic
+        if record.arithmetic != grant.arithmetic:
+            record.arithmetic = grant.arithmetic
             self.save()
-        if not founding:
-            self.diary.decide(now, "grant", grant.reason)
+        if had_tasks:
+            self.log.decision(now, "grant", grant.reason)
             return
-        self.around.hearing.expect_job(self.id, now + self.around.tuning.start_s)
-        self.adoption.begin_term()
-        self._run_s_before_term = self.seating.record.run_s
-        if self.record.launched_at is None and self.record.started_at is None:
-            self.record.launched_at, self.record.suspended_at = now, None
-        if self.record.state == "queued":
-            self.record.state = "starting"
-        begins = f"iteration {self.record.restore.iteration}" if self.record.restore else "setup"
-        self.diary.remark(now, "start", f"term {self.record.term} begins from {begins} on {grant.size} workers")
-        self.save()
+        self._move(Event.GRANT)
+        self._expect_report(now + self.context.tuning.start_s)
+        self.search.begin_attempt()
+        self._run_s_before_attempt = self.tasks.record.run_s
+        if record.launched_at is None and record.started_at is None:
+            record.launched_at, record.suspended_at = now, None
+        begins = f"iteration {record.restore.iteration}" if record.restore else "setup"
+        self.log.event(now, "start", f"attempt {record.term} begins from {begins} on {grant.size} workers")
 
     def set_claim(self, now: float, claim: float | None) -> None:
         """Changes the cores that the job is guaranteed, and leaves its workers where they are."""
-        wish, owed = self.sizing.wish, self._claim_facts(now)
-        self.seating.set_claim(now, claim)
-        self._outbox.note("claim", job=self.id, term=self.record.term, claim=claim, **owed)
+        advice, claim_facts = self.sizing.recommendation, self._claim_facts(now)
+        self.tasks.set_claim(now, claim)
+        self._outbox.note("claim", job=self.id, term=self.record.term, claim=claim, **claim_facts)
         what = "a whole core for each worker" if claim is None else f"{claim:.1f} cores, shared by {self.size} workers"
-        self.diary.decide(now, "claim", f"it now has {what}" + (f": {wish.reason}" if wish else ""))
+        self.log.decision(now, "claim", f"it now has {what}" + (f": {advice.reason}" if advice else ""))
+
+    def set_wait(self, now: float, wait: Wait | None) -> None:
+        """Takes the allocator's reason for not meeting the job's demand, if it has one."""
+        self.sizing.set_wait(wait)
+        if wait is not None:
+            self.log.decision(now, f"wait: {wait.cause.value}", wait.reason)
 
     def _claim_facts(self, now: float) -> dict[str, float]:
         """For the audit, which checks that no claim is cut below both of these."""
@@ -228,188 +307,423 @@ class Job:
             return {}
         return {"had_cores": min(demand.granted, sum(demand.members.values())), "wanted_cores": demand.cores}
 
-    def directive(self) -> Directive:
-        record, seats = self.record, self.seating.record
-        assert seats.assignment is not None
-        return Directive(
-            leader=self._outbox.leader,
-            serial=self._outbox.serial(),
-            term=record.term,
-            founder=seats.founder,
-            restore=record.restore,
-            assignment=seats.assignment,
-            addresses=dict(self.seating.addresses),
-            lost=[number for number, seat in seats.seats.items() if seat.lost is not None],
-            saved=record.checkpoints[-1] if record.checkpoints else None,
-            keep_from=record.keep_from,
-            limits=record.limits,
-            rebalance=self.sizing.policy.rebalances,
-            save_every_s=setbacks.save_every_s(record, self.around.save_every_s),
-            save_now=record.state == "suspending",
-            keeps_output=max(record.kept_output, default=0) > (record.restore.iteration if record.restore else 0),
-            beats=self.around.beats.jobs,
-            claim=seats.claim,
-            lag_s=self.sizing.lag_s,
-        )
+    # The runtime. It calls these only with news of the current attempt.
 
-    def lose_seat(self, number: int, why: str, blame: Blame = "machine") -> None:
-        seating = self.seating
-        if not seating.lose(number, why, blame):
+    def await_runtime(self, now: float) -> None:
+        """After a takeover, gives the runtime of an inherited attempt time to report to the new leader."""
+        tuning = self.context.tuning
+        self._expect_report(now + (tuning.start_s if self.record.term_began_at is None else tuning.coordinator_s))
+        self._outbox.resend_directives([self.id])
+
+    def update_members(self, now: float, membership: Membership) -> None:
+        """Frees the tasks that the runtime no longer needs. This is also the runtime's sign of life."""
+        was_in_flight, declined = self.tasks.in_flight, membership.declined
+        if self.tasks.apply_membership(now, self.record.term, membership):
+            self.context.request_pass()
+        self._expect_report(now + self.context.tuning.coordinator_s)
+        if was_in_flight and not self.tasks.in_flight:
+            self.sizing.settle(now, declined)
+            self.context.request_pass()
+            number, workers = membership.settled, len(membership.members)
+            self._outbox.note("settled", job=self.id, number=number, declined=declined, workers=workers)
+            if declined is not None:
+                self.log.decision(now, "declined", f"assignment {number} was declined: {declined}")
+
+    def update_phase(self, now: float, phase: Phase) -> None:
+        if phase != self.phase:
+            self.phase, self._trouble_since = phase, self._trouble_since and now
+            if phase == "running" and self.wanted != self.size:
+                self.context.request_pass()
+
+    def update_saving(self, now: float, trouble: str | None, has_offer: bool) -> None:
+        """`trouble` is why saving is delayed. `has_offer` says that a stored checkpoint waits to be recorded."""
+        # Each retry names another object, so the log takes only a change in the kind of trouble.
+        if (bool(trouble), means_full(trouble)) != (bool(self.save_trouble), means_full(self.save_trouble)):
+            self.log.event(now, "saving", f"saving is delayed: {trouble}" if trouble else "saving works again")
+        self.save_trouble, self._trouble_since = trouble, (self._trouble_since or now) if trouble else None
+        if means_full(trouble) and len(self.record.checkpoints) > 1 and not has_offer:
+            del self.record.checkpoints[0]
+            self.log.event(now, "saving", "its older checkpoint is given up, to make room for the next")
+            self.save()
+
+    def update_progress(self, now: float, iteration: int, running_s: float | None) -> None:
+        """`running_s` is the time since the attempt's first iteration began, if it has."""
+        record = self.record
+        record.iteration = max(record.iteration, iteration)
+        if running_s is None or record.term_began_at is not None:
             return
-        seat = seating.seats[number]
-        self._suspect([seat.machine])
-        if blame == "job" and self._crash is None and why != seat.lost:
-            self._crash = why
-        self._outbox.note("lost", job=self.id, term=self.record.term, seat=number, machine=seat.machine, why=why)
-        self.check_coordinator()
+        self._move(Event.ITERATE)
+        record.failed_starts = 0
+        began_at = record.term_began_at = now - running_s
+        if record.started_at is None:
+            record.started_at = began_at
+        if record.suspended_at is not None:
+            record.suspended_s += max(0.0, began_at - record.suspended_at)
+        record.suspended_at = None
+        self.context.request_pass()
 
-    def check_coordinator(self) -> None:
-        """A coordinator judges every loss but its own. A successor is not waited for: it needs its predecessor."""
-        if self.seating.seats[self.seating.record.in_charge].lost is not None:
-            self.break_term(Broken("the coordinator was lost"))
-
-    def break_term(self, broken: Broken) -> None:
-        if self.broken is None or broken.damaged:
-            self.broken = broken
-
-    def may_end_term(self, now: float) -> bool:
-        """False while the store is being searched for checkpoints of this term that have not been recorded."""
-        return self.adoption.may_end_term(now, self.record.term, self.resume_point)
-
-    def roll_back(self, now: float) -> None:
-        """Ends a broken term. One that never iterated lost no work, so it is no rollback."""
-        record, broken = self.record, self.broken
-        assert broken is not None
-        if not self.may_end_term(now):
+    def record_resize(self, now: float, change: Change) -> None:
+        """Takes a finished resize or rebalance, unless it is recorded already."""
+        record, sizes = self.record, (change.from_workers, change.to_workers)
+        if (record.term, change.epoch) <= record.last_change:
             return
-        lost = [(number, seat) for number, seat in self.seating.seats.items() if seat.lost is not None]
-        lost.sort(key=lambda item: item[1].blame != "job")
-        cause = "; ".join([broken.cause, *(f"seat {n} on {seat.machine}: {seat.lost}" for n, seat in lost[:3])])
-        if broken.damaged and record.restore in record.checkpoints:
-            record.checkpoints.remove(record.restore)
-            if 0 < len(broken.output) <= _LINKS_BYTES and record.restore.iteration > max(record.kept_output, default=0):
-                record.kept_output[record.restore.iteration] = broken.output
-        elif broken.damaged and record.restore is not None and record.restore.is_origin:
-            self.end(now, "failed", f"its copy of the state of job {self.submitted.from_job} is damaged: {cause}")
-            return
-        else:
-            blame = setbacks.most_to_blame((seat.blame for _, seat in lost), broken.blame)
-            setbacks.count(record, blame, self.seating.run_seconds(now) - self._run_s_before_term)
-            if not lost:  # a stall or a broken link names no machine
-                self._suspect(self.seating.machines())
-        record.rollbacks += record.term_began_at is not None
-        if reason := setbacks.reason_to_give_up(record, self.around.tuning.max_rollbacks):
-            self.end(now, "failed", f"{reason}; the last: {cause}" + (f"\n{self._crash}" if self._crash else ""))
-            return
-        self.diary.remark(now, "rollback", f"term {record.term} broke near iteration {record.iteration}: {cause}")
-        if record.state == "suspending":
-            self.stop(now, cause)
-        else:
-            self._raise_term(now, "recovering", cause)
-            self.retry_at = now + setbacks.delay_s(record) / self.around.speed
+        reason = "to even out the load" if change.assignment is None else self.tasks.record.reason
+        figures = (change.epoch, change.iteration, *sizes, change.moved_blocks, change.pause_s)
+        self.log.resized(record.resizes, Resize(now, record.term, *figures, reason))
+        blocks = "1 block" if change.moved_blocks == 1 else f"{change.moved_blocks} blocks"
+        what = f"{sizes[0]} -> {sizes[1]} workers at iteration {change.iteration}, moving {blocks}"
+        kind = "move" if sizes[0] == sizes[1] else "resize"
+        self.log.decision(now, kind, f"{what} in {change.pause_s * 1e3:.0f} ms")
+        record.resizes += 1
+        record.last_change = (record.term, change.epoch)
+        self.save()
 
-    def record_checkpoint(self, now: float, ref: CheckpointRef, finished_at: float | None = None) -> None:
-        """Takes a checkpoint that a coordinator has offered or announced, if it advances the job's record."""
+    def record_checkpoint(self, now: float, ref: CheckpointRef, running_s: float | None = None) -> None:
+        """Takes a stored checkpoint, if it is of this attempt and newer than the last. A final one completes the job.
+
+        The attempt number and the checkpoints are in one record, so an earlier attempt can never wind the job back.
+        """
         record, newest = self.record, self.resume_point
-        # A job runs its user's code, so it may neither point at another's data nor swell its record.
+        # The runtime runs its user's code, so it may neither point at another job's data nor swell the record.
         own = ref.key.startswith(f"jobs/{self.id}/") and len(ref.key + ref.checksum) <= _REF_CHARS
         if ref.term != record.term or not own or ref.size_bytes < 0 or (newest and ref.rank <= newest.rank):
             return
-        self.around.save_budget.count_deleted(now, record.checkpoints[:-1])
+        self.context.save_budget.count_deleted(now, record.checkpoints[:-1])
         record.checkpoints = [*(old for old in record.checkpoints if old.iteration < ref.iteration), ref][-2:]
         # After a damaged checkpoint the job saves iterations again that it had saved before.
         again = record.saved is not None and ref.iteration < record.saved
         if record.saved is None or ref.iteration > record.saved:
             record.saved = ref.iteration
-            setbacks.forgive(record)
+            self._reset_backoff()
         record.iteration = max(record.iteration, ref.iteration)
         self._outbox.note("resaved" if again else "saved", job=self.id, **structs.asdict(ref))
         self.save()
         if ref.unsaved_files:
             return
         if ref.final:
-            record.finished_at = finished_at
-            self.end(now, "completed")
-        elif record.state == "suspending" and ref.iteration >= record.suspend_from and self.adoption.is_current(now):
-            self.stop(now, "suspended")
+            if record.term_began_at is not None and running_s is not None:
+                record.finished_at = min(now, record.term_began_at + running_s)
+            self._end(now, Event.COMPLETE)
+        elif record.state == "suspending" and ref.iteration >= record.suspend_from and self.search.is_current(now):
+            self._finish_stop(now, "suspended")
 
-    def adopt(self, now: float, search: Adopt, found: CheckpointRef | None, error: str | None) -> None:
-        self.adoption.answered(now, search, error)
+    def update_load(self, now: float, load: Load) -> None:
+        """Runs the job's policy if it is due. For a job that has just completed, records whether it was late."""
+        record, context = self.record, self.context
+        self.tasks.mark_baseline(now, record.shadow_s)
+        record.shadow_s = load.baseline_s
+        if record.state == "completed":
+            with self._outbox.containing(f"job {self.id}"):  # a faulty load must not undo the completion
+                record.late = self._lateness(now, load)
+            if record.late:
+                self.log.event(now, "late", record.late)
+            return
+        is_due = self.sizing.is_due(now, load, context.speed, context.heartbeats.job_interval_s)
+        if is_due and record.state == "running" and self.tasks.members:
+            self._run_policy(now, load)
+
+    def fail(self, now: float, error: str) -> None:
+        if len(error) > _ERROR_CHARS:
+            error = f"{error[: _ERROR_CHARS // 2]}\n...\n{error[-_ERROR_CHARS // 2 :]}"
+        self._end(now, Event.FAIL, error)
+
+    def _run_policy(self, now: float, load: Load) -> None:
+        record, context, before = self.record, self.context, self.wanted
+        situation = Situation(
+            now=now * context.speed,
+            elapsed_s=self.time_s(now) * context.speed,
+            limits=record.limits,
+            size=self.size,
+            asked=before,
+            boot_s=context.boot_s(),
+            slot_memory_bytes=context.agents.slot_memory_bytes,
+            claim=self.tasks.record.claim,
+        )
+        if situation.claim is not None:
+            self.tasks.charge_borrowed(now, load.used_s / context.speed)
+        # A faulty policy or load must not undo a checkpoint that came in the same report. The job keeps its size.
+        with self._outbox.containing(f"job {self.id}"):
+            record.memory_floor = situation.memory_floor(load)
+            self.sizing.decide(now, load, situation, None if record.pinned else self.log)
+            record.late = self.lateness(now, foretell=False)  # for the next leader, until the job reports to it
+        if self.wanted != before:
+            context.request_pass()
+        if load.iterations and self.log.sample_due(now, context.speed, load.work_s):
+            self._sample(now)
+
+    def _sample(self, now: float) -> None:
+        record, advice, load = self.record, self.sizing.recommendation, self.sizing.load
+        if advice and load:
+            figures = (advice.load, advice.upper, advice.lower, advice.slack_s, load.work_s, load.serial_s)
+            claim = self.tasks.record.claim
+            self.log.sample(Sample(now, record.iteration, self.size, *figures, record.saved, record.rollbacks, claim))
+
+    def _sample_without_workers(self, now: float) -> None:
+        record = self.record
+        self.log.sample(
+            Sample(now, record.iteration, 0, None, None, None, None, None, None, record.saved, record.rollbacks)
+        )
+
+    def _lateness(self, now: float, load: Load, foretell: bool = False) -> str | None:
+        record, speed, wait = self.record, self.context.speed, self.sizing.wait
+        starting_s = record.started_at - record.launched_at if record.started_at and record.launched_at else 0.0
+        finishing_s = now - record.finished_at if record.finished_at else 0.0
+        times = Times(self.time_s(now) * speed, starting_s * speed, finishing_s * speed, record.term > 1)
+        free_to_grow = record.pinned is None and not (wait and wait.refused)
+        can_speed_up = free_to_grow and self.size < max(record.limits.workers, self.wanted)
+        return lateness(load, times, record.limits.stretch, self.ended, can_speed_up or not foretell)
+
+    def _expect_report(self, by: float | None) -> None:
+        self._report_due = by
+        self.context.detector.expect_job(self.id, by)
+
+    # Failures. An attempt is first marked as broken, then its machines answer a roll call, and then it is rolled back.
+
+    def lose_task(self, number: int, why: str, blame: Blame) -> bool:
+        """Returns whether the loss is news. Whether the attempt survives it is for the runtime to say."""
+        if (task := self.tasks.lose(number, why, blame)) is None:
+            return False
+        self._suspect([task.machine])
+        if blame == "job" and self._crash is None and why != task.lost:
+            self._crash = why
+        self._outbox.note("lost", job=self.id, term=self.record.term, seat=number, machine=task.machine, why=why)
+        return True
+
+    def break_attempt(self, broken: Broken) -> None:
+        """The first cause is kept, unless a later one says that the checkpoint is damaged."""
+        if self.broken is None or broken.damaged:
+            self.broken = broken
+
+    def roll_back(self, now: float) -> None:
+        """Ends a broken attempt, unless the store must first be searched for checkpoints that were never reported."""
+        record, broken = self.record, self.broken
+        assert broken is not None
+        if not self.search.may_end_attempt(now, record.term, self.resume_point):
+            return
+        lost = sorted(self.tasks.lost().items(), key=lambda item: item[1].blame != "job")
+        losses: dict[tuple[str, str | None], str] = {}  # one for each machine and cause
+        for number, task in lost:
+            losses.setdefault((task.machine, task.lost), f"task {number} on {task.machine}: {task.lost}")
+        cause = "; ".join([broken.cause, *list(losses.values())[:3]])
+        if broken.damaged and record.restore in record.checkpoints:
+            record.checkpoints.remove(record.restore)
+            if 0 < len(broken.output) <= _LINKS_BYTES and record.restore.iteration > max(record.kept_output, default=0):
+                record.kept_output[record.restore.iteration] = broken.output
+        elif broken.damaged and record.restore is not None and record.restore.is_origin:
+            self.fail(now, f"its copy of the state of job {self.submitted.from_job} is damaged: {cause}")
+            return
+        else:
+            self._count_failure(now, backoff.most_to_blame((task.blame for _, task in lost), broken.blame))
+            if not lost:  # a stall or a broken link names no machine
+                self._suspect(self.tasks.machines())
+        record.last_failure = cause[:_REF_CHARS]
+        record.rollbacks += record.term_began_at is not None  # an attempt that never iterated has lost no work
+        if reason := backoff.reason_to_give_up(record, self.context.tuning.max_rollbacks):
+            self.fail(now, f"{reason}; the last: {cause}" + (f"\n{self._crash}" if self._crash else ""))
+            return
+        self.log.event(now, "rollback", f"attempt {record.term} broke near iteration {record.iteration}: {cause}")
+        if record.state == "suspending":
+            self._finish_stop(now, cause)
+        else:
+            self._next_attempt(now, Event.ROLL_BACK, cause)
+            self._retry_at = now + backoff.delay_s(record, self.context.speed)
+
+    def search_done(self, now: float, search: Adopt, found: CheckpointRef | None, error: str | None) -> None:
+        self.search.answered(now, search, error)
         if found is not None and found.term == self.record.term:
-            self.diary.remark(now, "adopt", f"iteration {found.iteration} was saved while no controller was listening")
+            self.log.event(now, "adopt", f"iteration {found.iteration} was saved while no controller was listening")
             self._outbox.note("adopted", job=self.id, term=found.term, iteration=found.iteration)
             self.record_checkpoint(now, found)
 
-    def reopen(self, now: float, why: str) -> None:
-        """Queues a job that has ended, to go on from its newest checkpoint in a new term."""
+    def _count_failure(self, now: float, blame: Blame) -> None:
+        """An attempt that got further than any before it clears the count of crashes and kills."""
         record = self.record
-        self._outbox.note("reopened", job=self.id, was=record.state, why=why)
-        record.suspended_at = record.suspended_at or record.ended_at
-        record.error = record.ended_at = record.finished_at = record.late = None
-        setbacks.forgive(record)
-        self._raise_term(now, "queued", why)
-        record.furthest = record.iteration
-        self.diary.remark(now, "resume", why)
+        if record.iteration > record.furthest:
+            record.furthest, record.fruitless, record.kills, record.fruitless_s = record.iteration, 0, 0, 0.0
+        elif blame == "job":
+            record.fruitless_s += self.tasks.run_seconds(now) - self._run_s_before_attempt
+        record.setbacks += 1
+        record.fruitless += blame == "job"
+        record.kills += blame == "kill"
+        # An attempt that nothing was heard from may only have been waiting for the checkpoint store.
+        if blame == "machine" and record.term_began_at is None and (self.phase or self.tasks.lost()):
+            record.failed_starts += 1
 
-    def end(self, now: float, state: JobState, error: str | None = None) -> None:
+    def _reset_backoff(self) -> None:
         record = self.record
-        if error and len(error) > _ERROR_CHARS:
-            error = f"{error[: _ERROR_CHARS // 2]}\n...\n{error[-_ERROR_CHARS // 2 :]}"
-        record.state, record.error, record.ended_at = state, error, now
-        record.finished_at = record.finished_at or now
-        record.stop_cause = record.suspending_at = record.stop_by = None
-        self.sample(now)
-        self._vacate(now)
-        self.diary.remark(now, state, f"{state} after {record.iteration} iterations" + (f": {error}" if error else ""))
-        self.diary.save()
-        self._outbox.note("ended", job=self.id, term=record.term, state=state, iteration=record.iteration, error=error)
-        self.save()
-
-    def sample(self, now: float) -> None:
-        record, wish, load = self.record, self.sizing.wish, self.sizing.load
-        if wish and load:
-            gauges = (wish.load, wish.upper, wish.lower, wish.slack_s, load.work_s, load.serial_s)
-            claim = self.seating.record.claim
-            self.diary.sample(Sample(now, record.iteration, self.size, *gauges, record.saved, record.rollbacks, claim))
-
-    def stop(self, now: float, cause: str) -> None:
-        """Takes the seats of a job that is being stopped. See `ebbtide.control.core.stopping`."""
-        record = self.record
-        if record.stop_cause == "cancel":
-            self.end(now, "cancelled")
-            return
-        record.suspended_at, record.suspending_at, record.stop_by = record.suspended_at or now, None, None
-        self._raise_term(now, "suspended", cause)
-        self.diary.remark(now, "suspend", f"suspended at iteration {record.iteration}")
-
-    def _raise_term(self, now: float, state: JobState, cause: str) -> None:
-        record = self.record
-        self._vacate(now)
-        record.state, record.term, record.term_began_at = state, record.term + 1, None
-        record.restore, record.iteration, self.retry_at = self.resume_point, self.saved_iteration, 0.0
-        self._outbox.note(
-            "term",
-            job=self.id,
-            term=record.term,
-            restore=record.restore,
-            state=state,
-            rollbacks=record.rollbacks,
-            cause=cause,
-        )
-        self.save()
+        record.setbacks, record.fruitless, record.kills, record.fruitless_s = 0, 0, 0, 0.0
+        record.failed_starts = 0
 
     def _suspect(self, machines: list[str]) -> None:
-        if assignment := self.seating.record.assignment:
+        if assignment := self.tasks.record.assignment:
             self._suspects.blame(assignment.number, machines)
 
-    def _vacate(self, now: float) -> None:
-        if self.seating.seats and self.has_unsaved_files:
-            self.diary.remark(now, "files", "its workers ended abruptly, so any files that they wrote are lost")
-        self.former = dict(self.seating.member_slots or self.seating.held)
-        self.seating.vacate(now)
-        self.phase = self.broken = self.save_trouble = self.sizing.wait = self._crash = self.trouble_since = None
-        self.adoption.forget_search()
+    # The operator's requests, and the limits that the operator has set
+
+    def pin(self, now: float, workers: int, request: str) -> None:
+        """Overrides the policy. `request` is the idempotency key of the scaling request."""
+        self.record.pinned, self.record.request = workers, request
+        self.log.decision(now, "request", f"pinned at {workers} workers")
+
+    def unpin(self, now: float) -> None:
+        self.record.pinned = None
+        self.log.decision(now, "request", "unpinned: its policy chooses its size again")
+
+    def set_limits(self, now: float, limits: Limits) -> None:
+        self.record.limits = limits
+        text = f"{limits.min_workers} to {limits.max_workers} workers, and a stretch of {limits.stretch:g}"
+        text += "" if limits.max_time_s is None else f"; at most {limits.max_time_s:g} s"
+        text += "" if limits.max_cost is None else f"; at most {limits.max_cost:g} machine-minutes"
+        self.log.decision(now, "request", f"its limits are now {text}")
+
+    def stop(self, now: float, cause: StopCause, save: bool = True) -> None:
+        """Suspends or cancels the job, once it has saved. A stop under way keeps its cause, unless this one cancels."""
+        record = self.record
+        if record.state not in ("suspending", "suspended") or cause == "cancel":
+            record.stop_cause = cause
+        elif record.state == "suspended" or save:
+            return
+        if not self.has_tasks:
+            self._finish_stop(now, "suspended")
+            return
+        if is_new := record.state != "suspending":
+            self._move(Event.STOP)
+            record.suspending_at, record.suspend_from = now, record.iteration
+        if not save:
+            record.stop_by = now
+        elif cause == "cancel" and record.stop_by is None:
+            record.stop_by = now + CANCEL_S
+        self.save()
+        self._check_stop(now)
+        if is_new and record.state == "suspending":
+            self.log.event(now, "suspend", f"saving, {_STOP_PURPOSES[cause]}")
+
+    def resume(self, now: float, limits: Limits, new_arithmetic: bool) -> None:
+        """Lets a job go on that is stopping, is suspended or has ended. Any other job only skips its back-off."""
+        record, why = self.record, "resumed on request"
+        record.limits, self._retry_at = limits, 0.0
+        if new_arithmetic:
+            record.arithmetic = ""
+            self.log.event(now, "resume", "its owner lets it go on with machines that compute differently")
+        if self.ended:
+            self._outbox.note("reopened", job=self.id, was=record.state, why=why)
+            record.suspended_at = record.suspended_at or record.ended_at
+            record.error = record.ended_at = record.finished_at = None
+            self._reset_backoff()
+            self._next_attempt(now, Event.REOPEN, why)
+            record.furthest = record.iteration
+            self.log.event(now, "resume", why)
+        elif record.state in ("suspending", "suspended"):
+            self._call_off_stop(now, why)
+
+    def needs_tick(self, now: float) -> bool:
+        """Whether `tick` may have anything to do. Most jobs have not, and are spared a transaction."""
+        if not self.has_tasks:
+            return False
+        is_waiting = self.record.state == "suspending" or self.search.is_retry_due(now)
+        return is_waiting or self.limit_reached(now) is not None or self._waits_for_room(now)
+
+    def tick(self, now: float) -> None:
+        self.search.retry_if_due(now)
+        if self.record.state == "suspending":
+            self._check_stop(now)
+        elif limit := self.limit_reached(now):
+            self.log.event(now, "limit", f"it has reached {limit}")
+            self.stop(now, "limit")
+        elif self._waits_for_room(now):
+            self.stop(now, "full_store", save=False)
+
+    def _waits_for_room(self, now: float) -> bool:
+        """Whether the job has held its machines for too long, only because its final checkpoint finds no room."""
+        waited_s = now - (self._trouble_since or now)
+        return self.phase == "finishing" and means_full(self.save_trouble) and waited_s > self.context.tuning.suspend_s
+
+    def _check_stop(self, now: float) -> None:
+        """Ends a suspending job's wait for a checkpoint, if there is nothing to save or the time is up.
+
+        A suspension on request is then called off. Any other stop goes ahead, from the last checkpoint.
+        """
+        record, patience_s = self.record, self.context.tuning.suspend_s
+        on_request = record.stop_cause in (None, "request")
+        has_unsaved = record.iteration > self.saved_iteration or self._has_unsaved_files
+        is_saved = record.term_began_at is None or not (on_request or has_unsaved)
+        is_overdue = now - (record.suspending_at or now) > patience_s
+        must_stop = is_overdue or (record.stop_by is not None and now >= record.stop_by)
+        if is_saved and self.search.is_current(now):
+            self._finish_stop(now, "suspended")
+        elif is_overdue and on_request and record.stop_by is None:
+            self._call_off_stop(now, f"the suspension is called off, since nothing was saved in {patience_s:g} s")
+        elif must_stop and self.search.may_end_attempt(now, record.term, self.resume_point):
+            self._finish_stop(now, "suspended without saving again")
+
+    def _call_off_stop(self, now: float, why: str) -> None:
+        if self.record.state == "suspended":
+            self._move(Event.RESUME)
+        else:
+            self._move(Event.CONTINUE_STARTING if self.record.term_began_at is None else Event.CONTINUE)
+        if self.broken is None:
+            self.search.forget()
+        self.log.event(now, "resume", why)
+        self.context.request_pass()
+
+    def _finish_stop(self, now: float, cause: str) -> None:
+        record = self.record
+        if record.stop_cause == "cancel":
+            self._end(now, Event.CANCEL)
+            return
+        self._next_attempt(now, Event.SUSPEND, cause)
+        record.suspended_at = record.suspended_at or now
+        self.log.event(now, "suspend", f"suspended at iteration {record.iteration}")
+        self.log.save()
+
+    # Transitions
+
+    def _move(self, event: Event) -> None:
+        """Makes every change of state. Raises `lifecycle.TransitionError` if the table does not allow it."""
+        record = self.record
+        record.state = lifecycle.next_state(record.state, event)
+        if record.state != "suspending":
+            record.suspending_at = record.stop_by = None
+            if record.state != "suspended":
+                record.stop_cause = None
+        self.save()
+
+    def _next_attempt(self, now: float, event: Event, cause: str) -> None:
+        """Takes all tasks away and raises the attempt number, which fences off any of them that still runs."""
+        record = self.record
+        self._release_tasks(now)
+        self._move(event)
+        record.term, record.term_began_at = record.term + 1, None
+        record.restore, record.iteration, self._retry_at = self.resume_point, self.saved_iteration, 0.0
+        self._sample_without_workers(now)
+        facts = {"restore": record.restore, "state": record.state, "rollbacks": record.rollbacks, "cause": cause}
+        self._outbox.note("term", job=self.id, term=record.term, **facts)
+
+    def _end(self, now: float, event: Event, error: str | None = None) -> None:
+        """Takes all tasks away and ends the job."""
+        record = self.record
+        if event is Event.COMPLETE:
+            self._sample(now)
+        else:
+            self._sample_without_workers(now)
+        self._release_tasks(now)
+        self._move(event)
+        record.error, record.ended_at, record.finished_at = error, now, record.finished_at or now
+        state, iteration = record.state, record.iteration
+        self.log.event(now, state, f"{state} after {iteration} iterations" + (f": {error}" if error else ""))
+        self.log.save()
+        self._outbox.note("ended", job=self.id, term=record.term, state=state, iteration=iteration, error=error)
+
+    def _release_tasks(self, now: float) -> None:
+        with self._outbox.containing(f"job {self.id}"):  # a faulty load must not keep the job from stopping
+            self.record.late = self.lateness(now, foretell=False)
+        if self.has_tasks and self._has_unsaved_files:
+            self.log.event(now, "files", "its workers ended abruptly, so any files that they wrote are lost")
+        self.former_slots = dict(self.tasks.member_slots or self.tasks.held)
+        self.tasks.free_all(now)
+        self.phase = self.save_trouble = self.broken = self._trouble_since = self._crash = None
+        self._expect_report(None)
+        self.search.forget()
+        self.sizing.set_wait(None)
         self.sizing.settle(now, None)
-        self.serials.clear()
-        self.stirred = True
-        self.around.hearing.forget_job(self.id)
+        self.context.request_pass()

@@ -15,6 +15,8 @@ _EXPIRED_A_TICK = 100
 
 
 class Keys:
+    """Remembers each request's key and outcome, so that a repeated request takes effect at most once."""
+
     def __init__(self, outbox: Outbox, tuning: Tuning, records: dict[str, KeyRecord]) -> None:
         self._outbox = outbox
         self._tuning = tuning
@@ -29,15 +31,14 @@ class Keys:
         record = self.known.get(job.record.request or "")
         return record.scale if record else None
 
-    def review(self, now: float, job: Job) -> None:
-        """Ends the job's queued request, if events have decided it."""
+    def settle(self, now: float, job: Job) -> None:
+        """Concludes the job's queued scaling request, if the job has reached that size or has ended."""
         request = self.request_of(job)
         if request is None or request.state != "queued":
             return
-        seating = job.seating
         if job.ended:
             self.conclude(now, job, "refused", f"the job ended first ({job.record.state})")
-        elif len(seating.members) == request.workers and not seating.in_flight:
+        elif len(job.tasks.members) == request.workers and not job.tasks.in_flight:
             self.conclude(now, job, "granted", f"running on {request.workers} workers")
 
     def conclude(self, now: float, job: Job, state: Literal["granted", "refused"], reason: str) -> None:
@@ -49,8 +50,8 @@ class Keys:
         record.scale = structs.replace(request, state=state, reason=reason)
         self._save(request.key, record)
         self._outbox.note("concluded", key=request.key, job=job.id, state=state, reason=reason)
-        self._outbox.changed[job.id] = None
-        job.diary.decide(now, "request", f"the request for {request.workers} workers was {state}: {reason}")
+        self._outbox.mark_changed(job.id)
+        job.log.decision(now, "request", f"the request for {request.workers} workers was {state}: {reason}")
 
     def expire(self, now: float) -> None:
         kept_s = min(self._tuning.retain_s or KEPT_S, KEPT_S)

@@ -1,27 +1,28 @@
-"""What the core has decided and not yet handed to its driver."""
+"""What the core has decided and not yet handed to its driver. `Batch` states the order in which it may take effect."""
 
 import traceback
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
 
 from msgspec import Struct
 
 from ebbtide.control.core.records import Record, encode
-from ebbtide.pool.machines import Launch
+from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.control import Directive, Orders
-from ebbtide.protocol.jobs import CheckpointRef
+from ebbtide.scheduler.ledger_records import Actions, Launch
 from ebbtide.store.records import MAX_STEP_BYTES, MAX_STEP_WRITES
 
-Peer = str | tuple[str, int]  # a machine's agent, or a job's coordinator seat
-Writes = dict[str, bytes | None]
+Peer = str | tuple[str, int]  # a machine's agent, or a job and the number of one of its tasks
+Writes = dict[str, bytes | None]  # None deletes the key
 
-PULSE = "pulse"  # a record with no content, and its write group
-
-
-class Chore(Struct, frozen=True):
-    """Work on the checkpoint store, which the driver does in the background. Most kinds are in `chores`."""
+PULSE = "pulse"  # a record with no content, which is written to prove leadership; also its write group
 
 
-class Discard(Chore, frozen=True):
+class StoreRequest(Struct, frozen=True):
+    """Work on the checkpoint store, which the driver does in the background. Most kinds are in `store_requests`."""
+
+
+class Discard(StoreRequest, frozen=True):
     """Delete the code bundle, and any copied state, of a submission that was cut short."""
 
     job: str
@@ -29,8 +30,8 @@ class Discard(Chore, frozen=True):
     key: str
 
 
-class Adopt(Chore, frozen=True):
-    """Look for a checkpoint that this term has stored, and that is newer than the last one recorded."""
+class Adopt(StoreRequest, frozen=True):
+    """Look for a checkpoint that this attempt has stored, and that is newer than the last one recorded."""
 
     job: str
     term: int
@@ -38,120 +39,180 @@ class Adopt(Chore, frozen=True):
 
 
 class Batch(Struct):
-    """Commit `steps` in order, each atomically. Nothing else in it, or in a later batch, may act or be seen before."""
+    """The output of one step of the core. **A decision is recorded before anyone acts on it.**
+
+    The driver commits `steps` to the record store first: in order, each atomically, and each on condition that this
+    controller still leads. Only when all are committed may it act on any other field of this batch, act on a later
+    batch, or answer a request that the core handled before this batch was taken. If a commit fails, the driver drops
+    the batch and the core. A crash may commit only the first few steps, and the core orders them so that this is safe.
+    """
 
     steps: list[Writes] = []
     messages: dict[Peer, Orders | Directive | None] = {}  # None: the peer is gone. Repeat the newest as the heartbeat
-    launch: list[Launch] = []  # answer the cloud's replies to `Controller.cloud`
+    launch: list[Launch] = []  # pass the cloud's replies to these three to `Controller.machines`
     terminate: list[str] = []
     list_now: bool = False
-    chores: list[Chore] = []  # answer each to `Controller.chore_done`
-    notes: list[tuple[str, dict[str, object]]] = []  # for the history
+    store_requests: list[StoreRequest] = []  # pass each outcome to `Controller.store_request_done`
+    notes: list[tuple[str, dict[str, object]]] = []  # lines for the history
     handoffs: list[str] = []  # jobs that have entered a phase of a handoff
-    changed: list[str] = []  # jobs whose state, log or request has changed
-    errors: list[str] = []  # bugs that were contained; a test should fail on any
+    changed: list[str] = []  # jobs whose state, log or scaling request has changed
+    errors: list[str] = []  # tracebacks of bugs that were contained; a test should fail on any
+
+
+class AbandonedError(Exception):
+    """An error interrupted a change that cannot be undone. The driver must start again from the records."""
 
 
 class Outbox:
-    """Dicts stand for sets wherever order matters, so that a seeded run repeats exactly."""
+    """Collects the next batch. Dicts stand for sets wherever order matters, so that a seeded run repeats exactly.
+
+    Each write belongs to a **group**, usually a job's id. A group's writes are committed together or not at all.
+    """
 
     def __init__(self, leader: int) -> None:
         self.leader = leader
-        self.batch = Batch()
-        self.stale_machines: dict[str, None] = {}  # their orders must be rebuilt
-        self.stale_jobs: dict[str, None] = {}  # their directives must be
-        self.changed: dict[str, None] = {}
+        self._batch = Batch()
+        self._stale_orders: dict[str, None] = {}
+        self._stale_directives: dict[str, None] = {}
+        self._changed: dict[str, None] = {}
         self._groups: dict[str, dict[str, Record | None]] = {}
         self._sealed: list[tuple[str, Writes]] = []
         self._last: dict[str, Record | None] = {}
         self._taken: set[str] = set()  # groups that are sealed, or in the last batch, whose commit may be under way
         self._serial = 0
+        self._failure: Exception | None = None
 
     @property
     def pending(self) -> bool:
-        batch = self.batch
-        marked = self._groups or self._last or self.stale_machines or self.stale_jobs or self.changed
-        return bool(marked or batch.messages or batch.chores or batch.notes or batch.handoffs or batch.errors)
+        batch = self._batch
+        marked = self._groups or self._last or self._stale_orders or self._stale_directives or self._changed
+        queued = batch.messages or batch.store_requests or batch.notes or batch.handoffs or batch.errors
+        return bool(marked or queued or self._failure)
 
     def serial(self) -> int:
+        """A number that rises with each call, within this leader term."""
         self._serial += 1
         return self._serial
 
+    # Writes to the record store
+
     def write(self, group: str, key: str, record: Record | None) -> None:
-        """A group's writes land together or not at all. A record is encoded as it stands when the batch is taken."""
+        """The record is encoded later, as it stands when the group is sealed or the batch is taken."""
         self._groups.setdefault(group, {})[key] = record
 
     def write_last(self, key: str, record: Record | None) -> None:
-        """Lands only after every group of the batch."""
+        """The record is committed only after every group of the batch."""
         self._last[key] = record
 
     def prove_leadership(self) -> None:
-        """Makes sure that the next batch writes something, so that it is released only if this controller leads."""
+        """Makes sure that the next batch writes something, so that it takes effect only if this controller leads."""
         self.write_last(PULSE, Record())
 
     def defer(self, group: str) -> None:
-        """Makes a group land after those written so far."""
+        """Has a group committed after the others that have been written so far."""
         self._groups[group] = self._groups.pop(group)
 
-    def is_recorded(self, group: str) -> bool:
-        return group not in self._groups and group not in self._taken
-
-    def is_sealed(self, group: str) -> bool:
-        """Whether it needs no later batch than the one under way."""
-        return group not in self._groups
-
-    def committed(self) -> None:
-        """The last batch is in the records."""
-        self._taken = set()
-
     def seal(self) -> None:
-        """Makes the groups so far land as they now stand, and no later than whatever is written next."""
+        """Has the groups so far committed as they now stand, and no later than whatever is written next."""
         self._sealed += [(name, _encoded(group)) for name, group in self._groups.items()]
         self._taken.update(self._groups)
         self._groups = {}
 
     def backlog(self, group: str) -> int:
+        """The number of the group's writes that wait for the next batch."""
         return len(self._groups.get(group, ()))
 
+    def is_sealed(self, group: str) -> bool:
+        """Whether the group needs no later batch than the one that is being committed."""
+        return group not in self._groups and self._failure is None
+
+    def is_recorded(self, group: str) -> bool:
+        return self.is_sealed(group) and group not in self._taken
+
+    def committed(self) -> None:
+        """The last batch that was taken is in the records."""
+        self._taken = set()
+
+    # What happens once those writes are committed
+
+    def send(self, peer: Peer, message: Orders | Directive | None) -> None:
+        self._batch.messages[peer] = message
+
+    def resend_orders(self, machines: Iterable[str]) -> None:
+        """Has the next step build these machines' orders afresh."""
+        for machine in machines:
+            self._stale_orders[machine] = None
+
+    def resend_directives(self, jobs: Iterable[str]) -> None:
+        """Has the next step build these jobs' directives afresh."""
+        for job in jobs:
+            self._stale_directives[job] = None
+
+    def take_stale(self) -> tuple[list[str], list[str]]:
+        """The machines and the jobs whose messages are to be built afresh."""
+        stale = list(self._stale_orders), list(self._stale_directives)
+        self._stale_orders, self._stale_directives = {}, {}
+        return stale
+
+    def request(self, request: StoreRequest) -> None:
+        self._batch.store_requests.append(request)
+
     def note(self, event: str, /, **facts: object) -> None:
-        self.batch.notes.append((event, facts))
+        self._batch.notes.append((event, facts))
 
-    def containing(self, subject: str) -> "_Containment":
-        """An error over one job or machine must not stop the others."""
-        return _Containment(self, subject)
+    def announce_handoff(self, job: str) -> None:
+        self._batch.handoffs.append(job)
 
-    def take(self, ledger_writes: Mapping[str, bytes | None], joined: Iterable[str]) -> Batch:
-        """A crash part way must not leave a live seat on a released machine, a new incarnation or an unknown machine.
+    def mark_changed(self, job: str) -> None:
+        """Wakes the API calls that wait on this job."""
+        self._changed[job] = None
 
-        So jobs go first, but for the machines that have just `joined`.
+    def take(self, ledger: Actions) -> Batch:
+        """Ends the batch, adding the ledger's writes and its calls to the cloud.
+
+        A crash part way must not leave a live task on a machine that is released, has a new agent or is unknown. So
+        jobs are committed before machines, except for the machines that have just joined.
         """
+        if self._failure is not None:
+            raise AbandonedError("a change was left unfinished, so nothing more is recorded") from self._failure
         self.seal()
-        groups: list[Writes] = [{key: ledger_writes[key]} for key in joined]
+        groups: list[Writes] = [{key: ledger.writes[key]} for key in ledger.joined]
         groups += [group for _, group in self._sealed]
         groups += [{key: value} for key, value in _encoded(self._last).items()]
-        groups.append(dict(ledger_writes))
-        batch, self.batch = self.batch, Batch()
-        batch.steps = _pack(groups)
-        batch.changed = list(self.changed)
+        groups.append(dict(ledger.writes))
+        batch, self._batch = self._batch, Batch()
+        batch.steps, batch.changed = _pack(groups), list(self._changed)
+        batch.launch, batch.terminate, batch.list_now = ledger.launch, ledger.terminate, ledger.list_now
         self._taken = {name for name, _ in self._sealed}
-        self._sealed, self._last, self.changed = [], {}, {}
+        self._sealed, self._last, self._changed = [], {}, {}
         return batch
 
+    # Errors. No change is ever recorded or acted on half made: it is undone, or the whole batch is abandoned.
 
-class _Containment(Struct):
-    """Entered for every report, so it is a class: `contextmanager` showed in the profile."""
+    def savepoint(self) -> tuple[int, int, int]:
+        return len(self._batch.notes), len(self._batch.store_requests), len(self._batch.handoffs)
 
-    outbox: Outbox
-    subject: str
+    def undo_to(self, savepoint: tuple[int, int, int]) -> None:
+        """Drops the notes, store requests and handoffs since a savepoint. The caller rewrites its records."""
+        batch, (notes, requests, handoffs) = self._batch, savepoint
+        del batch.notes[notes:], batch.store_requests[requests:], batch.handoffs[handoffs:]
 
-    def __enter__(self) -> None:
-        pass
+    @contextmanager
+    def containing(self, subject: str) -> Iterator[None]:
+        """Reports an error and goes on. Only for code that changes nothing, or is within `Job.transaction`."""
+        try:
+            yield
+        except Exception as error:
+            self._batch.errors.append(f"{subject}: {''.join(traceback.format_exception(error))}")
 
-    def __exit__(self, kind: object, error: BaseException | None, trace: object) -> bool:
-        if not isinstance(error, Exception):
-            return False
-        self.outbox.batch.errors.append(f"{self.subject}: {''.join(traceback.format_exception(error))}")
-        return True
+    @contextmanager
+    def all_or_nothing(self) -> Iterator[None]:
+        """For a change that cannot be undone. After an error in it no batch can be taken, whoever catches the error."""
+        try:
+            yield
+        except Exception as error:
+            self._failure = error
+            raise
 
 
 def _encoded(records: Mapping[str, Record | None]) -> Writes:

@@ -1,8 +1,8 @@
 """What the controller keeps in the record store (format 1). The ledger keeps its own records under `pool/`.
 
 specs/<job>           what was submitted; written once
-jobs/<job>            its state, term and checkpoints: one record, so that they advance together
-seats/<job>           its seats and assignment, and the slot time that they have used
+jobs/<job>            its state, attempt number and checkpoints: one record, so that they advance together
+seats/<job>           its tasks and assignment, and the slot time that they have used
 notes/<job>           its recent decisions and the end of its log, until it is archived
 logs/<job>            its whole log as it was when a controller last stopped in good order, until it is archived
 series/<job>          its thinned time series, until it is archived
@@ -12,9 +12,13 @@ agents/<machine>      the incarnation that may be given orders
 keys/<key>            an idempotency key, and what came of its request
 bill/<period>         the bill at the start of each period
 cluster               the operator's limits
+clock                 the time of the last commit, from which the next leader's clock goes on
+fleet-series          the pool's time series, from a leader that stopped in good order until the next one reads it
 pulse                 rewritten to prove leadership after a pause
 
 The archive's own records are listed in `control.archive.formats`.
+
+Keys and field names are part of the format, so some keep older words: a `term` is an attempt, and a `seat` is a task.
 """
 
 import zlib
@@ -25,13 +29,15 @@ from typing import Self, TypeVar
 import msgspec
 from msgspec import Struct
 
-from ebbtide.control.core.thinned import Thinned
-from ebbtide.protocol.api import Decision, JobState, LogLine, Resize, Sample, ScaleStatus, StopCause
+from ebbtide.control.core.time_series import TimeSeries
+from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
+from ebbtide.protocol.api import Decision, FleetSample, JobState, LogLine, Resize, Sample, ScaleStatus, StopCause
 from ebbtide.protocol.control import Assignment, Blame, Role
-from ebbtide.protocol.jobs import CheckpointRef, JobSpec, Limits
 
 FORMAT = 1
 CLUSTER = "cluster"  # the write group, and the record, of whatever concerns no job
+CLOCK = "clock"
+FLEET_SERIES = "fleet-series"
 _PLAIN_BYTES = 2048
 _ZLIB_HEADER = b"\x78"  # no MessagePack map begins with it
 
@@ -39,10 +45,14 @@ NumberedLine = tuple[int, LogLine]
 
 
 class Record(Struct, kw_only=True):
+    """The base of every stored record."""
+
     format: int = FORMAT
 
 
 class SpecRecord(Record):
+    """What was submitted."""
+
     key: str  # the submission's idempotency key
     spec: JobSpec
     code_checksum: str
@@ -53,30 +63,36 @@ class SpecRecord(Record):
 
 
 class UploadRecord(Record):
+    """A code bundle that is being stored for a job that is not recorded yet."""
+
     job: str
     at: float
     given_up: bool = False  # some of its objects may have been deleted, so no job may be made from it
 
 
 class JobRecord(Record):
+    """All that changes about a job, except its tasks. Only `job.Job` changes it."""
+
     limits: Limits
     state: JobState = "queued"
-    term: int = 1
-    restore: CheckpointRef | None = None  # where this term begins
+    term: int = 1  # the number of the current attempt
+    restore: CheckpointRef | None = None  # where this attempt begins
     checkpoints: list[CheckpointRef] = []  # the newest two that are not known to be damaged, oldest first
     kept_output: dict[int, bytes] = {}  # by iteration: the `output_links` of checkpoints that were given up as damaged
-    saved: int | None = None  # only advances
+    saved: int | None = None  # the highest iteration ever saved
     iteration: int = 0
-    furthest: int = 0  # the most iterations that any broken term had done
+    furthest: int = 0  # the most iterations that any broken attempt had done
     rollbacks: int = 0
-    setbacks: int = 0  # broken terms since it last saved
-    fruitless: int = 0  # terms that its own code has broken since it last made progress
+    setbacks: int = 0  # broken attempts since it last saved
+    fruitless: int = 0  # attempts that its own code has broken since it last made progress
     fruitless_s: float = 0.0  # how long those of them lasted that got no further than an earlier one
-    kills: int = 0  # the same, for terms that a kill from an unknown source has broken
-    shadow_s: float = 0.0
+    kills: int = 0  # the same, for attempts that a kill from an unknown source has broken
+    failed_starts: int = 0  # attempts in a row that machines or links broke before their first iteration
+    last_failure: str = ""  # what broke the newest of its broken attempts
+    shadow_s: float = 0.0  # the baseline estimate: how long its iterations so far would have taken at its fixed size
     launched_at: float | None = None  # when it was first given workers
     started_at: float | None = None
-    term_began_at: float | None = None  # None until this term iterates
+    term_began_at: float | None = None  # None until this attempt iterates
     finished_at: float | None = None
     ended_at: float | None = None  # when the end was recorded
     stop_cause: StopCause | None = None  # why it is suspending or suspended
@@ -85,20 +101,22 @@ class JobRecord(Record):
     suspend_from: int = 0  # a checkpoint of this iteration or later completes the suspension
     suspended_at: float | None = None  # None once it iterates again
     suspended_s: float = 0.0
-    pinned: int | None = None
+    pinned: int | None = None  # the size that the operator has set, in place of the policy
     request: str | None = None  # the key of the newest scaling request
     resizes: int = 0
-    last_change: tuple[int, int] = (0, -1)  # the term and epoch of the newest resize
+    last_change: tuple[int, int] = (0, -1)  # the attempt and epoch of the newest resize
     error: str | None = None
-    archive: str | None = None  # where its diary lies in the checkpoint store, once it has ended
-    late: str | None = None  # why it will end later than promised
+    archive: str | None = None  # where its log lies in the checkpoint store, once it has ended
+    late: str | None = None  # why it is later than promised; never a forecast
     arithmetic: str = ""  # the fingerprint of the machines that computed its checkpoints; if empty, it adopts the next
     memory_floor: int = 0  # the fewest workers whose memory holds its state
 
     @classmethod
-    def new(cls, submitted: SpecRecord) -> Self:
+    def new(cls, submitted: SpecRecord, arithmetic: str = "") -> Self:
         origin = submitted.origin
-        return cls(submitted.spec.limits, restore=origin, iteration=origin.iteration if origin else 0)
+        return cls(
+            submitted.spec.limits, restore=origin, iteration=origin.iteration if origin else 0, arithmetic=arithmetic
+        )
 
     @property
     def keep_from(self) -> int:
@@ -106,7 +124,9 @@ class JobRecord(Record):
         return self.checkpoints[0].iteration if self.checkpoints else 0
 
 
-class SeatRecord(Struct, array_like=True, gc=False):
+class TaskRecord(Struct, frozen=True, array_like=True, gc=False):
+    """One worker or coordinator of the current attempt."""
+
     machine: str
     role: Role
     named_by: int  # the first assignment that named it
@@ -114,24 +134,37 @@ class SeatRecord(Struct, array_like=True, gc=False):
     blame: Blame = "machine"  # for `lost`
 
 
-class SeatsRecord(Record):
-    seats: dict[int, SeatRecord] = {}  # all that it holds; all of the current term
+class TasksRecord(Record):
+    """A job's tasks. Only `tasks.TaskSet` changes it."""
+
+    seats: dict[int, TaskRecord] = {}  # by number; all belong to the current attempt
     assignment: Assignment | None = None  # the newest ever, so that numbers keep rising
-    reason: str = ""
-    founder: int = 0
-    in_charge: int = 0
-    next_seat: int = 0
+    reason: str = ""  # for that assignment
+    founder: int = 0  # the coordinator that began the attempt
+    in_charge: int = 0  # the coordinator that now speaks for the job
+    next_seat: int = 0  # the next unused task number
     claim: float | None = None  # the cores that it is guaranteed, or last was; None for a whole one for each worker
     slot_s: dict[int, float] = {}  # slot-seconds claimed or borrowed, by the start of each period
+    baseline_before: dict[int, float] = {}  # the job's `shadow_s` as each period began, for the periods in which it ran
     run_s: float = 0.0  # real seconds for which it has held any slot
     metered_at: float = 0.0
 
 
 class SeriesRecord(Record):
-    series: Thinned[Sample] = msgspec.field(default_factory=Thinned)
+    """A job's time series."""
+
+    series: TimeSeries[Sample] = msgspec.field(default_factory=TimeSeries)
+
+
+class FleetSeriesRecord(Record):
+    """The pool's time series, as a leader left it when it stopped in good order."""
+
+    series: TimeSeries[FleetSample] = msgspec.field(default_factory=TimeSeries)
 
 
 class NotesRecord(Record):
+    """A job's recent decisions, and the end of its log."""
+
     decisions: list[Decision] = []
     tail: list[NumberedLine] = []
     # The machines that may add to the log, each with the agent's incarnation and the number of its last chunk.
@@ -139,20 +172,28 @@ class NotesRecord(Record):
 
 
 class LogRecord(Record):
+    """A job's whole log, as a leader left it when it stopped in good order."""
+
     lines: bytes = b""  # a list of `NumberedLine`, as compressed MessagePack
 
 
 class ResizesRecord(Record):
+    """One page of a job's resizes."""
+
     resizes: list[Resize] = []
 
 
 class AgentRecord(Record):
+    """The run (incarnation) of a machine's agent that may be given orders."""
+
     incarnation: str
     host: str
     retired: list[str] = []  # the last few incarnations, whose late reports must not revive them
 
 
 class KeyRecord(Record):
+    """The request that an idempotency key was used for, and its outcome."""
+
     action: str
     at: float
     job: str | None = None
@@ -161,11 +202,17 @@ class KeyRecord(Record):
 
 
 class BillRecord(Record):
+    """The bill at the start of one period, and what forgotten jobs used in that period."""
+
     billed_before: float  # machine-minutes
     expired: float = 0.0  # what jobs that are now forgotten used in this period
+    expired_fixed: float = 0.0  # what they would have used at fixed size
+    expired_fixed_spare: float = 0.0  # and the rest of the bill for the machines that they would have held
 
 
 class ClusterRecord(Record):
+    """`Machines` owns the first three fields, `Accounts` the fourth, and `SaveBudget` the rest."""
+
     max_machines: int | None = None  # None: as the settings say
     spare_machines: int | None = None
     torn_down: bool = False
@@ -174,11 +221,19 @@ class ClusterRecord(Record):
     deleted_bytes: dict[int, int] = {}  # by Unix time: checkpoints whose space the store has yet to free
 
 
+class ClockRecord(Record):
+    """One moment, as three clocks gave it. Only `shell.clock` uses it."""
+
+    at: float = 0.0  # the cluster's clock
+    wall: float = 0.0  # the wall clock of the leader's host
+    cloud: float | None = None  # the cloud's clock, if the leader knew it
+
+
 R = TypeVar("R", bound=Record)
 
 
 def encode(record: Record) -> bytes:
-    """Large records are compressed. A wide job's seats, which are rewritten with each claim, shrink to an eighth."""
+    """Large records are compressed. A wide job's tasks, which are rewritten with each claim, shrink to an eighth."""
     data = msgspec.msgpack.encode(record)
     return zlib.compress(data, 1) if len(data) > _PLAIN_BYTES else data
 

@@ -1,7 +1,10 @@
 """Deletes ended jobs: when their owner asks, or under the limits `retain_s` and `max_ended_jobs`, if those are set.
 
-A deletion is first recorded, and from then on the job is unknown. Its objects go next, and its catalogue entry when
-there is room to write one. So deleting needs no free space in the checkpoint store.
+A deletion is recorded first, and from then on the job is unknown to the API. Its objects are erased next, and its
+catalogue entry when there is room to write a new catalogue. So deleting needs no free space in the checkpoint store.
+
+The job's processes may outlive it and write more objects. So the objects are erased again once no machine holds a task
+of the job, and only then may its id be used again.
 """
 
 import heapq
@@ -10,18 +13,18 @@ from collections.abc import Sequence
 
 from ebbtide.control.archive.formats import Entry, ErasingRecord
 from ebbtide.control.core.accounts import Accounts
-from ebbtide.control.core.agents import Remnants
+from ebbtide.control.core.agents import LingeringTasks
 from ebbtide.control.core.archiver import LINGER_S, Archiver
-from ebbtide.control.core.chores import Expired, Failed, FindExpired, Outcome
-from ebbtide.control.core.clearing import RETRY_S, Clearing
+from ebbtide.control.core.garbage import RETRY_S, GarbageCollector
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
+from ebbtide.control.core.store_requests import Expired, Failed, FindExpired, Outcome
 from ebbtide.control.core.uploads import Uploads
 from ebbtide.control.settings import Tuning
 
 _EXPIRED_AT_ONCE = 64
-_LOOK_EVERY_S = 1.0
-_REMNANTS_S = 3600.0  # a machine that the cloud will not let go of has long since powered itself off
+_CHECK_EVERY_S = 1.0
+_LINGERING_S = 3600.0  # by then, even a machine that the cloud could not terminate has powered itself off
 
 
 class Retention:
@@ -33,21 +36,21 @@ class Retention:
         tuning: Tuning,
         archiver: Archiver,
         accounts: Accounts,
-        remnants: Remnants,
+        lingering: LingeringTasks,
         uploads: Uploads,
         erasing: dict[str, ErasingRecord],
     ) -> None:
         self.erasing = erasing  # deleted jobs, whose ids cannot be used again yet
-        self.erasures = Clearing(outbox, self._erased)
+        self.erasures = GarbageCollector(outbox, self._erased)
         self._outbox = outbox
         self._tuning = tuning
         self._archiver = archiver
         self._accounts = accounts
-        self._remnants = remnants
+        self._lingering = lingering
         self._uploads = uploads
         self._emptied: dict[str, None] = {}  # erased once, and to be erased again when nothing can write any more
-        self._last_pass: set[str] = set()
-        self._look_at = self._recheck_at = -math.inf
+        self._last_pass: set[str] = set()  # being erased after nothing can write any more
+        self._check_at = self._recheck_at = -math.inf
         for job in erasing:
             self.erasures.add(job, None, -math.inf)
 
@@ -56,14 +59,14 @@ class Retention:
         return job in self.erasing and job not in self._emptied
 
     def delete(self, now: float, job: Job | Entry) -> None:
-        """An `Entry` must be that of a job which is only in the archive."""
+        """Pass an `Entry` only for a job that is in the archive and not in memory."""
         if isinstance(job, Job):
-            self._accounts.forget(job.seating.slot_seconds(now), self._accounts.fixed_minutes(job))
+            self._accounts.forget(self._accounts.spending(now, job))
             self._archiver.remove(job)
-            self._archiver.withdraw(job.id)
+            self._archiver.add_tombstone(job.id)
         else:
-            self._accounts.forget(job.slot_s, job.fixed_minutes)
-            self._archiver.withdraw(job.id, job.totals)
+            self._accounts.forget(job.spending)
+            self._archiver.add_tombstone(job.id, job.totals)
         self.erasing[job.id] = ErasingRecord(_ended_at(job) + LINGER_S)
         self._outbox.write(job.id, f"erasing/{job.id}", self.erasing[job.id])
         self._outbox.note("forgotten", job=job.id)
@@ -71,28 +74,28 @@ class Retention:
 
     def advance(self, now: float) -> None:
         if self._emptied and now >= self._recheck_at:
-            self._recheck_at = now + _LOOK_EVERY_S
+            self._recheck_at = now + _CHECK_EVERY_S
             for job in [job for job in self._emptied if job not in self._last_pass and self._is_quiet(now, job)]:
                 self._erase(now, job)
         self.erasures.advance(now)
-        if now < self._look_at or not (self._tuning.retain_s or self._tuning.max_ended_jobs):
+        if now < self._check_at or not (self._tuning.retain_s or self._tuning.max_ended_jobs):
             return
-        self._look_at = now + _LOOK_EVERY_S
+        self._check_at = now + _CHECK_EVERY_S
         archiver, first_ended_at = self._archiver, self._archiver.record.first_ended_at
         if first_ended_at is not None and (self._excess() > 0 or self._is_old(now, first_ended_at)):
-            self._look_at = math.inf
-            self._outbox.batch.chores.append(FindExpired(archiver.view(), _EXPIRED_AT_ONCE))
+            self._check_at = math.inf
+            self._outbox.request(FindExpired(archiver.view(), _EXPIRED_AT_ONCE))
         else:
             self._expire(now, [])
 
-    def found(self, now: float, chore: FindExpired, outcome: Outcome) -> None:
+    def found(self, now: float, request: FindExpired, outcome: Outcome) -> None:
         view = self._archiver.view()
         if isinstance(outcome, Failed) and outcome.damaged:
-            self._archiver.found_damaged(chore.view.root)
-        self._look_at = now + (_LOOK_EVERY_S if isinstance(outcome, Expired) else RETRY_S)
-        if isinstance(outcome, Expired) and view.root == chore.view.root:
+            self._archiver.found_damaged(request.view.root)
+        self._check_at = now + (_CHECK_EVERY_S if isinstance(outcome, Expired) else RETRY_S)
+        if isinstance(outcome, Expired) and view.root == request.view.root:
             entries = [entry for entry in outcome.entries if entry.id not in view.hidden]
-            if len(entries) == len(outcome.entries):  # or a job in memory could go before older ones in the archive
+            if len(entries) == len(outcome.entries):  # otherwise a job in memory might expire before older ones
                 self._expire(now, entries)
 
     def _expire(self, now: float, archived: Sequence[Entry]) -> None:
@@ -109,11 +112,12 @@ class Retention:
         return now >= ended_at + (self._tuning.retain_s or math.inf)
 
     def _is_quiet(self, now: float, job: str) -> bool:
+        """Whether nothing can write an object of this deleted job any more."""
         age_s = now - self.erasing[job].quiet_at
         return (
             age_s >= 0
             and not self._archiver.is_storing(job)
-            and (age_s > _REMNANTS_S or not self._remnants.remain(job))
+            and (age_s > _LINGERING_S or not self._lingering.remain(job))
         )
 
     def _erase(self, now: float, job: str) -> None:
@@ -122,7 +126,8 @@ class Retention:
         self.erasures.add(job, None, now)
 
     def _erased(self, now: float, job: str, kept_bytes: int) -> None:
-        self._outbox.changed[job] = self._emptied[job] = None
+        self._emptied[job] = None
+        self._outbox.mark_changed(job)
         if job in self._last_pass:
             self._last_pass.remove(job)
             self._uploads.abandon_all(job)

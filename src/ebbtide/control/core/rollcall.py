@@ -1,51 +1,53 @@
-"""The roll call between a term's breaking and the next one's placing.
+"""The roll call that is held after a job's attempt has broken, and before the next attempt is placed.
 
-One fault often takes several machines, and the first news is of only one. So the broken term's machines are sent fresh
-orders, which an agent answers at once, and any that does not answer gets no seat in the new term. Meanwhile the job
-keeps its slots, so that no other job takes them.
+One fault often takes several machines, and the first news is of only one. So the broken attempt's machines are sent
+fresh orders, which an agent answers at once, and any that does not answer gets no task in the next attempt. Meanwhile
+the job keeps its slots, so that no other job takes them.
 """
 
 import math
 from dataclasses import dataclass
 
-from ebbtide.control.core.hearing import Hearing
+from ebbtide.control.core.failure_detector import FailureDetector
 from ebbtide.control.core.outbox import Outbox
 
 
 @dataclass
 class _Call:
-    called: list[str]
-    lingers: bool
-    batched: bool = False
+    called: list[str]  # the machines that have yet to answer
+    awaits_cause: bool
+    batched: bool = False  # its orders have been put in a batch
     deadline: float = math.inf
 
 
 class RollCalls:
-    def __init__(self, outbox: Outbox, hearing: Hearing, patience_s: float) -> None:
+    """The roll calls that are under way, at most one for each job."""
+
+    def __init__(self, outbox: Outbox, detector: FailureDetector, patience_s: float) -> None:
         self._outbox = outbox
-        self._hearing = hearing
+        self._detector = detector
         self._patience_s = patience_s
         self._calls: dict[str, _Call] = {}
         self._awaited: set[str] = set()
         self.pending = False  # a call may be ready to close
 
-    def open(self, job: str, machines: list[str], lingers: bool) -> None:
-        """A call lingers while the cause is awaited, since a link can close before the agent knows how a seat died."""
+    def open(self, job: str, machines: list[str], awaits_cause: bool) -> None:
+        """With `awaits_cause`, the call also waits for a lost task: a link can close before its agent knows why."""
         if call := self._calls.get(job):
-            if call.lingers and not lingers:
-                call.lingers, self.pending = False, True
+            if call.awaits_cause and not awaits_cause:
+                call.awaits_cause, self.pending = False, True
             return
-        called = [machine for machine in machines if self._hearing.trusts(machine)]
-        self._calls[job] = _Call(called, lingers)
+        called = [machine for machine in machines if self._detector.trusts(machine)]
+        self._calls[job] = _Call(called, awaits_cause)
         self._awaited.update(called)
-        self._outbox.stale_machines.update(dict.fromkeys(called))
+        self._outbox.resend_orders(called)
         self.pending = True
 
     def cancel(self, job: str) -> None:
         self._calls.pop(job, None)
 
-    def strike(self, machine: str) -> None:
-        """It has answered, or is known not to."""
+    def cross_off(self, machine: str) -> None:
+        """The machine has answered, or is known not to."""
         if machine in self._awaited:
             self._awaited.remove(machine)
             self.pending = True
@@ -55,9 +57,9 @@ class RollCalls:
         self.pending = False
         jobs, absent = [], []
         for job, call in list(self._calls.items()):
-            # One that has answered is not held to this deadline when another job's call asks it again.
+            # A machine that has answered is not held to this deadline when another job's call asks it again.
             missing = call.called = [machine for machine in call.called if machine in self._awaited]
-            if not (missing or call.lingers) or self._hearing.read_to(now) >= call.deadline:
+            if not (missing or call.awaits_cause) or self._detector.read_to(now) >= call.deadline:
                 del self._calls[job]
                 jobs.append(job)
                 absent += missing

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import CLUSTER, ClusterRecord
-from ebbtide.protocol.jobs import CheckpointRef
+from ebbtide.job.spec import CheckpointRef
 
 _SHARE = 0.8
 _LEAST_SPARE = 0.1  # of the room must be free already

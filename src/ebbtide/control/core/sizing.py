@@ -1,40 +1,55 @@
-"""What size one job wants: its policy's wish or the operator's pin, and what has stood in the way."""
+"""The size that one job's policy recommends, and what has kept the job from getting it."""
 
-from ebbtide.control.core.diary import Diary
-from ebbtide.policy.base import Situation, Wish
-from ebbtide.policy.load import Load
-from ebbtide.policy.registry import make_policy
-from ebbtide.pool.plan import Wait
-from ebbtide.protocol.jobs import JobSpec
+from ebbtide.autoscale.policy import Recommendation, Situation
+from ebbtide.autoscale.registry import make_policy
+from ebbtide.control.core.job_log import JobLog
+from ebbtide.job.spec import JobSpec
+from ebbtide.model.load import Load
+from ebbtide.scheduler.plan import Wait
 
-DECIDE_EVERY_S = 0.75  # policy seconds: under a heartbeat, so that a report that comes a little early still counts
+_DECIDE_EVERY_S = 0.75  # policy seconds: under a heartbeat, so that a report that comes a little early still counts
 _FIRST_RETRY_S = 1.0
 _LONGEST_RETRY_S = 60.0
 
 
 class Sizing:
+    """Runs one job's policy, and keeps its last input and output. Nothing here is recorded."""
+
     def __init__(self, spec: JobSpec) -> None:
         self.policy = make_policy(spec.policy, spec.policy_options)
         self.load: Load | None = None
-        self.wish: Wish | None = None
-        self.wait: Wait | None = None  # from the allocator's last pass
+        self.recommendation: Recommendation | None = None
+        self.resize_reason: str | None = None  # the policy's, from when it first asked for a size that is yet to come
         self.decided_at = 0.0
         self.lag_s = 0.0  # the job's time outside its iterations
-        self.declined: str | None = None
-        self.retry_at = 0.0
+        self.wait: Wait | None = None  # why the allocator's last pass did not meet the job's demand
+        self.declined: str | None = None  # why the runtime declined the last assignment
+        self.retry_at = 0.0  # after declined assignments, the job is given no other until then
         self._declines = 0
 
-    def decide(self, now: float, load: Load, situation: Situation, diary: Diary | None) -> None:
-        """`diary` is None while the size is pinned: the policy then only keeps its averages warm."""
+    def is_due(self, now: float, load: Load, speed: float, report_interval_s: float) -> bool:
+        idle_s = now - self.decided_at
+        # A report between heartbeats repeats the last load. Set against a later clock, it would understate the slack.
+        return idle_s * speed >= _DECIDE_EVERY_S and (idle_s >= 1.5 * report_interval_s or load != self.load)
+
+    def decide(self, now: float, load: Load, situation: Situation, log: JobLog | None) -> None:
+        """`log` is None while the size is pinned: the policy then runs only to keep its averages up to date."""
         self.decided_at, self.load, self.lag_s = now, load, situation.elapsed_s - load.wall_s
-        # Should the policy raise, the job keeps its size.
-        before, self.wish = self.wish, None
-        self.wish = wish = self.policy.decide(load, situation)
-        if diary and wish.size != situation.size and (before is None or before.size != wish.size):
-            kind = "grow" if wish.size > situation.size else "shrink"
-            diary.decide(now, kind, f"wants {wish.size} workers, has {situation.size}: {wish.reason}")
+        # Should the policy raise, there is no recommendation, and the job keeps its size.
+        before, self.recommendation = self.recommendation, None
+        self.recommendation = advice = self.policy.decide(load, situation)
+        if log is None or advice.size == situation.size:
+            self.resize_reason = None
+        elif before is None or before.size != advice.size:
+            self.resize_reason = advice.reason
+            kind = "grow" if advice.size > situation.size else "shrink"
+            log.decision(now, kind, f"wants {advice.size} workers, has {situation.size}: {advice.reason}")
+
+    def set_wait(self, wait: Wait | None) -> None:
+        self.wait = wait
 
     def settle(self, now: float, declined: str | None) -> None:
+        """The runtime has applied the last assignment, or has declined it for this reason."""
         self.declined = declined
         self._declines = 0 if declined is None else min(self._declines + 1, 30)
         # The first retry is immediate, as one dead newcomer says nothing about the next.

@@ -1,41 +1,43 @@
-"""How much each job stores, and whether the checkpoint store has room for another job."""
+"""How much each job stores, and how much of the checkpoint store is reserved for running jobs."""
 
 import math
-from collections import deque
 from collections.abc import Mapping
 from weakref import WeakKeyDictionary
 
-from ebbtide.control.core.chores import Measure, Outcome, Usage
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
+from ebbtide.control.core.store_requests import Measure, Outcome, Usage
 from ebbtide.store.blobs import Space
 
 SPARE_CHECKPOINTS = 2  # of each job that holds or awaits machines, beyond what it stores already
 SPARE_SHARE = 0.05  # of the store, for output, for jobs that have yet to save, and for the archive
 MOST_SPARE_BYTES = 1 << 30
 _ROUND_S = 5.0  # the least time between two rounds over the unfinished jobs
-_REST = 4  # times as long as a listing took, so that measuring cannot keep the store busy
+_REST = 4  # the pause after a listing is this many times its duration, so that measuring cannot keep the store busy
 
 
 class Storage:
-    """Measures the jobs in memory by listing their objects: one at a time, and only those that have saved since."""
+    """Measures the jobs in memory by listing their objects: one job at a time, and only after it has saved again."""
 
-    def __init__(self, outbox: Outbox, active: Mapping[str, Job]) -> None:
-        self.usage: WeakKeyDictionary[Job, Usage] = WeakKeyDictionary()
+    def __init__(self, outbox: Outbox, jobs: Mapping[str, Job], active: Mapping[str, Job]) -> None:
+        self._bytes: WeakKeyDictionary[Job, int] = WeakKeyDictionary()
         self._outbox = outbox
-        self._active = active
+        self._jobs, self._active = jobs, active
         self._measured: WeakKeyDictionary[Job, tuple[object, ...]] = WeakKeyDictionary()
-        self._queue: deque[Job] = deque()
-        self._under_way: tuple[Job, float] | None = None
+        self._queue: dict[str, None] = {}  # ids in order, so that a backlog keeps no archived job in memory
+        self._in_flight: tuple[Job, float] | None = None
         self._next_at = self._next_round_at = -math.inf
 
     def bytes_of(self, job: Job) -> int | None:
         """None until the job has been measured."""
-        usage = self.usage.get(job)
-        return usage.total_bytes if usage else None
+        return self._bytes.get(job)
 
-    def measure_next(self, job: Job) -> None:
-        self._queue.appendleft(job)
+    def set_bytes(self, job: Job, total_bytes: int) -> None:
+        """For a size that is known without measuring."""
+        self._bytes[job] = total_bytes
+
+    def measure_soon(self, job: Job) -> None:
+        self._queue[job.id] = None
 
     def reserve_bytes(self, total_bytes: int) -> int:
         """The free space below which new jobs are refused, so that those already here can go on saving."""
@@ -47,29 +49,30 @@ class Storage:
         return sum(ref.size_bytes for record in running for ref in record.checkpoints[-1:])
 
     def advance(self, now: float) -> None:
-        if self._under_way or now < self._next_at:
+        if self._in_flight or now < self._next_at:
             return
-        if not self._queue and now >= self._next_round_at:
+        if now >= self._next_round_at:
             self._next_round_at = now + _ROUND_S
-            self._queue.extend(job for job in self._active.values() if self._measured.get(job) != _progress(job))
-        if self._queue:
-            job = self._queue.popleft()
-            self._under_way, self._measured[job] = (job, now), _progress(job)
-            self._outbox.batch.chores.append(Measure(job.id))
+            self._queue |= {id: None for id, job in self._active.items() if self._measured.get(job) != _progress(job)}
+        while self._queue and not self._in_flight:
+            del self._queue[id := next(iter(self._queue))]
+            if job := self._jobs.get(id):
+                self._in_flight, self._measured[job] = (job, now), _progress(job)
+                self._outbox.request(Measure(id))
 
     def done(self, now: float, outcome: Outcome) -> None:
-        assert self._under_way is not None
-        (job, began_at), self._under_way = self._under_way, None
+        assert self._in_flight is not None
+        (job, began_at), self._in_flight = self._in_flight, None
         self._next_at = now + min(_REST * (now - began_at), _ROUND_S)
         if isinstance(outcome, Usage):
-            self.usage[job] = outcome
+            self._bytes[job] = outcome.total_bytes
         else:
             del self._measured[job]
             self._next_at = now + _ROUND_S
 
 
 def tightest(reported: Space | None, capacity_gib: float | None, used_bytes: int) -> Space | None:
-    """What the store says of itself, or what is left of a stated capacity: whichever leaves less."""
+    """The space that the store reports, or what is left of the configured capacity: whichever has less free."""
     spaces = [reported] if reported else []
     if capacity_gib is not None:
         capacity = int(min(capacity_gib * 2**30, 2**62))

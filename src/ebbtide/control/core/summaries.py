@@ -1,15 +1,18 @@
-"""One job as a line of a list: its figures, and the reason for its size or its wait."""
+"""A job's summary, which is its line in a list of jobs: its figures, and the reason for its size or its wait."""
 
-from ebbtide.control.core import setbacks, stopping
+from msgspec import structs
+
+from ebbtide.control.core import backoff
 from ebbtide.control.core.accounts import Accounts
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.storage import Storage
-from ebbtide.control.core.timekeeping import lateness_of
 from ebbtide.protocol import api
 
 
 def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.JobSummary:
-    record, wish = job.record, job.sizing.wish
+    record, advice = job.record, None if job.is_stopped else job.sizing.recommendation
+    resumes_from = job.saved_iteration if job.resume_point else None
+    at_limit = job.is_stopped and job.limit_reached(now) is not None
     return api.JobSummary(
         id=job.id,
         name=job.spec.name,
@@ -17,15 +20,15 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         reason=_reason(job),
         policy=job.spec.policy,
         limits=record.limits,
-        workers=len(job.seating.members) or (job.size if record.state == "running" else 0),
-        wanted=0 if job.ended or record.state == "suspended" else job.wanted,
+        workers=len(job.tasks.members) or (job.size if record.state == "running" else 0),
+        wanted=0 if job.is_stopped else job.wanted,
         pinned=record.pinned,
         iteration=record.iteration,
         saved=record.saved,
-        load=wish.load if wish else None,
-        upper=wish.upper if wish else None,
-        lower=wish.lower if wish else None,
-        slack_s=wish.slack_s if wish else None,
+        load=advice.load if advice else None,
+        upper=advice.upper if advice else None,
+        lower=advice.lower if advice else None,
+        slack_s=job.slack_s(now),
         resizes=record.resizes,
         rollbacks=record.rollbacks,
         machine_minutes=accounts.minutes(now, job),
@@ -33,16 +36,33 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         submitted_at=job.submitted.submitted_at,
         started_at=record.started_at,
         finished_at=record.finished_at,
-        run_s=job.seating.run_seconds(now),
+        run_s=job.tasks.run_seconds(now),
         stop_cause=record.stop_cause,
-        time_s=job.time_s(now) * job.around.speed,
-        late=lateness_of(job, now),
-        claim=job.seating.record.claim if job.seating.seats else None,
+        time_s=job.time_s(now) * job.context.speed,
+        late=job.lateness(now),
+        claim=job.tasks.record.claim if job.has_tasks else None,
+        how_to_resume=_how_to_resume(job.id, record.state, resumes_from, at_limit),
     )
 
 
+def archived_summary(job: api.JobSummary) -> api.JobSummary:
+    """An archived summary as `summary` would give it. Release 0.3.0 kept the last load, and not how to resume."""
+    how = job.how_to_resume or _how_to_resume(job.id, job.state, job.saved, at_limit=False)
+    return structs.replace(job, load=None, upper=None, lower=None, slack_s=None, how_to_resume=how)
+
+
+def _how_to_resume(id: str, state: api.JobState, saved: int | None, at_limit: bool) -> str | None:
+    if state not in ("suspended", "failed", "cancelled"):
+        return None
+    resume = f"`ebbtide resume {id}`" + (" and a higher limit" if at_limit else "")
+    if saved is None:
+        return f"nothing is saved; start it again with {resume}"
+    amount = "1 iteration" if saved == 1 else f"{saved} iterations"
+    return f"{amount} saved; go on with {resume}, or with other code or parameters: `ebbtide submit --from {id} ...`"
+
+
 def _reason(job: Job) -> str:
-    record, wish = job.record, job.sizing.wish
+    record, advice = job.record, job.sizing.recommendation
     if job.ended:
         lines = (record.error or "").strip().splitlines()
         # A traceback begins with the place and ends with the cause.
@@ -51,26 +71,48 @@ def _reason(job: Job) -> str:
         return waiting
     if record.pinned:
         return f"pinned at {record.pinned} workers"
-    return wish.reason if wish else job.seating.record.reason
+    return advice.reason if advice else job.tasks.record.reason
 
 
 def obstacle(job: Job) -> str | None:
-    """What stands between the job and the size that it wants."""
-    record, seating, sizing = job.record, job.seating, job.sizing
-    if stopped := stopping.explain(job):
+    """Why the job does not have the size that it wants, or None if nothing holds it up."""
+    record, tasks, sizing = job.record, job.tasks, job.sizing
+    if stopped := _stop_reason(job):
         return stopped
+    if job.save_trouble:
+        return f"{'it waits to save its end' if job.phase == 'finishing' else 'saving is delayed'}: {job.save_trouble}"
+    if record.failed_starts > 1:
+        return f"{record.failed_starts} attempts in a row could not start; the last: {record.last_failure}"
     if sizing.wait is not None:
         return sizing.wait.reason
-    if not seating.seats and setbacks.delay_s(record):
-        return f"{record.setbacks} terms in a row broke before they saved, so it pauses before each new one"
-    if not seating.seats:
+    if not tasks.by_number and backoff.delay_s(record, job.context.speed):
+        pause = f"{record.setbacks} attempts in a row failed before they saved, so it pauses before each new one"
+        return f"{pause}; the last: {record.last_failure}"
+    if not tasks.by_number:
         return "waiting for the allocator's next pass"
     if record.state != "running":
-        return f"term {record.term} is starting on {job.size} workers"
+        return f"attempt {record.term} is starting on {job.size} workers"
     if job.phase is None:
         return "its coordinator has not yet reported to this controller"
-    if seating.in_flight:
-        return f"changing: {seating.record.reason}"
+    if tasks.in_flight:
+        return f"changing: {tasks.record.reason}"
     if sizing.declined is not None and job.wanted != job.size:
         return f"its last change was declined, and will be asked again: {sizing.declined}"
     return None
+
+
+def _stop_reason(job: Job) -> str | None:
+    """Why the job is suspending or suspended, if it is."""
+    record = job.record
+    if record.state == "suspending":
+        trouble = f": {job.save_trouble}" if job.save_trouble else ""
+        return f"saving before it {'is cancelled' if record.stop_cause == 'cancel' else 'suspends'}{trouble}"
+    if record.state != "suspended":
+        return None
+    where = f"suspended at iteration {record.iteration}"
+    if record.stop_cause == "limit":
+        limit = job.limit_reached(job.tasks.record.metered_at)
+        return f"{where}, because it reached {limit or 'a limit that has since been raised'}"
+    if record.stop_cause == "full_store":
+        return f"{where}, because the checkpoint store had no room for its end; make room, and resume it"
+    return f"{where}, when the cluster was shut down" if record.stop_cause == "shutdown" else where

@@ -1,19 +1,25 @@
-"""Code and inputs that no job owns yet. Each is recorded before it is stored, so one that is abandoned can be deleted.
+"""Uploads: the code and inputs of a submission that has not yet become a job.
 
-Every attempt has a key of its own in the checkpoint store, so a late deletion can never hit the bundle of a retry.
+An upload is recorded before any of it is stored, so that an abandoned one can be found and deleted. Each upload has its
+own key in the checkpoint store, so a late deletion can never hit the bundle of a retried submission.
 """
 
 from itertools import islice
+
+from msgspec import structs
 
 from ebbtide.control.core.outbox import Discard, Outbox
 from ebbtide.control.core.records import UploadRecord, code_key
 
 ABANDONED_S = 3600.0
-RENEW_S = 60.0  # how often the record of an upload that is under way is rewritten
+RENEW_S = 2.0  # how often the record of an upload that is under way is rewritten
+STALLED_S = 10.0  # an upload that has been idle for this long holds up no other copy of its submission
 _AT_ONCE = 4
 
 
 class Uploads:
+    """The open uploads. Each ends by being claimed for a new job, or by being abandoned and deleted."""
+
     def __init__(self, outbox: Outbox, records: dict[str, UploadRecord]) -> None:
         self._outbox = outbox
         self._open = dict(sorted(records.items(), key=lambda item: item[1].at))
@@ -37,18 +43,25 @@ class Uploads:
             self._outbox.write_last(f"uploads/{name}", self._open[name])
         return record.job
 
+    def is_under_way(self, now: float, job: str) -> bool:
+        return any(r.job == job and not r.given_up and abs(now - r.at) < STALLED_S for r in self._open.values())
+
+    def jobs(self) -> dict[str, str]:
+        """By name, the job that each open upload is for."""
+        return {name: record.job for name, record in self._open.items()}
+
     def abandon(self, name: str) -> None:
         """Its client has given up, so the upload can be deleted at once."""
         if name in self._open:
             self._discard(name)
 
     def abandon_all(self, job: str) -> None:
-        """The objects of a deleted job have been erased, and with them those of any upload for the same id."""
+        """Abandons every upload for this job id, because erasing a deleted job has erased their objects too."""
         for name in [name for name, record in self._open.items() if record.job == job]:
             self._discard(name)
 
     def claim(self, name: str) -> bool:
-        """Call it together with adding the job. False if the upload has been given up."""
+        """Hands the upload to its job. Call it in the step that adds the job. False if the upload was abandoned."""
         if name not in self._open or self._open[name].given_up:
             return False
         self._outbox.write(self._open.pop(name).job, f"uploads/{name}", None)
@@ -60,14 +73,13 @@ class Uploads:
                 self._discard(name)
 
     def _discard(self, name: str) -> None:
-        record = self._discarding[name] = self._open.pop(name)
-        record.given_up = True
+        record = self._discarding[name] = structs.replace(self._open.pop(name), given_up=True)
         self._outbox.write(record.job, f"uploads/{name}", record)
-        self._outbox.batch.chores.append(Discard(record.job, name, code_key(record.job, name)))
+        self._outbox.request(Discard(record.job, name, code_key(record.job, name)))
 
-    def done(self, now: float, chore: Discard, error: str | None) -> None:
-        del self._discarding[chore.upload]
+    def done(self, now: float, request: Discard, error: str | None) -> None:
+        del self._discarding[request.upload]
         if error is None:
-            self._outbox.write_last(f"uploads/{chore.upload}", None)
+            self._outbox.write_last(f"uploads/{request.upload}", None)
         else:
-            self._open[chore.upload] = UploadRecord(chore.job, now, given_up=True)
+            self._open[request.upload] = UploadRecord(request.job, now, given_up=True)

@@ -1,20 +1,23 @@
-"""The state as the API shows it. A view is a copy, so it can wait for the commit that it rests on."""
+"""Builds the API's views of the controller's state.
+
+A view is a copy, so a response can wait for its commit while the core moves on.
+"""
 
 from collections import Counter
 from typing import Literal
 
 from msgspec import structs
 
-from ebbtide.arithmetic.fingerprint import parts
+from ebbtide.arithmetic.fingerprint import parts, without
+from ebbtide.base.work import Work, each
 from ebbtide.control.core import summaries
 from ebbtide.control.core.archiver import LINGER_S
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
-from ebbtide.pool.machines import Machine, State
 from ebbtide.protocol import api
-from ebbtide.work import Work, each
+from ebbtide.scheduler.ledger_records import Machine, State
 
-SeatState = Literal["joining", "member", "leaving", "lost"]
+TaskState = Literal["joining", "member", "leaving", "lost"]
 
 
 def summary(core: Controller, now: float, job: Job) -> api.JobSummary:
@@ -22,26 +25,27 @@ def summary(core: Controller, now: float, job: Job) -> api.JobSummary:
 
 
 def status(core: Controller, now: float, job: Job) -> api.JobStatus:
-    request, origin, save_s = core.keys.request_of(job), job.submitted.origin, job.around.save_every_s
+    request, origin, save_s = core.keys.request_of(job), job.submitted.origin, job.context.save_every_s
     return api.JobStatus(
         **structs.asdict(summary(core, now, job)),
         spec=job.spec,
         term=job.record.term,
         phase=job.phase,
-        machines=dict(job.seating.member_slots),
+        machines=dict(job.tasks.member_slots),
         error=job.record.error,
         save_trouble=job.save_trouble,
         request=request and scale_status(job, request),
         shadow_s=job.record.shadow_s,
+        fixed_machine_minutes=core.accounts.fixed_minutes(job),
         from_job=job.submitted.from_job,
         origin=api.Origin(origin.iteration, origin.stopped) if origin else None,
-        arithmetic=parts(job.record.arithmetic),
-        slowed_save_s=save_s if job.seating.seats and save_s > job.around.tuning.save_every_s else None,
+        arithmetic=parts(without(job.record.arithmetic, job.unused_libraries)),
+        slowed_save_s=save_s if job.has_tasks and save_s > job.context.tuning.save_every_s else None,
     )
 
 
 def scale_status(job: Job, request: api.ScaleStatus) -> api.ScaleStatus:
-    """A queued request gives the reason of the moment."""
+    """The status of a scaling request. For a queued one, the reason is whatever holds it up now."""
     if request.state != "queued":
         return request
     return structs.replace(request, reason=summaries.obstacle(job) or "waiting for the allocator's next pass")
@@ -52,36 +56,36 @@ def explanation(core: Controller, now: float, job: Job, decisions: list[api.Deci
     return api.Explanation(status(core, now, job), _why_this_size(job), growing, shrinking, decisions)
 
 
-def seats(core: Controller, job: Job) -> list[api.SeatView]:
-    seating, views = job.seating, []
-    present = {*seating.members, seating.record.in_charge}
-    newest = seating.record.assignment
-    named = {*newest.workers, newest.coordinator} if newest and seating.in_flight else present
-    for number, seat in seating.seats.items():
-        state: SeatState = "leaving" if number not in named else "member" if number in present else "joining"
-        found = core.agents.status(seat.machine, job.id, number)
-        host, pid = core.agents.host(seat.machine), found.pid if found else 0
-        views.append(api.SeatView(number, seat.role, seat.machine, host, pid, state if seat.lost is None else "lost"))
+def tasks(core: Controller, job: Job) -> list[api.TaskView]:
+    views = []
+    present = {*job.tasks.members, job.tasks.record.in_charge}
+    newest = job.tasks.record.assignment
+    named = {*newest.workers, newest.coordinator} if newest and job.tasks.in_flight else present
+    for number, task in job.tasks.by_number.items():
+        state: TaskState = "leaving" if number not in named else "member" if number in present else "joining"
+        found = core.agents.status(task.machine, job.id, number)
+        host, pid = core.agents.host(task.machine), found.pid if found else 0
+        views.append(api.TaskView(number, task.role, task.machine, host, pid, state if task.lost is None else "lost"))
     return views
 
 
-def handoff(core: Controller, job: Job) -> api.Handoff | None:
-    assignment = job.seating.record.assignment
+def handoff(core: Controller, job: Job) -> api.HandoffView | None:
+    assignment = job.tasks.record.assignment
     if assignment is None or job.phase not in ("preparing", "switching"):
         return None
-    parties = sorted((seat for seat in seats(core, job) if seat.state != "lost"), key=lambda s: s.state == "member")
-    to_workers = len(assignment.workers) if job.seating.in_flight else job.size
-    return api.Handoff(
+    parties = sorted((task for task in tasks(core, job) if task.state != "lost"), key=lambda s: s.state == "member")
+    to_workers = len(assignment.workers) if job.tasks.in_flight else job.size
+    return api.HandoffView(
         job.id, job.spec.name, job.record.term, assignment.number, job.phase, job.size, to_workers, parties
     )
 
 
 def log_ended(core: Controller, now: float, job: Job) -> bool:
-    """An agent sends a seat's last lines before it stops listing the seat."""
+    """Whether no more lines can come. An agent sends a task's last lines before it stops listing the task."""
     if job.record.ended_at is None:
         return False
-    agents = filter(None, map(core.agents.known.get, job.former))
-    return now - job.record.ended_at > LINGER_S or not any(seat.job == job.id for a in agents for seat in a.seats)
+    agents = filter(None, map(core.agents.known.get, job.former_slots))
+    return now - job.record.ended_at > LINGER_S or not any(task.job == job.id for a in agents for task in a.tasks)
 
 
 def stored_bytes(core: Controller) -> int:
@@ -103,7 +107,7 @@ def machine(core: Controller, known: Machine) -> api.MachineView:
         draining=known.state is State.DRAINING,
         reason=known.reason,
         arithmetic=parts(known.arithmetic),
-        claimed=sum(workers * core.jobs[job].seating.share for job, workers in jobs.items()),
+        claimed=sum(workers * core.jobs[job].tasks.share for job, workers in jobs.items()),
     )
 
 
@@ -129,27 +133,29 @@ def fleet(core: Controller, now: float) -> Work[api.Fleet]:
         slots=sum(ledger.machines[machine].slots for machine in core.machines.serving()),
         boot_s=ledger.boot_s,
         trouble=ledger.trouble(at),
-        queue=[job for job in jobs if job.state == "queued" or active[job.id].sizing.wait],
+        queue=[
+            job for job in jobs if job.state == "queued" or (active[job.id].sizing.wait and job.wanted > job.workers)
+        ],
         jobs=sorted(jobs, key=lambda job: (job.slack_s is None, job.slack_s)),
     )
 
 
 def _why_this_size(job: Job) -> str:
-    if job.ended or not job.seating.seats:
+    if job.ended or not job.has_tasks:
         return f"it has no workers: it is {job.record.state}"
-    limits, assignment = job.record.limits, job.seating.record.assignment
+    limits, assignment = job.record.limits, job.tasks.record.assignment
     bounds = f"fixed size {limits.workers}, limits {limits.min_workers} to {limits.max_workers}"
     granted = len(assignment.workers) if assignment else 0
-    claim = job.seating.record.claim
+    claim = job.tasks.record.claim
     cores = "" if claim is None else f" on a claim of {claim:.1f} cores"
-    return f"{job.size} workers{cores} ({bounds}); it was last granted {granted}: {job.seating.record.reason}"
+    return f"{job.size} workers{cores} ({bounds}); it was last granted {granted}: {job.tasks.record.reason}"
 
 
 def _why_not(job: Job, grow: bool) -> str:
-    record, wish, size = job.record, job.sizing.wish, job.size
+    record, advice, size = job.record, job.sizing.recommendation, job.size
     if job.ended:
         return f"it is {record.state}"
-    if not job.seating.members:
+    if not job.tasks.members:
         return summaries.obstacle(job) or "it has not started"
     if job.wanted > size if grow else job.wanted < size:
         return f"it wants {job.wanted} workers: {summaries.obstacle(job) or 'the allocator has yet to answer'}"
@@ -157,9 +163,11 @@ def _why_not(job: Job, grow: bool) -> str:
         return f"it is pinned at {record.pinned} workers"
     if size >= record.limits.max_workers if grow else size <= record.limits.min_workers:
         return f"it is at its {'maximum' if grow else 'minimum'} of {size} workers"
-    if wish is None:
+    if advice is None:
         return "its load has not been measured yet"
-    name, threshold = ("upper", wish.upper) if grow else ("lower", wish.lower)
-    side = "above" if wish.load > threshold else "below" if wish.load < threshold else "at"
-    gauges = f"load {wish.load:.2f} is {side} the {name} threshold {threshold:.2f}, with {wish.slack_s:.1f} s of slack"
-    return f"{gauges}; {job.spec.policy} says: {wish.reason}"
+    name, threshold = ("upper", advice.upper) if grow else ("lower", advice.lower)
+    side = "above" if advice.load > threshold else "below" if advice.load < threshold else "at"
+    figures = (
+        f"load {advice.load:.2f} is {side} the {name} threshold {threshold:.2f}, with {advice.slack_s:.1f} s of slack"
+    )
+    return f"{figures}; {job.spec.policy} says: {advice.reason}"

@@ -1,1 +1,10 @@
-"""Runs the controller's core on sockets, the stores and the cloud."""
+"""Runs the controller's core on real sockets, stores and clouds. The shell does the I/O and makes no decisions.
+
+server        the process: stands by, leads, and stands by again
+leader        one leader term: passes events to the core, commits its writes, and then acts on its output
+clock         the cluster's clock, which goes on from one leader term to the next
+connections   the links to agents and coordinators
+background    calls to the cloud and the checkpoint store
+slicing       shares the event loop between long work and urgent work
+http, routes  the HTTP API; `call` is one request, and `health` and `metrics` are served by standbys too
+"""

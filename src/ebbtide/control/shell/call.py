@@ -1,4 +1,4 @@
-"""One request to the leader, and the checks on its parts."""
+"""One HTTP request to the leader: parsing and checking its parts, and finding the jobs that it names."""
 
 import asyncio
 import contextlib
@@ -17,16 +17,17 @@ from msgspec import Struct, structs
 
 from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.archive.formats import Entry, Query, StoredJob, View
+from ebbtide.control.core import views
 from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError, Refusal, UnknownError
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
-from ebbtide.control.shell.spell import Spell
-from ebbtide.protocol.api import KEY_HEADER, MAX_KEY_CHARS, MAX_WAIT_S
+from ebbtide.control.shell.leader import LeaderTerm
+from ebbtide.protocol.api import KEY_HEADER, MAX_KEY_CHARS, MAX_WAIT_S, JobStatus
 from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError
-from ebbtide.store.checkpoint import DamagedError
+from ebbtide.store.redundancy import DamagedError
 
 _SMALL_BODY_BYTES = 4096
-_LOOKUPS = 10  # of one request, each overtaken by a new version of the catalogue, before it is told to try again
+_LOOKUPS = 10  # how often a request rereads a catalogue that keeps changing, before the client must retry
 _KEY = re.compile(rf"[A-Za-z0-9][\w.:@+=-]{{0,{MAX_KEY_CHARS - 1}}}", re.ASCII)
 
 T = TypeVar("T")
@@ -37,7 +38,7 @@ MAX_VALUES = 200_000  # far more than fit in a job's parameters, and few enough 
 
 
 class TooLargeError(Refusal):
-    pass
+    """The request, or the response that it asks for, is over a size limit."""
 
 
 class LostError(Refusal):
@@ -45,24 +46,24 @@ class LostError(Refusal):
 
 
 class _Overtaken(Exception):
-    """The archive has changed since it was read."""
+    """The catalogue has changed since it was read, so the lookup must be repeated."""
 
 
-@dataclass
+@dataclass(frozen=True)
 class Call:
     """What a route is given: the request, and the ways to reach jobs wherever they are kept."""
 
     request: web.Request
-    spell: Spell
+    leader: LeaderTerm
     found: Job | None = None  # the job in the path of a GET, looked up before its route runs
 
     @property
     def core(self) -> Controller:
-        return self.spell.core
+        return self.leader.core
 
     @property
     def now(self) -> float:
-        return self.spell.now()
+        return self.leader.now()
 
     @property
     def name(self) -> str:
@@ -70,11 +71,12 @@ class Call:
 
     @property
     def job(self) -> Job:
-        """An archived job is a copy, which must not be changed."""
-        return self.found or self.spell.commands.find(self.name)
+        """The job in the path. If it is archived this is a temporary copy, which must not be changed."""
+        return self.found or self.leader.commands.find(self.name)
 
     @property
     def key(self) -> str:
+        """The request's idempotency key."""
         key = self.request.headers.get(KEY_HEADER, "")
         if not _KEY.fullmatch(key):
             raise InvalidError(
@@ -85,6 +87,9 @@ class Call:
     @property
     def wait_s(self) -> float:
         return min(self.number("wait", 0.0), MAX_WAIT_S)
+
+    def status(self, job: Job) -> JobStatus:
+        return views.status(self.core, self.now, job)
 
     def number(self, name: str, default: T) -> float | T:
         text = self.request.query.get(name)
@@ -109,34 +114,34 @@ class Call:
         raise TooLargeError(f"the body is over the limit of {limit} bytes")
 
     async def find(self, name: str) -> Job:
-        """By id or name, to be read. An archived job stays in the archive."""
+        """Finds a job by id or name, for reading only. An archived job stays in the archive."""
         if self._query(name) is None:
-            return self.spell.commands.find(name)
-        return await self.apply([name], lambda _: self.spell.commands.find(name))
+            return self.leader.commands.find(name)
+        return await self.apply([name], lambda _: self.leader.commands.find(name))
 
     async def apply(self, names: Sequence[str], change: Callable[[float], T]) -> T:
-        """Like `Spell.apply`, for a change that looks for these jobs. Those that are archived are lent to the core."""
+        """Like `LeaderTerm.apply`, but any archived job among `names` is loaded into the core for the change."""
 
         def with_jobs(now: float, found: Mapping[str, tuple[Entry, StoredJob]]) -> T:
-            with self.core.archiver.lending(now, list(found.values())):
+            with self.core.archiver.restoring(now, list(found.values())):
                 return change(now)
 
-        return await self._resolve(names, lambda entry: (entry, self.spell.catalogue.load(entry)), with_jobs)
+        return await self._resolve(names, lambda entry: (entry, self.leader.catalogue.load(entry)), with_jobs)
 
     async def resolve(self, names: Sequence[str], change: Callable[[float, Mapping[str, Entry]], T]) -> T:
-        """Like `Spell.apply`. `change` is also given the entry for each of the names that means an archived job."""
+        """Like `LeaderTerm.apply`. `change` is also given the catalogue entry of each archived job among `names`."""
         return await self._resolve(names, lambda entry: entry, change)
 
     async def archived(self, view: View, read: Callable[[Catalogue], T], *, quick: bool = False) -> T:
-        """Reads the catalogue. Reads that are not quick take turns, which bounds their memory."""
+        """Reads the catalogue. Only a few reads that are not `quick` run at once, which bounds their memory."""
         try:
-            return await self.stored(lambda: read(self.spell.catalogue), None if quick else self.spell.scans)
+            return await self.stored(lambda: read(self.leader.catalogue), None if quick else self.leader.scans)
         except LostError:
-            await self.spell.apply(lambda _: self.core.archiver.found_damaged(view.root))
+            await self.leader.apply(lambda _: self.core.archiver.found_damaged(view.root))
             raise BusyError("the catalogue of ended jobs is damaged, and is being rebuilt") from None
 
     async def stored(self, work: Callable[[], T], threads: Executor | None = None) -> T:
-        """Does blocking work on the checkpoint store."""
+        """Does blocking work on the checkpoint store in a thread, and turns the store's errors into refusals."""
         try:
             return await asyncio.get_running_loop().run_in_executor(threads, work)
         except StoreFullError as error:  # unlike an outage, this does not pass while the client retries
@@ -151,7 +156,7 @@ class Call:
     async def _resolve(
         self, names: Sequence[str], load: Callable[[Entry], U], change: Callable[[float, Mapping[str, U]], T]
     ) -> T:
-        """The archive is read while the core goes on, so `change` is made only if what was read is still true."""
+        """The core keeps running while the archive is read, so `change` is made only if what was read still holds."""
         answers: dict[str, tuple[Query | None, Entry | None]] = {}
         loaded: dict[str, U | LostError] = {}
 
@@ -178,22 +183,22 @@ class Call:
                     except LostError as error:  # or the job has just been deleted, which `attempt` finds out
                         loaded[name] = error
             with contextlib.suppress(_Overtaken):
-                return await self.spell.apply(attempt)
+                return await self.leader.apply(attempt)
         raise BusyError("the archive of ended jobs is changing too quickly")
 
     def _query(self, name: str) -> Query | None:
         try:
-            in_memory = self.spell.commands.find(name)
+            in_memory = self.leader.commands.find(name)
         except UnknownError:
             in_memory = None
         return self.core.archiver.query(name, in_memory)
 
 
 def decode_body(data: bytes, kind: type[T]) -> T:
-    """Lets through only what the controller can record.
+    """Decodes a JSON body, and refuses any value that the record store cannot encode.
 
-    A value that JSON can carry and the records cannot would fail at the commit, far from its request, and end the
-    leader's term. The client would then take the same request to the next leader. So every body is checked here.
+    Such a value would fail only at the commit, and end the leader term. The client would then send the same request to
+    the next leader, and end that one too.
     """
     try:
         if sum(map(data.count, b",[{")) > MAX_VALUES:

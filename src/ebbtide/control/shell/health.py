@@ -1,32 +1,42 @@
-"""Finds what keeps a controller from working properly, so that every answer can name the cause."""
+"""Detects what keeps a controller from working properly, so that `/health` and refusals can name the cause."""
 
 import asyncio
 import logging
 from pathlib import Path
 
+from ebbtide.base.diskspace import full_disk_warning
 from ebbtide.control.settings import Settings
-from ebbtide.control.shell.http import Office
-from ebbtide.diskspace import full_disk_warning
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.records import Records, SqliteSpec
 
-LOOK_EVERY_S = 1.0
+_CHECK_EVERY_S = 1.0
 
 log = logging.getLogger(__name__)
 
 
-async def watch_health(office: Office, records: Records) -> None:
-    """Keeps the office's trouble and warnings up to date, on a standby as on the leader. Runs until cancelled."""
-    name, folders = office.settings.name, _folders_written(office.settings)
-    while True:
-        office.trouble = records.trouble and f"{name} cannot lead: {records.trouble}"
-        warning = await asyncio.to_thread(full_disk_warning, name, folders)
-        if warning and warning not in office.warnings:
-            log.warning("%s", warning)
-        elif office.warnings and not warning:  # repeats the cause, since the log itself may have had no room for it
-            log.info("there is room again; until now %s", office.warnings[0])
-        office.warnings = [warning] if warning else []
-        await asyncio.sleep(LOOK_EVERY_S)
+class Health:
+    """Watches the record store and the disks that this process writes to, on a standby as on the leader."""
+
+    def __init__(self, settings: Settings, records: Records) -> None:
+        self.warnings: list[str] = []  # what the operator must fix, such as a full disk
+        self._settings = settings
+        self._records = records
+
+    def why_not_leading(self) -> str:
+        name, trouble = self._settings.name, self._records.trouble
+        return "; ".join([f"{name} cannot lead: {trouble}" if trouble else f"{name} is a standby", *self.warnings])
+
+    async def watch_disks(self) -> None:
+        """Keeps `warnings` up to date until it is cancelled."""
+        folders = _folders_written(self._settings)
+        while True:
+            warning = await asyncio.to_thread(full_disk_warning, self._settings.name, folders)
+            if warning and warning not in self.warnings:
+                log.warning("%s", warning)
+            elif self.warnings and not warning:  # repeats the cause, since the log itself may have had no room for it
+                log.info("there is room again; until now %s", self.warnings[0])
+            self.warnings = [warning] if warning else []
+            await asyncio.sleep(_CHECK_EVERY_S)
 
 
 def _folders_written(settings: Settings) -> dict[str, Path]:

@@ -1,9 +1,12 @@
-"""The HTTP server: who may ask, how a refusal looks, and that no answer leaves before what it rests on is recorded."""
+"""The HTTP application: authentication, the status codes of refusals, and the wrapper round every leader's route.
+
+The wrapper holds each response until the state that it shows has been committed to the record store. A client therefore
+never sees something that a crash of the controller could undo.
+"""
 
 import hmac
 import os
-from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
+from collections.abc import Callable
 
 import msgspec
 from aiohttp import web
@@ -15,78 +18,67 @@ from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError
 from ebbtide.control.settings import Settings
 from ebbtide.control.shell import metrics
 from ebbtide.control.shell.call import Call, TooLargeError
-from ebbtide.control.shell.routes import ROUTES
-from ebbtide.control.shell.spell import Spell
-from ebbtide.control.shell.turns import in_slices
+from ebbtide.control.shell.health import Health
+from ebbtide.control.shell.leader import LeaderTerm
+from ebbtide.control.shell.routes import ROUTES, Route
+from ebbtide.control.shell.slicing import in_slices
 from ebbtide.protocol import api
 from ebbtide.web import routes as page
 
 _STATUS = {InvalidError: 400, UnknownError: 404, ConflictError: 409, TooLargeError: 413, BusyError: 503}
 
 
-@dataclass
-class Office:
-    settings: Settings
-    timings: metrics.Timings
-    spell: Spell | None = None  # while this controller leads
-    trouble: str | None = None  # why this controller cannot lead, if it is more than a standby
-    warnings: list[str] = field(default_factory=list)  # what the operator must mend, such as a full disk
+def application(
+    settings: Settings, health: Health, timings: metrics.Timings, current_leader: Callable[[], LeaderTerm | None]
+) -> web.Application:
+    """`current_leader` returns None while this controller is a standby."""
 
-
-def application(office: Office) -> web.Application:
     @web.middleware
     async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
         is_open = request.path == "/health" or request.path in page.PUBLIC_PATHS
-        if not is_open and not _bears(request, office.settings.token):
+        if not is_open and not _has_token(request, settings.token):
             response = _problem(401, "the token is missing or wrong: send `Authorization: Bearer TOKEN`")
             response.headers["WWW-Authenticate"] = "Bearer"
             return response
         try:
             return await handler(request)
         except Refusal as refusal:
-            if request.writer.output_size and request.transport:  # a streamed answer must not pass for a whole one
+            if request.writer.output_size and request.transport:  # a partly streamed response must not look complete
                 request.transport.abort()
             return _problem(_STATUS.get(type(refusal), 500), str(refusal))
         except web.HTTPException as error:
             return _problem(error.status, f"{error.reason}: {request.method} {request.path[:200]}")
 
-    async def health(request: web.Request) -> web.Response:
-        spell = office.spell
-        return _json(
-            api.Health(
-                office.settings.name,
-                spell is not None,
-                spell.core.outbox.leader if spell else None,
-                os.getpid(),
-                office.warnings,
-            )
-        )
+    async def get_health(request: web.Request) -> web.Response:
+        leader = current_leader()
+        number = leader.core.outbox.leader if leader else None
+        return _json(api.Health(settings.name, leader is not None, number, os.getpid(), health.warnings))
 
-    async def measure(request: web.Request) -> web.Response:
-        spell = office.spell
-        state = (
-            (spell.core, await in_slices(views.fleet(spell.core, spell.now())), spell.switchboard.reports)
-            if spell
+    async def get_metrics(request: web.Request) -> web.Response:
+        leader = current_leader()
+        shown = (
+            (leader.core, await in_slices(views.fleet(leader.core, leader.now())), leader.connections.reports)
+            if leader
             else ()
         )
-        return web.Response(body=metrics.render(office.timings, *state), headers={"Content-Type": CONTENT_TYPE_LATEST})
+        return web.Response(body=metrics.render(timings, *shown), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
-    def led(route: Callable[[Call], Awaitable[object]]) -> Handler:
+    def as_leader(route: Route) -> Handler:
         async def handle(request: web.Request) -> web.StreamResponse:
-            spell = office.spell
-            if spell is None:
-                raise BusyError("; ".join([office.trouble or f"{office.settings.name} is a standby", *office.warnings]))
+            leader = current_leader()
+            if leader is None:
+                raise BusyError(health.why_not_leading())
             try:
-                call = Call(request, spell)
+                call = Call(request, leader)
                 if request.method != "POST" and "job" in request.match_info:
-                    call.found = await call.find(call.name)
+                    call = Call(request, leader, await call.find(call.name))
                 answer = await route(call)
             except (UnknownError, ConflictError):
-                await spell.committed()  # these tell of the state too
+                await leader.committed()  # these refusals also reveal state
                 raise
             response = answer if isinstance(answer, web.StreamResponse) else _json(answer)
             if not response.prepared:  # a route that streams has waited for the commit itself
-                await spell.committed(
+                await leader.committed(
                     answer.id if isinstance(answer, api.JobStatus) and request.method == "GET" else None
                 )
             return response
@@ -94,13 +86,13 @@ def application(office: Office) -> web.Application:
         return handle
 
     app = web.Application(middlewares=[guard])
-    app.add_routes([web.route(method, f"/v1{path}", led(route)) for method, path, route in ROUTES])
-    app.add_routes([web.get("/health", health), web.get("/metrics", measure)])
+    app.add_routes([web.route(method, f"/v1{path}", as_leader(route)) for method, path, route in ROUTES])
+    app.add_routes([web.get("/health", get_health), web.get("/metrics", get_metrics)])
     page.add_routes(app)
     return app
 
 
-def _bears(request: web.Request, token: str | None) -> bool:
+def _has_token(request: web.Request, token: str | None) -> bool:
     given = request.headers.get("Authorization", "").encode(errors="replace")
     return token is None or hmac.compare_digest(given, f"Bearer {token}".encode())
 

@@ -10,14 +10,14 @@ from prometheus_client.registry import Collector
 
 from ebbtide.control.core import views
 from ebbtide.control.core.controller import Controller
-from ebbtide.pool.machines import State
 from ebbtide.protocol.api import ENDED, Fleet, JobState
+from ebbtide.scheduler.ledger_records import State
 
 _BUCKETS = (0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1, 3, 10)
 
 
 class Timings:
-    """Of this process, over all its spells."""
+    """The metrics that this process accumulates, over all its leader terms."""
 
     def __init__(self) -> None:
         self.registry = registry = CollectorRegistry()
@@ -29,6 +29,8 @@ class Timings:
 
 
 class _State(Collector):
+    """The metrics that are computed from the core's state at each scrape."""
+
     def __init__(self, core: Controller | None, fleet: Fleet | None, reports: int) -> None:
         self._core, self._fleet, self._reports = core, fleet, reports
 
@@ -77,7 +79,7 @@ class _State(Collector):
             "machines_launched": ("Machines launched", totals.launched),
             "boots_failed": ("Machines that never came up", totals.failed_boots),
             "orphans": ("Machines found that no launch accounts for", totals.orphans),
-            "reports": ("Reports from agents and coordinators, in this spell as leader", self._reports),
+            "reports": ("Reports from agents and coordinators, in this leader term", self._reports),
         }
         for name, (text, value) in counters.items():
             yield CounterMetricFamily(f"ebbtide_{name}", text, value)

@@ -9,24 +9,25 @@ from collections.abc import Callable
 
 from aiohttp import web
 
+from ebbtide.base.history import History
+from ebbtide.base.service import ServiceError
 from ebbtide.cloud.provider import Provider
 from ebbtide.cloud.spec import ProviderSpec, open_provider
 from ebbtide.control.settings import Settings
-from ebbtide.control.shell.errands import Outside
-from ebbtide.control.shell.health import watch_health
-from ebbtide.control.shell.http import Office, application
+from ebbtide.control.shell.background import Resources
+from ebbtide.control.shell.clock import CloudClock
+from ebbtide.control.shell.health import Health
+from ebbtide.control.shell.http import application
+from ebbtide.control.shell.leader import LeaderTerm
 from ebbtide.control.shell.metrics import Timings
-from ebbtide.control.shell.spell import Spell
-from ebbtide.history import History
-from ebbtide.net import link
-from ebbtide.net.acceptor import Acceptor
-from ebbtide.net.authority import Authority
-from ebbtide.net.identity import CONTROLLER, server_context
-from ebbtide.net.lobby import Lobby
-from ebbtide.net.sockets import is_loopback, listen, split_address
-from ebbtide.service import ServiceError
 from ebbtide.store.blobs import open_blobs
 from ebbtide.store.records import DeposedError, Leadership, Records, RecordsError, open_records
+from ebbtide.transport import link
+from ebbtide.transport.acceptor import Acceptor, HandshakeQueue
+from ebbtide.transport.authority import Authority
+from ebbtide.transport.identity import CONTROLLER, server_context
+from ebbtide.transport.network import Network
+from ebbtide.transport.sockets import is_loopback, listen, split_address
 
 _MAX_REPORT_BYTES = 16 << 20
 _RESIGN_S = 3.0
@@ -43,8 +44,8 @@ async def serve(settings: Settings, open_cloud: Callable[[ProviderSpec, str], Pr
         link_address = split_address(settings.link)
     except ValueError as error:
         raise ServiceError(str(error)) from None
-    # Full collections scan every job and seat. The core makes next to no cycles, so they can be rare. The others
-    # come often, so that each is short.
+    # Full collections scan every job and task, and the core makes almost no cycles, so they are made rare. Young
+    # collections are frequent, so that each is short.
     gc.set_threshold(5000, 1, 5000)
     async with contextlib.AsyncExitStack() as stack:
         history = History("controller", settings.history, name=settings.name, pid=os.getpid())
@@ -53,62 +54,80 @@ async def serve(settings: Settings, open_cloud: Callable[[ProviderSpec, str], Pr
         stack.push_async_callback(provider.close)
         records = open_records(settings.records)
         stack.push_async_callback(records.close)
-        outside = Outside(settings, authority, provider, open_blobs(settings.blobs), history, Lobby())
-        office = Office(settings, Timings())
-        stack.callback(asyncio.create_task(watch_health(office, records)).cancel)
+        cloud_clock, blobs = CloudClock(provider), open_blobs(settings.blobs)
+        resources = Resources(settings, authority, provider, cloud_clock, blobs, history, HandshakeQueue())
+        health, timings = Health(settings, records), Timings()
+        candidate = _Candidate(resources, records, timings)
+        stack.callback(asyncio.create_task(health.watch_disks()).cancel)
 
         identity = authority.issue(CONTROLLER, list(dict.fromkeys([api_host, *settings.hosts])))
         links = link.Server(
             listen(*link_address),
             identity,
+            Network(),
             target=CONTROLLER,
             secret_for=lambda name: authority.secret_for(name) if name.startswith(("launch-", "job-")) else None,
-            on_link=lambda new: office.spell.switchboard.connect(new) if office.spell else new.close(),
-            admitting=lambda: office.spell is not None,
+            on_link=lambda new: candidate.leader.connections.connect(new) if candidate.leader else new.close(),
+            admitting=lambda: candidate.leader is not None,
             max_frame=_MAX_REPORT_BYTES,
-            lobby=outside.lobby,
+            handshake_queue=resources.handshake_queue,
         )
         stack.callback(links.close)
-        runner = web.AppRunner(application(office), access_log=None, shutdown_timeout=1.0, handler_cancellation=True)
+        app = application(settings, health, timings, lambda: candidate.leader)
+        runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0, handler_cancellation=True)
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
         tls = None if is_loopback(api_host) else server_context(identity)
         assert runner.server is not None
         stack.callback(Acceptor(listen(api_host, api_port), runner.server, tls).close)
+        await cloud_clock.read()
+        stack.callback(asyncio.create_task(cloud_clock.keep_reading()).cancel)
         while True:
-            await _lead_once(outside, records, office)
-            gc.collect()  # a spell that has ended is one large cycle
+            await candidate.lead_once()
+            gc.collect()  # a `LeaderTerm` that has ended is one large reference cycle
 
 
-async def _lead_once(outside: Outside, records: Records, office: Office) -> None:
-    log.info("%s stands by", outside.settings.name)
-    leadership: Leadership | None = None
-    try:
-        leadership = await records.lead(outside.settings.name)
-        loaded = await leadership.load("")
+class _Candidate:
+    """Competes for the leadership, and runs a `LeaderTerm` whenever it wins."""
+
+    def __init__(self, resources: Resources, records: Records, timings: Timings) -> None:
+        self.leader: LeaderTerm | None = None
+        self._resources = resources
+        self._records = records
+        self._timings = timings
+
+    async def lead_once(self) -> None:
+        """Stands by until this controller leads, and returns when that leader term has ended."""
+        resources = self._resources
+        log.info("%s stands by", resources.settings.name)
+        leadership: Leadership | None = None
         try:
-            office.spell = Spell(outside, leadership, loaded, office.timings)
-        except ValueError as error:
-            raise ServiceError(f"the records cannot be used: {error}") from None
-        log.info("%s leads, as number %d, with %d records", outside.settings.name, leadership.number, len(loaded))
-        del loaded
-        await office.spell.run()
-        log.warning("deposed")
-        return
-    except DeposedError as error:
-        log.warning("deposed: %s", error)
-        return
-    except RecordsError as error:
-        log.warning("the record store: %s", error)
-    except ServiceError:
-        raise
-    except Exception:
-        log.exception("starting afresh from the records, after an error")
-    finally:
-        office.spell = None
-        if leadership is not None:
-            outside.history.note("deposed", leader=leadership.number)
-            with contextlib.suppress(RecordsError, DeposedError, TimeoutError):
-                async with asyncio.timeout(_RESIGN_S):
-                    await leadership.resign()
-    await asyncio.sleep(_AFTER_TROUBLE_S)
+            leadership = await self._records.lead(resources.settings.name)
+            loaded = await leadership.load("")
+            try:
+                self.leader = LeaderTerm(resources, leadership, loaded, self._timings)
+            except ValueError as error:
+                raise ServiceError(f"the records cannot be used: {error}") from None
+            log.info("%s leads, as number %d, with %d records", resources.settings.name, leadership.number, len(loaded))
+            del loaded
+            await self.leader.run()
+            log.warning("deposed")
+            return
+        except DeposedError as error:
+            log.warning("deposed: %s", error)
+            return
+        except RecordsError as error:
+            log.warning("the record store: %s", error)
+        except ServiceError:
+            raise
+        except Exception:
+            self._timings.errors.inc()
+            log.exception("starting afresh from the records, after an error")
+        finally:
+            self.leader = None
+            if leadership is not None:
+                resources.history.note("deposed", leader=leadership.number)
+                with contextlib.suppress(RecordsError, DeposedError, TimeoutError):
+                    async with asyncio.timeout(_RESIGN_S):
+                        await leadership.resign()
+        await asyncio.sleep(_AFTER_TROUBLE_S)

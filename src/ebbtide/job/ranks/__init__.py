@@ -6,13 +6,14 @@ it. A block that moves is built again on its new worker, and its saved variables
 
     rank        builds blocks from the job's files; `cloning` builds them from a job object, for `ebbtide.run`
     reimport    the statements of a module that `cloning` repeats for each block
-    effects     what the constructor has changed outside the job, which `cloning` undoes before it repeats it
+    construction, effects      how a job object was constructed and what that changed, so that `cloning` can repeat it
     context     what the blocks of a process take turns with: modules, global generators, environment, loggers
     settings    the streams, loggers and warning filters that a hook has changed
     temporary   the block's temporary folder
     native      the static variables of the job's own compiled libraries
     objects     sorts Python objects by how they can be saved; `resources` deals with files, pools and the like
     inventory   notes what a build has made; `saving` and `restoring` carry the variables from one build to another
+    snapshot    proves that the variables have not changed since they were last saved
     sets        keeps the order of a set
     sharing     work and memory that the blocks of a process can share unnoticed; `memos` is their `lru_cache`
 """

@@ -22,10 +22,9 @@ from typing import Any
 
 import numpy as np
 
-from ebbtide.job import construction
 from ebbtide.job.api import Job, JobError
-from ebbtide.job.callers import is_own_installation, is_users_file
-from ebbtide.job.ranks import effects, inventory, memos, native, objects, resources, sets, sharing
+from ebbtide.job.loading.user_code import is_own_installation, is_users_file
+from ebbtide.job.ranks import construction, effects, inventory, memos, native, objects, resources, sets, sharing
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.objects import Kind
 from ebbtide.job.ranks.rank import Rank, Ranks, adapt_libraries
@@ -178,9 +177,8 @@ class _Copier(pickle.Pickler):
             return self._is_shared(cls)
         if cls is _LRU_CACHE:
             return kind is Kind.GLOBAL
-        if (
-            kind is Kind.HANDLE and cls.__name__ == "CPUDispatcher"
-        ):  # Numba must read the block's globals as it compiles
+        if kind is Kind.HANDLE and cls.__name__ == "CPUDispatcher":
+            # A kernel that is not compiled yet is copied, so that Numba reads the block's own globals.
             return bool(obj.overloads) or not sharing.Inputs(obj, self.own).digest
         if kind is Kind.MUTABLE and issubclass(cls, type):
             self.bare |= {obj} if _is_bare(obj) else set()
@@ -246,12 +244,12 @@ def _names_in(code: CodeType) -> set[str]:
 
 
 class ClonedRanks(Ranks):
-    """Is made by `cloned_ranks`. The job object that it is given is never changed."""
+    """Builds each block as a copy of one job object, which it never changes. Use it through `cloned_ranks`."""
 
     def __init__(self, job: Job, caller: Context) -> None:
         super().__init__(job)
         self._caller, self._record = caller, construction.record_of(job)
-        marks = construction.marks_of(job, vars(job))  # before copying gives its C objects a `__dict__`
+        checksums = construction.checksums_of(job, vars(job))  # before copying gives its C objects a `__dict__`
         for number in signal.valid_signals():
             handler: Any = signal.getsignal(number)
             if hasattr(handler, "__code__") and is_users_file(handler.__code__.co_filename):
@@ -281,7 +279,7 @@ class ClonedRanks(Ranks):
                 native.watch_module(module, afresh=True)
         caller.capture()
         self._images = {name: image for name, image in caller.images.items() if name not in unseeded}
-        self._per_rank: set[str] | None = self._attributes_that_vary(marks)
+        self._per_rank: set[str] | None = self._attributes_that_vary(checksums)
 
     def build(self, index: int, again: bool) -> Rank:
         return self._copy(index)[0]
@@ -331,21 +329,27 @@ class ClonedRanks(Ranks):
         attributes |= copied | attributes
 
     def _attributes_that_vary(self, now: dict[str, bytes]) -> set[str] | None:
-        """If two more runs of the constructor disagree: what it has set, unless the caller has had a say in it."""
+        """The attributes that each block must construct for itself, or None if copies of the job will do.
+
+        Copies will not do if two more runs of the constructor disagree. An attribute that the caller has changed since
+        the first run is still copied.
+        """
         if not self._record or self.blocks == 1:
             return None
-        marks = self._record.marks
-        self._per_rank = {name for name in marks if now.get(name) == marks[name]}
+        checksums = self._record.checksums
+        self._per_rank = {name for name in checksums if now.get(name) == checksums[name]}
         try:
-            trials = [self._copy(index, quiet=True) for index in (0, 1)]
+            samples = [self._copy(index, quiet=True) for index in (0, 1)]
         except JobError:  # it can run only once, as when it uses up an iterator that it is given
             return None
-        if any(rank.context and rank.context.asked_rank for rank, _ in trials):
+        if any(rank.context and rank.context.asked_rank for rank, _ in samples):
             return self._per_rank
-        first, second = (construction.marks_of(rank.job, vars(rank.job) | outside) for rank, outside in trials)
-        varying = {name for name in (*self._per_rank, *trials[0][1]) if first.get(name) != second.get(name)}
+        first, second = (construction.checksums_of(rank.job, vars(rank.job) | outside) for rank, outside in samples)
+        varying = {name for name in (*self._per_rank, *samples[0][1]) if first.get(name) != second.get(name)}
         return (
-            {name for name in self._per_rank if name in varying or first.get(name) == marks[name]} if varying else None
+            {name for name in self._per_rank if name in varying or first.get(name) == checksums[name]}
+            if varying
+            else None
         )
 
 

@@ -32,7 +32,7 @@ _modules, _root_logger, _loggers = sys.modules, logging.root, logging.Logger.man
 _environ: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]
 _builtins = vars(builtins)
 _python_generator: Any = random._inst
-_rand_table, _parked_rand_table = ctypes.create_string_buffer(128), ctypes.create_string_buffer(128)
+_rand_table, _spare_rand_table = ctypes.create_string_buffer(128), ctypes.create_string_buffer(128)
 set_handler = signal.signal
 _interned = lru_cache(maxsize=256)(lambda key: key)
 
@@ -65,7 +65,7 @@ class _Rand(Region):
         return super().read()
 
     def write(self, image: list[bytes]) -> None:
-        _libc.setstate(_parked_rand_table)
+        _libc.setstate(_spare_rand_table)
         super().write(image)
         _libc.setstate(_rand_table)
 
@@ -286,7 +286,7 @@ class Process:
 
 
 class _Builtins(ModuleType):
-    """Tells when one is replaced, as `print` often is on all ranks but the first."""
+    """Notices when a builtin is replaced, as `print` often is on all ranks but the first."""
 
     def __setattr__(self, name: str, value: Any) -> None:
         if process.current.index >= 0 and not sys._getframe(1).f_globals.get("__name__", "").startswith("ebbtide."):
@@ -299,7 +299,7 @@ _IN_TWISTER = slice(8, 16)  # the first draw after seeding rewrites every word
 
 
 def _add_generators() -> None:
-    """Their states are copied as memory, which takes a thirtieth of the time of their public calls."""
+    """The global generators' states are copied as memory, which takes a thirtieth of the time of their public calls."""
     python = memory_at(id(_python_generator) + object.__basicsize__, _TWISTER_BYTES)
     process.add(Region("random", [python], random.seed), _IN_TWISTER)
 
@@ -312,7 +312,7 @@ def _add_generators() -> None:
     process.add(Region("numpy.random", [twister, memory_at(id(legacy) + spare_at - 8, 16)], _seed_numpy), _IN_TWISTER)
 
     seed_rand = partial(_libc.initstate, 1, _rand_table, ctypes.c_size_t(len(_rand_table)))
-    _libc.initstate(1, _parked_rand_table, ctypes.c_size_t(len(_parked_rand_table)))
+    _libc.initstate(1, _spare_rand_table, ctypes.c_size_t(len(_spare_rand_table)))
     seed_rand()
     process.add(_Rand("rand", [memoryview(_rand_table).cast("B")], partial(_libc.srand, 1)), slice(4, None))
 

@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from ebbtide.job.callers import is_users_file
+from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks import inventory, objects, sharing
 from ebbtide.job.ranks.objects import Fingerprint, Kind
 
@@ -51,7 +51,9 @@ def write(obj: Any, changes: Entries) -> None:
             obj.pop(name, None) if value is ... else obj.update({name: value})
     elif changes:
         old = read(obj)
-        objects.assign(obj, old, {label: value for label, value in (old | changes).items() if value is not ...})
+        # An unchanged entry may itself hold `...`, as the builtins do.
+        kept = {label: value for label, value in (old | changes).items() if changes.get(label) is not ...}
+        objects.assign(obj, old, kept)
 
 
 def _handler_lists() -> list[list[logging.Handler]]:
@@ -84,7 +86,7 @@ def _reach(queue: list[Any], own: Container[str]) -> list[tuple[Any, Entries]]:
 
 
 class Effects:
-    """Is made just before the constructor runs."""
+    """What one run of a constructor has changed. Make it just before that run, and call `conclude` just after."""
 
     def __init__(self, job: Any, arguments: Any) -> None:
         reached = _reach([type(job), arguments], own_modules(job))

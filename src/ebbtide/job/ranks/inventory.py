@@ -30,10 +30,11 @@ LONG = 256  # a list, dict, set or tuple with more items is compared and saved a
 SCALARS = frozenset({type(None), bool, int, float, str})
 _FOLLOWED = (np.ndarray, bytearray, io.TextIOWrapper, io.BufferedReader, io.BufferedWriter)
 _BULK = (list, dict, set, tuple, frozenset)
+_MOST_FIELDS = 8  # a longer collection of numbers is taken for data, and not for a record that may hold a descriptor
 _LEAST_UNIQUE_INT = 257  # Python has one object for each smaller one, so its identity says nothing
 
 _scratch: weakref.WeakValueDictionary[int, Array] = weakref.WeakValueDictionary()
-_builds: Counter[tuple[str, bytes]] = Counter()  # how many builds in this process gave this mark at this path
+_builds: Counter[tuple[str, bytes]] = Counter()  # how many builds in this process gave this checksum at this path
 
 
 def scratch(shape: Any, dtype: Any = float, order: Any = "C") -> Array:
@@ -55,7 +56,7 @@ class Item:
     path: str
     kind: Kind
     reproducible: bool  # the cache hook has made it, and has drawn no random numbers
-    mark: bytes | None = None  # a hash of its first contents; None once they have changed, or if it has `first`
+    checksum: bytes | None = None  # a hash of its first contents; None once they have changed, or if it has `first`
     first: dict[Any, Any] | None = None  # its entries that have not changed
     kept: set[Any] = field(default_factory=set)  # labels of code and of local names, for which a new build's will do
     changed: dict[Any, Any] = field(default_factory=dict)  # by label: the first value if that was a scalar, or `...`
@@ -65,7 +66,7 @@ class Item:
     @property
     def can_be_rebuilt(self) -> bool:
         """Whether another build would give the same contents: by the cache hook's contract, or since two builds did."""
-        return self.mark is not None and (self.reproducible or _builds[self.path, self.mark] > 1)
+        return self.checksum is not None and (self.reproducible or _builds[self.path, self.checksum] > 1)
 
 
 def path_of(holder: str, label: Any, place: int) -> str:
@@ -86,7 +87,7 @@ def members_of(collection: Any) -> list[Any]:
     return [*collection, *collection.values()] if type(collection) is dict else list(collection)
 
 
-def mark_of(obj: Any) -> bytes | None:
+def checksum_of(obj: Any) -> bytes | None:
     """A hash of an array's memory, or of a value that has only Python's own types in it."""
     if isinstance(obj, np.ndarray):
         return xxh3_128_digest(objects.bytes_of(obj).data)
@@ -96,17 +97,20 @@ def mark_of(obj: Any) -> bytes | None:
 
 
 def is_unchanged(item: Item) -> bool:
-    """Of a long collection. One with only scalars in it needs no hashing."""
+    """Whether a long collection is as it was built. One with only scalars in it needs no hashing."""
     members = members_of(item.obj)
     if item.members is None or len(members) != len(item.members):
         return False
-    if all(map(is_, members, item.members)) and (item.mark is None or SCALARS.issuperset(map(type, members))):
+    if all(map(is_, members, item.members)) and (item.checksum is None or SCALARS.issuperset(map(type, members))):
         return True
-    return item.mark is not None and mark_of(item.obj) == item.mark
+    return item.checksum is not None and checksum_of(item.obj) == item.checksum
 
 
 class Inventory:
-    """`own` is the block's modules, by name. `folder` holds the job's files, and `tmp` the block's temporary ones."""
+    """The objects that one block's build has made, by id and by path.
+
+    `own` has the block's modules, by name. `folder` holds the job's files, and `tmp` the block's temporary ones.
+    """
 
     def __init__(self, own: dict[str, ModuleType], folder: str, tmp: str) -> None:
         self.own = own
@@ -114,6 +118,7 @@ class Inventory:
         self.by_path: dict[str, Item] = {}
         self.descriptors: set[int] = set()  # that the build has opened
         self.pointers: dict[str, int] = {}  # the addresses that it has left in variables, by path
+        self.numbers: dict[str, tuple[int, bool]] = {}  # each int that it has made, and whether `_is_local`, by path
         self.folders = {"<job>": folder} | ({"<tmp>": os.path.dirname(tmp), "<own>": tmp} if tmp else {})
 
     def name_of(self, obj: Any) -> str | None:
@@ -136,7 +141,7 @@ class Inventory:
                 if kind is Kind.ARRAY:
                     queue += self._numbered(path, objects.parts(obj))
                     obj = objects.root_of(obj)
-                if kind is Kind.TUPLE and not (is_long(obj) and mark_of(obj)):
+                if kind is Kind.TUPLE and not (is_long(obj) and checksum_of(obj)):
                     queue += self._numbered(path, list(obj) if isinstance(obj, tuple) else objects.parts(obj))
                 elif id(obj) not in self.items and (kind is not Kind.ARRAY or objects.is_flat(obj)):
                     item = self.items[id(obj)] = self.by_path[path] = Item(obj, path, kind, reproducible)
@@ -144,11 +149,11 @@ class Inventory:
                     new.append(item)
         for item in new:
             if item.kind is Kind.OTHER:
-                item.mark = Fingerprint(item.obj, self.own, self.name_of).digest
-            if item.mark:
-                _builds[item.path, item.mark] += 1
-                if item.kind is Kind.ARRAY and _builds[item.path, item.mark] > 1 and not reproducible:
-                    sharing.share_pages(item.obj, item.mark)
+                item.checksum = Fingerprint(item.obj, self.own, self.name_of).digest
+            if item.checksum:
+                _builds[item.path, item.checksum] += 1
+                if item.kind is Kind.ARRAY and _builds[item.path, item.checksum] > 1 and not reproducible:
+                    sharing.share_pages(item.obj, item.checksum)
         return new
 
     def snapshot(self) -> list[tuple[Item, dict[Any, Any]]]:
@@ -168,9 +173,11 @@ class Inventory:
             return None if kind is Kind.GLOBAL else kind
         if type(obj) is resources.Descriptor:
             return Kind.HANDLE
-        if type(obj) is int and obj >= _LEAST_UNIQUE_INT and self._is_local(obj):
-            self.pointers[path] = obj
-            return Kind.HANDLE
+        if type(obj) is int:
+            self.numbers[path] = obj, (is_local := self._is_local(obj))
+            if is_local and obj >= _LEAST_UNIQUE_INT:
+                self.pointers[path] = obj
+                return Kind.HANDLE
         if isinstance(obj, str | PurePath) and temporary.is_temporary(str(obj)):
             if not str(obj).startswith(self.folders["<job>"]):
                 self.folders[path] = str(obj)
@@ -179,10 +186,23 @@ class Inventory:
         return None
 
     def _is_local(self, value: Any) -> bool:
-        """Whether it names something of this process: a descriptor, the process itself, or memory."""
+        """Whether it seems to name something of this process: a descriptor, the process itself, or memory.
+
+        Any number can be equal to one of those by chance. So its value is saved all the same, and is replaced only if
+        the next build's number in that place is local too.
+        """
         if type(value) is tuple:
-            return any(type(one) is int and one < _LEAST_UNIQUE_INT and one in self.descriptors for one in value[:8])
+            fields = value[:_MOST_FIELDS]
+            return any(type(one) is int and one < _LEAST_UNIQUE_INT and one in self.descriptors for one in fields)
         return type(value) is int and (value in self.descriptors or value == os.getpid() or native.is_pointer(value))
+
+    def _is_table_of_data(self, obj: Any, entries: dict[Any, Any]) -> bool:
+        """Whether it is a collection of many numbers, so that some of them would equal a descriptor in most builds."""
+        if len(entries) <= _MOST_FIELDS or not isinstance(obj, list | deque | set | dict):
+            return False
+        numbers = [value for value in entries.values() if type(value) in (int, tuple)]
+        has_named_fields = isinstance(obj, dict) and len(numbers) < len(entries)
+        return len(numbers) > _MOST_FIELDS and not has_named_fields and not all(map(self._is_local, numbers))
 
     def _look_into(self, item: Item) -> Iterable[tuple[str, Any]]:
         """Notes the item's first contents, and returns the objects that it holds."""
@@ -191,9 +211,9 @@ class Inventory:
             if path.startswith(CONSTANT) or id(obj) in objects.shared or resources.is_external(obj):
                 item.kind = Kind.HANDLE
             elif not is_scratch(obj):
-                item.mark = mark_of(obj)
+                item.checksum = checksum_of(obj)
         elif item.kind in (Kind.ATOM, Kind.TUPLE):
-            item.mark = mark_of(obj)
+            item.checksum = checksum_of(obj)
         elif item.kind is Kind.HANDLE and resources.has_contents(obj, self.own):
             item.first_contents = Fingerprint([resources.contents_of(obj)], self.own).digest
         elif item.kind is Kind.HANDLE and type(obj).__module__ == "tempfile":
@@ -203,8 +223,8 @@ class Inventory:
                 self.pointers[path] = int(sys.modules["_cffi_backend"].FFI().cast("uintptr_t", obj))
             return self._numbered(path, self.own_things_in(obj))
         elif item.kind is Kind.MUTABLE and is_long(obj):
-            item.members, item.mark = members_of(obj), mark_of(obj)
-            return self._numbered(path, [] if item.mark else item.members)
+            item.members, item.checksum = members_of(obj), checksum_of(obj)
+            return self._numbered(path, [] if item.checksum else item.members)
         elif item.kind is Kind.MUTABLE:
             item.first = {}
             others = objects.parts(obj) if isinstance(obj, type | FunctionType) else [type(obj)]
@@ -217,12 +237,12 @@ class Inventory:
     def _note_entries(self, item: Item, entries: dict[Any, Any]) -> Iterator[tuple[str, Any]]:
         assert item.first is not None
         item.first |= entries
-        is_c_data = objects.is_c_data(item.obj)
+        is_c_data, is_table = objects.is_c_data(item.obj), self._is_table_of_data(item.obj, entries)
         for place, (label, value) in enumerate(entries.items()):
             path = path_of(item.path, label, place)
             is_code = issubclass(type(value), type | FunctionType | ModuleType)
             is_global = type(value) not in SCALARS and objects.global_name(value, self.own)
-            if is_code or is_global or is_c_data or self._is_local(value):
+            if is_code or is_global or is_c_data or (not is_table and self._is_local(value)):
                 item.kept.add(label)
             yield path, value
             if type(label) is tuple and label and type(label[0]) not in SCALARS:

@@ -15,7 +15,7 @@ from typing import Any
 import numpy as np
 from xxhash import xxh3_128
 
-from ebbtide.job.callers import is_users_file
+from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks import objects, sharing
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.objects import Fingerprint, Kind
@@ -32,16 +32,16 @@ _quick: set[Any] = set()  # the code of functions whose calls are not worth shar
 class Recomputable:
     """A memoised value that cannot be saved. Unless it has changed, it is saved as its `probe`, which is a miss."""
 
-    __slots__ = ("mark", "probe", "value")
+    __slots__ = ("checksum", "probe", "value")
 
-    def __init__(self, value: Any, mark: bytes) -> None:
-        self.value, self.mark, self.probe = value, mark, _probe(value) if mark else b""
+    def __init__(self, value: Any, checksum: bytes) -> None:
+        self.value, self.checksum, self.probe = value, checksum, _probe(value) if checksum else b""
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Recomputable, (self.value, b"")
 
     def is_unchanged(self, own: Container[str]) -> bool:
-        return Fingerprint(self.value, own).digest == self.mark
+        return Fingerprint(self.value, own).digest == self.checksum
 
 
 def _probe(value: Any) -> bytes:
@@ -111,9 +111,9 @@ def _compute(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> An
     began = time.perf_counter()
     value = function(*args, **kwargs)
     slow = time.perf_counter() - began > SLOW_S
-    if objects.kind_of(value, own) not in (Kind.ATOM, Kind.ARRAY) and not (mark := Fingerprint(value, own)).savable:
+    if objects.kind_of(value, own) not in (Kind.ATOM, Kind.ARRAY) and not (checksum := Fingerprint(value, own)).savable:
         _quick.add(function.__code__)
-        return Recomputable(value, mark.digest)
+        return Recomputable(value, checksum.digest)
     if key and slow and _is_data(value) and key == _key_if_pure(function, (args, kwargs)):  # it has changed no global
         sharing.results[key] = copy.deepcopy(value)
     else:

@@ -14,6 +14,7 @@ import threading
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import lru_cache
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -22,7 +23,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.job.api import JobError
-from ebbtide.job.callers import is_users_file
+from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks.context import Context, Region, memory_at, process
 from ebbtide.job.ranks.objects import Fingerprint
 
@@ -55,6 +56,8 @@ _module_marks: dict[str, tuple[ModuleType, dict[str, bytes]]] = {}
 
 @dataclass
 class Library(Region):
+    """The static and thread-local variables of one of the job's compiled libraries."""
+
     symbols: list[tuple[int, str]]  # by the word at which each begins, in the parts laid end to end
     first: bytes  # the parts as they were when it had just been loaded
 
@@ -82,15 +85,24 @@ def could_be_own(path: str) -> bool:
     return is_users_file(path) and (not path.startswith(_SYSTEM_FOLDERS) or "-packages/" in path)
 
 
-def find_libraries(is_own: Callable[[str], bool]) -> None:
-    """Gives each block its own static variables in those of the loaded libraries that are the job's."""
+@lru_cache(maxsize=1)
+def _loaded_libraries(code_size: bytes) -> dict[str, int]:
+    """The base address of each, by its path. Listing them takes 2 ms, so it is repeated only if `code_size` changes."""
     mappings = [line.split(maxsplit=5) for line in Path("/proc/self/maps").read_text().splitlines() if ".so" in line]
-    for path, span in {one[-1]: one[0] for one in reversed(mappings)}.items():  # its first mapping is its base
+    return {one[-1]: int(one[0].partition("-")[0], 16) for one in reversed(mappings)}  # the first mapping is the base
+
+
+def find_libraries(is_own: Callable[[str], bool], just_loaded: bool = False) -> None:
+    """Gives each block its own static variables in those of the loaded libraries that are the job's."""
+    code_size = Path("/proc/self/status").read_bytes().partition(b"VmLib:")[2].partition(b"\n")[0]
+    if just_loaded or not code_size:
+        _loaded_libraries.cache_clear()
+    for path, base in _loaded_libraries(code_size).items():
         name = os.path.basename(path)
         if path not in _seen and name not in _scratch and is_own(path):
             _seen.add(path)
             with suppress(OSError):  # it has been deleted since it was loaded
-                _add_library(name + "'" * (name in process.regions), int(span.partition("-")[0], 16), path)
+                _add_library(name + "'" * (name in process.regions), base, path)
 
 
 def _add_library(name: str, base: int, path: str) -> None:

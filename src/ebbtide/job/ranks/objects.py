@@ -38,6 +38,8 @@ from ebbtide.job.ranks.context import memory_at
 
 
 class Kind(enum.Enum):
+    """How an object is saved."""
+
     ATOM = enum.auto()  # immutable, and holds no other object
     TUPLE = enum.auto()  # immutable, but holds others: also a bound method
     MUTABLE = enum.auto()  # has entries that can be read and written in place: a list, an instance, a user's module
@@ -48,7 +50,7 @@ class Kind(enum.Enum):
 
 
 class LostError(BaseException):
-    """Not an Exception, or the job's own handlers would hide it."""
+    """The job has used a `Lost` object. This is not an Exception, or the job's own handlers would hide it."""
 
 
 class Lost:
@@ -261,12 +263,12 @@ def entries(obj: Any) -> dict[Any, Any]:
 
 
 def _attributes(obj: Any) -> dict[str, Any]:
-    """Whatever its `__getattribute__` says."""
+    """The object's `__dict__`, even if its class overrides `__getattribute__`."""
     return object.__getattribute__(obj, "__dict__") if type(obj).__dictoffset__ else {}
 
 
 def _c_memory(obj: Any) -> memoryview | None:
-    """That of C data which ctypes or cffi has allocated."""
+    """The memory of C data that ctypes or cffi has allocated. None for any other object."""
     if issubclass(type(obj), CTYPES):
         return memory_at(ctypes.addressof(obj), ctypes.sizeof(obj))
     return memoryview(sys.modules["_cffi_backend"].buffer(obj)) if type(obj).__name__ == _CFFI_DATA else None

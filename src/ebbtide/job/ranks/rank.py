@@ -1,4 +1,4 @@
-"""A block as a rank, and the builder of ranks from a job's files."""
+"""A block's own variables as one object, a `Rank`, and the builder that makes ranks from a job's files."""
 
 import contextvars
 import copy
@@ -17,27 +17,30 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
-from ebbtide.job import construction
 from ebbtide.job.api import Job, JobError, count_blocks
-from ebbtide.job.callers import is_own_installation, is_users_file
-from ebbtide.job.fiber import Alone, LiveBlock
-from ebbtide.job.imports import after_import
-from ebbtide.job.program import Program, lies_in
-from ebbtide.job.ranks import memos, native, objects, resources, sharing, temporary
+from ebbtide.job.engine.fiber import IsolatedBlock, LiveBlock
+from ebbtide.job.loading.import_hooks import after_import
+from ebbtide.job.loading.program import Program, lies_in
+from ebbtide.job.loading.user_code import is_own_installation, is_users_file
+from ebbtide.job.ranks import construction, memos, native, objects, resources, sharing, temporary
 from ebbtide.job.ranks.context import Context, process
-from ebbtide.job.ranks.inventory import CACHE, CONSTANT, Inventory
-from ebbtide.job.ranks.restoring import Heir, Restorer
+from ebbtide.job.ranks.inventory import CACHE, CONSTANT, Inventory, checksum_of
+from ebbtide.job.ranks.restoring import InheritingRestorer, Restorer
 from ebbtide.job.ranks.saving import Saver
 from ebbtide.job.ranks.settings import Settings
+from ebbtide.job.ranks.snapshot import LastSave
+from ebbtide.job.spec import Variables
 from ebbtide.job.values import Parts
-from ebbtide.protocol.jobs import Variables
 
 _NAMES_LOGGED = 12
 _COLLECT_BYTES = 64 << 20
 
 
 class Rank:
-    """A block that never leaves its process, and so saves nothing. With no context, it shares its job object."""
+    """One block's job object and its share of the process, which together are what an MPI rank owns.
+
+    This base class never leaves its process, and so saves nothing. With no context, it shares its job object.
+    """
 
     def __init__(self, job: Job, index: int, count: int, context: Context | None = None) -> None:
         self.job, self.context = job, context
@@ -59,11 +62,11 @@ class Rank:
 
     def make_constant(self) -> Any:
         with self.entered():
-            return self.contextvars.run(self.job.constant, Alone(self.block.index, self.block.count, None))
+            return self.contextvars.run(self.job.constant, IsolatedBlock(self.block.index, self.block.count, None))
 
     def make_cache(self, constant: Any) -> Any:
         with self.entered():
-            return self.contextvars.run(self.job.cache, Alone(self.block.index, self.block.count, constant))
+            return self.contextvars.run(self.job.cache, IsolatedBlock(self.block.index, self.block.count, constant))
 
     def save(self, state: Any, cache: Any) -> Parts:
         """The block's variables. Large arrays are views, good only until the block next runs."""
@@ -78,7 +81,10 @@ class Rank:
 
 
 class Ranks:
-    """Gives every block the same job object, which is right only for a job that changes nothing outside its state."""
+    """Builds the ranks of a job. The subclasses give each block its own variables.
+
+    This base class gives every block the same job object, which is right only if the job changes nothing but its state.
+    """
 
     def __init__(self, job: Job) -> None:
         self.job, self.blocks = job, count_blocks(job)
@@ -102,6 +108,7 @@ class MovableRank(Rank):
         self._built = Inventory(context.modules, str(ranks.program.folder), context.temporary)
         self._saved_files: list[str] = []
         self._resources: list[Any] = []
+        self._last_save = LastSave(self._built)
         variables = contextvars.copy_context()
         with self._building():
             job = variables.run(ranks.construct)
@@ -149,7 +156,7 @@ class MovableRank(Rank):
             self._first_environ, self._first_generators = context.environ, self._generators()
             self._settings = self.contextvars.run(Settings)
             self._late_modules: list[str] = []
-            self._first_files = temporary.marks(context.temporary)
+            self._first_files = temporary.checksums(context.temporary)
             self._resources = [item.obj for item in built.items.values() if item.kind is objects.Kind.HANDLE]
         self.overhead_s = time.perf_counter() - began
         return cache
@@ -163,50 +170,61 @@ class MovableRank(Rank):
         with self.entered():
             context.capture()
             for item in built.add_modules():  # a hook has imported them, and may have changed them since
-                item.mark = item.members = None
+                item.checksum = item.members = None
                 item.changed = dict.fromkeys((item.first or {}).keys() - item.kept, ...)
                 self._late_modules += [item.path] if isinstance(item.obj, ModuleType) else []
-            first, generators = self._first_environ, self._generators()
-            settings: dict[str, Any] = {
-                "generators": generators,
-                "drawn": [name for name in generators if generators[name] != self._first_generators.get(name)],
-                "spare_normal": context.spare_normal,
-                "environ": {
-                    os.fsdecode(key): context.environ.get(key) and os.fsdecode(context.environ[key])
-                    for key in {key for key, _ in first.items() ^ context.environ.items()}
-                },
-                "signals": context.signals,
-                "directory": context.directory,
-                "native": self._native.save(),
-                "python": self.contextvars.run(self._settings.save, built.items),
-            }
-            files = temporary.changes(context.temporary, self._first_files)
-            variables = (
-                self._late_modules,
-                files,
-                [*context.modules.values(), self.job, context.builtins],
-                cache,
-                settings,
-            )
-            try:
-                parts = (saver := Saver(built, state, {})).save(*variables)
-                if saver.by_id:  # some ints have turned out to be the ids of its objects
-                    parts = (saver := Saver(built, state, saver.by_id)).save(*variables)
-            except Exception as error:
-                raise JobError(f"block {self.block.index} cannot save {saver.where}: {error!r}") from error
+            settings, files = self._current_settings(), temporary.changes(context.temporary, self._first_files)
+            roots = [*context.modules.values(), self.job, context.builtins]
+            # Settings are read afresh each time, so they are compared by value, if they are plain data.
+            surroundings = checksum_of([self._late_modules, sys.path, settings]) if not files else None
+            watched = [*roots, cache, surroundings]
+            if saved := self._last_save.if_current(watched, state):
+                return [saved]
+            parts, is_self_contained = self._save_afresh(state, files, roots, cache, settings)
+            self._last_save.replace(parts, watched if is_self_contained and surroundings else None)
+        return parts
+
+    def _current_settings(self) -> dict[str, Any]:
+        context, generators = self.context, self._generators()
+        return {
+            "generators": generators,
+            "drawn": [name for name in generators if generators[name] != self._first_generators.get(name)],
+            "spare_normal": context.spare_normal,
+            "environ": {
+                os.fsdecode(key): context.environ.get(key) and os.fsdecode(context.environ[key])
+                for key in {key for key, _ in self._first_environ.items() ^ context.environ.items()}
+            },
+            "signals": context.signals,
+            "directory": context.directory,
+            "native": self._native.save(),
+            "python": self.contextvars.run(self._settings.save, self._built.items),
+        }
+
+    def _save_afresh(
+        self, state: Any, files: dict[str, temporary.Entry], roots: list[Any], cache: Any, settings: dict[str, Any]
+    ) -> tuple[Parts, bool]:
+        """Returns the saved variables, and `Saver.is_self_contained`."""
+        variables = self._late_modules, files, roots, cache, settings
+        try:
+            parts = (saver := Saver(self._built, state, {})).save(*variables)
+            if saver.by_id:  # some ints have turned out to be the ids of its objects
+                parts = (saver := Saver(self._built, state, saver.by_id)).save(*variables)
+        except Exception as error:
+            raise JobError(f"block {self.block.index} cannot save {saver.where}: {error!r}") from error
         self._resources, self._saved_files, self.saved_bytes = saver.resources, list(files), sum(map(len, parts))
         for loss in saver.lost:
             self._ranks.warn(f"{objects.explain_loss(loss)}. The job will stop if it is used after that")
         for patch in settings["native"].values():
             if isinstance(patch, str):
                 self._ranks.warn(f"the job will stop at its next move or restore: {patch}")
-        return parts
+        return parts, saver.is_self_contained
 
     def restore(self, data: memoryview, state: Any, cache: Any, inherits: Variables | None) -> tuple[Any, Any]:
         if inherits == "new":
             return state, cache
+        self._last_save = LastSave(self._built)
         context, arguments = self.context, (self._built, data, self.block, state, cache)
-        restorer = Heir(inherits, *arguments) if inherits else Restorer(*arguments)
+        restorer = InheritingRestorer(inherits, *arguments) if inherits else Restorer(*arguments)
         with self.entered():
             try:
                 settings = self.contextvars.run(restorer.restore, self._import)
@@ -233,7 +251,7 @@ class MovableRank(Rank):
             self._first_generators = {
                 name: one for name, one in self._generators().items() if name not in settings["drawn"]
             }
-        if isinstance(restorer, Heir):
+        if isinstance(restorer, InheritingRestorer):
             others = [*settings["environ"], *settings["native"], *(f"the generator of {name}" for name in taken)]
             self._ranks.report("taken from the saved job, in which they had changed", restorer.taken + others)
             self._ranks.report("built anew, though the saved job had changed them", restorer.left)
@@ -341,7 +359,7 @@ def _noting_library(load: Callable[..., Any], path_of: Callable[..., Any]) -> Ca
     def load_and_note(*args: Any) -> Any:
         loaded, path = load(*args), os.fspath(path_of(*args) or "")
         if process.current.index >= 0 and "/" in path and native.could_be_own(path := os.path.realpath(path)):
-            native.find_libraries(path.__eq__)
+            native.find_libraries(path.__eq__, just_loaded=True)
             if isinstance(args[-1], ModuleType):
                 native.watch_module(args[-1])
         return loaded

@@ -16,7 +16,7 @@ from types import CodeType, ModuleType
 from typing import Any
 
 from ebbtide.job.api import Job
-from ebbtide.job.project import parse
+from ebbtide.job.loading.project import parse
 from ebbtide.job.ranks.objects import Fingerprint, global_name
 
 _GENERATORS = frozenset({"default_rng", "Random", "RandomState", "SeedSequence"})
@@ -110,7 +110,10 @@ def _is_used_up(value: Any) -> bool:
 
 
 class Reimport:
-    """`own` has the user's modules. `code` has what to repeat for each module, after that of the modules it imports."""
+    """The statements to run again for each block.
+
+    `own` has the user's modules. `code` has what to repeat for each module, after that of the modules it imports.
+    """
 
     def __init__(self, own: Mapping[str, ModuleType]) -> None:
         self.code: dict[str, CodeType] = {}

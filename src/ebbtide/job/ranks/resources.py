@@ -27,7 +27,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job.api import Request
-from ebbtide.job.imports import after_import
+from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.ranks import objects
 from ebbtide.job.ranks.temporary import is_temporary
 
@@ -124,7 +124,15 @@ def _open_without_emptying(path: str, flags: int) -> int:
 
 
 def open_descriptors() -> set[int]:
-    return {number for name in os.listdir("/proc/self/fd") if os.path.lexists(f"/proc/self/fd/{(number := int(name))}")}
+    return set(filter(_is_open, map(int, os.listdir("/proc/self/fd"))))  # less the one that the listing itself used
+
+
+def _is_open(descriptor: int) -> bool:
+    try:
+        os.get_inheritable(descriptor)
+    except OSError:
+        return False
+    return True
 
 
 def is_external(root: Any) -> bool:
@@ -142,7 +150,7 @@ def _is_typed(resource: Any) -> bool:
 
 
 def typed_address(obj: Any) -> int | None:
-    """Of one of Numba's lists or dicts. Each reading of a nested one gives a new object with the same address."""
+    """The address of a Numba list or dict. Each reading of a nested one gives a new object with the same address."""
     return obj._opaque.data if _is_typed(obj) and obj._typed else None
 
 
@@ -355,7 +363,7 @@ def _finished_future(result: Any, error: BaseException | None) -> Future[Any]:
 
 
 def close(resource: Any) -> None:
-    """Its block has left. Whatever it has written is in the file before the block's new owner goes on."""
+    """Closes a resource whose block has left, so that all it wrote is in the file before the new owner goes on."""
     with suppress(Exception):
         if _writes_hdf5(resource):
             resource.file.close()

@@ -14,23 +14,24 @@ from ebbtide.job.api import Block, JobError
 from ebbtide.job.ranks import inventory, objects, resources, sets, temporary
 from ebbtide.job.ranks.inventory import CACHE, SCALARS, Inventory, Item
 from ebbtide.job.ranks.objects import Array, Kind, Lost
-from ebbtide.job.ranks.saving import HEAD, VERSION, Keep, state_parts
-from ebbtide.protocol.jobs import Variables
+from ebbtide.job.ranks.saving import Keep, KeepIfLocal, state_parts, unpack
+from ebbtide.job.spec import Variables
 
 _YEAR_S = 365 * 86400
 _CHOICE = "Say which is wanted, with `submit --from JOB --variables saved` or `--variables new`"
 
 
 class Restorer(pickle.Unpickler):
-    """For a block that goes on in the job that saved it. The pickles call the methods that have no underscore."""
+    """Restores a block that goes on in the job that saved it.
+
+    The pickles call the methods that have no underscore by name, so those names are a part of the stored format.
+    """
 
     def __init__(self, built: Inventory, data: memoryview, block: Block, state: Any, cache: Any) -> None:
-        version, length = HEAD.unpack_from(data)
-        if version != VERSION:
-            raise JobError(f"a block's variables are in format {version}, and this Ebbtide reads only format {VERSION}")
-        super().__init__(io.BytesIO(data[HEAD.size : HEAD.size + length]))
+        pickles, self._arrays = unpack(data)
+        super().__init__(io.BytesIO(pickles))
         self.state, self.cache = state, cache
-        self._built, self._block, self._arrays = built, block, data[HEAD.size + length :]
+        self._built, self._block = built, block
         self._state_parts = list(state_parts(state))
         self._found: dict[str, Any] = {}
 
@@ -97,9 +98,16 @@ class Restorer(pickle.Unpickler):
                 resources.set_position(item.obj, *position)
         return self._found[path]
 
-    def same(self, path: str, mark: bytes) -> Any:
+    def number(self, path: str, saved: str) -> Any:
+        """An int that seemed to be a process id, a descriptor or an address. This build shows whether it is one."""
+        if path not in self._built.numbers:
+            return self.handle(path, None)
+        built, is_local = self._built.numbers[path]
+        return built if is_local else int(saved)
+
+    def same(self, path: str, checksum: bytes) -> Any:
         """A large value that was not saved, since it had not changed."""
-        if not (item := self._built.by_path.get(path)) or item.mark != mark:
+        if not (item := self._built.by_path.get(path)) or item.checksum != checksum:
             raise JobError(
                 f"{path} came out differently when its block was built again. Seed whatever fills it, or make it "
                 "in `setup` or `constant`"
@@ -119,13 +127,13 @@ class Restorer(pickle.Unpickler):
                 self._found[path] = Lost(f"{path} holds something that was not built again")
         return self._found[path]
 
-    def array(self, path: str | None, mark: bytes | None, source: Any, scratch: bool, *layout: Any) -> Array:
+    def array(self, path: str | None, checksum: bytes | None, source: Any, scratch: bool, *layout: Any) -> Array:
         """`source` is a slice of the saved bytes, the place of an array in the state, or None for no contents."""
         shape, dtype, strides, writeable = layout
         item = self._built.by_path.get(path or "")
         if item and item.kind is Kind.ARRAY and (item.obj.shape, item.obj.dtype, item.obj.strides) == layout[:3]:
             array: Array = item.obj
-            item.reproducible, item.mark = item.reproducible and item.mark == mark, mark
+            item.reproducible, item.checksum = item.reproducible and item.checksum == checksum, checksum
         elif type(source) is int and not scratch:
             return np.ndarray(shape, dtype, objects.bytes_of(self._state_parts[source]).data, 0, strides)
         elif scratch:
@@ -144,20 +152,25 @@ class Restorer(pickle.Unpickler):
         objects.refill(obj, members)
         if item := self._built.items.get(id(obj)):
             item.first, item.reproducible = None, False
-            item.members, item.mark = (None, None) if changed else (inventory.members_of(obj), inventory.mark_of(obj))
+            item.members, item.checksum = (
+                (None, None) if changed else (inventory.members_of(obj), inventory.checksum_of(obj))
+            )
 
     def set_entries(self, obj: Any, entries: dict[Any, Any], changed: dict[Any, Any]) -> None:
         if type(obj) is Lost:
             return
         old, item = objects.entries(obj), self._built.items.get(id(obj))
-        new = {
-            label: old[label] if value is Keep else value
-            for label, value in entries.items()
-            if value is not Keep or label in old
-        }
+        new = {}
+        for label, value in entries.items():
+            if type(value) is KeepIfLocal:
+                value = Keep if item and label in item.kept else value.value
+            elif item and type(value) in (int, tuple):
+                item.kept.discard(label)  # it was no descriptor in the last build, so it is one here only by chance
+            if value is not Keep or label in old:
+                new[label] = old[label] if value is Keep else value
         objects.assign(obj, old, new)
         if item:
-            item.changed, item.mark, item.members = changed, None, None
+            item.changed, item.checksum, item.members = changed, None, None
             item.first = {label: value for label, value in new.items() if label not in changed}
             self._list_copies(item, item.first)
 
@@ -166,14 +179,14 @@ class Restorer(pickle.Unpickler):
         built = self._built
         for place, (label, value) in enumerate(unchanged.items()):
             if id(value) not in built.items and objects.kind_of(value, built.own) is Kind.OTHER:
-                mark = objects.Fingerprint(value, built.own, built.name_of).digest
+                checksum = objects.Fingerprint(value, built.own, built.name_of).digest
                 built.items[id(value)] = Item(
-                    value, inventory.path_of(item.path, label, place), Kind.OTHER, False, mark
+                    value, inventory.path_of(item.path, label, place), Kind.OTHER, False, checksum
                 )
 
 
-class Heir(Restorer):
-    """For a block that starts from another job, whose code and parameters may differ: `submit --from`.
+class InheritingRestorer(Restorer):
+    """Restores a block for `submit --from`, which starts from another job whose code and parameters may differ.
 
     Only what that job had changed since its build is taken. Its memos are left, and by default its cache too.
     """
@@ -206,16 +219,20 @@ class Heir(Restorer):
         self._found.pop(path, None)
         return super().handle(path, position if reads else None)
 
-    def same(self, path: str, mark: bytes) -> Any:
+    def same(self, path: str, checksum: bytes) -> Any:
         return self.handle(path, None)
 
-    def array(self, path: str | None, mark: bytes | None, source: Any, scratch: bool, *layout: Any) -> Array:
+    def array(self, path: str | None, checksum: bytes | None, source: Any, scratch: bool, *layout: Any) -> Array:
         item = self._built.by_path.get(path or "")
         if item and path and item.kind is Kind.ARRAY and type(source) is not int:
             fits = (item.obj.shape, item.obj.dtype, item.obj.strides) == layout[:3]
-            if mark or source is None or not self._takes(path, path, "" if fits else "has another shape in this one"):
+            if (
+                checksum
+                or source is None
+                or not self._takes(path, path, "" if fits else "has another shape in this one")
+            ):
                 return item.obj if fits else super().array(None, None, source, scratch, *layout)
-        return super().array(path, mark, source, scratch, *layout)
+        return super().array(path, checksum, source, scratch, *layout)
 
     def set_contents(self, obj: Any, contents: Any, changed: bool) -> None:
         item = self._built.items.get(id(obj))
@@ -235,15 +252,17 @@ class Heir(Restorer):
             if self._takes(item.path, item.path):
                 super().set_entries(obj, entries, changed)
             return
-        new, taken = objects.entries(obj), {}
+        built, taken = objects.entries(obj), {}
+        new: dict[Any, Any] = dict.fromkeys(built, Keep)
         for place, (label, first) in enumerate(changed.items()):
-            here = new.get(label, first)
+            here = built.get(label, first)
             differs = first is not ... and type(here) in SCALARS and here != first and not _are_times(first, here)
             conflict = f"starts at {here!r:.60} in this one, not at {first!r:.60}" if differs else ""
             if self._takes(item.path, inventory.path_of(item.path, label, place), conflict):
                 taken[label] = here if type(here) in SCALARS else ...
                 new[label] = entries.get(label, Keep)
-        super().set_entries(obj, {label: value for label, value in new.items() if value is not Keep}, taken)
+        deleted = taken.keys() - entries.keys()
+        super().set_entries(obj, {label: value for label, value in new.items() if label not in deleted}, taken)
 
 
 def _are_times(*values: Any) -> bool:

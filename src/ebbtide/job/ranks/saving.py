@@ -1,6 +1,7 @@
 """Saves a block's variables, against the inventory of its build.
 
-The format is a head (version, length of the pickles), a series of pickles that share one memo, and the bytes of arrays.
+The format is a head (version, length of the pickles, whether zlib has compressed them), a series of pickles that share
+one memo, and the bytes of arrays. Version 1 had no compression, and its head ended with the length.
 Each pickle is a call of a method of `restoring.Restorer`. An object of the inventory appears as a persistent id, which
 is such a call too, and its contents follow in a pickle of their own. Any other object is pickled as usual.
 """
@@ -14,6 +15,7 @@ import os
 import pickle
 import struct
 import sys
+import zlib
 from collections import deque
 from collections.abc import Iterator
 from contextlib import suppress
@@ -24,26 +26,59 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job import numerics
-from ebbtide.job.api import Block, Group
+from ebbtide.job.api import Block, Group, JobError
 from ebbtide.job.ranks import inventory, native, objects, resources, sets, temporary
 from ebbtide.job.ranks.inventory import SCALARS, Inventory, Item
 from ebbtide.job.ranks.memos import Recomputable
 from ebbtide.job.ranks.objects import SMALL_BYTES, Array, Fingerprint, Kind, Lost
 from ebbtide.job.values import Parts
 
-VERSION = 1
-HEAD = struct.Struct("<BQ")
+VERSION = 2
+_HEAD, _HEAD_OF_VERSION_1 = struct.Struct("<BQ?"), struct.Struct("<BQ")
+_MOST_COMPRESSED_BYTES = 16 << 10  # larger pickles are mostly the job's data, and zlib would hold the block up
 RESTORER = object()  # in a pickle, it stands for the restorer that reads it
 _UNCHECKED = frozenset({type(None), bool, float})
-_LEAST_ADDRESS = 1 << 40  # a smaller int may well be data
+LEAST_ADDRESS = 1 << 40  # a smaller int may well be data
 
 
 class Keep:
     """Stands for an entry for which the new build's value will do."""
 
 
+class KeepIfLocal:
+    """Stands for an entry that seemed to name something of the process. See `Inventory._is_local`."""
+
+    def __init__(self, value: Any) -> None:
+        self.value = value
+
+
 def call(restorer: Any, method: str, *args: Any) -> Any:
+    """Pickles name this function, the two classes above and three functions below, so none may be renamed."""
     return getattr(restorer, method)(*args)
+
+
+def _pack(pickles: bytes) -> bytes:
+    compressed = len(pickles) <= _MOST_COMPRESSED_BYTES
+    body = zlib.compress(pickles, 1) if compressed else pickles
+    return _HEAD.pack(VERSION, len(body), compressed) + body
+
+
+def unpack(data: memoryview) -> tuple[bytes | memoryview, memoryview]:
+    """The pickles and the bytes of arrays in a block's saved variables."""
+    if not 1 <= data[0] <= VERSION:
+        raise JobError(f"a block's variables are in format {data[0]}, and this Ebbtide reads formats 1 to {VERSION}")
+    head = _HEAD_OF_VERSION_1 if data[0] == 1 else _HEAD
+    _, length, *compressed = head.unpack_from(data)
+    body, arrays = data[head.size :][:length], data[head.size + length :]
+    return zlib.decompress(body) if any(compressed) else body, arrays
+
+
+def ids_in_state(parts: list[Any]) -> set[int]:
+    """The ids of the objects in `state_parts`. An array counts as the array that owns its memory."""
+    inner = [
+        one for part in parts if numerics.is_sparse(part) for one in vars(part).values() if type(one) is np.ndarray
+    ]
+    return {id(objects.root_of(one) if type(one) is np.ndarray else one) for one in (*parts, *inner)}
 
 
 def state_parts(state: Any) -> Iterator[Any]:
@@ -67,7 +102,13 @@ def _cell() -> Any:
 
 
 def _method(function: Any, owner: Any) -> Any:
-    return MethodType(function, owner)
+    """A call of the block is looked up afresh, since its saved code may be that of another version of Ebbtide."""
+    is_call = (
+        issubclass(type(owner), Block)
+        and type(function) is FunctionType
+        and function.__module__.startswith("ebbtide.job.")
+    )
+    return getattr(owner, function.__name__) if is_call else MethodType(function, owner)
 
 
 class _Memory:
@@ -78,7 +119,7 @@ class _Memory:
 
 
 class Saver(pickle.Pickler):
-    """Is used once. The parts that it returns are good only until the block next runs.
+    """Pickles one block's variables, once. The parts that it returns are good only until the block next runs.
 
     An int that is a key of `by_id` is saved as the `id` of that object.
     """
@@ -98,9 +139,7 @@ class Saver(pickle.Pickler):
         self._prefixes = tuple(sorted(built.folders.values(), key=len, reverse=True))
         self._folders = {folder: name for name, folder in built.folders.items()}
         parts = list(state_parts(state))
-        inner = [one for part in parts if numerics.is_sparse(part) for one in vars(part).values()]
-        self._in_state = {id(part): part for part in parts if type(part) is not np.ndarray}
-        self._state_roots = {id(objects.root_of(one)) for one in (*parts, *inner) if type(one) is np.ndarray}
+        self._in_state = ids_in_state(parts)
         self._whole_in_state = {
             id(objects.root_of(part)): place
             for place, part in enumerate(parts)
@@ -143,13 +182,22 @@ class Saver(pickle.Pickler):
             ]
             self.by_id = {id(one): one for one in met if id(one) in self._large_ints} | self.by_id
         self.clear_memo()
-        return [HEAD.pack(VERSION, self._file.tell()) + self._file.getvalue(), *self._arrays]
+        return [_pack(self._file.getvalue()), *self._arrays]
+
+    @property
+    def is_self_contained(self) -> bool:
+        """Whether what was saved depends on the variables alone: not on the state, nor on where objects lie."""
+        return not (self._shares_with_state or self.by_id or self.lost)
 
     def persistent_id(self, obj: Any) -> Any:
         cls, key = type(obj), id(obj)
         if cls in _UNCHECKED:
             return ("nan",) if obj is np.nan else None  # jobs test for it with `is`
-        if cls is int and obj >= _LEAST_ADDRESS:
+        if key not in self._items and (
+            cls is tuple or obj is Keep or (cls is str and not obj.startswith(self._prefixes))
+        ):
+            return None  # most objects leave here
+        if cls is int and obj >= LEAST_ADDRESS:
             if obj in self.by_id:
                 return "id_of", self.by_id[obj]
             self._large_ints.add(obj)
@@ -158,7 +206,7 @@ class Saver(pickle.Pickler):
         address = cls.__name__ in ("List", "Dict") and resources.typed_address(obj)
         if address and self._typed.setdefault(address, obj) is not obj:
             return "ignore", self._typed[address]
-        if key in self._in_state:
+        if key in self._in_state and not issubclass(cls, np.ndarray):  # `_memory` deals with arrays
             self._shares_with_state = True
         if item := self._items.get(key):
             if key not in self._ids:
@@ -181,6 +229,8 @@ class Saver(pickle.Pickler):
         obj, path = item.obj, item.path
         if item.kind is Kind.ARRAY or type(obj) is Recomputable:
             return None
+        if type(obj) is int:
+            return "number", path, str(obj)
         if item.kind is Kind.HANDLE:
             self.resources.append(obj)
             self._queue += [item] * (objects.wraps_others(obj) or resources.has_contents(obj, self._built.own))
@@ -190,17 +240,21 @@ class Saver(pickle.Pickler):
             return "handle", path, None if closed else resources.position_of(obj)
         if item.kind is Kind.OTHER:
             now = Fingerprint(obj, self._built.own, self._built.name_of)
-            item.mark = item.mark if now.digest == item.mark else None
-            if item.mark and (not now.savable or (now.size > SMALL_BYTES and item.can_be_rebuilt)):
+            item.checksum = item.checksum if now.digest == item.checksum else None
+            if item.checksum and (not now.savable or (now.size > SMALL_BYTES and item.can_be_rebuilt)):
                 self._queue.append(item)
                 return "handle", path, None
             return None
         if item.kind is Kind.MUTABLE and item.first is None and not inventory.is_unchanged(item):
-            item.mark = item.members = None
-        if item.kind is Kind.TUPLE and not SCALARS.issuperset(map(type, obj)) and inventory.mark_of(obj) != item.mark:
-            item.mark = None  # it holds something that has changed
+            item.checksum = item.members = None
+        if (
+            item.kind is Kind.TUPLE
+            and not SCALARS.issuperset(map(type, obj))
+            and inventory.checksum_of(obj) != item.checksum
+        ):
+            item.checksum = None  # it holds something that has changed
         if item.can_be_rebuilt:
-            return "same", path, item.mark
+            return "same", path, item.checksum
         if item.kind is not Kind.MUTABLE:
             return None
         self._queue.append(item)
@@ -227,7 +281,7 @@ class Saver(pickle.Pickler):
         return id(objects.root_of(obj) if type(obj) is np.ndarray else obj) in self._items
 
     def _is_stale_address(self, value: int) -> bool:
-        if value < _LEAST_ADDRESS or value % 16 or id(value) in self._items or value in self.by_id:
+        if value < LEAST_ADDRESS or value % 16 or id(value) in self._items or value in self.by_id:
             return False
         self._large_ints.add(value)
         return native.is_address(value)
@@ -240,13 +294,14 @@ class Saver(pickle.Pickler):
             same = inventory.is_same(old, value)
             if same and label in item.kept and cls is not resources.Descriptor:
                 self.persistent_id(old)
-                entries[label] = Keep
+                is_number = cls is int or (cls is tuple and SCALARS.issuperset(map(type, value)))
+                entries[label] = KeepIfLocal(value) if is_number and not objects.is_c_data(obj) else Keep
             elif cls not in SCALARS:
                 self.where = inventory.path_of(item.path, label, place)
                 inner = self._items.get(id(value))
                 if self.persistent_id(value) is None:
                     self.dump(("ignore", value))  # on its own, so that `where` names whatever is lost
-                    same &= not (inner and inner.kind in (Kind.OTHER, Kind.TUPLE) and inner.mark is None)
+                    same &= not (inner and inner.kind in (Kind.OTHER, Kind.TUPLE) and inner.checksum is None)
             elif cls is int and type(obj) is not list and self._is_stale_address(value):
                 self.where = inventory.path_of(item.path, label, place)
                 entries[label] = Lost(*self._lose("an address in the worker's memory")[1])
@@ -269,6 +324,8 @@ class Saver(pickle.Pickler):
         cls: Any = type(obj)
         if cls is Lost:
             return Lost, (object.__getattribute__(obj, "what"),)
+        if cls is KeepIfLocal:
+            return KeepIfLocal, (obj.value,)
         if cls is _Memory:
             return self._memory(obj.root)
         if cls is resources.Descriptor:
@@ -354,16 +411,16 @@ class Saver(pickle.Pickler):
 
     def _memory(self, root: Array) -> Any:
         key, item = id(root), self._items.get(id(root))
-        path, in_state = item and item.path, key in self._state_roots
+        path, in_state = item and item.path, key in self._in_state
         self._shares_with_state |= in_state
         if item:
             self._ids.setdefault(key, None)
             if item.kind is Kind.HANDLE:
                 return call, (RESTORER, "handle", path, None)
-            if item.mark and inventory.mark_of(root) != item.mark:
-                item.mark = None
+            if item.checksum and inventory.checksum_of(root) != item.checksum:
+                item.checksum = None
             if root.nbytes > SMALL_BYTES and item.can_be_rebuilt and not in_state:
-                return call, (RESTORER, "same", path, item.mark)
+                return call, (RESTORER, "same", path, item.checksum)
         if not item and (owner := objects.owner_of(root)):
             return objects.view_into, owner
         if isinstance(root, np.memmap) and resources.is_external(root):
@@ -376,4 +433,4 @@ class Saver(pickle.Pickler):
             self._arrays.append(objects.bytes_of(root).data)
             self._array_bytes += root.nbytes
         layout = root.shape, root.dtype, root.strides, root.flags.writeable
-        return call, (RESTORER, "array", path, item and item.mark, source, inventory.is_scratch(root), *layout)
+        return call, (RESTORER, "array", path, item and item.checksum, source, inventory.is_scratch(root), *layout)

@@ -23,7 +23,7 @@ def _digits() -> str:
 
 
 class Settings:
-    """Is made when a block has been built. The block's context and context variables must be the current ones."""
+    """A block's settings as they were just after its build. Its context and context variables must be current."""
 
     def __init__(self) -> None:
         self._streams = {"stdout": sys.stdout, "stderr": sys.stderr}

@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from ebbtide import linux
+from ebbtide.base import linux
 from ebbtide.job.frozen import freeze
 from ebbtide.job.ranks import objects
 from ebbtide.job.ranks.context import add_numba_generators, process
@@ -67,19 +67,19 @@ def _share(value: T) -> T:
     return value
 
 
-def share_pages(root: Array, mark: bytes) -> None:
-    """Makes the array's pages copy-on-write pages of a file in memory, which all arrays with this mark share."""
+def share_pages(root: Array, checksum: bytes) -> None:
+    """Makes the array's pages copy-on-write pages of a file in memory, which all arrays with this checksum share."""
     data = objects.bytes_of(root)
     skip = -data.ctypes.data % mmap.PAGESIZE
     pages = data[skip:][: (len(data) - skip) // mmap.PAGESIZE * mmap.PAGESIZE]
     if len(pages) < LEAST_SHARED_BYTES or not root.flags.owndata or not pages.any():  # zeros will be written over
         return
-    if (mark, skip) not in _page_files:
+    if (checksum, skip) not in _page_files:
         with open(linux.memfd_create("shared"), "wb") as file:
             file.write(pages.data)
-            _page_files[mark, skip] = os.dup(file.fileno())
+            _page_files[checksum, skip] = os.dup(file.fileno())
     protection, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE | _MAP_FIXED
-    _mmap(pages.ctypes.data, len(pages), protection, flags, _page_files[mark, skip], 0)
+    _mmap(pages.ctypes.data, len(pages), protection, flags, _page_files[checksum, skip], 0)
 
 
 def names_in(code: CodeType) -> set[str]:
@@ -133,12 +133,12 @@ class Inputs:
 
     def frozen(self) -> dict[str, bytes]:
         """A hash of each global that Numba copies into a kernel. It reads a large or strided array where it lies."""
-        marks = {
+        checksums = {
             name: Fingerprint([one], self._own)
             for name, one in self.globals.items()
             if not isinstance(one, np.ndarray) or (one.flags.forc and one.nbytes <= _MOST_FROZEN_BYTES)
         }
-        return {name: mark.digest for name, mark in marks.items() if mark.savable}
+        return {name: checksum.digest for name, checksum in checksums.items() if checksum.savable}
 
 
 def adapt_numba(numba: Any) -> None:

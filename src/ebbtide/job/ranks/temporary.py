@@ -34,7 +34,7 @@ def _redirect() -> None:
 
 
 def new_folder() -> str:
-    """Empty in a process that has no keeper to remove it."""
+    """Empty in a process that has no supervisor to remove it."""
     if "TMPDIR" not in os.environ:
         return ""
     _redirect()
@@ -47,6 +47,9 @@ def new_folder() -> str:
 def read(folder: str) -> dict[str, Entry]:
     """A folder within it is listed with no contents."""
     found: dict[str, Entry] = {}
+    with suppress(OSError):  # the folder is nearly always empty, and this is ten times quicker than a search
+        if folder and not os.listdir(folder):
+            return found
     for path in Path(folder).rglob("*") if folder else ():
         with suppress(FileNotFoundError):  # a program that the job has started may still be at work
             if path.is_symlink():
@@ -56,7 +59,7 @@ def read(folder: str) -> dict[str, Entry]:
     return found
 
 
-def marks(folder: str) -> dict[str, int]:
+def checksums(folder: str) -> dict[str, int]:
     return {path: hash(entry) for path, entry in read(folder).items()}
 
 

@@ -1,1 +1,35 @@
-"""A coordinator: one to a job. It names epochs, combines collectives, and directs handoffs and checkpoints."""
+"""A job's coordinator: the process that schedules its iterations, resizes it and takes its checkpoints.
+
+Terms
+    task        One process of a job, known by its number: a worker or a coordinator.
+    attempt     One run of a job from a checkpoint or from setup. A crash ends it. The field `term` numbers it.
+    epoch       A partition map (each block's owner), and the iteration from which it holds. Its owners are the members.
+    boundary    The moment between two iterations. Blocks move and are copied only there.
+    handoff     One change of members or of the map. Large state takes several boundaries, each called a wave.
+    assignment  The tasks that the controller wants the job to have. It arrives in a `Directive`.
+
+How a resize proceeds. The steps are numbered as in docs/architecture.md, where 1 to 3 are the controller's. The
+messages are in `protocol/peer.py`, and the worker's side is in `worker/migration.py`.
+    3. Record. The controller starts any new workers, and sends an assignment with a higher number.
+       `Coordinator.on_directive` (core.py) hands it to `Reconfiguration` (reconfiguration.py).
+    4. Prepare. Once the new workers listen, `Reconfiguration.advance` gets a target map from the performance model.
+       `Handoff.orders` (handoff.py) turns that into a `Prepare` for each worker that is involved.
+       While the job iterates, workers connect to their future peers and build the blocks that they will take.
+       Each answers `Ready`. If one is late or lost, the assignment is declined and the job goes on at its old size.
+    5. Switch. `Coordinator._schedule` sends the `Go` for iteration k+1 when every member has finished k-1. That `Go`
+       now carries a new epoch from `Reconfiguration.next_epoch`, so all workers change maps at the same boundary.
+       waves.py decides how many blocks move at each boundary. From here on, losing a participant ends the attempt.
+    6. Migrate. At the boundary each old owner sends a block's state to the new owner, who acknowledges it. The old
+       owner reports `Cleared` once all its blocks are acknowledged.
+    7. Release. `Coordinator._needed` keeps a departing worker until it is cleared and its part of any checkpoint is
+       stored. Then the next report (reporting.py) omits it from `holding`, which alone lets the controller end it.
+If the assignment names another coordinator, that one takes over at a later boundary (succession.py).
+
+The other modules
+    rounds.py        the iterations in progress, and which workers have finished them
+    checkpointer.py  when to take a checkpoint, and the one in progress; unrecorded.py holds it until it is recorded
+    meter.py         turns the workers' timings into input for the performance model
+    claim.py         the job's priority for shared cores
+    watchdog.py      detects deadlocks and stalls
+    shell.py         the sockets, store and clock; no other module here does I/O
+"""

@@ -1,67 +1,64 @@
-"""The coordinator's state machine: events in, actions out.
+"""The coordinator's state machine: events go in, and actions come out. The package's docstring defines the terms.
 
-It follows each iteration as a `Round`. When every member has finished k-1 it names k+1, with a new epoch if `Steering`
-has one ready, and with an order to copy the blocks if `Saving` is due. It tells the controller which seats it still
-needs, and that word alone frees them. If a seat that it cannot do without is lost, it reports the term broken and does
-nothing more.
+When every member has finished iteration k-1, the coordinator schedules k+1. It adds a new epoch if a handoff is ready,
+and an order to copy the blocks if a checkpoint is due. It reports which tasks it still needs, and the controller frees
+no others. If a needed task is lost, the coordinator reports the attempt as broken and does nothing more.
 
 Finishing takes two checkpoints. The first saves the final states. Only then does the job's `result` run, and the second
-adds what it returned. A term that is restored from the first goes straight to the result.
+adds what it returned. An attempt that is restored from the first goes straight to the result.
 
     waiting ──first directive, as founder──> starting ──> running ──> finishing
-       └──Succeed──────────────────────────────────────────┘ └──> succeeded
+       └──Succeed──────────────────────────────────────────┘ └──> succeeded (another coordinator has taken over)
 """
 
-from collections import deque
-
-from ebbtide.job.collectives import when
+from ebbtide.job.engine.collectives import when
+from ebbtide.job.spec import CheckpointRef, JobSpec
 from ebbtide.protocol import peer
-from ebbtide.protocol.control import Broken, Directive, SeatOrder
-from ebbtide.protocol.jobs import CheckpointRef, JobSpec
-from ebbtide.runtime.actions import Commit, Connect, CoordinatorAction, DiscardRolledBack, Note, Send, Sweep
+from ebbtide.protocol.control import Broken, Directive, Phase, TaskOrder
+from ebbtide.runtime.actions import Commit, Connect, CoordinatorAction, Note, Send
+from ebbtide.runtime.coordinator.checkpointer import Checkpointer
 from ebbtide.runtime.coordinator.claim import JobClaim
 from ebbtide.runtime.coordinator.meter import Meter
-from ebbtide.runtime.coordinator.reporting import Reporter, Standing
-from ebbtide.runtime.coordinator.rounds import Layout, Round
-from ebbtide.runtime.coordinator.saving import Saving
-from ebbtide.runtime.coordinator.steering import Steering
+from ebbtide.runtime.coordinator.reconfiguration import Reconfiguration
+from ebbtide.runtime.coordinator.reporting import Reporter
+from ebbtide.runtime.coordinator.rounds import EpochLayout, Round, Rounds
 from ebbtide.runtime.coordinator.succession import Succession
 from ebbtide.runtime.coordinator.watchdog import Deadlock, Stall, Watchdog
-from ebbtide.store.blobs import means_full
 from ebbtide.store.checkpoint import Manifest, Piece
 
-UNLED_S = 5.0  # with no directive for this long, the controller is taken to be away
+CONTROLLER_AWAY_S = 5.0  # with no directive for this long, the controller is taken to be away
 
 
-class Coordinator(Standing):
-    def __init__(self, order: SeatOrder, spec: JobSpec, speed: float, now: float) -> None:
-        super().__init__()
-        self._order, self._seat, self._spec, self._speed = order, order.seat, spec, speed
-        self._out: list[CoordinatorAction] = []
-        self.steering = Steering(order.seat, self._out)
-        self.saving = Saving(order.term, speed)
-        self._reporter = Reporter(order, self.steering, self.saving, self._out, now)
-        self._succession = Succession(self.steering, self.saving, self._out)
-        self._meter = Meter(spec, speed, None)
-        self._watchdog = Watchdog(now, spec.stall_s)
-        self._claim = JobClaim(speed, now)
+class Coordinator:
+    """Owns the attempt's phase, and passes each event to the parts that own the rest of its state."""
+
+    def __init__(self, order: TaskOrder, spec: JobSpec, speed: float, now: float) -> None:
+        self.phase: Phase = "waiting"
+        self.broken: Broken | None = None  # why the attempt cannot go on, though another may
+        self.failed: str | None = None  # the job's own error, which ends the job
+        self._task, self._attempt, self._stall_s = order.task, order.term, spec.stall_s
         self._directive: Directive | None = None
-        self._directed_at = now
-        self._rounds: dict[int, Round] = {}
-        self._first = 0  # our first round: until it is done, the workers may not hold their blocks
-        self._round_began = now
-        # The last few iterations' times. One alone can seem very short, if word of the one before it came late.
-        self._recent_s: deque[float] = deque(maxlen=3)
-        self._result_ordered = False
-        self._room_made_at: int | None = None  # the `keep_from` when it last found the store full
-        self._predecessor: int | None = None  # held until every worker has turned to us
-        self._ticks, self._beats = 0, 1
+        self._created_at = self._directive_heard_at = now
+        self._out: list[CoordinatorAction] = []
+
+        self.rounds = Rounds(now)
+        self.reconfig = Reconfiguration(order.task, self._out)
+        self.checkpointer = Checkpointer(order.term, speed)
+        self._meter = Meter(spec, speed)
+        self._claim = JobClaim(speed, now)
+        self._watchdog = Watchdog(now, spec.stall_s)
+        self._succession = Succession(self.reconfig, self.checkpointer, self._out)
+        self._reporter = Reporter(order, self.rounds, self.reconfig, self.checkpointer, speed, now)
+
+    @property
+    def live(self) -> bool:
+        """Whether this coordinator is in charge of an attempt that can go on."""
+        return self.phase not in ("waiting", "succeeded") and not (self.broken or self.failed)
 
     @property
     def serving(self) -> bool:
-        """Whether the job is getting anywhere. If not, and no controller is left, its machines are a leak."""
-        current = self._rounds.get(self.iteration)
-        if not self.live or current is None:
+        """Whether the job is making progress. Only then may it keep its machines on with no controller."""
+        if not self.live or self.rounds.current is None:
             return False
         return not self._watchdog.overdue(self._meter.iteration_s)
 
@@ -71,23 +68,24 @@ class Coordinator(Standing):
         return actions
 
     def on_directive(self, now: float, directive: Directive) -> None:
-        known, self._directed_at = self._directive, now
+        known, self._directive_heard_at = self._directive, now
         older = known is not None and (directive.leader, directive.serial) <= (known.leader, known.serial)
-        if older or directive.term != self._order.term:
+        if older or directive.term != self._attempt:
             return
-        self._directive, self._beats = directive, directive.beats
-        self.steering.hear(directive)
-        if self.phase == "waiting" and directive.founder == self._seat:
+        self._directive = directive
+        self.reconfig.follow(directive)
+        self._claim.follow(directive)
+        if self.phase == "waiting" and directive.founder == self._task:
             self.phase = "starting"
             if directive.restore:
-                self.iteration = directive.restore.iteration
-                self._out.append(self.saving.fetch(directive.restore))
-        self._obey(now)
+                self.rounds.resume_at(directive.restore.iteration)
+                self._out.append(self.checkpointer.fetch(directive.restore))
+        self._apply_directive(now)
         self._review(now)
 
     def on_message(self, now: float, sender: int, message: peer.PeerMessage) -> None:
         if not self.live:
-            self._on_message_out_of_charge(now, sender, message)
+            self._on_message_while_not_in_charge(now, sender, message)
             return
         match message:
             case peer.Done():
@@ -97,342 +95,320 @@ class Coordinator(Standing):
                 self._watchdog.answered(sender, message)
                 return
             case peer.Ready():
-                self.steering.ready(sender, message.plan)
+                self.reconfig.ready(sender, message.handoff_id)
                 return
             case peer.Delayed():
-                self.steering.delay(message.plan, now + message.for_s + 4 * self._meter.iteration_s)
+                self.reconfig.extend_deadline(message.handoff_id, now + message.for_s, self._meter)
                 return
             case peer.Cleared():
                 self._out.append(Note("cleared", {"iteration": message.iteration, "seat": sender}))
-                self.steering.cleared(sender, message, self._meter)
+                self.reconfig.cleared(sender, message, self._meter)
             case peer.Part():
                 self._out.append(Note("part", {"iteration": message.iteration, "seat": sender}))
-                if draft := self.saving.add(sender, message):
+                if draft := self.checkpointer.add(sender, message):
                     self._out.append(Commit(draft))
             case peer.SaveDelayed():
-                self.saving.trouble = message.cause
-                if self.iteration == self._first:
-                    self._watchdog.excuse()  # it waits for the store to give it its blocks
+                self.checkpointer.delayed(message.cause)
+                if self.rounds.in_first:
+                    self._watchdog.excuse()  # the worker is waiting for the store to give it its blocks
             case peer.Lost():
-                self._lose(message.seat, f"seat {sender} lost its link to seat {message.seat}: {message.cause}", sender)
+                self._lose(message.task, f"task {sender} lost its link to task {message.task}: {message.cause}", sender)
             case peer.Damaged():
                 self.on_damaged(now, message.cause)
             case peer.Failed() if sender not in self._needed() and not self._is_finishing_member(sender):
-                # A newcomer's trouble may be its machine's, and the job can do without it.
-                self.steering.gone.setdefault(sender, f"failed while joining: {message.cause}")
+                # A new worker's failure may be its machine's fault, and the job can do without that worker.
+                self.reconfig.exclude(sender, f"failed while joining: {message.cause}")
             case peer.Failed():
                 self.failed = message.cause
         self._review(now)
 
-    def on_connected(self, seat: int) -> None:
-        self._succession.connected(seat)
+    def on_connected(self, task: int) -> None:
+        self._succession.connected(task)
 
-    def on_link_lost(self, now: float, seat: int, cause: str) -> None:
+    def on_link_lost(self, now: float, task: int, cause: str) -> None:
         if self.phase == "waiting":
-            self._succession.hear(self._seat, peer.Lost(seat, cause))
+            self._succession.receive(self._task, peer.Lost(task, cause))
         else:
-            self._lose(seat, f"the coordinator lost its link to seat {seat}: {cause}", self._seat)
+            self._lose(task, f"the coordinator lost its link to task {task}: {cause}", self._task)
             self._review(now)
 
     def on_manifest(self, now: float, manifest: Manifest, pieces: list[Piece]) -> None:
-        self.saving.base, self.saving.fetched, self.saving.trouble = manifest, pieces, None
-        self._meter = Meter(self._spec, self._speed, manifest.gauge or None)  # another job's state has no gauge
-        self._obey(now)
+        self.checkpointer.fetched(manifest, pieces)
+        self._meter.restore(manifest.gauge or None)  # states from another job come with no performance model
+        self._apply_directive(now)
         self._review(now)
 
     def on_damaged(self, now: float, cause: str) -> None:
-        self.broken = Broken(cause, damaged=True, output=self.saving.base.output_links if self.saving.base else b"")
+        base = self.checkpointer.base
+        self.broken = Broken(cause, damaged=True, output=base.output_links if base else b"")
         self._review(now)
 
     def on_committed(self, now: float, ref: CheckpointRef, manifest: Manifest) -> None:
         facts = {"iteration": ref.iteration, "key": ref.key, "final": ref.final, "digest": manifest.digest}
         self._out.append(Note("offer", facts))
-        self._out += self.saving.committed(now, ref, manifest)
+        self._out += self.checkpointer.committed(now, ref, manifest)
         self._review(now)
 
-    def on_announced(self, closed: bool) -> None:
-        self.saving.announced(closed)
+    def on_marker_written(self, closed: bool) -> None:
+        self.checkpointer.marker_written(closed)
 
     def on_store_delayed(self, now: float, cause: str) -> None:
-        self.saving.trouble = cause
+        self.checkpointer.delayed(cause)
         self._review(now)
+
+    def on_uplink(self, now: float) -> None:
+        """A link to a controller has opened, and that controller needs a report."""
+        self._review(now, heartbeat=True)
 
     def fail(self, now: float, cause: str) -> None:
         self.failed = cause
         self._review(now)
 
     def tick(self, now: float) -> None:
-        """Called every `BEAT_S`."""
+        """Called every `HEARTBEAT_S`."""
         if self.live:
-            self._watch(now)
-        self._out += self.saving.unrecorded.tick()
-        self._ticks += 1
-        beat = self._ticks % self._beats == 0
-        if beat and self.live and self.phase != "starting":
-            self._reporter.read_load(now, self._meter.gauge)
-        self._review(now, beat)
+            self._check_progress(now)
+        self._out += self.checkpointer.unrecorded.tick()
+        heartbeat = self._reporter.tick(self._directive.report_every if self._directive else 1)
+        if heartbeat and self.live and self.phase != "starting":
+            self._reporter.read_load(now, self._meter.model)
+        self._review(now, heartbeat)
 
-    def on_uplink(self, now: float) -> None:
-        self._review(now, beat=True)
+    # Starting an attempt, or taking one over from another coordinator.
 
-    # Taking charge, and giving it up.
-
-    def _obey(self, now: float) -> None:
+    def _apply_directive(self, now: float) -> None:
         directive = self._directive
         if directive is None:
             return
-        self._claim.directive = directive
-        self._meter.gauge.limits, self._meter.gauge.even = directive.limits, not directive.rebalance
-        self.saving.interval_s = directive.save_every_s / self._speed
-        for seat in directive.lost:
-            self._lose(seat, f"the process or machine of seat {seat} is gone", seat)
-        if self.saving.unrecorded.recorded(directive.saved):
-            self._out.append(Sweep(directive.keep_from))
-        if self.live and self.phase == "starting" and (self.saving.base or not directive.restore):
+        self._meter.follow(directive)
+        for task in directive.lost:
+            self._lose(task, f"the process or machine of task {task} is gone", task)
+        self._out += self.checkpointer.follow(directive)
+        if self.live and self.phase == "starting" and (self.checkpointer.base or not directive.restore):
             self._start(now)
 
-    def _make_room(self) -> None:
-        """The store is full. The controller then gives up the job's older checkpoint, and `keep_from` rises."""
-        directive = self._directive
-        if directive is not None and directive.keep_from != self._room_made_at:
-            self._room_made_at = directive.keep_from
-            self._out += [] if directive.keeps_output else [DiscardRolledBack(directive.restore)]
-            self._out.append(Sweep(directive.keep_from))
-
     def _start(self, now: float) -> None:
-        steering, base = self.steering, self.saving.base
-        assignment = steering.assignment
-        assert assignment
-        if gone := assignment.workers.keys() & steering.gone.keys():
-            self.broken = Broken(f"seat {min(gone)} is lost")
+        """Begins the attempt, if every worker of the assignment listens."""
+        reconfig, checkpointer, model = self.reconfig, self.checkpointer, self._meter.model
+        assert reconfig.assignment
+        workers = reconfig.assignment.workers
+        if gone := workers.keys() & reconfig.gone.keys():
+            self.broken = Broken(f"task {min(gone)} is lost")
             return
-        if not assignment.workers.keys() <= steering.places.keys():
+        if not workers.keys() <= reconfig.places.keys():
             return
-        if assignment.coordinator == self._seat:
-            steering.settled = assignment.number
-            self._out.append(Note("settled", {"assignment": assignment.number, "declined": None}))
-        first = base.iteration if base else peer.SETUP
-        epoch = steering.epoch(0, first, self._meter.gauge.plan(assignment.workers))
-        layout = self._take_charge(now, epoch)
-        self._note_epoch(layout)
-        places = {seat: steering.places[seat] for seat in layout.members}
+        first = checkpointer.base.iteration if checkpointer.base else peer.SETUP
+        layout = reconfig.start(first, model.plan(workers))
+        self._take_charge(now, layout)
+        places = {task: reconfig.places[task] for task in layout.members}
         self._out.append(Connect(places, []))
         self._out.append(Send(layout.members, peer.Prepare(0, places, [], {}, [])))
-        go = self._claim.stamp(peer.Go(first, 0, epoch), now, self._meter.gauge, len(layout.members))
-        if base:
-            self._reporter.running_since = now
-            self._out += self.saving.restore(go, epoch)
+        go = self._claim.with_priority(peer.Go(first, 0, layout.epoch), now, model, len(layout.members))
+        self._out += checkpointer.start(now, go, layout)
+        if checkpointer.base:
+            self._reporter.start_clock(now)
+        if checkpointer.has_final_states:
+            self._begin_finishing(now)
         else:
-            self._out.append(Send(layout.members, go))
-        self.saving.due_at = now + self.saving.interval_s
-        if self.saving.has_final_states:
-            self.phase, self._reporter.ended_at = "finishing", now
-            self._rounds.clear()
-        else:
-            self._name(now, first + 1)
+            self._schedule(now, first + 1)
 
-    def _take_charge(self, now: float, epoch: peer.Epoch) -> Layout:
-        layout = self.steering.layout = Layout(epoch)
-        self.phase, self.iteration, self._round_began = "running", epoch.first, now
-        self._first = epoch.first
-        self._rounds[epoch.first] = Round(layout, disturbed=True)
-        self._watchdog = Watchdog(now, self._spec.stall_s)
-        return layout
+    def _take_charge(self, now: float, layout: EpochLayout) -> None:
+        self.phase = "running"
+        self.rounds.start(now, layout)
+        self._watchdog = Watchdog(now, self._stall_s)
 
-    def _on_message_out_of_charge(self, now: float, sender: int, message: peer.PeerMessage) -> None:
+    def _on_message_while_not_in_charge(self, now: float, sender: int, message: peer.PeerMessage) -> None:
         if self.phase == "succeeded":
-            # From a worker that has not yet turned to the successor.
-            self._out.append(Send([self.steering.layout.epoch.coordinator], message))
+            # The sender has not yet reached the epoch that names the successor.
+            self._out.append(Send([self.reconfig.layout.epoch.coordinator], message))
         elif self.phase != "waiting":
             return
         elif isinstance(message, peer.Succeed):
-            self._succeed(now, sender, message)
+            self._take_over(now, sender, message)
         else:
-            self._succession.hear(sender, message)
+            self._succession.receive(sender, message)
 
-    def _succeed(self, now: float, predecessor: int, word: peer.Succeed) -> None:
-        early = self._succession.inherit(now, predecessor, word)
-        self._predecessor, self._reporter.running_since = predecessor, now - word.running_s
-        self._meter = Meter(self._spec, self._speed, word.gauge)
-        self._claim = JobClaim(self._speed, now + word.eligible_s)
-        self._claim.directive = self._directive
-        self._take_charge(now, word.epoch)
-        self._name(now, word.epoch.first + 1)
-        self._obey(now)
+    def _take_over(self, now: float, predecessor: int, state: peer.Succeed) -> None:
+        early = self._succession.take_over(now, predecessor, state)
+        self._reporter.start_clock(now - state.running_s)
+        self._meter.restore(state.model)
+        self._claim.restore(now + state.eligible_s)
+        self._take_charge(now, self.reconfig.layout)
+        self._schedule(now, state.epoch.first + 1)
+        self._apply_directive(now)
         for sender, message in early:
             self.on_message(now, sender, message)
         self._review(now)
 
-    def _give_up_charge(self, now: float) -> None:
-        assert self._reporter.running_since is not None
+    def _hand_over(self, now: float) -> None:
+        running_s = self._reporter.running_s(now)
+        assert running_s is not None
         self.phase = "succeeded"
-        gauge = self._meter.gauge.snapshot()
-        self._succession.bequeath(now, self._reporter.running_since, gauge, self._claim.eligible_s(now))
+        self._succession.hand_over(now, running_s, self._meter.model.snapshot(), self._claim.eligible_s(now))
 
     # The iterations.
 
-    def _name(self, now: float, iteration: int) -> None:
-        """Called once for each iteration, while the one before it runs."""
-        old, directive = self.steering.layout, self._directive
+    def _schedule(self, now: float, iteration: int) -> None:
+        """Sends the `Go` for an iteration while the one before it runs. This fixes the iteration's epoch for good."""
+        reconfig, old = self.reconfig, self.reconfig.layout
         epoch = save = None
         if iteration > 0:
-            epoch = self.steering.next_epoch(iteration, self._meter, may_succeed=self.saving.all_recorded)
-        layout = self.steering.layout
-        if layout.epoch.coordinator == self._seat:
-            worker_bytes, handoff = self._meter.sizes.sum() / len(old.members), self.steering.handoff
-            due = self.saving.due(
-                now, self.steering.resizing(iteration), worker_bytes, bool(handoff and handoff.lengthy)
-            )
-            asked = directive is not None and directive.save_now and self.saving.all_recorded
-            if directive and iteration > 0 and self.saving.idle and self.saving.unrecorded.has_room and (due or asked):
-                leavers = any(seats.difference(old.members) for seats in self.steering.unacknowledged.values())
-                save = self.saving.order(iteration, old.members, files=asked, leavers=leavers)
-            self._rounds[iteration] = Round(layout, disturbed=bool(epoch or save))
-        if epoch:
-            self._note_epoch(layout)
-        seats = sorted({*old.members, *layout.members}) if epoch else old.members
-        moving, save_soon = self.steering.handoff is not None, self.saving.near(now)
-        go = peer.Go(iteration, layout.epoch.number, epoch, save, moving=moving, save_soon=save_soon)
-        self._out.append(Send(seats, self._claim.stamp(go, now, self._meter.gauge, len(layout.members))))
+            epoch = reconfig.next_epoch(iteration, self._meter, may_succeed=self.checkpointer.all_recorded)
+        layout = reconfig.layout
+        if layout.epoch.coordinator == self._task:
+            save = self._order_checkpoint(now, iteration, old.members)
+            self.rounds.open(iteration, Round(layout, disturbed=bool(epoch or save)))
+        tasks = sorted({*old.members, *layout.members}) if epoch else old.members
+        go = peer.Go(iteration, layout.epoch.number, epoch, save, save_soon=self.checkpointer.near(now))
+        self._out.append(Send(tasks, self._claim.with_priority(go, now, self._meter.model, len(layout.members))))
+
+    def _order_checkpoint(self, now: float, iteration: int, members: list[int]) -> peer.SaveOrder | None:
+        """Orders a checkpoint at the boundary before `iteration`, if one is due or the controller asks for one."""
+        reconfig, checkpointer, directive = self.reconfig, self.checkpointer, self._directive
+        worker_bytes = self._meter.sizes.sum() / len(members)
+        due = checkpointer.due(now, reconfig.resizing(iteration), worker_bytes, reconfig.lengthy)
+        asked = directive is not None and directive.save_now and checkpointer.all_recorded
+        if not (directive and iteration > 0 and checkpointer.may_begin and (due or asked)):
+            return None
+        leavers = any(tasks.difference(members) for tasks in reconfig.unacknowledged.values())
+        return checkpointer.order(iteration, members, files=asked, leavers=leavers)
 
     def _on_done(self, now: float, sender: int, done: peer.Done) -> bool:
-        """Returns whether that ended a round."""
-        self._watchdog.stir()
-        self._out += self._rounds[done.iteration].finish(sender, done)
+        """Returns whether the message ended a round."""
+        self._watchdog.progressed()
+        self._out += self.rounds.add(sender, done)
         self._meter.describe(done)
-        before = len(self._rounds), self.iteration
-        while self.iteration in self._rounds and self._rounds[self.iteration].complete:
-            self._end_round(now, self._rounds.pop(self.iteration))
-        return (len(self._rounds), self.iteration) != before
+        any_ended = False
+        while ended := self.rounds.take_complete():
+            any_ended = True
+            self._end_round(now, ended)
+        return any_ended
 
     def _end_round(self, now: float, ended: Round) -> None:
+        reconfig, checkpointer, iteration = self.reconfig, self.checkpointer, self.rounds.iteration
         self._watchdog.next_round()
         self._claim.charge(now, ended)
-        if ended.final or self.iteration == peer.SETUP:
-            self._meter.observe_setup(ended)
-            self._reporter.read_load(now, self._meter.gauge)
+        if ended.final or iteration == peer.SETUP:
+            self._meter.observe_setup(ended, now - self._created_at)
+            self._reporter.read_load(now, self._meter.model)
         if ended.final:
             return
-        steering, iteration = self.steering, self.iteration
-        wall_s, self._round_began, self._predecessor = now - self._round_began, now, None
-        self._recent_s.append(wall_s)
-        self.iteration += 1
+        wall_s = self.rounds.advance(now)
+        self._succession.release_predecessor()
         if iteration == peer.SETUP:
-            self._reporter.running_since = now
+            self._reporter.start_clock(now)
         else:
-            self._out.append(
-                Note("iteration", {"iteration": iteration, "epoch": ended.layout.epoch.number, "wall_s": wall_s})
-            )
-            steering.passed(iteration, self._meter.observe(ended, wall_s, steering.places), self._meter)
-            if not ended.goes_on or self._reporter.load_is_stale(now, self._speed):
-                self._reporter.read_load(now, self._meter.gauge)
+            facts = {"iteration": iteration, "epoch": ended.layout.epoch.number, "wall_s": wall_s}
+            self._out.append(Note("iteration", facts))
+            reconfig.iteration_ended(iteration, self._meter.observe(ended, wall_s, reconfig.places), self._meter)
+            if not ended.goes_on or self._reporter.load_is_stale(now):
+                self._reporter.read_load(now, self._meter.model)
 
+        running = iteration + 1
         if not ended.goes_on:
-            self.phase, self._reporter.ended_at = "finishing", now
-            self._rounds.clear()
-            steering.stop(self.iteration, ended.layout)
-            if self.saving.awaits(self.iteration):
-                self.saving.withdraw()
-        elif steering.layout.epoch.coordinator != self._seat:
-            self._give_up_charge(now)
+            self._begin_finishing(now)
+            reconfig.stop(running, ended.layout)
+            if checkpointer.awaits(running):
+                checkpointer.cancel()
+        elif reconfig.layout.epoch.coordinator != self._task:
+            self._hand_over(now)
         else:
-            if self.saving.awaits(self.iteration):
-                self.saving.reach(now, self._meter.gauge.snapshot())
-            self._name(now, self.iteration + 1)
+            if checkpointer.awaits(running):
+                checkpointer.reach(now, self._meter.model.snapshot())
+            self._schedule(now, running + 1)
             if iteration != peer.SETUP and self._may_rebalance(now):
-                steering.rebalance(now, self.iteration, self._meter)
+                reconfig.rebalance(now, running, self._meter)
 
     def _may_rebalance(self, now: float) -> bool:
-        if not self._directive or not self._directive.rebalance or self.steering.pending:
+        if not self._directive or not self._directive.rebalance or self.reconfig.pending:
             return False
-        worker_bytes = self._meter.sizes.sum() / len(self.steering.layout.members)
-        return not self.saving.holds_rebalance(now, worker_bytes, max(self._recent_s))
+        worker_bytes = self._meter.sizes.sum() / len(self.reconfig.layout.members)
+        return not self.checkpointer.holds_rebalance(now, worker_bytes, self.rounds.recent_iteration_s)
 
-    def _finish(self, now: float) -> None:
-        """Orders the final states to be saved; or, once they are, the result to be worked out."""
-        if self.steering.unacknowledged:
-            return  # or the job could end while a leaver stores its files
-        layout = self.steering.layout
-        self._result_ordered = self.saving.has_final_states
-        if self._result_ordered:
-            self._rounds[self.iteration] = Round(layout, final=True)
-        save = self.saving.order(self.iteration, layout.members, stopped=True, files=True)
-        self.saving.reach(now, self._meter.gauge.snapshot())
-        order = peer.Finish if self._result_ordered else peer.SaveFinalStates
-        self._out.append(Send(layout.members, order(self.iteration, save)))
+    def _begin_finishing(self, now: float) -> None:
+        self.phase = "finishing"
+        self._reporter.stop_clock(now)
+        self.rounds.cancel()
 
-    def _note_epoch(self, layout: Layout) -> None:
-        epoch = layout.epoch
-        machines = {str(seat): self.steering.places[seat].machine for seat in layout.members}
-        facts = {"number": epoch.number, "first": epoch.first, "owners": epoch.owners, "coordinator": epoch.coordinator}
-        self._out.append(Note("epoch", {**facts, "machines": machines}))
+    def _order_closing_checkpoint(self, now: float) -> None:
+        """Orders the final states to be saved; or, once they are, the result to be computed and saved."""
+        if self.reconfig.unacknowledged:
+            return  # wait, so that the job cannot end while a departing worker is storing its files
+        layout, iteration = self.reconfig.layout, self.rounds.iteration
+        save = self.checkpointer.order(iteration, layout.members, stopped=True, files=True)
+        self.checkpointer.reach(now, self._meter.model.snapshot())
+        if self.checkpointer.result_ordered:
+            self.rounds.open(iteration, Round(layout, final=True))
+            self._out.append(Send(layout.members, peer.Finish(iteration, save)))
+        else:
+            self._out.append(Send(layout.members, peer.SaveFinalStates(iteration, save)))
 
-    # Trouble, and what the controller is told.
+    # Failures, and what the controller is told.
 
-    def _watch(self, now: float) -> None:
-        current = self._rounds.get(self.iteration)
-        unled = now - self._directed_at > UNLED_S
-        if current is None and (self.phase == "finishing" or self.saving.trouble or unled):
-            self._watchdog.next_round()  # waiting for a store, or for a controller, is no reason to begin again
+    def _check_progress(self, now: float) -> None:
+        current, iteration = self.rounds.current, self.rounds.iteration
+        controller_away = now - self._directive_heard_at > CONTROLLER_AWAY_S
+        if current is None and (self.phase == "finishing" or self.checkpointer.trouble or controller_away):
+            self._watchdog.next_round()  # a new attempt would not end a wait for the store or the controller
         share = self._claim.share(len(current.layout.members)) if current else 1.0
-        verdict = self._watchdog.tick(
-            now, current, self._meter.iteration_s, 0.0 if self._claim.eligible_s(now) else share
-        )
-        if isinstance(verdict, Deadlock):
-            self.failed = f"deadlock in {when(self.iteration)}: the blocks' calls do not match\n  " + "\n  ".join(
-                verdict.waits
-            )
-        elif isinstance(verdict, Stall):
-            self.broken = Broken(verdict.cause, blame=verdict.blame)
-        elif verdict and current:
-            self._out.append(
-                Send(current.layout.members, peer.Probe(self._watchdog.wave, self.iteration, self.serving))
-            )
+        guaranteed = 0.0 if self._claim.eligible_s(now) else share
+        finding = self._watchdog.tick(now, current, self._meter.iteration_s, guaranteed)
+        if isinstance(finding, Deadlock):
+            waits = "\n  ".join(finding.waits)
+            self.failed = f"deadlock in {when(iteration)}: the blocks' calls do not match\n  {waits}"
+        elif isinstance(finding, Stall):
+            self.broken = Broken(finding.cause, blame=finding.blame)
+        elif finding and current:
+            self._out.append(Send(current.layout.members, peer.Probe(self._watchdog.probe_id, iteration, self.serving)))
 
-    def _is_finishing_member(self, seat: int) -> bool:
-        """Such a worker is not needed once its result is in, but it may yet find that others wait for it in a call."""
-        return self.phase == "finishing" and seat in self.steering.layout.members
+    def _is_finishing_member(self, task: int) -> bool:
+        """A member whose result is in is not needed, but it may still report that its peers wait for it in a call."""
+        return self.phase == "finishing" and task in self.reconfig.layout.members
 
     def _needed(self) -> set[int]:
-        """The seats whose loss ends the term."""
+        """The tasks whose loss ends the attempt. None of them is ever released."""
         if self.phase == "starting":
-            return {self._seat, *(self.steering.assignment.workers if self.steering.assignment else ())}
-        seats = {self._seat} | self.saving.owing | self.steering.committed_seats()
-        if not self._result_ordered:
-            seats.update(self.steering.layout.members)
-        for layout in {id(one.layout): one.layout for one in self._rounds.values() if not one.final}.values():
-            seats.update(layout.members)
-        return seats if self._predecessor is None else seats | {self._predecessor}
+            return {self._task, *(self.reconfig.assignment.workers if self.reconfig.assignment else ())}
+        tasks = {self._task} | self.checkpointer.unstored | self.reconfig.committed_tasks() | self.rounds.workers()
+        if not self.checkpointer.result_ordered:
+            tasks.update(self.reconfig.layout.members)
+        predecessor = self._succession.predecessor
+        return tasks if predecessor is None else tasks | {predecessor}
 
-    def _lose(self, seat: int, cause: str, witness: int) -> None:
-        """`witness` can no longer reach `seat`, so one of the two has to go."""
-        if self.phase == "succeeded" and seat == self.steering.layout.epoch.coordinator:
+    def _lose(self, task: int, cause: str, witness: int) -> None:
+        """`witness` can no longer reach `task`. One of them is excluded, or the attempt breaks if both are needed."""
+        if self.phase == "succeeded" and task == self.reconfig.layout.epoch.coordinator:
             self.broken = self.broken or Broken(cause)
         if not self.live:
             return
         needed = self._needed()
-        if seat in needed and witness in needed:
+        if task in needed and witness in needed:
             self.broken = Broken(cause)
-        elif witness in needed or witness not in self.steering.gone:
-            self.steering.gone.setdefault(witness if seat in needed else seat, f"is lost: {cause}")
+        elif witness in needed or witness not in self.reconfig.gone:
+            self.reconfig.exclude(witness if task in needed else task, f"is lost: {cause}")
 
-    def _review(self, now: float, beat: bool = False) -> None:
-        """Does whatever has become possible, lets go of seats that are no longer needed, and reports any news."""
-        steering = self.steering
+    def _review(self, now: float, heartbeat: bool = False) -> None:
+        """Runs after an event: takes any step that has become possible, releases tasks, and reports what changed."""
+        reconfig, checkpointer, directive = self.reconfig, self.checkpointer, self._directive
         if self.live:
-            if self.phase == "running" and self.iteration > self._first:
-                steering.steer(now, self.iteration, self._meter)
-            elif self.phase == "finishing" and self.saving.idle and not self._result_ordered:
-                self._finish(now)
-            if means_full(self.saving.trouble):
-                self._make_room()
-            awaited = self.phase == "finishing" or bool(self._directive and self._directive.save_now)
-            self._out += self.saving.urge(now, awaited, steering.needs_roads, steering.lets_go, self._meter.sizes.sum())
-            holding = self._needed() | (steering.wanted_seats() - steering.gone.keys())
-            if self.phase == "finishing":
-                holding |= self._reporter.holding
-            if released := self._reporter.holding - holding:
-                steering.gone = dict.fromkeys(released, "has been let go") | steering.gone
-                self._out.append(Note("released", {"seats": sorted(released)}))
-            self._reporter.holding = holding
-        self._reporter.review(now, self, self._rounds.get(self.iteration), beat)
+            if self.phase == "running" and not self.rounds.in_first:
+                reconfig.advance(now, self.rounds.iteration, self._meter)
+            elif self.phase == "finishing" and checkpointer.idle and not checkpointer.result_ordered:
+                self._order_closing_checkpoint(now)
+            if directive:
+                self._out += checkpointer.make_room(directive)
+            awaited = self.phase == "finishing" or bool(directive and directive.save_now)
+            job_bytes = self._meter.sizes.sum()
+            self._out += checkpointer.pace_upload(
+                now, awaited, reconfig.needs_bandwidth, reconfig.releases_tasks, job_bytes
+            )
+            self._release_unneeded_tasks()
+        self._out += self._reporter.review(now, self, heartbeat)
+
+    def _release_unneeded_tasks(self) -> None:
+        holding = self._needed() | self.reconfig.wanted_tasks()
+        if self.phase == "finishing":
+            holding |= self._reporter.holding
+        if released := self._reporter.hold(holding):
+            self.reconfig.retire(released)
+            self._out.append(Note("released", {"seats": sorted(released)}))

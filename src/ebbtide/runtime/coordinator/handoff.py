@@ -1,4 +1,4 @@
-"""One change of members or map, from the asking to the last boundary that it takes."""
+"""The record of one handoff, from the request to its last boundary, and the `Prepare` messages that it needs."""
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
@@ -10,44 +10,55 @@ from numpy.typing import NDArray
 
 from ebbtide.protocol.control import Assignment
 from ebbtide.protocol.peer import Place, Prepare
-from ebbtide.runtime.coordinator.rounds import Layout
-from ebbtide.runtime.relay import collective_links
+from ebbtide.runtime.collective_routes import collective_links
+from ebbtide.runtime.coordinator.rounds import EpochLayout
 
 
 class Step(Enum):
-    ASKED = auto()  # its newcomers do not all listen yet
-    PREPARING = auto()  # nothing is named yet, so it can be dropped at no cost
+    """The stages of a handoff, in order."""
+
+    ASKED = auto()  # some of its new tasks do not listen yet
+    PREPARING = auto()  # no epoch of it is scheduled, so it can be dropped at no cost
     READY = auto()
-    SWITCHING = auto()  # an epoch of it is named: from here on, losing a party ends the term
+    SWITCHING = auto()  # an epoch of it is scheduled, so losing a participant ends the attempt
 
 
 @dataclass
 class Handoff:
-    plan: int
+    """One resize or rebalance. Its owner, `Reconfiguration`, moves it through its steps."""
+
+    handoff_id: int  # numbers the handoffs of an attempt
     assignment: Assignment | None  # None for a rebalance
     workers: dict[int, str]
     coordinator: int
     from_workers: int
-    deadline: float  # for being ready
+    deadline: float  # by which every participant must be ready
     target: NDArray[np.int32] | None = None
     order: list[int] = field(default_factory=list)  # blocks that should change host in this order
     step: Step = Step.ASKED
     unready: set[int] = field(default_factory=set)
     began: int = 0  # the first iteration in which any work was done for it
     first: int = 0  # the iteration of its first wave
-    last: int | None = None  # the iteration of its last wave, once that is named
+    last: int | None = None  # the iteration of its last wave, once that is scheduled
     moved_blocks: int = 0
-    lengthy: bool = False  # its waves will take long
+    lengthy: bool = False  # its waves will take longer than `LENGTHY_S`
     pause_s: float = 0.0
 
     @property
-    def seats(self) -> set[int]:
+    def tasks(self) -> set[int]:
         return {*self.workers, self.coordinator}
 
+    @property
+    def switching(self) -> bool:
+        return self.step is Step.SWITCHING
+
     def orders(
-        self, layout: Layout, partners: Mapping[int, Sequence[int]], places: Mapping[int, Place]
+        self, layout: EpochLayout, partners: Mapping[int, Sequence[int]], places: Mapping[int, Place]
     ) -> dict[int, Prepare]:
-        """What each party has to do beforehand."""
+        """The `Prepare` for each participant: the blocks that it gives and takes, and the links that it opens.
+
+        Links are opened ahead for the moves, for the moved blocks' partners, and for the new routes of collectives.
+        """
         assert self.target is not None
         target: list[int] = self.target.tolist()
         gives: defaultdict[int, dict[int, int]] = defaultdict(dict)
@@ -56,29 +67,31 @@ class Handoff:
         linked: set[frozenset[int]] = set()
         moving = np.flatnonzero(layout.owners != self.target).tolist()
         for block in moving:
-            giver, taker = layout.epoch.owners[block], target[block]
-            gives[giver][block] = taker
-            takes[taker].append(block)
-            linked.add(frozenset((giver, taker)))
+            sender, receiver = layout.epoch.owners[block], target[block]
+            gives[sender][block] = receiver
+            takes[receiver].append(block)
+            linked.add(frozenset((sender, receiver)))
         for block in moving:
             for partner in partners.get(block, ()):
                 pair = frozenset((target[block], target[partner]))
                 if len(pair) == 2 and pair not in linked:
                     linked.add(pair)
                     peers[target[block]].append(target[partner])
-        before = set(collective_links({seat: places[seat].machine for seat in layout.members}))
-        for seat, other in collective_links({seat: places[seat].machine for seat in self.workers}):
-            if (seat, other) not in before and frozenset((seat, other)) not in linked:
-                peers[seat].append(other)
+        before = set(collective_links({task: places[task].machine for task in layout.members}))
+        for task, other in collective_links({task: places[task].machine for task in self.workers}):
+            if (task, other) not in before and frozenset((task, other)) not in linked:
+                peers[task].append(other)
 
         members = set(layout.members)
-        everyone = {seat: places[seat] for seat in sorted(members | self.workers.keys())}
-        newcomers = {seat: place for seat, place in everyone.items() if seat not in members}
-        parties = list(everyone) if newcomers else sorted(gives.keys() | takes.keys() | peers.keys())
+        everyone = {task: places[task] for task in sorted(members | self.workers.keys())}
+        newcomers = {task: place for task, place in everyone.items() if task not in members}
+        participants = list(everyone) if newcomers else sorted(gives.keys() | takes.keys() | peers.keys())
         orders = {
-            seat: Prepare(self.plan, newcomers if seat in members else everyone, peers[seat], gives[seat], takes[seat])
-            for seat in parties
+            task: Prepare(
+                self.handoff_id, newcomers if task in members else everyone, peers[task], gives[task], takes[task]
+            )
+            for task in participants
         }
         if self.coordinator != layout.epoch.coordinator:
-            orders[self.coordinator] = Prepare(self.plan, everyone, sorted(self.workers), {}, [])
+            orders[self.coordinator] = Prepare(self.handoff_id, everyone, sorted(self.workers), {}, [])
         return orders

@@ -1,89 +1,116 @@
-"""What a coordinator tells the controller, and when: at once if there is news, and otherwise at each beat."""
+"""What a coordinator reports to the controller, and when: at once after a change, and otherwise at each heartbeat."""
 
-from ebbtide.policy.gauge import Gauge
-from ebbtide.policy.load import Load
-from ebbtide.protocol.control import Broken, JobReport, Phase, SeatOrder
-from ebbtide.runtime.actions import CoordinatorAction, Note, Report
-from ebbtide.runtime.coordinator.handoff import Step
-from ebbtide.runtime.coordinator.rounds import Round
-from ebbtide.runtime.coordinator.saving import Saving
-from ebbtide.runtime.coordinator.steering import Steering
+from typing import Protocol
 
-LOAD_AGE_S = 3.0  # policy seconds: where time is shortened, the policy cannot wait for the next beat
+from ebbtide.model.load import Load
+from ebbtide.model.performance import PerformanceModel
+from ebbtide.protocol.control import Broken, JobReport, Phase, TaskOrder
+from ebbtide.runtime.actions import Note, SendReport
+from ebbtide.runtime.coordinator.checkpointer import Checkpointer
+from ebbtide.runtime.coordinator.reconfiguration import Reconfiguration
+from ebbtide.runtime.coordinator.rounds import Rounds
+
+LOAD_AGE_S = 3.0  # in policy seconds, since on a sped-up cluster the policy cannot wait for the next heartbeat
 LEAST_LOAD_AGE_S = 0.1
 
 
-class Standing:
-    """How a term stands, as far as one coordinator knows."""
+class AttemptStatus(Protocol):
+    """What a report reads from the `Coordinator`."""
 
-    def __init__(self) -> None:
-        self.phase: Phase = "waiting"
-        self.iteration = 0  # the oldest round that is not done
-        self.broken: Broken | None = None
-        self.failed: str | None = None
+    phase: Phase
+    broken: Broken | None
+    failed: str | None
 
     @property
-    def live(self) -> bool:
-        """In charge of a term that can go on."""
-        return self.phase not in ("waiting", "succeeded") and not (self.broken or self.failed)
+    def live(self) -> bool: ...
 
 
 class Reporter:
+    """Builds each `JobReport`. It owns the attempt's running time, the last load reading and the set of held tasks."""
+
     def __init__(
-        self, order: SeatOrder, steering: Steering, saving: Saving, out: list[CoordinatorAction], now: float
+        self,
+        order: TaskOrder,
+        rounds: Rounds,
+        reconfig: Reconfiguration,
+        checkpointer: Checkpointer,
+        speed: float,
+        now: float,
     ) -> None:
-        self.running_since: float | None = None
-        self.ended_at: float | None = None
-        self.holding: set[int] = set()  # the seats that the controller may not free
-        self._order, self._steering, self._saving, self._out = order, steering, saving, out
+        self.holding: set[int] = set()  # the tasks that the controller may not free
+        self._order, self._rounds, self._reconfig, self._checkpointer = order, rounds, reconfig, checkpointer
+        self._started_at: float | None = None
+        self._stopped_at: float | None = None
         self._load: Load | None = None
-        self._loaded_at = now
-        self._serial = 0
+        self._load_read_at, self._load_age_s = now, max(LOAD_AGE_S / speed, LEAST_LOAD_AGE_S)
+        self._ticks = self._serial = 0
         self._reported: tuple[object, ...] = ()
 
-    def load_is_stale(self, now: float, speed: float) -> bool:
-        return now - self._loaded_at > max(LOAD_AGE_S / speed, LEAST_LOAD_AGE_S)
+    def start_clock(self, at: float) -> None:
+        self._started_at = at
 
-    def read_load(self, now: float, gauge: Gauge) -> None:
-        self._load, self._loaded_at = gauge.load(), now
+    def stop_clock(self, at: float) -> None:
+        self._stopped_at = at
 
-    def review(self, now: float, standing: Standing, oldest: Round | None, beat: bool) -> None:
-        steering, saving, phase, since = self._steering, self._saving, standing.phase, self.running_since
-        if phase == "running" and steering.handoff:
-            phase = "switching" if steering.handoff.step is Step.SWITCHING else "preparing"
-        seen = max(steering.assignment.number if steering.assignment else 0, steering.settled)
-        offer, has_newer = saving.unrecorded.offer, saving.unrecorded.newest is not None
-        # A failure ends the job at once, so it waits until the newest checkpoint can be offered with it.
-        failed = None if has_newer else standing.failed
-        trouble = saving.trouble, standing.broken, failed
-        news = phase, since, seen, steering.settled, self.holding, offer, has_newer, trouble, self._loaded_at
-        if news == self._reported:
-            if not beat:
-                return
-        elif standing.broken:
-            self._out.append(Note("broken", {"cause": standing.broken.cause}))
-        self._reported = news
+    def running_s(self, now: float) -> float | None:
+        """The time from the start of the attempt's first iteration until now, or until the end of its last."""
+        if self._started_at is None:
+            return None
+        return (now if self._stopped_at is None else self._stopped_at) - self._started_at
+
+    def hold(self, tasks: set[int]) -> set[int]:
+        """Replaces the held tasks, and returns those that this releases."""
+        released, self.holding = self.holding - tasks, tasks
+        return released
+
+    def tick(self, report_every: int) -> bool:
+        """Returns whether a heartbeat is due."""
+        self._ticks += 1
+        return self._ticks % report_every == 0
+
+    def load_is_stale(self, now: float) -> bool:
+        return now - self._load_read_at > self._load_age_s
+
+    def read_load(self, now: float, model: PerformanceModel) -> None:
+        self._load, self._load_read_at = model.load(), now
+
+    def review(self, now: float, status: AttemptStatus, heartbeat: bool) -> list[Note | SendReport]:
+        """Returns a report if anything has changed since the last one, or if `heartbeat` is set."""
+        reconfig, checkpointer, phase = self._reconfig, self._checkpointer, status.phase
+        if phase == "running" and reconfig.handoff:
+            phase = "switching" if reconfig.handoff.switching else "preparing"
+        seen = max(reconfig.assignment.number if reconfig.assignment else 0, reconfig.settled)
+        offer, has_newer = checkpointer.unrecorded.offer, checkpointer.unrecorded.newest is not None
+        # Reporting a failure ends the job at once, so that waits until the newest checkpoint can be offered with it.
+        failed = None if has_newer else status.failed
+        trouble, times = (checkpointer.trouble, status.broken, failed), (self._started_at, self._load_read_at)
+        summary = phase, seen, reconfig.settled, self.holding, offer, has_newer, trouble, times
+        changed, self._reported = summary != self._reported, summary
+        if not changed and not heartbeat:
+            return []
         self._serial += 1
-        begun = phase not in ("waiting", "starting")
+        current, begun = self._rounds.current, phase not in ("waiting", "starting")
         report = JobReport(
             job=self._order.job,
             term=self._order.term,
-            seat=self._order.seat,
+            task=self._order.task,
             serial=self._serial,
             phase=phase,
-            seen=seen if standing.live else 0,  # `holding` is kept up only while the term lives
-            settled=steering.settled,
-            declined=steering.declined,
-            members=(oldest.layout if oldest else steering.layout).members if begun else [],
+            seen=seen if status.live else 0,  # `holding` is up to date only while the attempt is live
+            settled=reconfig.settled,
+            declined=reconfig.declined,
+            members=(current.layout if current else reconfig.layout).members if begun else [],
             holding=sorted(self.holding),
-            iteration=max(standing.iteration, 0),
-            running_s=None if since is None else (now if self.ended_at is None else self.ended_at) - since,
+            iteration=max(self._rounds.iteration, 0),
+            running_s=self.running_s(now),
             load=self._load,
-            changes=list(steering.changes),
+            changes=list(reconfig.changes),
             offer=offer,
             has_newer=has_newer,
-            save_trouble=saving.trouble,
-            broken=standing.broken,
+            save_trouble=checkpointer.trouble,
+            broken=status.broken,
             failed=failed,
         )
-        self._out.append(Report(report))
+        if changed and status.broken:
+            return [Note("broken", {"cause": status.broken.cause}), SendReport(report)]
+        return [SendReport(report)]

@@ -3,47 +3,60 @@
 import contextlib
 import time
 from collections.abc import Callable
+from typing import Concatenate, ParamSpec
 
 import msgspec
 
-from ebbtide.history import History
-from ebbtide.net.uplink import Uplink
+from ebbtide.base.history import History
 from ebbtide.protocol import peer
-from ebbtide.protocol.control import BEAT_S, Directive
-from ebbtide.protocol.jobs import CheckpointRef
-from ebbtide.runtime.actions import Action, Announce, Commit, DiscardRolledBack, FetchManifest, Report, Sweep
+from ebbtide.protocol.control import HEARTBEAT_S, Directive
+from ebbtide.runtime.actions import Action, Commit, DiscardRolledBack, FetchManifest, SendReport, Sweep, WriteMarker
+from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.coordinator.core import Coordinator
-from ebbtide.runtime.errands import Errands
 from ebbtide.runtime.mesh import target_name
-from ebbtide.runtime.seat import Seat
 from ebbtide.runtime.shell import Shell
-from ebbtide.store import offers
+from ebbtide.runtime.store_io import BackgroundStore
+from ebbtide.store import markers
 from ebbtide.store.blobs import BlobsError
-from ebbtide.store.checkpoint import Draft, Manifest, Piece, Shelf
+from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.transport.uplink import Uplink
+
+P = ParamSpec("P")
 
 _now = time.monotonic
 _decode_directive = msgspec.msgpack.Decoder(Directive).decode
 
 
+def _timed(handler: Callable[Concatenate[float, P], None]) -> Callable[P, None]:
+    """Supplies the handler's `now` when it is called."""
+    return lambda *args, **kwargs: handler(_now(), *args, **kwargs)
+
+
 class CoordinatorShell(Shell):
+    """Feeds `Coordinator` its messages, directives and the time, and carries out its actions."""
+
     _core: Coordinator
 
-    def __init__(self, seat: Seat, history: History) -> None:
-        super().__init__(seat, history)
-        order, ticket = seat.order, seat.ticket
-        self._core = Coordinator(order, ticket.spec, ticket.speed, _now())
-        self._errands = Errands(seat, self._on_store_delayed, self._on_damaged)
-        label = target_name(order.term, order.seat)
-        self._uplink = Uplink(seat.controllers, ticket.identity, label, self._on_directive, self._on_uplink)
-        self._loop.call_later(BEAT_S, self._tick)
-        if isinstance(seat.ranks, str):
-            self._fail(seat.ranks)
+    def __init__(self, context: TaskContext, history: History) -> None:
+        super().__init__(context, history)
+        order, launch = context.order, context.launch
+        self._core = Coordinator(order, launch.spec, launch.speed, _now())
+        self._store_io = BackgroundStore(
+            context, _timed(self._core.on_store_delayed), _timed(self._core.on_damaged), self._act
+        )
+        label = target_name(order.term, order.task)
+        self._uplink = Uplink(
+            context.controllers, launch.identity, context.network, label, self._on_directive, self._on_uplink
+        )
+        self._loop.call_later(HEARTBEAT_S, self._tick)
+        if isinstance(context.ranks, str):
+            self._core.fail(_now(), context.ranks)
 
     def _tick(self) -> None:
-        self._loop.call_later(BEAT_S, self._tick)
+        self._loop.call_later(HEARTBEAT_S, self._tick)
         self._core.tick(_now())
         if self._core.serving:
-            self._seat.serving()
+            self._context.serving()
         self._act()
 
     def _on_uplink(self) -> None:
@@ -52,7 +65,7 @@ class CoordinatorShell(Shell):
 
     def _on_directive(self, frame: bytes) -> None:
         directive = _decode_directive(frame)
-        self._uplink.beats = directive.beats
+        self._uplink.set_report_every(directive.report_every)
         self._core.on_directive(_now(), directive)
         self._act()
 
@@ -62,63 +75,34 @@ class CoordinatorShell(Shell):
             self._core.on_message(now, sender, message)
         self._act()
 
-    def _on_lost(self, seat: int, cause: str) -> None:
-        self._core.on_link_lost(_now(), seat, cause)
+    def _on_lost(self, task: int, cause: str) -> None:
+        self._core.on_link_lost(_now(), task, cause)
         self._act()
-
-    def _on_manifest(self, manifest: Manifest, pieces: list[Piece]) -> None:
-        self._core.on_manifest(_now(), manifest, pieces)
-        self._act()
-
-    def _on_committed(self, ref: CheckpointRef, manifest: Manifest) -> None:
-        self._core.on_committed(_now(), ref, manifest)
-        self._act()
-
-    def _on_store_delayed(self, cause: str) -> None:
-        self._core.on_store_delayed(_now(), cause)
-        self._act()
-
-    def _on_damaged(self, cause: str) -> None:
-        self._core.on_damaged(_now(), cause)
-        self._act()
-
-    def _fail(self, cause: str) -> None:
-        self._core.fail(_now(), cause)
 
     def _perform(self, action: Action) -> None:
+        core, io, order = self._core, self._store_io, self._context.order
         match action:
-            case Report():
+            case SendReport():
                 self._uplink.send(msgspec.msgpack.encode(action.report))
-            case FetchManifest():
-                self._fetch_manifest(action)
-            case Commit():
-                self._commit(action.draft)
-            case Announce():
-                self._announce(action)
+            case FetchManifest(ref, most_bytes):
+                io.start(lambda store: io.answer(_timed(core.on_manifest), *store.reopen(ref, most_bytes)))
+            case Commit(draft):
+                io.start(lambda store: io.answer(_timed(core.on_committed), *store.commit(draft)))
+            case WriteMarker(ref, replaced):
+                io.start(
+                    lambda store: io.answer(
+                        core.on_marker_written, markers.announce(store.blobs, order.job, ref, replaced)
+                    )
+                )
             case Sweep():
                 self._history.note("sweep", keep_from=action.keep_from)
-                self._delete(lambda shelf: shelf.sweep(action.keep_from))
+                self._delete(lambda store: store.sweep(action.keep_from))
             case DiscardRolledBack():
-                self._delete(lambda shelf: shelf.discard_rolled_back(self._seat.order.term, action.restored))
+                self._delete(lambda store: store.discard_rolled_back(order.term, action.restored))
 
-    def _fetch_manifest(self, order: FetchManifest) -> None:
-        self._errands.start(
-            lambda shelf: self._errands.answer(self._on_manifest, *shelf.reopen(order.ref, order.most_bytes))
-        )
-
-    def _commit(self, draft: Draft) -> None:
-        self._errands.start(lambda shelf: self._errands.answer(self._on_committed, *shelf.commit(draft)))
-
-    def _announce(self, order: Announce) -> None:
-        def announce(shelf: Shelf) -> None:
-            closed = offers.announce(shelf.blobs, self._seat.order.job, order.ref, order.replaced)
-            self._errands.answer(self._core.on_announced, closed)
-
-        self._errands.start(announce)
-
-    def _delete(self, deletion: Callable[[Shelf], None]) -> None:
-        def delete(shelf: Shelf) -> None:
+    def _delete(self, deletion: Callable[[CheckpointStore], None]) -> None:
+        def delete(checkpoints: CheckpointStore) -> None:
             with contextlib.suppress(BlobsError):  # the next sweep takes what this one leaves
-                deletion(shelf)
+                deletion(checkpoints)
 
-        self._errands.start(delete)
+        self._store_io.start(delete)

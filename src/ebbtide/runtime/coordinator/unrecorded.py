@@ -6,61 +6,61 @@ A job goes on making checkpoints while no controller answers. Two of them are ke
              deleted by the coordinator.
     newest   The latest one made since. No report has named it, so the next checkpoint may replace it.
 
-Both are announced in the checkpoint store, where a controller looks if the coordinator is gone.
-`ebbtide.store.offers` explains why the controller never adopts a checkpoint that is being deleted.
+Both get a marker in the checkpoint store, where a controller looks if the coordinator is gone. `ebbtide.store.markers`
+explains why the controller never adopts a checkpoint that is being deleted.
 """
 
-from ebbtide.protocol.jobs import CheckpointRef
-from ebbtide.runtime.actions import Announce
+from ebbtide.job.spec import CheckpointRef
+from ebbtide.runtime.actions import WriteMarker
 
-PATIENT_TICKS = 2  # a controller that is there records an offer well within this, and then it needs no announcement
+MARKER_AFTER_TICKS = 2  # a running controller records an offer sooner than this, and then no marker is needed
 
 
 class Unrecorded:
-    """Decides which checkpoint is offered to the controller, and which are announced or deleted."""
+    """Decides which checkpoint is offered to the controller, which get markers, and which are deleted."""
 
     def __init__(self) -> None:
         self.offer: CheckpointRef | None = None
         self.newest: CheckpointRef | None = None
         self._ticks = 0  # for which the offer has waited
-        self._announcing = 0
-        self._closed = False  # a controller has looked for this term's announcements, so none may be deleted
+        self._markers_in_flight = 0
+        self._closed = False  # a controller has looked for this attempt's markers, so no checkpoint may be deleted
 
     @property
     def has_room(self) -> bool:
-        """Whether another periodic checkpoint may be made without the space that they take growing for ever."""
-        return self.offer is None or not (self._closed or self._announcing)
+        """Whether another periodic checkpoint can be made without the unrecorded ones piling up."""
+        return self.offer is None or not (self._closed or self._markers_in_flight)
 
-    def add(self, ref: CheckpointRef) -> list[Announce]:
+    def add(self, ref: CheckpointRef) -> list[WriteMarker]:
         if self.offer is None:
             self.offer, self._ticks = ref, 0
             return []
         if ref.final:
-            # It replaces nothing and is never replaced, so it can be offered out of turn. The offer that it displaces
-            # may not have been announced, so it does not wait for the controller as well.
-            self.offer, self.newest, self._ticks = ref, None, PATIENT_TICKS
-            return self._announce(ref, None)
+            # A final checkpoint neither replaces another nor is replaced, so it is offered at once. The offer that it
+            # displaces may have no marker, so this one gets its marker without the usual wait.
+            self.offer, self.newest, self._ticks = ref, None, MARKER_AFTER_TICKS
+            return self._write_marker(ref, None)
         replaced, self.newest = self.newest, ref
-        return self._announce(ref, replaced)
+        return self._write_marker(ref, replaced)
 
-    def tick(self) -> list[Announce]:
+    def tick(self) -> list[WriteMarker]:
         self._ticks += 1
-        if self.offer is None or self.newest is not None or self._ticks != PATIENT_TICKS:
+        if self.offer is None or self.newest is not None or self._ticks != MARKER_AFTER_TICKS:
             return []
-        return self._announce(self.offer, None)
+        return self._write_marker(self.offer, None)
 
-    def announced(self, closed: bool) -> None:
-        self._announcing -= 1
+    def marker_written(self, closed: bool) -> None:
+        self._markers_in_flight -= 1
         self._closed |= closed
 
     def recorded(self, saved: CheckpointRef | None) -> bool:
-        """Whether this is the news that the controller has recorded the offer. The newest is offered next."""
+        """Returns whether `saved` shows that the controller has just recorded the offer. If so, the newest is next."""
         if self.offer is None or saved != self.offer:
             return False
         self.offer, self.newest = self.newest, None
-        self._ticks = PATIENT_TICKS  # it has been announced already
+        self._ticks = MARKER_AFTER_TICKS  # it has its marker already
         return True
 
-    def _announce(self, ref: CheckpointRef, replaced: CheckpointRef | None) -> list[Announce]:
-        self._announcing += 1
-        return [Announce(ref, replaced)]
+    def _write_marker(self, ref: CheckpointRef, replaced: CheckpointRef | None) -> list[WriteMarker]:
+        self._markers_in_flight += 1
+        return [WriteMarker(ref, replaced)]

@@ -1,16 +1,16 @@
-"""Tells a slow iteration from one that will never end."""
+"""Distinguishes a slow iteration from a deadlock or a stall."""
 
 from dataclasses import dataclass
 
-from ebbtide.protocol.control import ABANDONED_S, VOUCH_EVERY_S, Blame
+from ebbtide.protocol.control import ABANDONED_S, LEASE_RENEWAL_S, Blame
 from ebbtide.protocol.peer import Blocked
 from ebbtide.runtime.coordinator.rounds import Round
 
-QUIET_S = 1.0, 10.0  # probing starts after two ordinary iterations without news, within these bounds
+QUIET_S = 1.0, 10.0  # probing starts after two ordinary iterations with no `Done`, within these bounds
 UNDELIVERED_S = 30.0
-AGENTS_FIRST_S = 4.0  # a stuck worker's agent needs up to this much longer to end it, and can say where it was stuck
+AGENTS_FIRST_S = 4.0  # extra time for a stuck worker's agent to end it first, since the agent can report its stack
 OVERDUE_S = 20.0  # with the 90 s that an abandoned machine then waits, this keeps a leak under 2 minutes
-LONGEST_TICK_S = 3.0  # a longer gap is our own pause, in which we could not have heard anything
+LONGEST_TICK_S = 3.0  # a longer gap means that the coordinator itself was paused, and could hear nothing
 
 
 @dataclass(frozen=True)
@@ -22,61 +22,67 @@ class Deadlock:
 
 @dataclass(frozen=True)
 class Stall:
-    """The term gets nowhere, and must begin again."""
+    """The attempt makes no progress, so a new one must begin."""
 
     cause: str
     blame: Blame
 
 
 class Watchdog:
-    """Probes the workers of a quiet iteration in waves. Two like waves in which all are blocked show a standstill."""
+    """Sends numbered probes to the workers of a quiet round.
+
+    A blocked worker answers with its counts of messages sent and received. If all are blocked at two probes with the
+    same counts, nothing is moving: a deadlock if every message has arrived, and otherwise a network fault.
+    """
 
     def __init__(self, now: float, stall_s: float) -> None:
-        self.wave = 0
+        self.probe_id = 0
         self._stall_s = stall_s
         self._ticked = now
         self._quiet_s = self._round_s = self._still_s = 0.0
-        self._stalled_s = 0.0  # the part of `_round_s` in which the workers were sure of cores
-        self._excused_s = 0.0  # of this round, left out of `_round_s`
-        self._longest_quiet_s = 0.0  # the longest that the job has gone without news, and then got somewhere
+        self._stalled_s = 0.0  # the part of `_round_s` in which the workers were guaranteed cores
+        self._excused_s = 0.0  # the part of this round that `excuse` has taken out of `_round_s`
+        self._longest_quiet_s = 0.0  # the longest silence that has ended in progress
         self._answers: dict[int, Blocked] = {}
         self._before: dict[int, tuple[int, int]] | None = None
 
-    def stir(self) -> None:
-        """A worker has got somewhere."""
+    def progressed(self) -> None:
+        """A worker has finished a round."""
         if self._quiet_s:
             self._longest_quiet_s = max(self._longest_quiet_s, self._quiet_s)
             self._quiet_s = self._still_s = 0.0
             self._before = None
-            self.wave += 1
+            self.probe_id += 1
 
     def next_round(self) -> None:
         self._round_s = self._excused_s = self._stalled_s = 0.0
 
     def excuse(self) -> None:
-        """The wait so far is no stall. Nor is it progress, for which machines are kept on."""
+        """The wait so far does not count towards a stall. It still counts towards being `overdue`."""
         self._round_s, self._stalled_s, self._excused_s = 0.0, 0.0, self._excused_s + self._round_s
 
     def overdue(self, iteration_s: float) -> bool:
-        """Whether this iteration, or the present silence within it, has lasted three times as long as before.
+        """Whether this iteration, or the present silence within it, has lasted three times as long as earlier ones.
 
-        With no controller, the machines go `ABANDONED_S` later: that wait counts towards the three times.
+        An overdue job stops renewing its machines' leases. With no controller they power off `ABANDONED_S` later, and
+        that wait counts towards the three times.
         """
         round_s = self._round_s + self._excused_s
         longest_quiet_s = self._longest_quiet_s or iteration_s  # with none seen, the whole iteration may be silent
         waits = (round_s, iteration_s), (min(self._quiet_s, round_s), longest_quiet_s)
         return any(waited_s > max(OVERDUE_S, 3 * before_s - ABANDONED_S) for waited_s, before_s in waits)
 
-    def answered(self, seat: int, blocked: Blocked) -> None:
-        if blocked.wave == self.wave:
-            self._answers[seat] = blocked
+    def answered(self, task: int, blocked: Blocked) -> None:
+        if blocked.probe_id == self.probe_id:
+            self._answers[task] = blocked
 
     def tick(
         self, now: float, current: Round | None, iteration_s: float, share: float = 1.0
     ) -> Deadlock | Stall | bool:
-        """A verdict, or else whether to send a probe numbered `wave`.
+        """Returns a deadlock or a stall if there is one, and otherwise whether to send a probe numbered `probe_id`.
 
-        `share` is the part of this time for which each worker was guaranteed a core. The rest is never a stall.
+        `share` is the part of the time since the last tick for which each worker was guaranteed a core. The rest never
+        counts towards a stall.
         """
         passed_s, self._ticked = min(now - self._ticked, LONGEST_TICK_S), now
         young = not self._round_s  # the round began since the last tick, perhaps only just
@@ -84,7 +90,7 @@ class Watchdog:
         self._stalled_s += passed_s * min(share, 1.0)
         self._quiet_s += passed_s
         answers, self._answers = self._answers, {}
-        answers = {seat: answer for seat, answer in answers.items() if answer.wave == self.wave}
+        answers = {task: answer for task, answer in answers.items() if answer.probe_id == self.probe_id}
         if self._stalled_s > self._stall_s + AGENTS_FIRST_S:
             return Stall(f"no iteration has ended for {self._stall_s:g} s (the job's stall_s)", "job")
         if current is None:
@@ -92,7 +98,7 @@ class Watchdog:
 
         counts = None
         if answers and len(answers.keys() | current.dones.keys()) == len(current.layout.members):
-            counts = {seat: (word.sent, word.received) for seat, word in (answers | current.dones).items()}
+            counts = {task: (answer.sent, answer.received) for task, answer in (answers | current.dones).items()}
         if counts and counts == self._before:
             if sum(sent - received for sent, received in counts.values()) == 0:
                 waits = [wait for _, answer in sorted(answers.items()) for wait in answer.waits][:12]
@@ -102,9 +108,9 @@ class Watchdog:
             self._still_s += passed_s
             if self._still_s > UNDELIVERED_S:
                 return Stall(f"messages between workers have not arrived for {UNDELIVERED_S:g} s", "machine")
-        elif counts:  # a wave with a late answer proves nothing either way
+        elif counts:  # a probe with a late answer proves nothing either way
             self._before, self._still_s = counts, 0.0
-        self.wave += 1
+        self.probe_id += 1
         quiet = self._quiet_s >= min(max(2 * iteration_s, QUIET_S[0]), QUIET_S[1])
-        # However lively a long round is, only a probe tells the members' machines that they are still of use.
-        return not young and (quiet or self._round_s >= VOUCH_EVERY_S)
+        # Only probes renew the members' leases within a round, so a long round is probed even if it is not quiet.
+        return not young and (quiet or self._round_s >= LEASE_RENEWAL_S)

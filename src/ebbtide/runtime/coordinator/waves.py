@@ -1,8 +1,10 @@
-"""Spreads a handoff over as many boundaries as it takes to hide it.
+"""Spreads a handoff's moves over as many boundaries as it takes to hide them behind computing.
 
-A block that moves starts late by the time that it travels, and its new owner computes other blocks meanwhile. So a
-wave costs the job nothing if every road is clear again early in the iteration, and no worker that has to wait for a
-block is among the busiest. Small state goes in one wave.
+The moves at one boundary are a wave. A moved block starts late by its transfer time, while its new owner computes other
+blocks. So a wave costs the job nothing if every link is free again early in the iteration, and no worker that waits for
+a block is among the busiest. Small state goes in one wave.
+
+A link here is anything that limits bandwidth: a worker's or a host's way in or out, or a host's memory bus.
 """
 
 from collections import defaultdict
@@ -12,13 +14,13 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from ebbtide.policy.layout import ranks
-from ebbtide.policy.regions import regroup
+from ebbtide.model.layout import ranks
+from ebbtide.partition.regions import regroup
 from ebbtide.runtime.coordinator.meter import Meter
 
-WAVE_SHARE = 0.5  # of the busiest worker's parallel time, for which a road within a host may be busy
-LINK_SHARE = 0.9  # of the time within which a block from another host must be in
-TRIAL_SHARE = 0.45  # the same, while the link's speed is only a guess
+WAVE_SHARE = 0.5  # a link within a host may be busy for this share of the busiest worker's parallel time
+LINK_SHARE = 0.9  # a link between hosts may be busy for this share of the time until its blocks are needed
+TRIAL_SHARE = 0.45  # the same, until a wave has been timed
 SHORTEST_WAVE_S = 0.005
 LOCAL_BYTES_PER_S = 1e9  # into or out of one worker, within a host
 HOST_BYTES_PER_S = 4e9  # among all the workers of one host, which share its memory's bandwidth
@@ -26,14 +28,14 @@ REMOTE_BYTES_PER_S = 1e8  # into or out of one host
 
 
 @dataclass
-class Roads:
-    """How fast state travels: a cautious guess at first, then scaled by how long the waves really take."""
+class BandwidthModel:
+    """Estimates transfer times, and plans waves from them. It starts cautiously, and learns from each wave."""
 
-    slowness: float = 1.0
-    tried: bool = False
+    slowness: float = 1.0  # multiplies the transfer times that the constants above give
+    tried: bool = False  # a wave has been timed
 
     def learn(self, expected_s: float, took_s: float, stretch_s: float) -> None:
-        """An acknowledgement may wait for a stretch of user code at each end, which is no fault of the road."""
+        """Corrects `slowness`. An acknowledgement may also have waited `stretch_s` for user code at each end."""
         if expected_s > SHORTEST_WAVE_S:
             took_s = max(took_s - 2 * stretch_s, min(took_s, expected_s))
             self.slowness *= min(max(float(took_s / expected_s), 0.7), 1.5)
@@ -42,14 +44,14 @@ class Roads:
     def shorten(
         self, owners: NDArray[np.int32], target: NDArray[np.int32], hosts: Mapping[int, str], meter: Meter
     ) -> tuple[NDArray[np.int32], list[int]]:
-        """`target`, or a map that sends far less between hosts; and the order in which blocks should change host."""
-        seats = sorted(hosts)
-        names, numbers = np.unique([hosts[seat] for seat in seats], return_inverse=True)
-        if len(names) > 1 and (chart := meter.gauge.chart(target)):
+        """Returns `target`, or a map with far less traffic between hosts; and an order for the moves between hosts."""
+        tasks = sorted(hosts)
+        names, numbers = np.unique([hosts[task] for task in tasks], return_inverse=True)
+        if len(names) > 1 and (chart := meter.model.block_graph(target)):
             weights, neighbours = chart
             costs, edge_s = weights * float(meter.costs.mean()), self.slowness * meter.edge_bytes / REMOTE_BYTES_PER_S
-            if found := regroup(ranks(owners, seats), ranks(target, seats), numbers, costs, edge_s, neighbours):
-                return np.array(seats, np.int32)[found[0]], found[1]
+            if found := regroup(ranks(owners, tasks), ranks(target, tasks), numbers, costs, edge_s, neighbours):
+                return np.array(tasks, np.int32)[found[0]], found[1]
         return target, []
 
     def wave(
@@ -61,69 +63,78 @@ class Roads:
         hosts: Mapping[int, str],
         order: Sequence[int] = (),
     ) -> tuple[NDArray[np.int32], float]:
-        """The next map on the way to `target`, and how long its busiest road should be busy."""
+        """Returns the next map on the way to `target`, and the seconds for which its busiest link will be busy."""
         moving = np.flatnonzero(owners != target).tolist()
-        trips = {block: self._trip(int(owners[block]), int(target[block]), sizes[block], hosts) for block in moving}
+        transfers = {
+            block: self._transfer(int(owners[block]), int(target[block]), sizes[block], hosts) for block in moving
+        }
         load = np.bincount(owners, costs, max(owners.max(), target.max()) + 1).astype(np.float64)
         budget_s = max(WAVE_SHARE * load.max(), SHORTEST_WAVE_S)
         busy: defaultdict[Hashable, float] = defaultdict(float)
-        for trip in trips.values():
-            for road, seconds in trip.items():
-                busy[road] += seconds
+        for transfer in transfers.values():
+            for link, seconds in transfer.items():
+                busy[link] += seconds
         longest_s = max(busy.values(), default=0.0)
         kept = np.bincount(owners, costs * (owners == target), len(load))
         if longest_s <= min(budget_s, max(kept[target[moving]].min(), SHORTEST_WAVE_S)):
             return target, longest_s
 
-        # No worker may be busier on the way than the busiest is at either end, or the waves would slow the job.
+        # No worker may be busier between waves than the busiest is before or after them all, or the waves would slow
+        # the job.
         at_end = np.bincount(target, costs).max() * 1.02
         most = max(load.max() * 1.02, at_end)
         step, in_hand = owners.copy(), load.copy()
         stretch_s = float(costs.max())
-        turns = list(dict.fromkeys([*(block for block in order if block in trips), *_in_turn(moving, owners, load)]))
+        queue = list(
+            dict.fromkeys([*(block for block in order if block in transfers), *_round_robin(moving, owners, load)])
+        )
         busy.clear()
         for careful in (True, False):
-            for block in turns:
-                giver, taker, trip = owners[block], target[block], trips[block]
+            for block in queue:
+                sender, receiver, transfer = owners[block], target[block], transfers[block]
                 clear_by_s, done_by_s = budget_s, at_end
-                if hosts[giver] != hosts[taker]:
-                    # A link is slow, so it is used for as long as can be: the block must be in while there is time
-                    # to compute it, and then a neighbour that waits for it.
+                if hosts[sender] != hosts[receiver]:
+                    # The network is slow, so it is used for as long as possible. The block need only arrive in time to
+                    # compute it, and then a neighbour that waits for it.
                     done_by_s = max(load.max() - costs[block], min(load.max(), at_end))
                     clear_by_s = (LINK_SHARE if self.tried else TRIAL_SHARE) * (done_by_s - 2 * stretch_s)
-                if any(busy[road] and busy[road] + seconds > clear_by_s for road, seconds in trip.items()):
+                if any(busy[link] and busy[link] + seconds > clear_by_s for link, seconds in transfer.items()):
                     continue
-                # A taker that runs out of blocks before the new ones are in starts on them late.
-                idle_s = max(busy[road] + seconds for road, seconds in trip.items()) - in_hand[taker] - SHORTEST_WAVE_S
-                if careful and load[taker] + costs[block] > (done_by_s - idle_s if idle_s > 0 else most):
+                # A receiver that runs out of blocks before the new ones arrive starts on those late.
+                idle_s = (
+                    max(busy[link] + seconds for link, seconds in transfer.items())
+                    - in_hand[receiver]
+                    - SHORTEST_WAVE_S
+                )
+                if careful and load[receiver] + costs[block] > (done_by_s - idle_s if idle_s > 0 else most):
                     continue
-                step[block] = taker
-                in_hand[giver] -= costs[block]
-                load[giver] -= costs[block]
-                load[taker] += costs[block]
-                for road, seconds in trip.items():
-                    busy[road] += seconds
+                step[block] = receiver
+                in_hand[sender] -= costs[block]
+                load[sender] -= costs[block]
+                load[receiver] += costs[block]
+                for link, seconds in transfer.items():
+                    busy[link] += seconds
             if (step != owners).any():
                 break
         return step, max(busy.values())
 
-    def _trip(self, giver: int, taker: int, size: int, hosts: Mapping[int, str]) -> dict[Hashable, float]:
-        """For how long it keeps each road busy."""
+    def _transfer(self, sender: int, receiver: int, size: int, hosts: Mapping[int, str]) -> dict[Hashable, float]:
+        """The seconds for which one block's move keeps each link busy."""
         load = self.slowness * size
-        if hosts[giver] != hosts[taker]:
-            return dict.fromkeys([("out", hosts[giver]), ("in", hosts[taker])], load / REMOTE_BYTES_PER_S)
+        if hosts[sender] != hosts[receiver]:
+            return dict.fromkeys([("out", hosts[sender]), ("in", hosts[receiver])], load / REMOTE_BYTES_PER_S)
         own_s = load / LOCAL_BYTES_PER_S
-        # A host that could carry more would do it with the cores and the bandwidth that the iteration needs.
+        # The shared link never speeds up: more transfers would take cores and bandwidth from the iteration.
         shared_s = max(load, size) / HOST_BYTES_PER_S
-        return {("out", giver): own_s, ("in", taker): own_s, ("within", hosts[giver]): shared_s}
+        return {("out", sender): own_s, ("in", receiver): own_s, ("within", hosts[sender]): shared_s}
 
 
-def _in_turn(moving: list[int], owners: NDArray[np.int32], load: NDArray[np.floating]) -> list[int]:
-    """One block from each giver, the busiest first, and then round again."""
-    turns: defaultdict[int, int] = defaultdict(int)
+def _round_robin(moving: list[int], owners: NDArray[np.int32], load: NDArray[np.floating]) -> list[int]:
+    """Orders the blocks by taking one from each sender in turn, the busiest sender first."""
+    taken: defaultdict[int, int] = defaultdict(int)
     order = []
     for block in moving:
-        giver = int(owners[block])
-        turns[giver] += 1
-        order.append((turns[giver], -load[giver], block))
+        sender = int(owners[block])
+        taken[sender] += 1
+        order.append((taken[sender], -load[sender], block))
     return [block for *_, block in sorted(order)]

@@ -1,7 +1,9 @@
-"""Has a newcomer replay a recorded iteration before it joins, so that the job never waits for its first, slow calls.
+"""Has a new worker replay a recorded step before it joins, so that the job never waits for slow first calls.
 
-gate        decides whether that is worthwhile, and holds a handoff back until it is done
-tape        records what a block's calls bring back, and answers the same calls later
-replay      builds a block that is thrown away, and runs the recorded step on it
-diversion   sends that block's writes to private copies; `sandbox` has the kernel refuse any others
+First calls are slow where a library compiles or tunes a kernel, as Numba and FFTW do.
+
+    barrier      decides whether warming up is worthwhile, and holds the handoff back until it is done
+    recording    records what a block's calls return, and answers the same calls later
+    replay       builds a throwaway block, and runs the recorded step on it
+    redirection  sends that block's writes to private copies; `sandbox` has the kernel refuse any others
 """

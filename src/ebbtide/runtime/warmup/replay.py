@@ -1,7 +1,7 @@
 """Runs a recorded step on a block that is built for the purpose and then thrown away.
 
 Only what libraries keep in the process remains, such as compiled kernels. The block is built and run on a thread that
-the kernel confines to a private folder, with its writes diverted there and what it prints dropped.
+the kernel confines to a private folder, with its writes redirected there and what it prints dropped.
 """
 
 import os
@@ -16,13 +16,14 @@ from msgspec import Struct
 
 from ebbtide.job import values
 from ebbtide.job.frozen import freeze
-from ebbtide.job.position import tracker
+from ebbtide.job.process.position import tracker
 from ebbtide.job.ranks import sharing
 from ebbtide.job.ranks.context import add_numba_generators
 from ebbtide.job.ranks.rank import MovableRank, ProgramRanks
-from ebbtide.runtime.seat import Seat
-from ebbtide.runtime.warmup import sandbox, tape
-from ebbtide.runtime.warmup.diversion import Diversion
+from ebbtide.runtime.context import TaskContext
+from ebbtide.runtime.warmup import sandbox
+from ebbtide.runtime.warmup.recording import Player, Replies, attach
+from ebbtide.runtime.warmup.redirection import WriteRedirection
 
 
 class Recording(Struct):
@@ -33,16 +34,16 @@ class Recording(Struct):
     constant: bytes
     state: bytes
     variables: bytes
-    replies: tape.Replies
+    replies: Replies
 
 
-def warm_up(ranks: ProgramRanks, seat: Seat, recording: Recording) -> str | None:
-    """Returns why the step stopped early, if it did."""
-    private, known, stops = Path(tempfile.mkdtemp(prefix="warm-up-", dir=seat.scratch)), dict(sharing.results), []
+def warm_up(ranks: ProgramRanks, context: TaskContext, recording: Recording) -> str | None:
+    """Replays the step. Returns why it stopped early, if it did."""
+    private, known, stops = Path(tempfile.mkdtemp(prefix="warm-up-", dir=context.scratch)), dict(sharing.results), []
 
     def confined() -> None:
         try:
-            if not sandbox.confine(private, seat.ticket.blobs):
+            if not sandbox.confine(private, context.launch.blobs):
                 raise OSError("this kernel has no Landlock to confine it with")
             _replay(ranks, recording, private)
         except BaseException as error:
@@ -51,14 +52,14 @@ def warm_up(ranks: ProgramRanks, seat: Seat, recording: Recording) -> str | None
     with ExitStack() as stack:
         stack.callback(shutil.rmtree, private, ignore_errors=True)
         _mute(stack)
-        diversion = stack.enter_context(Diversion(private))
+        redirection = stack.enter_context(WriteRedirection(private))
         tracker.enter("step", recording.iteration, recording.block)
         stack.callback(tracker.leave)
         thread = threading.Thread(target=confined, name="warm-up")
         thread.start()
         thread.join()
     add_numba_generators()  # the step may have been the first to import it
-    if diversion.used:  # what `once` has computed meanwhile may stand for a file that was never really written
+    if redirection.used:  # a result that `once` has cached may refer to a file that was never really written
         sharing.results.clear()
         sharing.results.update(known)
     return next(iter(stops), None)
@@ -71,7 +72,7 @@ def _replay(ranks: ProgramRanks, recording: Recording, private: Path) -> None:
         state, cache = values.loads_apart(recording.state), rank.make_cache(constant)
         state, block.cache = rank.restore(memoryview(recording.variables), state, cache, None)
         block.constant, block.iteration = constant, recording.iteration
-        tape.attach(block, tape.Player(recording.replies))
+        attach(block, Player(recording.replies))
         with rank.entered():
             os.environ["TMPDIR"] = str(private)  # for a compiler that the step starts
             rank.contextvars.run(rank.job.step, block, state)

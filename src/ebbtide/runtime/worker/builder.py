@@ -18,8 +18,8 @@ from types import FrameType
 import numpy as np
 from greenlet import getcurrent, greenlet
 
-from ebbtide.job.callers import is_users_file
-from ebbtide.job.position import tracker
+from ebbtide.job.loading.user_code import is_users_file
+from ebbtide.job.process.position import tracker
 from ebbtide.job.ranks import native
 from ebbtide.job.ranks.context import process
 
@@ -38,7 +38,10 @@ _REENTRANT = (
 
 
 class Builder:
-    """`has_blocks` says whether anything else wants the core. `act` lets the shell catch up after a slice."""
+    """A queue of builds, which runs one slice at a time from the event loop.
+
+    `has_blocks` says whether other blocks want the core. `act` lets the shell carry out actions after each slice.
+    """
 
     def __init__(self, has_blocks: Callable[[], bool], act: Callable[[], None]) -> None:
         self._has_blocks, self._act = has_blocks, act
@@ -53,7 +56,7 @@ class Builder:
         self._add(build, True)
 
     def run_whole(self, work: Callable[[], None]) -> None:
-        """For work that must not meet a build that is half done."""
+        """Queues work that runs in one piece, and never while a build is half done."""
         self._add(work, False)
 
     def _add(self, work: Callable[[], None], sliced: bool) -> None:

@@ -1,40 +1,45 @@
-"""The worker's state machine: events in, actions out.
+"""The worker's state machine: events go in, and actions come out.
 
     IDLE ──Go──> COMPUTING ──a block goes on──> BETWEEN ──Go──> COMPUTING, or IDLE once it owns nothing
                      └──all vote to stop──> ASKING ──Proceed──> BETWEEN
                                                └──SaveFinalStates, then Finish──> COMPUTING (the result) ──> ENDED
 
-All that changes at a boundary happens in `_enter`, in this order: order the copies for a checkpoint, take up the new
-epoch, send away the blocks that leave, start the iteration. Blocks that are still being copied, or still on their way,
-join in one by one. Only a block's own code changes its state, so a copy made before that runs is of the boundary.
+All that changes at a boundary happens in `_enter`, in this order: order the copies for a checkpoint, begin the new
+epoch, send away the blocks that leave, and start the iteration. Blocks that are still being copied, or still on their
+way, start later, one by one. Only a block's own code changes its state, so a copy that is made before the block runs
+shows the state at the boundary.
 
 The clock only times work. No decision depends on it.
 """
 
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from enum import Enum, auto
 from functools import partial
 
 import msgspec
 
+from ebbtide.arithmetic.libraries import imports
 from ebbtide.job import values
 from ebbtide.job.api import Job, JobError
-from ebbtide.job.collectives import Contribution, Verdict
-from ebbtide.job.engine import SLICE_S, Engine, Stage
+from ebbtide.job.engine.collectives import CollectiveResult, Contribution
+from ebbtide.job.engine.core import SLICE_S, Engine, Stage
 from ebbtide.job.ranks.rank import Ranks
+from ebbtide.job.spec import Variables
 from ebbtide.protocol import peer
-from ebbtide.protocol.jobs import Variables
 from ebbtide.runtime.actions import Copy, Fetch, Note, Send, Store, StoreFiles, WorkerAction
 from ebbtide.runtime.worker import copies
-from ebbtide.runtime.worker.cargo import Cargo
+from ebbtide.runtime.worker.migration import Migration
 from ebbtide.runtime.worker.traffic import Traffic, TrafficMessage
 from ebbtide.store.checkpoint import Extent, Piece
 
-DESCRIBE_EVERY = 32  # iterations between accounts of the blocks' partners and sizes
+DESCRIBE_EVERY = 32  # iterations between reports of the blocks' partners and sizes
 
 
 class State(Enum):
+    """Where a worker is in the diagram above."""
+
     IDLE = auto()
     COMPUTING = auto()
     BETWEEN = auto()
@@ -42,27 +47,45 @@ class State(Enum):
     ENDED = auto()
 
 
+@dataclass(frozen=True)
+class Host:
+    """What a worker needs from the process that it runs in. The defaults suit a worker with no machine of its own."""
+
+    load_s: float = 0.0  # how long the job took to import and construct, as it would have under MPI
+    round_began: Callable[[], None] = lambda: None
+    round_ended: Callable[[], None] = lambda: None
+    has_files: Callable[[], bool] = lambda: False  # whether the job has written in the working directory
+    # Fills in what the worker has used of its machine, and also returns the spans in which it had a core.
+    add_usage: Callable[[peer.Done], tuple[peer.Done, Sequence[object]]] = lambda done: (done, ())
+    schedule_build: Callable[[Callable[[], None]], None] = lambda build: build()  # for a block that is to move here
+
+
 class Worker:
-    def __init__(self, ranks: Ranks | Job, seat: int, clock: Callable[[], float], load_s: float = 0.0) -> None:
-        self.seat = seat
+    """Runs the blocks that it owns through each iteration, and moves and copies them at the boundaries."""
+
+    def __init__(
+        self,
+        ranks: Ranks | Job,
+        task: int,
+        clock: Callable[[], float],
+        host: Host = Host(),
+        inherits: Variables = "changed",
+    ) -> None:
+        """`inherits` says which variables the blocks take over, if they start from another job's checkpoint."""
+        self.task = task
         self.state = State.IDLE
         self.iteration = peer.SETUP  # under way, or the last one finished
         self.epoch: peer.Epoch | None = None
-        self.watcher: Callable[[str], None] = lambda moment: None  # is told when a round begins, and when it ends
-        self.has_files: Callable[[], bool] = lambda: False  # whether the job has written in the working directory
-        # Fills in what the worker has used of its machine, and says when it had a core.
-        self.add_usage: Callable[[peer.Done], tuple[peer.Done, Sequence[object]]] = lambda done: (done, ())
-        self.inherits: Variables = "changed"  # if its blocks start from another job
-        self._load_s = load_s  # how long the job took to import and construct, as it would have under MPI
+        self._host, self._inherits = host, inherits
         self._out: list[WorkerAction] = []
         self.engine = Engine(ranks, clock)
-        self._cargo = Cargo(self.engine, self._out, clock, self.fail)
+        self._migration = Migration(self.engine, self._out, clock, self.fail, host.schedule_build)
         self._coordinator = -1
         self._owners: list[int] = []
         self._places: dict[int, peer.Place] = {}
-        self.traffic = Traffic(seat, self.engine, self._out, clock, self.on_link_lost)
-        self._mine: list[int] = []
-        self._named: dict[int, peer.Go] = {}
+        self.traffic = Traffic(task, self.engine, self._out, clock, self.on_link_lost)
+        self._mine: list[int] = []  # the blocks that it owns in this epoch
+        self._scheduled: dict[int, peer.Go] = {}  # by iteration, until it enters them
         self._early: defaultdict[int, list[tuple[int, TrafficMessage]]] = defaultdict(list)
         self._describe_at = 0
         self._restoring: dict[tuple[str, int], memoryview] = {}  # constants and variables that wait for their state
@@ -86,34 +109,34 @@ class Worker:
         return actions
 
     def compute(self, for_s: float = SLICE_S) -> None:
-        """Runs user code for about this long, or for one stretch; and only briefly while blocks are awaited."""
+        """Runs blocks for about `for_s`, or until one block yields; and only briefly while a move is in progress."""
         try:
             if self.traffic.due_reads:
                 self.traffic.read()
                 return
-            self.engine.run(min(SLICE_S, for_s) if self._cargo.awaiting else for_s)
-            if self.state is State.COMPUTING:  # or `attend` has found a fault meanwhile
+            self.engine.run(min(SLICE_S, for_s) if self._migration.awaiting else for_s)
+            if self.state is State.COMPUTING:  # unless `progress` has found an error meanwhile
                 self.traffic.send()
                 if self.engine.finished:
                     self._finish_round()
         except JobError as error:
             self.fail(str(error))
 
-    def attend(self, poll: Callable[[], bool]) -> bool:
-        """Called on the greenlet of a block that must wait. Returns True once some block is ready to run.
+    def progress(self, poll: Callable[[], bool]) -> bool:
+        """Moves messages on the greenlet of a block that must wait. Returns True once some block is ready to run.
 
-        `poll` passes traffic to `on_traffic`, or returns False to give up. This gives up as well if actions are due.
+        `poll` passes traffic to `on_traffic`, or returns False to give up. This also gives up if actions are due.
         """
-        traffic, board, out = self.traffic, self.engine.board, self._out
+        traffic, shared, out = self.traffic, self.engine.shared, self._out
         try:
-            if board.letters or board.gathered:
+            if shared.outbox or shared.gathered:
                 traffic.send()
             while not out:
                 if traffic.due_reads:
                     traffic.read()
-                elif board.ready:
+                elif shared.ready:
                     return True
-                elif board.borrowing or not poll():
+                elif shared.unmatched or not poll():
                     break
         except JobError as error:
             self.fail(str(error))
@@ -130,8 +153,8 @@ class Worker:
         except JobError as error:
             self.fail(str(error))
 
-    def on_table(self, outcome: Verdict | Contribution | None) -> None:
-        """The table for reductions has become full."""
+    def on_table(self, outcome: CollectiveResult | Contribution | None) -> None:
+        """Takes the outcome of a round of the shared-memory allreduce."""
         try:
             if outcome is not None and self.state is State.COMPUTING:
                 self.traffic.on_table(outcome)
@@ -147,25 +170,25 @@ class Worker:
         try:
             match message:
                 case peer.Go():
-                    self._named[message.iteration] = message
+                    self._scheduled[message.iteration] = message
                     self._advance()
                 case peer.Proceed():
                     self.state = State.BETWEEN
                     self._advance()
-                case peer.Parcel(head=peer.Move() as head):
-                    self._cargo.receive(sender, head, message.body)
+                case peer.Payload(head=peer.Move() as head):
+                    self._migration.receive(sender, head, message.body)
                     if self.state is State.COMPUTING:
-                        self._cargo.unpack(self.iteration)
-                case peer.Parcel(head=peer.Stock() as head):
-                    self._cargo.stock(head, message.body)
+                        self._migration.unpack(self.iteration)
+                case peer.Payload(head=peer.Prefetch() as head):
+                    self._migration.prefetch(head, message.body)
                 case peer.Acknowledge():
-                    if cleared := self._cargo.acknowledged(sender, message):
+                    if cleared := self._migration.acknowledged(sender, message):
                         self._do(Send([self._coordinator], cleared), after_files=not self._mine)
                 case peer.Prepare():
                     if self.epoch is None:
                         self._coordinator = sender
                     self._places |= message.places
-                    self._cargo.prepare(sender, message)
+                    self._migration.prepare(sender, message)
                 case peer.SaveFinalStates():
                     self._copy(message.iteration, message.save, self._owners)
                 case peer.Finish():
@@ -178,24 +201,17 @@ class Worker:
         except JobError as error:
             self.fail(str(error))
 
-    def build_with(self, schedule: Callable[[Callable[[], None]], None]) -> None:
-        """Has the blocks that it is to take built by `schedule`, and not at once."""
-        self._cargo.schedule = schedule
-
     def state_sizes(self) -> list[int]:
-        """What a checkpoint would copy."""
-        return [self._cargo.size(block) for block in self._mine]
+        """The size of each state that a checkpoint would copy."""
+        return [self._migration.size(block) for block in self._mine]
 
-    def on_reserved(self, plan: int) -> None:
-        self._cargo.reserved(plan)
+    def on_connected(self, task: int) -> None:
+        self._migration.connected(task)
 
-    def on_connected(self, seat: int) -> None:
-        self._cargo.connected(seat)
-
-    def on_link_lost(self, seat: int, cause: str) -> None:
-        """Only the coordinator knows whether that seat still mattered."""
-        if seat != self._coordinator:
-            self._tell(peer.Lost(seat, cause))
+    def on_link_lost(self, task: int, cause: str) -> None:
+        """Tells the coordinator, since only it knows whether that task was still needed."""
+        if task != self._coordinator:
+            self._tell_coordinator(peer.Lost(task, cause))
 
     def on_copied(self, piece: Piece, cpu_s: float) -> None:
         self._copy_s += cpu_s * (piece.kind != "constant")
@@ -204,13 +220,16 @@ class Worker:
         self._collect([piece])
 
     def on_stored(self, iteration: int, extents: list[Extent], cpu_s: float) -> None:
-        self._tell(peer.Part(iteration, extents, [], self._copy_s + cpu_s, self.has_files()))
+        self._tell_coordinator(self._part(iteration, extents, [], cpu_s))
+
+    def _part(self, iteration: int, extents: list[Extent], pieces: list[Piece], store_s: float = 0.0) -> peer.Part:
+        return peer.Part(iteration, extents, pieces, self._copy_s + store_s, self._host.has_files(), imports.unused())
 
     def on_files_stored(self, then: WorkerAction) -> None:
         self._out.append(then)
 
     def on_store_delayed(self, cause: str) -> None:
-        self._tell(peer.SaveDelayed(cause))
+        self._tell_coordinator(peer.SaveDelayed(cause))
 
     def on_fetched(self, piece: Piece) -> None:
         try:
@@ -221,34 +240,35 @@ class Worker:
                     self._restoring.pop((kind, piece.block), None) for kind in ("constant", "variables")
                 )
                 held = self.engine.build(piece.block, constant and values.loads_apart(constant), self._new_constants)
-                inherits = self.inherits if self._new_constants else None
+                inherits = self._inherits if self._new_constants else None
                 self.engine.adopt(held, values.loads_apart(piece.data), variables, inherits=inherits)
         except JobError as error:
             self.fail(str(error))
 
     def on_damaged(self, cause: str) -> None:
         self.state = State.ENDED
-        self._tell(peer.Damaged(cause))
+        self._tell_coordinator(peer.Damaged(cause))
 
     def fail(self, cause: str) -> None:
         self.state = State.ENDED
-        self._tell(peer.Failed(cause))
+        self._tell_coordinator(peer.Failed(cause))
 
     def close(self) -> None:
         self.engine.close()
 
     def _advance(self) -> None:
-        if self.state is State.IDLE and self._named:
-            self._enter(self._named.pop(min(self._named)))
-        elif self.state is State.BETWEEN and self.iteration + 1 in self._named:
-            self._enter(self._named.pop(self.iteration + 1))
+        if self.state is State.IDLE and self._scheduled:
+            self._enter(self._scheduled.pop(min(self._scheduled)))
+        elif self.state is State.BETWEEN and self.iteration + 1 in self._scheduled:
+            self._enter(self._scheduled.pop(self.iteration + 1))
 
     def _enter(self, go: peer.Go) -> None:
+        """Crosses a boundary: copies blocks if a checkpoint is ordered, changes epoch, and starts the round."""
         if go.save and self._mine:
             self._copy(go.iteration, go.save, go.new.owners if go.new else self._owners)
         if go.new:
-            self._take_up(go.new)
-        assert self.epoch and self.epoch.number == go.epoch, "every change of epoch is named to each of its members"
+            self._begin_epoch(go.new)
+        assert self.epoch and self.epoch.number == go.epoch, "every member is told of every new epoch"
         if go.restore is not None:
             self._new_constants = go.new_constants
             keys = sorted({extent.key for extent in go.restore if extent.kind == "state"})
@@ -266,34 +286,34 @@ class Worker:
             self.state = State.IDLE
             self._advance()
 
-    def _take_up(self, epoch: peer.Epoch) -> None:
-        leaving = {block: epoch.owners[block] for block in self._mine if epoch.owners[block] != self.seat}
+    def _begin_epoch(self, epoch: peer.Epoch) -> None:
+        leaving = {block: epoch.owners[block] for block in self._mine if epoch.owners[block] != self.task}
         if epoch.coordinator != self._coordinator or not self._mine:
             self._describe_at = 0
         self.epoch, self._owners, self._coordinator = epoch, epoch.owners, epoch.coordinator
-        self._mine = [block for block, seat in enumerate(epoch.owners) if seat == self.seat]
-        self.engine.board.owners = epoch.owners
-        self.traffic.take_up(epoch, self._places)
+        self._mine = [block for block, task in enumerate(epoch.owners) if task == self.task]
+        self.engine.shared.owners = epoch.owners
+        self.traffic.begin_epoch(epoch, self._places)
         view = values.checksum([msgspec.msgpack.encode(epoch.owners)])
         self._out.append(
             Note("enter", {"epoch": epoch.number, "first": epoch.first, "map": view, "blocks": self._mine})
         )
-        self._cargo.give(epoch.first, leaving)
+        self._migration.give(epoch.first, leaving)
 
     def _begin(self, stage: Stage, iteration: int, copying: bool) -> None:
         self.state, self.iteration = State.COMPUTING, iteration
-        self.engine.begin(stage, iteration, self._mine, first=self.traffic.outposts, withhold=copying)
+        self.engine.begin(stage, iteration, self._mine, first=self.traffic.remote_senders, withhold=copying)
         self.traffic.begin(iteration)
         if stage is Stage.SETUP:
-            self.engine.ideal.lag_s += self._load_s
-        self.watcher("begin")
-        self._cargo.unpack(iteration)
+            self.engine.critical_path.lag_s += self._host.load_s
+        self._host.round_began()
+        self._migration.unpack(iteration)
         for sender, message in self._early.pop(iteration, ()):
             self.on_traffic(sender, message)
 
     def _finish_round(self) -> None:
         assert self.epoch
-        self.watcher("end")
+        self._host.round_ended()
         engine, traffic = self.engine, self.traffic
         traffic.end()
         done = partial(
@@ -302,37 +322,39 @@ class Worker:
             self.epoch.number,
             sent=traffic.sent,
             received=traffic.received,
-            ideal_s=engine.ideal.now_s,
+            ideal_s=engine.critical_path.now_s,
             sent_bytes=traffic.posted_bytes,
         )
         if self._final:
             self.state = State.ENDED
-            self._tell(done(True, b""))
+            self._tell_coordinator(done(True, b""))
             result = [] if engine.result is None else [Piece("result", 0, memoryview(engine.result))]
             self._collect([*copies.take_outputs(engine.held), *result])
             return
         partners, sizes, edge_bytes = None, None, 0
         if self.iteration >= self._describe_at:
-            partners, sizes = engine.partners(), self._cargo.measure(self._mine)
-            edges = sum(self._owners[other] != self.seat for others in partners.values() for other in others)
+            partners, sizes = engine.partners(), self._migration.measure(self._mine)
+            edges = sum(self._owners[other] != self.task for others in partners.values() for other in others)
             edge_bytes = traffic.posted_bytes // max(edges, 1)
             self._describe_at = self.iteration + DESCRIBE_EVERY
         stop = self.iteration != peer.SETUP and engine.all_stop
         timings = engine.timings()
-        report, spans = self.add_usage(
+        report, spans = self._host.add_usage(
             done(stop, timings.T.tobytes(), partners=partners, sizes=sizes, edge_bytes=edge_bytes)
         )
         on_core = {"spans": spans, "work_s": round(sum(timings.ravel().tolist()), 6)}
         self._out.append(Note("computed", {"iteration": self.iteration, "epoch": self.epoch.number, **on_core}))
-        self._tell(report)
-        # One block that goes on proves that the job does, so only a worker with none has to ask.
+        self._tell_coordinator(report)
+        # If any block votes to go on, the job does. So only a worker whose blocks all vote to stop waits for an answer.
         self.state = State.ASKING if stop else State.BETWEEN
         self._advance()
 
     def _copy(self, iteration: int, order: peer.SaveOrder, owners: list[int]) -> None:
-        """In the order in which the blocks will run. Those that leave come last: sending only reads them."""
+        """Orders the copies in the order in which the blocks will run. Departing ones come last: sending only reads."""
         held = self.engine.held
-        blocks = sorted(self._mine, key=lambda block: (owners[block] != self.seat, block not in self.traffic.outposts))
+        blocks = sorted(
+            self._mine, key=lambda block: (owners[block] != self.task, block not in self.traffic.remote_senders)
+        )
         copy = copies.order_copy(held, blocks, order.constants, sum(self.state_sizes()))
         self._snapshot = copies.Snapshot(iteration, order, copies.take_outputs(held), len(copy.originals))
         self._copy_s = copy.cpu_s
@@ -348,21 +370,21 @@ class Worker:
             return
         self._snapshot = None
         if sum(piece.data.nbytes for piece in snapshot.pieces) <= snapshot.order.inline_bytes:
-            part = peer.Part(snapshot.iteration, [], snapshot.pieces, self._copy_s, self.has_files())
+            part = self._part(snapshot.iteration, [], snapshot.pieces)
             self._do(Send([self._coordinator], part), after_files=self._final)
         else:
             self._do(Store(snapshot.iteration, snapshot.pieces), after_files=self._final)
 
     def _do(self, action: Send | Copy | Store, after_files: bool) -> None:
-        """Whatever lets the coordinator end this worker in good order must come after its files are stored."""
-        self._out.append(StoreFiles(action, close=self._final) if after_files and self.has_files() else action)
+        """With `after_files`, first stores the job's files, since the action may lead to this worker's release."""
+        self._out.append(StoreFiles(action, close=self._final) if after_files and self._host.has_files() else action)
 
     def _on_probe(self, sender: int, probe: peer.Probe) -> None:
         here = self.state is State.COMPUTING and self.iteration == probe.iteration
         if here and not self.runnable and not self.traffic.table_is_full and not self.engine.expecting:
-            blocked = peer.Blocked(probe.wave, self.traffic.sent, self.traffic.received, self.engine.waiting()[:4])
+            blocked = peer.Blocked(probe.probe_id, self.traffic.sent, self.traffic.received, self.engine.waiting()[:4])
             self._out.append(Send([sender], blocked))
 
-    def _tell(self, message: peer.PeerMessage) -> None:
+    def _tell_coordinator(self, message: peer.PeerMessage) -> None:
         if self._coordinator >= 0:
             self._out.append(Send([self._coordinator], message))

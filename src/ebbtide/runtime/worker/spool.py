@@ -13,10 +13,10 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from ebbtide.job import values
-from ebbtide.job.engine import Engine
+from ebbtide.job.engine.core import Engine
 from ebbtide.job.output import Emitted
-from ebbtide.runtime.patience import PatientStore
-from ebbtide.runtime.seat import Seat
+from ebbtide.runtime.context import TaskContext
+from ebbtide.runtime.store_io import RetryingStore
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import output_key
 from ebbtide.store.chunks import CHUNK_BYTES, INLINE_VALUE_BYTES, ChunkWriter, Span, as_reference, referenced
@@ -29,7 +29,7 @@ BLOCK_BYTES, WORKER_BYTES = 16 << 20, 128 << 20
 
 @dataclass(eq=False)
 class _Write:
-    """One stream on its way to the store."""
+    """One upload in progress."""
 
     records: list[Emitted]  # whose values it holds
     stored: Future[Span] = field(default_factory=Future)
@@ -38,16 +38,20 @@ class _Write:
 
 
 class OutputSpool:
-    """Its `encode` is the engine's `encode_output`. Both callbacks run on the event loop."""
+    """Stores large emitted values in the background. The engine calls `encode` for every value.
+
+    `on_delayed` may be called on any thread. `on_runnable` is called on the event loop, when paused blocks can go on.
+    """
 
     def __init__(
-        self, seat: Seat, engine: Engine, on_delayed: Callable[[str], None], on_runnable: Callable[[], None]
+        self, context: TaskContext, engine: Engine, on_delayed: Callable[[str], None], on_runnable: Callable[[], None]
     ) -> None:
-        self._order, self._engine, self._on_delayed, self._on_runnable = seat.order, engine, on_delayed, on_runnable
+        self._order, self._engine, self._on_delayed, self._on_runnable = context.order, engine, on_delayed, on_runnable
         self._loop = asyncio.get_running_loop()
-        self._store = PatientStore(seat.ticket.blobs, self._note_trouble)
+        self._store = RetryingStore(context.launch.blobs, context.network, self._note_trouble)
         self._writes: deque[_Write] = deque()
-        self._waiting_bytes = 0  # at most; a checkpoint or a move may have taken some
+        # An upper bound on the output not yet being stored; a checkpoint or a move may have taken some.
+        self._waiting_bytes = 0
 
     def encode(self, block: int, value: Any, name: str) -> bytes:
         parts = values.dump_parts(value, name)
@@ -84,9 +88,9 @@ class OutputSpool:
         return write
 
     def _wait(self, block: int, write: _Write) -> Span:
-        """The worker's other blocks wait too, since each would hold a large value of its own.
+        """Blocks the whole worker until the upload ends, since each of its other blocks would hold a large value too.
 
-        But if the store is in trouble, the worker must get back to its event loop in order to report that.
+        If the store is not answering, only this block is paused, so that the event loop can report the delay.
         """
         write.ended_or_delayed.wait()
         if not write.stored.done():
@@ -113,11 +117,11 @@ class OutputSpool:
     def _note_trouble(self, cause: str) -> None:
         for write in list(self._writes):
             write.ended_or_delayed.set()
-        self._loop.call_soon_threadsafe(self._on_delayed, cause)
+        self._on_delayed(cause)
 
     def _finish(self, write: _Write) -> None:
         self._writes.remove(write)
-        write.stored.result()  # an error of our own ends the process
+        write.stored.result()  # an internal error ends the process
         for block in write.paused:
             self._engine.release(block)
         self._on_runnable()

@@ -8,20 +8,20 @@ from typing import Any, Protocol
 
 from msgspec import Struct
 
-from ebbtide.job import alltoall, collectives
 from ebbtide.job.api import JobError
-from ebbtide.job.collectives import GATHER, WORLD, Contribution, Verdict
-from ebbtide.job.engine import Engine
-from ebbtide.job.fiber import LARGE_BYTES, LEND_BYTES, Letter
-from ebbtide.job.loans import Lent, Loan, Spans
-from ebbtide.job.mailbox import KIND_MASK, SOURCE_MASK, TILES
+from ebbtide.job.engine import alltoall, collectives
+from ebbtide.job.engine.collectives import GATHER, WORLD, CollectiveResult, Contribution
+from ebbtide.job.engine.core import Engine
+from ebbtide.job.engine.fiber import LARGE_BYTES, RENDEZVOUS_BYTES, OutgoingMessage
+from ebbtide.job.engine.mailbox import ALLTOALL, KIND_MASK, SOURCE_MASK
+from ebbtide.job.engine.rendezvous import RendezvousMessage, Spans, ZeroCopySend
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Send, Stream, WorkerAction
-from ebbtide.runtime.relay import Route, route_of
-from ebbtide.runtime.worker import lending
-from ebbtide.runtime.worker.table_reductions import TableReductions
+from ebbtide.runtime.collective_routes import Route, route_of
+from ebbtide.runtime.worker import rendezvous
+from ebbtide.runtime.worker.shared_allreduce import SharedAllreduce
 
-TrafficMessage = peer.Letters | peer.Fragment | peer.Returned | peer.Contribute | peer.Resolve
+TrafficMessage = peer.BlockMessages | peer.Fragment | peer.BuffersRead | peer.Contribute | peer.Resolve
 
 _ROUTES_KEPT = 256
 
@@ -31,18 +31,18 @@ class Carrier(Protocol):
 
     @property
     def writers(self) -> Container[int]:
-        """The seats for which `send` is so cheap that letters need not be saved up. It encodes those at once."""
+        """The tasks for which `send` is so cheap that messages need not be batched. It encodes those at once."""
 
-    def send(self, seats: Sequence[int], message: TrafficMessage) -> None: ...
+    def send(self, tasks: Sequence[int], message: TrafficMessage) -> None: ...
 
-    def is_read_by(self, seat: int) -> bool:
+    def is_read_by(self, task: int) -> bool:
         """Whether that worker can read this one's memory."""
 
-    def read(self, seat: int, table: bytes, target: Spans, nbytes: int) -> None:
-        """See `lending.ReadMemory`."""
+    def read(self, task: int, table: bytes, target: Spans, nbytes: int) -> None:
+        """See `rendezvous.ReadMemory`."""
 
 
-class _ByActions:
+class _ActionCarrier:
     """The carrier of a worker that shares no memory: each message is a `Send` action."""
 
     writers = ()
@@ -50,18 +50,18 @@ class _ByActions:
     def __init__(self, out: list[WorkerAction]) -> None:
         self._out = out
 
-    def send(self, seats: Sequence[int], message: TrafficMessage) -> None:
-        self._out.append(Send(seats, message))
+    def send(self, tasks: Sequence[int], message: TrafficMessage) -> None:
+        self._out.append(Send(tasks, message))
 
-    def is_read_by(self, seat: int) -> bool:
+    def is_read_by(self, task: int) -> bool:
         return False
 
-    def read(self, seat: int, table: bytes, target: Spans, nbytes: int) -> None:
+    def read(self, task: int, table: bytes, target: Spans, nbytes: int) -> None:
         raise OSError("this worker cannot read the memory of others")
 
 
 class _Collective(Struct):
-    """What this worker has heard of one collective call."""
+    """The contributions that this worker has received for one collective call."""
 
     parts: dict[int, Contribution] = {}  # by the worker that sent them
     route: Route | None = None  # known once this worker's own blocks have made the call
@@ -69,178 +69,182 @@ class _Collective(Struct):
 
 
 class Traffic:
-    """Turns what the engine's blocks send into actions, and hands them what arrives."""
+    """Sends what the engine's blocks post, and delivers to them what arrives."""
 
     def __init__(
         self,
-        seat: int,
+        task: int,
         engine: Engine,
         out: list[WorkerAction],
         clock: Callable[[], float],
         on_lost: Callable[[int, str], None],
     ) -> None:
-        self._seat, self._engine, self._out, self._clock = seat, engine, out, clock
-        self._reads = lending.Reads(clock, on_lost)
+        self._task, self._engine, self._out, self._clock = task, engine, out, clock
+        self._reads = rendezvous.PendingReads(clock, on_lost)
         self.due_reads = self._reads.due
-        self._board, self._ideal = engine.board, engine.ideal
-        self._carrier: Carrier = _ByActions(out)
-        self._table: TableReductions | None = None
-        engine.board.send_now = self._send_now
-        self._epoch = self._iteration = self._loans = 0
+        self._shared, self._critical_path = engine.shared, engine.critical_path
+        self._carrier: Carrier = _ActionCarrier(out)
+        self._table: SharedAllreduce | None = None
+        engine.shared.send_now = self._send_now
+        self._epoch = self._iteration = self._large_sent = 0
         self._owners: list[int] = []
         self._machines: dict[int, str] = {}  # of the members
         self._routes: dict[tuple[Sequence[int], bool], Route] = {}  # by the group's blocks, and whether bulky
-        self._lent: dict[int, Lent] = {}
-        self._streamed: dict[tuple[int, int], lending.Streamed] = {}  # by sender and number
+        self._unread: dict[int, ZeroCopySend] = {}
+        self._streamed: dict[tuple[int, int], rendezvous.StreamedMessage] = {}  # by sender and number
         self._collectives: dict[tuple[int, int], _Collective] = {}  # by group and turn
-        self._awaited: dict[int, tuple[Route, Contribution]] = {}  # by group, those whose verdict comes from above
+        self._awaited: dict[int, tuple[Route, Contribution]] = {}  # by group, those whose result comes from above
         self.sent = self.received = self.posted_bytes = 0
-        # Blocks that send large letters to another machine. They go first, so that those travel while the rest compute.
-        self.outposts: set[int] = set()
+        # Blocks that send large messages to other machines run first, so that those travel while the rest compute.
+        self.remote_senders: set[int] = set()
 
-    def use(self, carrier: Carrier, table: TableReductions) -> None:
+    def use(self, carrier: Carrier, table: SharedAllreduce) -> None:
         self._carrier, self._table = carrier, table
 
-    def take_up(self, epoch: peer.Epoch, places: Mapping[int, peer.Place]) -> None:
+    def begin_epoch(self, epoch: peer.Epoch, places: Mapping[int, peer.Place]) -> None:
         self._epoch, self._owners, self._routes = epoch.number, epoch.owners, {}
-        self._machines = {seat: places[seat].machine for seat in set(epoch.owners)}
-        self._ideal.restart(epoch.owners, self._seat)
+        self._machines = {task: places[task].machine for task in set(epoch.owners)}
+        self._critical_path.restart(epoch.owners, self._task)
         if self._table:
-            together = len(self._machines) > 1 and set(self._machines.values()) == {places[self._seat].machine}
-            self._table.take_up(self._seat, epoch.owners if together else [])
+            together = len(self._machines) > 1 and set(self._machines.values()) == {places[self._task].machine}
+            self._table.begin_epoch(self._task, epoch.owners if together else [])
 
     def begin(self, iteration: int) -> None:
-        self._iteration, self.outposts = iteration, set()
+        self._iteration, self.remote_senders = iteration, set()
         self.sent = self.received = self.posted_bytes = 0
 
     def end(self) -> None:
         """This worker's blocks have all returned. Raises JobError if others wait for them in a collective."""
         for collective in self._collectives.values():
-            raise self._unjoined(next(iter(collective.parts.values())))
+            raise self._skipped_collective(next(iter(collective.parts.values())))
 
     def too_late(self, message: TrafficMessage) -> JobError:
         """The error for a message of an iteration that this worker has finished."""
         if isinstance(message, peer.Contribute):
-            return self._unjoined(message.contribution)
-        assert isinstance(message, peer.Letters), "no block returns while a loan or a collective of its own is open"
-        key, destination, *_ = message.letters[0]
-        if key & KIND_MASK == TILES:
+            return self._skipped_collective(message.contribution)
+        assert isinstance(message, peer.BlockMessages), (
+            "no block returns while a large send or a collective of its own is open"
+        )
+        key, destination, *_ = message.messages[0]
+        if key & KIND_MASK == ALLTOALL:
             return alltoall.unjoined(message.iteration, key, destination)
         return JobError(
             f"block {key & SOURCE_MASK} sent block {destination} a message in {collectives.when(message.iteration)}, "
             "which it never received: the blocks' exchanges do not match"
         )
 
-    def _unjoined(self, made: Contribution) -> JobError:
+    def _skipped_collective(self, made: Contribution) -> JobError:
         return collectives.mismatch(made.iteration, made.block, made.call, min(self._engine.held), None)
 
     def send(self) -> None:
         """Sends on what the blocks have posted."""
         engine = self._engine
-        if self._board.letters:
-            self._send_letters(*engine.take_timed_letters())
+        if self._shared.outbox:
+            self._send_messages(*engine.take_timed_outbox())
         while contribution := engine.take_contribution():
             self._contribute(contribution)
 
     def receive(self, sender: int, message: TrafficMessage) -> None:
         self.received += 1
-        if type(message) is peer.Letters:
+        if type(message) is peer.BlockMessages:
             assert message.epoch == self._epoch, "an iteration has one epoch"
-            for key, destination, payload, arrival_s in message.letters:
-                loan = payload if isinstance(payload, bytes) else self._borrow(sender, payload)
-                self._engine.deliver(key, destination, loan, arrival_s)
+            for key, destination, payload, arrival_s in message.messages:
+                pending = payload if isinstance(payload, bytes) else self._accept_rendezvous(sender, payload)
+                self._engine.deliver(key, destination, pending, arrival_s)
         elif type(message) is peer.Contribute:
-            self._hear(sender, message.contribution, None)
+            self._add_part(sender, message.contribution, None)
         elif type(message) is peer.Resolve:
             if message.table and self._table:
                 self._table.accept(sender, message.table)
-            self._resolve(*self._awaited.pop(message.verdict.group), message.verdict)
+            self._resolve(*self._awaited.pop(message.result.group), message.result)
         elif type(message) is peer.Fragment:
             streamed = self._streamed[sender, message.number]
             streamed.add(message.pieces)
             if not streamed.missing:
                 del self._streamed[sender, message.number]
-        elif type(message) is peer.Returned:
+        elif type(message) is peer.BuffersRead:
             for number in message.numbers:
-                self._lent.pop(number).give_back()
+                self._unread.pop(number).release()
 
     def read(self) -> None:
         """Copies the large messages that blocks are ready for out of their senders' memory."""
-        for seat, numbers in self._reads.carry_out(self._carrier.read).items():
-            self._post([seat], peer.Returned(self._iteration, numbers))
+        for task, numbers in self._reads.carry_out(self._carrier.read).items():
+            self._post([task], peer.BuffersRead(self._iteration, numbers))
 
-    def _post(self, seats: Sequence[int], message: TrafficMessage) -> None:
-        self._carrier.send(seats, message)
-        self.sent += len(seats)
+    def _post(self, tasks: Sequence[int], message: TrafficMessage) -> None:
+        self._carrier.send(tasks, message)
+        self.sent += len(tasks)
 
     # Messages from block to block.
 
     def _send_now(self, key: int, destination: int, payload: bytes | memoryview) -> bool:
-        seat = self._owners[destination]
-        if seat not in self._carrier.writers:
+        task = self._owners[destination]
+        if task not in self._carrier.writers:
             return False
         self.sent += 1
         self.posted_bytes += len(payload)
-        letter: Any = key, destination, payload, self._ideal.send()  # a view is encoded as bytes are, and at once
-        self._carrier.send((seat,), peer.Letters(self._iteration, self._epoch, [letter]))
+        entry: Any = key, destination, payload, self._critical_path.send()  # the carrier encodes a view at once
+        self._carrier.send((task,), peer.BlockMessages(self._iteration, self._epoch, [entry]))
         return True
 
-    def _send_letters(self, letters: list[Letter], sent_s: list[float]) -> None:
-        machines, here = self._machines, self._machines[self._seat]
+    def _send_messages(self, messages: list[OutgoingMessage], sent_s: list[float]) -> None:
+        machines, here = self._machines, self._machines[self._task]
         batches: dict[int, list[tuple[int, int, bytes | peer.Large, float]]] = {}
         streams: list[Stream] = []
-        for (key, destination, payload), arrival_s in zip(letters, sent_s, strict=True):
-            seat = self._owners[destination]
+        for (key, destination, payload), arrival_s in zip(messages, sent_s, strict=True):
+            task = self._owners[destination]
             size = len(payload) if isinstance(payload, bytes) else payload.nbytes
             self.posted_bytes += size
-            arrival_s = self._ideal.cross(arrival_s, size, seat)
-            if machines[seat] != here and size > LARGE_BYTES:
-                self.outposts.add(key & SOURCE_MASK)
-            wire = payload if isinstance(payload, bytes) else self._lend(seat, payload, streams)
-            batches.setdefault(seat, []).append((key, destination, wire, arrival_s))
-        for seat, batch in batches.items():
-            self._post([seat], peer.Letters(self._iteration, self._epoch, batch))
+            arrival_s = self._critical_path.cross(arrival_s, size, task)
+            if machines[task] != here and size > LARGE_BYTES:
+                self.remote_senders.add(key & SOURCE_MASK)
+            wire = payload if isinstance(payload, bytes) else self._start_rendezvous(task, payload, streams)
+            batches.setdefault(task, []).append((key, destination, wire, arrival_s))
+        for task, batch in batches.items():
+            self._post([task], peer.BlockMessages(self._iteration, self._epoch, batch))
         self._out += streams
 
-    def _lend(self, seat: int, loan: Lent, streams: list[Stream]) -> bytes | peer.Large:
-        if loan.nbytes < LEND_BYTES:
-            data = b"".join(loan.spans.views())
-            loan.give_back()
+    def _start_rendezvous(self, task: int, pending: ZeroCopySend, streams: list[Stream]) -> bytes | peer.Large:
+        if pending.nbytes < RENDEZVOUS_BYTES:
+            data = b"".join(pending.spans.views())
+            pending.release()
             return data
-        self._loans += 1
-        if self._carrier.is_read_by(seat):
-            self._lent[self._loans] = loan
-            return peer.Large(self._loans, loan.nbytes, loan.spans.table().tobytes())
-        streams.append(Stream(seat, lending.fragments(self._iteration, self._loans, loan)))
-        self.sent += lending.count_fragments(loan.nbytes)
-        return peer.Large(self._loans, loan.nbytes, b"")
+        self._large_sent += 1
+        if self._carrier.is_read_by(task):
+            self._unread[self._large_sent] = pending
+            return peer.Large(self._large_sent, pending.nbytes, pending.spans.table().tobytes())
+        streams.append(Stream(task, rendezvous.fragments(self._iteration, self._large_sent, pending)))
+        self.sent += rendezvous.count_fragments(pending.nbytes)
+        return peer.Large(self._large_sent, pending.nbytes, b"")
 
-    def _borrow(self, sender: int, large: peer.Large) -> Loan:
+    def _accept_rendezvous(self, sender: int, large: peer.Large) -> RendezvousMessage:
         if large.table:
-            return lending.Borrowed(self._reads, sender, large)
-        streamed = self._streamed[sender, large.number] = lending.Streamed(large.nbytes, self._clock)
+            return rendezvous.RemoteMessage(self._reads, sender, large)
+        streamed = self._streamed[sender, large.number] = rendezvous.StreamedMessage(large.nbytes, self._clock)
         return streamed
 
     # Collectives.
 
     def _route(self, group: int) -> Route:
-        team = self._board.teams[group]
-        if (route := self._routes.get(name := (team.members, team.bulky))) is None:
+        local_group = self._shared.local_groups[group]
+        if (route := self._routes.get(name := (local_group.members, local_group.bulky))) is None:
             if len(self._routes) >= _ROUTES_KEPT:
                 self._routes.clear()
             machines = self._machines
             if group != WORLD:
-                machines = {seat: machines[seat] for seat in map(self._owners.__getitem__, team.members)}
-            route = self._routes[name] = route_of(self._seat, machines, team.bulky, self._ideal.collective_s(machines))
+                machines = {task: machines[task] for task in map(self._owners.__getitem__, local_group.members)}
+            route = self._routes[name] = route_of(
+                self._task, machines, local_group.bulky, self._critical_path.collective_s(machines)
+            )
         return route
 
     @property
     def table_is_full(self) -> bool:
         return self._table is not None and self._table.is_full()
 
-    def on_table(self, outcome: Verdict | Contribution) -> None:
-        """Takes what `TableReductions.conclude` has returned."""
-        if isinstance(outcome, Verdict):
+    def on_table(self, outcome: CollectiveResult | Contribution) -> None:
+        """Takes the result from `SharedAllreduce`, or a contribution that must go as a message after all."""
+        if isinstance(outcome, CollectiveResult):
             self._end_collective(self._route(WORLD), outcome)
         else:
             self._send_part(outcome)
@@ -248,7 +252,8 @@ class Traffic:
     def _contribute(self, own: Contribution) -> None:
         table = self._table
         if table is not None and table.in_use and own.group == WORLD:
-            # The coordinator must see that this worker has moved. A row is never in flight, so both counts go up.
+            # The deadlock detector compares messages sent and received. Count a shared-memory reduction as one of each,
+            # so that it sees progress and no message in flight.
             self.sent += 1
             self.received += 1
             if table.enter(own):
@@ -258,7 +263,7 @@ class Traffic:
     def _send_part(self, own: Contribution) -> None:
         route = self._route(own.group)
         if route.below or route.above is None:
-            self._hear(self._seat, own, route)
+            self._add_part(self._task, own, route)
         else:
             self._pass_up(route, own)
 
@@ -267,8 +272,8 @@ class Traffic:
         self._awaited[branch.group] = route, branch
         self._post([route.above], peer.Contribute(self._iteration, branch))
 
-    def _hear(self, sender: int, part: Contribution, route: Route | None) -> None:
-        name = part.group, part.turn  # another leader can be one turn ahead
+    def _add_part(self, sender: int, part: Contribution, route: Route | None) -> None:
+        name = part.group, part.turn  # another node leader can be one call ahead
         if (collective := self._collectives.get(name)) is None:
             collective = self._collectives[name] = _Collective()
         parts = collective.parts
@@ -276,36 +281,36 @@ class Traffic:
         route = collective.route = route or collective.route
         if route is None:
             return
-        seat = self._seat
+        task = self._task
         if not collective.merged:
             if len(parts) <= len(route.below) or (route.others and not all(map(parts.__contains__, route.below))):
                 return
             collective.merged = True
-            parts[seat] = collectives.merge([parts[seat], *map(parts.pop, route.below)])
+            parts[task] = collectives.merge([parts[task], *map(parts.pop, route.below)])
             if route.others:
-                self._post(route.others, peer.Contribute(self._iteration, parts[seat]))
+                self._post(route.others, peer.Contribute(self._iteration, parts[task]))
         if len(parts) <= len(route.others):
             return
         del self._collectives[name]
         if route.above is not None:
-            self._pass_up(route, parts[seat])
+            self._pass_up(route, parts[task])
         else:
-            whole = collectives.merge([parts[seat], *map(parts.pop, route.others)]) if route.others else parts[seat]
+            whole = collectives.merge([parts[task], *map(parts.pop, route.others)]) if route.others else parts[task]
             self._resolve(route, whole, collectives.conclude(whole))
 
-    def _resolve(self, route: Route, branch: Contribution, verdict: Verdict) -> None:
+    def _resolve(self, route: Route, branch: Contribution, result: CollectiveResult) -> None:
         if below := route.below:
-            passed_on = verdict
-            if branch.call.name == GATHER:  # what one block gathers goes down its own branch alone
-                root = self._board.teams[verdict.group].members[branch.call.root]
-                if (needy := route.towards(self._owners[root])) is not None:
-                    self._post([needy], peer.Resolve(self._iteration, verdict))
-                below = [seat for seat in below if seat != needy]
-                passed_on = Verdict(verdict.group, [], 0, verdict.latest_s)
-            offer = self._table.offer(branch) if self._table and verdict.group == WORLD else None
+            passed_on = result
+            if branch.call.name == GATHER:  # a gather's result goes only down the branch that holds its root
+                root = self._shared.local_groups[result.group].members[branch.call.root]
+                if (towards_root := route.towards(self._owners[root])) is not None:
+                    self._post([towards_root], peer.Resolve(self._iteration, result))
+                below = [task for task in below if task != towards_root]
+                passed_on = CollectiveResult(result.group, [], 0, result.latest_s)
+            offer = self._table.offer(branch) if self._table and result.group == WORLD else None
             self._post(below, peer.Resolve(self._iteration, passed_on, offer))
-        self._end_collective(route, verdict)
+        self._end_collective(route, result)
 
-    def _end_collective(self, route: Route, verdict: Verdict) -> None:
-        self._ideal.collective(verdict.latest_s + route.ideal_s)
-        self._engine.resolve(verdict)
+    def _end_collective(self, route: Route, result: CollectiveResult) -> None:
+        self._critical_path.collective(result.latest_s + route.ideal_s)
+        self._engine.resolve(result)

@@ -7,20 +7,23 @@ import zlib
 from collections.abc import Callable
 from time import perf_counter
 
-from ebbtide.policy.priority import BURST_S, Priority
+from ebbtide.autoscale.priority import BURST_S, Priority
 from ebbtide.runtime.core_table import TURN_S, WHOLE, CoreTable
 
 GRACE_S = 0.003  # for this long into a wait, a polling worker keeps its core from jobs with a worse priority
-SLICES, SHORTEST_SLICE_S = 4, 0.01  # of a stretch of computing, when a job has more ready workers than cores
-ITERATION_S = 1e4  # of progress
-LONGEST_NAP_S = 1.0  # between a waiter's reviews of the table
+SLICES, SHORTEST_SLICE_S = 4, 0.01  # a worker yields to its own job's workers this often in a stretch of computing
+ITERATION_S = 1e4  # what one iteration counts for in the table's `progress`
+LONGEST_REVIEW_GAP_S = 1.0  # between a waiter's reviews of the table
 
 
 class Turns:
-    """It never blocks for a core. `wake` is called when one may have come, or when another worker needs this one's."""
+    """One worker's turns on the machine's cores. A span is a period for which it is charged for a core.
 
-    def __init__(self, table: CoreTable, job: str, speed: float) -> None:
-        self.wake: Callable[[], None] = lambda: None
+    It never blocks. `wake` is called when a core may have been granted, or when another worker needs this one's.
+    """
+
+    def __init__(self, table: CoreTable, job: str, speed: float, wake: Callable[[], None] = lambda: None) -> None:
+        self._wake = wake
         self.whole = True  # it keeps its core through its waits
         self.queued_since = 0.0  # when it began to wait for a core, or 0
         self._table, self._burst_s, self._loop = table, BURST_S / speed, asyncio.get_running_loop()
@@ -35,14 +38,14 @@ class Turns:
         self._turns, self._slice_s = 0, SHORTEST_SLICE_S
         suspended_s = table.suspended_s
         self.clock: Callable[[], float] = lambda: perf_counter() - suspended_s[place]  # stands still while suspended
-        self._loop.add_reader(table.socket.fileno(), self._on_bell)
+        self._loop.add_reader(table.socket.fileno(), self._on_wake_up)
         self.prioritise(None, 1.0)
 
     def prioritise(self, priority: Priority | None, share: float) -> None:
-        """`share` is the job's claim for each worker.
+        """Sets the job's priority. `share` is the job's claim divided among its workers.
 
-        The coordinator charges an iteration only when it ends. Until then, a worker that has used twice what it did in
-        the last one, or a burst of its share, is eligible only for its share.
+        The coordinator charges an iteration only when it ends. Until then a worker may use twice what it used in the
+        last one, or `BURST_S` of its share if that is less. Beyond that it is eligible only for its share.
         """
         table, place, now = self._table, self._place, perf_counter()
         self.whole = priority is None
@@ -55,7 +58,7 @@ class Turns:
         table.charged_until[place] = now - saved_s if priority else WHOLE
 
     def take(self, now: float) -> bool:
-        """Returns whether the worker may compute. If not, it is in the queue. A better waiter gets its core first."""
+        """Returns whether the worker may compute. If not, it has joined the queue, and given up any core it had."""
         if self.goes_on(now):
             return True
         table, place = self._table, self._place
@@ -70,7 +73,7 @@ class Turns:
         if self._core is None:
             if not waiting:  # it was stopped, and has lost the core that it was given
                 self._leave_queue()
-                self._loop.call_soon(self.wake)
+                self._loop.call_soon(self._wake)
             elif not self._review:
                 self._review_after(TURN_S)
             return False
@@ -125,7 +128,7 @@ class Turns:
             self._leave_queue()
 
     def account(self, iteration: int) -> tuple[float, float, int, list[tuple[float, float]]]:
-        """Since the last call: the seconds with a core and in wait for one, the turns, and when it had a core."""
+        """Returns, since the last call: the seconds with a core, those waiting for one, the turns, and the spans."""
         now, busy = perf_counter(), self._busy_since
         self._end_span(now)
         self._begin_span(busy and now)
@@ -160,16 +163,16 @@ class Turns:
         self._waited_s += self.queued_since and perf_counter() - self.queued_since
         self.queued_since, self._review = 0.0, None
 
-    def _review_after(self, nap_s: float) -> None:
+    def _review_after(self, gap_s: float) -> None:
         def review() -> None:
-            self._review_after(min(2 * nap_s, LONGEST_NAP_S))
+            self._review_after(min(2 * gap_s, LONGEST_REVIEW_GAP_S))
             self._table.review()
             if not self._table.waiting[self._place]:
-                self.wake()
+                self._wake()
 
-        self._review = self._loop.call_later(nap_s, review)
+        self._review = self._loop.call_later(gap_s, review)
 
-    def _on_bell(self) -> None:
+    def _on_wake_up(self) -> None:
         with contextlib.suppress(BlockingIOError):
             self._table.socket.recv(1)
-        self.wake()
+        self._wake()

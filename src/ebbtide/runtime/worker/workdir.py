@@ -16,7 +16,7 @@ from pathlib import Path
 
 import xxhash
 
-from ebbtide.protocol.control import SeatOrder
+from ebbtide.protocol.control import TaskOrder
 from ebbtide.store.blobs import Objects
 from ebbtide.store.chunks import ChunkWriter
 from ebbtide.store.files import INDEX_SUFFIX, StoredFile, files_key
@@ -57,10 +57,10 @@ class WorkingDirectory:
             ctypes.CDLL(os.fsdecode(library))._gfortran_flush_i4(None)
         ctypes.CDLL(None).fflush(None)
 
-    def store(self, objects: Objects, order: SeatOrder) -> None:
+    def store(self, objects: Objects, order: TaskOrder) -> None:
         """Blocks until the files are durable. Contents that this worker has stored before are not stored again."""
         with self._lock:
-            key, kept, added = files_key(order.job, order.seat, next(self._numbers)), {}, []
+            key, kept, added = files_key(order.job, order.task, next(self._numbers)), {}, []
             with ChunkWriter(objects, key) as writer:
                 for path, (size, modified_ns, _) in self._written():
                     name, start = self._name(path), writer.written
@@ -76,7 +76,7 @@ class WorkingDirectory:
                     except OSError as error:
                         print(f"ebbtide: the file {name} cannot be stored: {error.strerror}", file=sys.stderr)
             for name, modified_ns, checksum, *place in added:
-                kept[name] = StoredFile(name, order.seat, order.term, modified_ns, checksum, writer.span.part(*place))
+                kept[name] = StoredFile(name, order.task, order.term, modified_ns, checksum, writer.span.part(*place))
             if kept != self._stored:
                 write_document(objects, key + INDEX_SUFFIX, list(kept.values()))
                 self._stored = kept
@@ -94,7 +94,7 @@ class WorkingDirectory:
         return ((path, version) for path, version in self._walk() if self._shipped.get(path) != version)
 
     def _open_descriptors(self) -> set[int]:
-        """Those that are open for writing, on files under the root."""
+        """The descriptors that are open for writing, on files under the root."""
         found = set()
         for link in Path("/proc/self/fd").iterdir():
             with suppress(OSError):  # it has just been closed

@@ -1,4 +1,4 @@
-"""What the etcd and Garage launchers share: command line, folder, the server's process and their link."""
+"""What the etcd and Garage launchers share: the command line, the folder, the server's process and peer requests."""
 
 import argparse
 import asyncio
@@ -20,12 +20,12 @@ import msgspec
 import uvloop
 from aiohttp import web
 
-from ebbtide import linux
-from ebbtide.diskspace import is_full, lacks_room
-from ebbtide.net.identity import Identity, client_context
-from ebbtide.store import disk, gateway
+from ebbtide.base import linux
+from ebbtide.base.diskspace import is_full, lacks_room
+from ebbtide.store import disk, etcd_gateway
 from ebbtide.store.servers.programs import LaunchError
-from ebbtide.store.servers.settings import MemberSettings, Peer, Standing
+from ebbtide.store.servers.settings import MemberSettings, MemberStatus, Peer
+from ebbtide.transport.identity import Identity, client_context
 
 STOP_S = 3.0
 LOCK_S = 10.0
@@ -38,8 +38,8 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 
-def pass_on(line: str) -> None:
-    """Copies a line of the server's to our own log, unless the log's disk is full."""
+def copy_to_log(line: str) -> None:
+    """Copies a line of the server's output to the launcher's log, unless the log's disk is full."""
     with contextlib.suppress(OSError):
         print(line, file=sys.stderr)
 
@@ -59,7 +59,7 @@ def write_certificates(folder: Path, identity: Identity) -> list[Path]:
 
 
 class Launcher(Generic[S]):
-    """Subclasses say how one life of the server goes, and what the other launchers may ask."""
+    """Keeps one server running. A subclass says when it is safe to start, and what the other launchers may ask."""
 
     program: str
     room_to_start_bytes: int  # a server that exits with less than this free is taken to have died of a full disk
@@ -69,30 +69,31 @@ class Launcher(Generic[S]):
         self.folder = folder
         self.data = folder / settings.data
         self.accept_loss = accept_loss
-        self.standing = Standing(False, "starting")
+        self.status = MemberStatus(False, "starting")
         self.failed_starts = 0
         self.programs = folder / settings.programs if settings.programs else None
         self._lock = self._lock_folder()
         self.certificates = write_certificates(folder, settings.identity)
-        self.session = gateway.open_session(client_context(settings.identity.ca_pem, settings.identity))
+        self.session = etcd_gateway.open_session(client_context(settings.identity.ca_pem, settings.identity))
 
-    def answers(self) -> Mapping[str, Callable[[], Awaitable[Any]]]:
+    def peer_routes(self) -> Mapping[str, Callable[[], Awaitable[Any]]]:
+        """The requests that this launcher answers for the other two, by path."""
         raise NotImplementedError
 
-    async def live(self) -> None:
-        """Start the server once that is safe, and return when it has ended."""
+    async def run_server_once(self) -> None:
+        """Starts the server once that is safe, and returns when it has exited."""
         raise NotImplementedError
 
     def warning(self) -> str | None:
-        """What the operator must mend, although the member may be serving. It may block on the disk."""
+        """What the operator must fix, although the member may be serving. It may block on the disk."""
         return self._disk_is_full if lacks_room(self.data) else None
 
     async def run(self) -> None:
-        async def standing() -> Standing:
-            return msgspec.structs.replace(self.standing, warning=await asyncio.to_thread(self.warning))
+        async def status() -> MemberStatus:
+            return msgspec.structs.replace(self.status, warning=await asyncio.to_thread(self.warning))
 
         app = web.Application(client_max_size=1024)
-        for name, answer in {"standing": standing, **self.answers()}.items():
+        for name, answer in {"standing": status, **self.peer_routes()}.items():
             app.router.add_get(f"/{name}", _handler(answer))
         ca, certificate, key = self.certificates
         members_only = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=ca)
@@ -103,22 +104,22 @@ class Launcher(Generic[S]):
                 self.failed_starts += 1  # until it serves
                 try:
                     self._claim_disk()
-                    await self.live()
+                    await self.run_server_once()
                     self.accept_loss = False
                 except OSError as error:
                     if not is_full(error):
                         raise
-                self.tell(f"{self.program} has exited")
+                self.set_status(f"{self.program} has exited")
                 await self._wait_for_room()
                 await asyncio.sleep(0.2 * 2**self.failed_starts)
         raise LaunchError(f"{self.program} failed {FAILED_STARTS} times in a row; its own messages are above")
 
     async def _wait_for_room(self) -> None:
-        """A start that fails on a full disk does not count: that would end in a sound disk being set aside."""
+        """A start that fails on a full disk is not counted, or an intact data folder would in the end be set aside."""
         deadline = time.monotonic() + FULL_DISK_RETRY_S
         while time.monotonic() < deadline and await asyncio.to_thread(lacks_room, self.data, self.room_to_start_bytes):
             self.failed_starts = 0
-            self.tell(f"{self._disk_is_full}; {self.program} waits for {self.room_to_start_bytes >> 20} MiB")
+            self.set_status(f"{self._disk_is_full}; {self.program} waits for {self.room_to_start_bytes >> 20} MiB")
             await asyncio.sleep(ROOM_POLL_S)
 
     @property
@@ -131,20 +132,20 @@ class Launcher(Generic[S]):
         return self.failed_starts == 3
 
     def set_aside(self, folder: Path) -> None:
-        """Only once the other two members are known to hold all that it did."""
+        """Moves unusable data out of the way. Call it only when the other two members are known to hold all of it."""
         if folder.exists():
             discarded = folder.with_suffix(".discarded")
             log.warning("%s cannot run on %s; moving it to %s, and starting afresh", self.program, folder, discarded)
             shutil.rmtree(discarded, ignore_errors=True)
             folder.rename(discarded)
 
-    def tell(self, detail: str, *, ready: bool = False) -> None:
-        if (now := Standing(ready, detail)) != self.standing:
-            self.standing = now
+    def set_status(self, detail: str, *, ready: bool = False) -> None:
+        if (now := MemberStatus(ready, detail)) != self.status:
+            self.status = now
             log.info("%s: %s", self.settings.me.name, detail)
 
     async def ask(self, peer: Peer, question: str, reply: type[T], seconds: float) -> T | None:
-        """None if that member's launcher does not answer."""
+        """Calls one of another launcher's `peer_routes`. Returns None if that launcher does not answer."""
         try:
             timeout = aiohttp.ClientTimeout(total=seconds)
             async with self.session.get(
@@ -171,7 +172,7 @@ class Launcher(Generic[S]):
         on_line: Callable[[str], None],
         *beside: Callable[[], Awaitable[object]],
     ) -> None:
-        """Run a program until it exits, or anything run beside it returns. It never outlives this process."""
+        """Runs a program until it exits or a coroutine `beside` it returns. The program dies with this process."""
         parent = os.getpid()
 
         def die_with_parent() -> None:
@@ -182,7 +183,7 @@ class Launcher(Generic[S]):
         server = await asyncio.create_subprocess_exec(
             *command,
             cwd=self.folder,
-            env=environment,  # not ours, where a stray variable would override a setting
+            env=environment,  # not inherited, since a stray variable would override a setting
             stdin=asyncio.subprocess.DEVNULL,
             stderr=asyncio.subprocess.PIPE,
             limit=1 << 24,
@@ -247,7 +248,7 @@ def main(kind: type[Launcher[S]], settings_type: type[S]) -> None:
     parser.add_argument(
         "--accept-loss",
         action="store_true",
-        help="trust this disk without the other members' word, once; confirmed writes may be lost",
+        help="trust this disk without checking it against the other members, once; confirmed writes may be lost",
     )
     arguments = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")

@@ -15,23 +15,25 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import Struct
 
-from ebbtide.net.authority import Authority
-from ebbtide.net.identity import CONTROLLER, Identity
-from ebbtide.net.sockets import listen_address
 from ebbtide.store import disk
 from ebbtide.store.blobs import S3Spec
 from ebbtide.store.records import EtcdSpec
 from ebbtide.store.servers.launcher import write_certificates
 from ebbtide.store.servers.settings import MEMBERS, EtcdSettings, GarageSettings, MemberSettings, Peer
+from ebbtide.transport.authority import Authority
+from ebbtide.transport.identity import CONTROLLER, Identity
+from ebbtide.transport.sockets import listen_address
 
 PORTS_PER_HOST = 6
 LOOPBACK = ("127.0.0.1",) * MEMBERS
-# Below the range that Linux lends to outgoing connections, which could take a port while its member is down.
+# Below the range that Linux uses for outgoing connections, which could take a port while its member is down.
 FREE_PORTS = range(10_000, 21_000)
 
 
 @dataclass(frozen=True)
 class Member:
+    """Where one planned member lives, and the command that runs its launcher."""
+
     name: str
     host: str
     launcher_url: str
@@ -45,10 +47,12 @@ class Member:
 
 @dataclass(frozen=True)
 class Stores:
+    """A planned deployment: how a controller connects to the two stores, and their six members."""
+
     records: EtcdSpec
     blobs: S3Spec
     members: list[Member]
-    identity: Identity  # the controller's, which also lets it ask the launchers how they are
+    identity: Identity  # the controller's, which also lets it ask the launchers for their status
 
 
 class _Plan(Struct, frozen=True):
@@ -92,7 +96,7 @@ def plan_stores(
 
 
 def _write_members(directory: Path, hosts: Sequence[str], first_port: int, programs: Path | None) -> _Plan:
-    # An authority of their own, whose key is then forgotten: nothing issued to a job or a machine can open a store.
+    # The stores have their own certificate authority, whose key is not kept, so no job's certificate can open one.
     authority = Authority.create()
     cluster = secrets.token_hex(16)
 

@@ -20,7 +20,7 @@ _HOW_TO_INSTALL = (
 
 
 class LaunchError(Exception):
-    """The member cannot run until somebody acts."""
+    """The member cannot run until an operator fixes the cause."""
 
 
 @dataclass(frozen=True)
@@ -44,10 +44,10 @@ class Etcd:
 def find_etcd(programs: Path | None = None) -> Etcd:
     """Looks in the folder `programs` if there is one, else in $EBBTIDE_SERVERS if that is set, else on PATH."""
     server = _find("etcd", programs)
-    said = _run(server, "--version")
-    found = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", said)
+    output = _run(server, "--version")
+    found = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", output)
     if not found:
-        raise LaunchError(f"{server} does not say which version of etcd it is: {said[:200]!r}")
+        raise LaunchError(f"{server} does not say which version of etcd it is: {output[:200]!r}")
     version = tuple(map(int, found.groups()))
     if version[0] != 3 or version < OLDEST_ETCD or (3, 5) <= version < _recommended(version):
         needed = " or ".join(map(_dotted, RECOMMENDED_ETCD.values()))
@@ -60,14 +60,14 @@ def find_etcd(programs: Path | None = None) -> Etcd:
 def find_garage(programs: Path | None = None) -> str:
     """Looks where `find_etcd` does."""
     server = _find("garage", programs)
-    said = _run(server, "--version")
-    if found := re.match(r"garage (?:cargo:|git:)?v?(\d+)\.\d+", said):
+    output = _run(server, "--version")
+    if found := re.match(r"garage (?:cargo:|git:)?v?(\d+)\.\d+", output):
         right_series = int(found[1]) == GARAGE_SERIES
     else:  # a build such as conda-forge's names only a commit, so we look for a command that came with version 2
         right_series = "json-api" in _run(server, "--help")
-    if not right_series or "sqlite" not in said:
+    if not right_series or "sqlite" not in output:
         raise LaunchError(
-            f"{server} is {said[:200]!r}; Ebbtide needs Garage {GARAGE_SERIES}, built with sqlite. {_HOW_TO_INSTALL}"
+            f"{server} is {output[:200]!r}; Ebbtide needs Garage {GARAGE_SERIES}, built with sqlite. {_HOW_TO_INSTALL}"
         )
     return server
 

@@ -1,19 +1,21 @@
-"""What a store member is told. Relative paths start at the folder of the settings file."""
+"""The settings of a store member's launcher. Relative paths start at the folder of the settings file."""
 
 from typing import Literal
 
 from msgspec import Struct
 
-from ebbtide.net.identity import Identity
-from ebbtide.net.sockets import join_address
+from ebbtide.transport.identity import Identity
+from ebbtide.transport.sockets import join_address
 
 MEMBERS = 3
 
 
 class Peer(Struct, frozen=True):
+    """The name and addresses of one of a store's three members."""
+
     name: str
     host: str
-    client_port: int  # the controller's for etcd; everyone's S3 port for Garage
+    client_port: int  # where etcd serves the controller, or Garage serves S3
     peer_port: int  # between the servers
     launcher_port: int  # between their launchers
 
@@ -30,6 +32,8 @@ class Peer(Struct, frozen=True):
 
 
 class MemberSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The settings that etcd and Garage members have in common."""
+
     format: Literal[1] = 1
     cluster: str  # random; written on each disk, so that another cluster's is never taken for ours
     index: Literal[0, 1, 2]
@@ -49,6 +53,8 @@ class MemberSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
 
 class EtcdSettings(MemberSettings, frozen=True, kw_only=True):
+    """The settings of one etcd member."""
+
     election_s: float = 1.0
     keep_history_s: int = 60  # etcd compacts this often, so it holds up to twice as much
     defragment_above_bytes: int = 64 << 20  # of free space in the file, once that is also half of it
@@ -56,6 +62,8 @@ class EtcdSettings(MemberSettings, frozen=True, kw_only=True):
 
 
 class GarageSettings(MemberSettings, frozen=True, kw_only=True):
+    """The settings of one Garage node."""
+
     node_ids: tuple[str, str, str]  # public keys, in hex
     node_seed: str  # this node's private key, so that it is the same node on any disk
     rpc_secret: str
@@ -66,9 +74,9 @@ class GarageSettings(MemberSettings, frozen=True, kw_only=True):
     rpc_timeout_s: float = 5.0
 
 
-class Standing(Struct, frozen=True):
-    """How a member is doing, as its launcher tells it."""
+class MemberStatus(Struct, frozen=True):
+    """Whether a member is serving, and if not what it waits for, as its launcher reports it."""
 
     ready: bool
     detail: str
-    warning: str | None = None  # what the operator must mend, such as a full disk
+    warning: str | None = None  # what the operator must fix, such as a full disk

@@ -3,6 +3,8 @@
 
 const POLL_MS = 1000;
 const CALL_MS = 10000;
+const STALE_S = 4; // figures older than this are not called live
+const ASK_AGAIN = "If another controller leads now, ebbtide dashboard prints its address.";
 const TOKEN = "ebbtide-token";
 
 class CallError extends Error {
@@ -15,53 +17,76 @@ class CallError extends Error {
 async function api(path) {
   const headers = { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN) ?? "")}` };
   const reply = await fetch(`/v1/${path}`, { headers, signal: AbortSignal.timeout(CALL_MS) }).catch(() => {
-    throw new CallError(0, "The controller does not answer. Jobs iterate on without it. Trying again.");
+    throw new CallError(0, `The controller does not answer, or the cluster is down. ${ASK_AGAIN}`);
   });
   const body = await reply.json();
   if (reply.ok) return body;
-  const advice = reply.status === 503 ? ". If another controller leads now, ebbtide dashboard prints its address." : "";
-  throw new CallError(reply.status, body.error + advice);
+  throw new CallError(reply.status, reply.status === 503 ? `${body.error}. ${ASK_AGAIN}` : body.error);
 }
 
+function showView(node) {
+  for (const old of document.querySelectorAll(".chart")) old.chart.plot?.destroy(); // or uPlot would keep it in memory
+  document.getElementById("view").replaceChildren(node);
+}
+
+function useToken(token) {
+  sessionStorage.setItem(TOKEN, token);
+  route();
+}
+
+// The token can run code on the cluster, so it is kept no longer than the tabs. A new tab asks the open ones for it.
+const otherTabs = new BroadcastChannel(TOKEN);
+otherTabs.onmessage = ({ data: token }) => {
+  const mine = sessionStorage.getItem(TOKEN);
+  if (token && !mine) useToken(token);
+  else if (!token && mine && current.shownAt) otherTabs.postMessage(mine);
+};
+
 function askForToken() {
+  otherTabs.postMessage(null);
   const field = h("input", { type: "password", required: "", "aria-label": "Token", placeholder: "Token", autocomplete: "off" });
   const submit = (event) => {
     event.preventDefault();
-    sessionStorage.setItem(TOKEN, field.value.trim());
-    route();
+    useToken(field.value.trim());
   };
   const refused = sessionStorage.getItem(TOKEN) ? "That token was refused. " : "";
   const advice = h("p", {}, refused, "Open the address that ", h("code", {}, "ebbtide dashboard"), " prints, or paste the token from the cluster's client.json.");
   const form = h("form", { submit }, field, h("button", {}, "Open"));
-  document.getElementById("view").replaceChildren(h("div", { class: "gate" }, card("This page needs the cluster's token", "", advice, form)));
+  showView(h("div", { class: "gate" }, card("This page needs the cluster's token", "", advice, form)));
 }
 
-function showHealth(word, message) {
+let current = null; // the view; `poll` notes on it when it was last refreshed, and the error of its last refresh
+
+// Says how old the figures are, in the part of the page that stays in sight.
+function showHealth() {
+  const { shownAt, error } = current;
   const [pulse, banner] = ["pulse", "banner"].map((id) => document.getElementById(id));
-  pulse.textContent = word;
-  pulse.classList.toggle("live", word === "live");
-  banner.hidden = !message;
-  banner.textContent = message ?? "";
+  const age = shownAt ? Math.round(Date.now() / 1000 - shownAt) : null;
+  const locked = error?.status === 401;
+  const live = !error && age !== null && age < STALE_S;
+  pulse.textContent = locked ? "locked" : live ? "live" : shownAt ? `${age < 60 ? `${age} s` : duration(age)} old` : "connecting";
+  pulse.classList.toggle("live", live);
+  document.body.classList.toggle("stale", !live && !locked);
+  const since = shownAt ? `These figures are from ${clock(shownAt)}, and jobs may have stopped since. ` : "";
+  banner.hidden = !error || locked;
+  redraw(banner, [since, error?.message], () => (error ? since + error.message : ""));
 }
-
-let current = null;
 
 async function poll(view) {
   while (current === view) {
-    try {
-      if (!document.hidden) await view.refresh();
+    if (!document.hidden) {
+      view.error = await view.refresh().catch((error) => error);
       if (current !== view) return;
-      showHealth("live");
-      document.title = `${view.title} · Ebbtide`;
-      const trail = document.getElementById("trail");
-      redraw(trail, [view.constructor.name, view.title], () => [h("a", { href: "#" }, "Fleet"), ...(view instanceof JobView ? [clipped(view.title)] : [])]);
-    } catch (error) {
-      if (current !== view) return;
-      if (error.status === 401) {
-        showHealth("locked");
+      if (view.error?.status === 401) {
+        view.shownAt = null;
+        showHealth();
         return askForToken();
       }
-      showHealth("stale", error.message);
+      if (!view.error) view.shownAt = Date.now() / 1000;
+      showHealth();
+      document.title = `${view.title} · Ebbtide`;
+      const name = view instanceof JobView ? [h("span", { class: "ending" }, h("bdi", {}, view.title))] : [];
+      redraw(document.getElementById("trail"), [view.constructor.name, view.title], () => [h("a", { href: "#" }, "Fleet"), ...name]);
     }
     await new Promise((resolve) => setTimeout(resolve, POLL_MS));
   }
@@ -75,11 +100,12 @@ function route() {
     place.delete("token");
     history.replaceState(null, "", `#${place}`);
   }
-  current = place.get("job") ? new JobView(api, place.get("job")) : new FleetView(api);
-  document.getElementById("view").replaceChildren(current.node);
+  current = place.get("job") ? new JobView(api, place.get("job")) : new FleetView(api, place.get("filter") ?? "");
+  showView(current.node);
   scrollTo(0, 0);
   poll(current);
 }
 
 addEventListener("hashchange", route);
 route();
+setInterval(showHealth, POLL_MS); // a call to a frozen controller takes CALL_MS to fail

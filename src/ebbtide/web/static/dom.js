@@ -13,8 +13,6 @@ function fill(node, attributes, children) {
 }
 
 const h = (tag, attributes = {}, ...children) => fill(document.createElement(tag), attributes, children);
-const svg = (tag, attributes = {}, ...children) =>
-  fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
 const NONE = "–";
 const numberFormats = [];
@@ -65,13 +63,14 @@ function redraw(box, data, build) {
   box.replaceChildren(...[build()].flat());
 }
 
-// Each column is [heading, class, row => content]. Only cells whose content changed are touched.
+// Each column is [heading, class, row => content]. A "reason" gets a line of its own. Only cells whose content changed are touched.
 class Table {
   constructor(columns, empty) {
     this.columns = columns;
     this.body = h("tbody");
     this.empty = h("p", { class: "empty" }, empty);
-    this.table = h("table", {}, h("thead", {}, h("tr", {}, columns.map(([heading, kind]) => h("th", { class: kind }, heading)))), this.body);
+    const style = { "--columns": columns.filter(([, kind]) => kind !== "reason").map(([, kind]) => (["", "name"].includes(kind) ? "minmax(160px, 1fr)" : "auto")).join(" ") };
+    this.table = h("table", { style }, h("thead", {}, h("tr", {}, columns.map(([heading, kind]) => h("th", { class: kind }, heading)))), this.body);
     this.node = h("div", { class: "scroll" }, this.table, this.empty);
   }
 
@@ -80,7 +79,7 @@ class Table {
     this.table.hidden = rows.length === 0;
     while (this.body.rows.length > rows.length) this.body.lastChild.remove();
     rows.forEach((row, index) => {
-      const line = this.body.rows[index] ?? this.body.appendChild(h("tr", {}, this.columns.map(([, kind]) => h("td", { class: kind }))));
+      const line = this.body.rows[index] ?? this.body.appendChild(h("tr", {}, this.columns.map(([heading, kind]) => h("td", { class: kind, "data-heading": heading }))));
       this.columns.forEach(([, , content], column) => {
         const cell = line.cells[column];
         const made = content(row);

@@ -2,7 +2,7 @@
 "use strict";
 
 const FIRST_ROWS = 50;
-const ENDED_JOBS = `jobs?state=${[...ENDED]}&limit=1000`; // the newest; `ebbtide list` reaches the rest
+const MOST_ENDED = 1000; // the newest of those that match the filter
 const SLOW_EVERY_MS = 5000; // for the lists that grow with the cluster's age
 const MACHINE_KINDS = { busy: "in use", spare: "spare", booting: "booting", draining: "draining or leaving" };
 
@@ -13,29 +13,33 @@ function machineKind(machine) {
 }
 
 class FleetView {
-  constructor(api) {
+  constructor(api, filter) {
     this.api = api;
     this.title = "Fleet";
     this.rows = FIRST_ROWS;
     this.slowAt = -Infinity;
+    this.found = { jobs: [], words: null, againAt: 0 }; // the last search of the ended jobs
+    this.clocks = h("p", { class: "note" });
     this.tiles = h("div", { class: "tiles" });
     this.trouble = h("p", { class: "banner", hidden: "" });
-    this.held = new Plot({ label: "Machines over time", height: 170 });
-    this.spend = new Plot({ label: "Machine-minutes over time", height: 170 });
+    this.held = new Chart({ label: "Machines over time", height: 170 });
+    this.spend = new Chart({ label: "Machine-minutes over time", height: 170 });
     this.cells = h("div", { class: "machines" });
     this.noCells = h("p", { class: "empty" }, "No machine is held, so nothing is being billed.");
     this.queue = jobTable(["job", "state", "workers", "fixed", "reason"], "");
-    this.running = jobTable(["job", "state", "workers", "cores", "fixed", "iteration", "load", "slack", "cost", "stored", "reason"], "No job to show. Start one with ebbtide submit.");
-    this.ended = jobTable(["job", "state", "fixed", "iteration", "time", "resizes", "cost", "stored", "reason"], "");
-    this.filter = h("input", { type: "search", placeholder: "Filter by name, id or state", "aria-label": "Filter jobs", input: () => this.showJobs() });
+    this.running = jobTable(["job", "state", "workers", "cores", "fixed", "iteration", "load", "slack", "cost", "stored", "reason"], "");
+    this.ended = jobTable(["job", "state", "fixed", "iteration", "time", "resizes", "cost", "stored", "reason"], "No ended job to show.");
+    this.filter = h("input", { type: "search", placeholder: "Filter by name, id or state", "aria-label": "Filter jobs", value: filter, maxlength: 200, input: () => this.filtered() });
     this.more = h("button", { hidden: "", click: () => { this.rows *= 10; this.showJobs(); } });
     const key = Object.entries(MACHINE_KINDS).map(([kind, label]) => h("span", { class: "key" }, h("i", { class: `machine ${kind}` }), label));
     this.queueCard = fill(card("Queue", "waiting to start or to grow", this.queue.node), { hidden: "" }, []);
-    this.endedCard = fill(card("Ended", "newest first", this.ended.node), { hidden: "" }, []);
+    this.endedNote = h("span");
+    this.endedCard = fill(card("Ended", this.endedNote, this.ended.node), { hidden: "" }, []);
     this.node = h(
       "div", { class: "stack" },
       this.trouble,
       this.tiles,
+      this.clocks,
       h("div", { class: "pair" }, card("Machines", "held over time", this.held.node), card("Spend", "machine-minutes so far", this.spend.node)),
       card("Pool", key, this.cells, this.noCells),
       this.queueCard,
@@ -49,51 +53,80 @@ class FleetView {
     const slow = performance.now() - this.slowAt > SLOW_EVERY_MS;
     const [fleet, machines] = await Promise.all([this.api("fleet"), this.api("machines")]);
     if (slow || fleet.jobs.length !== this.fleet.jobs.length) {
-      // Ended jobs are in the checkpoint store, without which the rest of the page is still of use.
-      const ended = this.api(ENDED_JOBS).catch(() => this.all ?? []);
+      if (!slow) this.found.againAt = 0; // a job may have ended
       const health = fetch("/health").then((reply) => reply.json());
-      [this.all, this.history, this.health] = await Promise.all([ended, this.api("fleet/series"), health]);
+      [this.history, this.health] = await Promise.all([this.api("fleet/series"), health]);
       this.slowAt = performance.now();
     }
     this.fleet = fleet;
+    speed = fleet.speed;
+    this.searchEnded();
+    redraw(this.clocks, speed, speedNote);
     this.history.push({ ...fleet, jobs: null, queue: null });
     const troubles = [fleet.trouble && `Launches are held back: ${fleet.trouble}`, ...this.health.warnings].filter(Boolean);
     this.trouble.hidden = troubles.length === 0;
     this.trouble.textContent = troubles.join(". ");
     this.showTiles(fleet);
-    this.showPlots();
+    this.showCharts();
     this.showMachines(machines);
+    this.showJobs();
+  }
+
+  get words() {
+    return this.filter.value.trim().toLowerCase();
+  }
+
+  // The filter is kept in the address, so that Back and reloading bring it back.
+  filtered() {
+    history.replaceState(null, "", this.words ? `#${new URLSearchParams({ filter: this.filter.value })}` : "#");
+    this.showJobs();
+  }
+
+  // Ended jobs are in the checkpoint store, which may be slow or down, so the rest of the page does not wait for them.
+  // A search may read every job's entry, and is repeated less often the longer it takes.
+  async searchEnded() {
+    const [words, began] = [this.words, performance.now()];
+    if (this.searching || (words === this.found.words && began < this.found.againAt)) return;
+    this.searching = true;
+    const query = new URLSearchParams({ state: [...ENDED], limit: MOST_ENDED, match: words });
+    const found = await this.api(`jobs?${query}`).then((jobs) => ({ jobs }), (error) => ({ jobs: this.found.jobs, error }));
+    this.found = { ...found, words, againAt: began + Math.max(SLOW_EVERY_MS, 10 * (performance.now() - began)) };
+    this.searching = false;
     this.showJobs();
   }
 
   showTiles(fleet) {
     const running = fleet.jobs.filter((job) => job.state === "running").length;
-    const saving = fleet.fixed_machine_minutes >= 1 ? 1 - fleet.machine_minutes / fleet.fixed_machine_minutes : null;
+    const saving = fleet.fixed_machine_minutes ? Math.round(100 - (100 * fleet.machine_minutes) / fleet.fixed_machine_minutes) : null;
     const tiles = [
       ["Machines held", number(fleet.machines), `${number(fleet.booting)} booting, ${number(fleet.spare)} spare, cap ${number(fleet.limits.max_machines)}`],
       ["Cores claimed", number(fleet.slots_used), fleet.slots ? `${number((100 * fleet.slots_used) / fleet.slots)}% of ${count(fleet.slots, "core")}` : "no machines are up"],
       ["Jobs running", number(running), `${number(fleet.queue.length)} waiting to start or grow`],
-      ["Billed", number(fleet.machine_minutes), "machine-minutes" + (fleet.speed === 1 ? "" : `, at ${fleet.speed}× speed`)],
+      ["Billed", number(fleet.machine_minutes), "machine-minutes" + (speed === 1 ? "" : " of cloud time")],
       [
         "Against fixed size",
-        saving === null ? NONE : `${number(Math.abs(100 * saving))}% ${saving < 0 ? "more" : "less"}`,
-        `than about ${number(fleet.fixed_machine_minutes)}, unshared`,
+        saving === null ? NONE : saving === 0 ? "the same" : `${Math.abs(saving)}% ${saving < 0 ? "more" : "less"}`,
+        saving === null ? "no job has started" : `about ${number(fleet.fixed_machine_minutes)} if each job had its own machines`,
         saving > 0 ? "good" : "",
       ],
     ];
     redraw(this.tiles, tiles, () => tiles.map((parts) => tile(...parts)));
   }
 
-  showPlots() {
-    const line = (label, field, colour, looks) => ({ label, colour, points: this.history.map((sample) => [sample.at, sample[field]]), ...looks });
+  showCharts() {
+    // Samples are evenly spaced, so a long step is a time when no controller took any. It is drawn as a gap.
+    const steps = this.history.map((sample, index) => sample.at - (this.history[index - 1] ?? sample).at);
+    const longest = 3 * steps.toSorted((a, b) => a - b)[steps.length >> 1] + SLOW_EVERY_MS / 1000;
+    const samples = this.history.flatMap((sample, index) => (steps[index] > longest ? [{ at: sample.at - 1 }, sample] : [sample]));
+    const line = (label, field, colour, looks) => ({ label, colour, points: samples.map((sample) => [sample.at, sample[field] ?? null]), ...looks });
     this.held.show([
-      line("held", "machines", "var(--sea)", { step: true, area: true }),
-      line("booting", "booting", "var(--sand)", { step: true }),
-      line("spare", "spare", "var(--kelp)", { step: true }),
+      line("held", "machines", "sea", { step: true, area: true }),
+      line("booting", "booting", "sand", { step: true }),
+      line("spare", "spare", "kelp", { step: true }),
     ]);
     this.spend.show([
-      line("billed", "machine_minutes", "var(--sea)", { area: true }),
-      line("at fixed size (an estimate, without boots)", "fixed_machine_minutes", "var(--muted)", { dashed: true }),
+      line("billed", "machine_minutes", "sea", { area: true }),
+      line("at fixed size (estimated)", "fixed_machine_minutes", "muted", { dashed: true }),
     ]);
   }
 
@@ -114,16 +147,19 @@ class FleetView {
 
   showJobs() {
     if (!this.fleet) return;
-    const words = this.filter.value.trim().toLowerCase();
+    const { words, found } = this;
     const matching = (jobs) => jobs.filter((job) => `${job.name} ${job.id} ${job.state}`.toLowerCase().includes(words));
     const [queue, running] = [matching(this.fleet.queue), matching(this.fleet.jobs)];
-    const ended = matching(this.all.filter((job) => ENDED.has(job.state))).sort((a, b) => b.finished_at - a.finished_at);
+    const ended = matching(found.jobs.filter((job) => ENDED.has(job.state))).sort((a, b) => b.finished_at - a.finished_at);
     const short = this.rows / 5;
     this.queue.show(queue.slice(0, short));
     this.running.show(running.slice(0, this.rows));
     this.ended.show(ended.slice(0, short));
     this.queueCard.hidden = queue.length === 0;
-    this.endedCard.hidden = ended.length === 0;
+    this.running.empty.textContent = words ? "No unfinished job matches." : "No job to show. Start one with ebbtide submit.";
+    const order = found.jobs.length < MOST_ENDED ? "newest first" : `the newest ${number(MOST_ENDED)}; the filter searches them all`;
+    this.endedNote.textContent = words !== found.words ? "searching" : found.error ? `not up to date: ${found.error.message}` : order;
+    this.endedCard.hidden = ended.length === 0 && !words && !found.error;
     const unseen = Math.max(0, queue.length - short) + Math.max(0, running.length - this.rows) + Math.max(0, ended.length - short);
     this.more.hidden = unseen === 0;
     this.more.textContent = `Show more (${count(unseen, "row")} hidden)`;

@@ -2,21 +2,22 @@
 "use strict";
 
 const LOG_LINES = 300;
+const HELD_LOG_LINES = 5000; // while a reader has scrolled back or selected text
 
 class JobView {
   constructor(api, id) {
     this.api = (part) => api(`jobs/${encodeURIComponent(id)}/${part}`);
     this.title = id;
     this.logAfter = 0;
-    this.lines = [];
     this.heading = h("div", { class: "heading" });
     this.problem = h("pre", { class: "banner", hidden: "" });
+    this.resume = h("p", { class: "card resume", hidden: "" });
     this.tiles = h("div", { class: "tiles" });
     this.why = h("dl", { class: "why" });
-    this.load = new Plot({ label: "Load and thresholds over time", digits: 2 });
-    this.size = new Plot({ label: "Workers and cores over time" });
-    this.slack = new Plot({ label: "Slack over time", height: 150, digits: 1, unit: " s" });
-    this.saves = new Plot({ label: "Iterations done and saved over time", height: 150 });
+    this.load = new Chart({ label: "Load and thresholds over time", digits: 2, band: [1, 2] });
+    this.size = new Chart({ label: "Workers and cores over time" });
+    this.slack = new Chart({ label: "Slack over time", height: 150, digits: 1, unit: " s" });
+    this.saves = new Chart({ label: "Iterations done and saved over time", height: 150 });
     this.events = new Table(
       [
         ["When", "when", (event) => clock(event.last_at)],
@@ -27,87 +28,106 @@ class JobView {
     );
     this.log = h("pre", { class: "log" });
     this.logCard = fill(card("Log", `the last ${LOG_LINES} lines`, this.log), { hidden: "" }, []);
-    this.node = h(
+    this.clocks = h("p", { class: "note" });
+    this.missing = h("div", { class: "gate", hidden: "" }, card("No such job", "", h("p", {}, h("code", {}, id), " has been deleted, has expired, or was never on this cluster.")));
+    this.details = h(
       "div", { class: "stack" },
       this.heading,
       this.problem,
+      this.resume,
       this.tiles,
+      this.clocks,
       h(
         "div", { class: "pair" },
         card("Load", "it grows above the upper threshold, and shrinks below the lower", this.load.node),
         card("Size", "workers, and the cores that they are guaranteed", this.size.node),
-        card("Slack", "seconds in hand against the promised time", this.slack.node),
+        card("Slack", "seconds to spare against the promised time", this.slack.node),
         card("Saves and rollbacks", "iterations; a red line marks a rollback", this.saves.node),
       ),
       card("Why this size", "", this.why),
       card("Decisions", "newest first", this.events.node),
       this.logCard,
     );
+    this.node = h("div", {}, this.missing, this.details);
   }
 
   async refresh() {
-    const [why, series, logs] = await Promise.all([this.api("explain"), this.api("series"), this.api(`logs?after=${this.logAfter}`)]);
+    const replies = await Promise.all([this.api("explain"), this.api("series"), this.api(`logs?after=${this.logAfter}`)]).catch((error) => {
+      if (error.status !== 404) throw error;
+    });
+    this.missing.hidden = !!replies;
+    this.details.hidden = !replies;
+    if (!replies) return;
+    const [why, series, logs] = replies;
     const job = why.job;
+    speed = series.speed;
+    redraw(this.clocks, speed, speedNote);
     this.title = job.name;
     const about = `${job.id} · ${job.spec.entry} · ${count(job.spec.blocks, "block")} · ${job.policy} policy`;
     redraw(this.heading, [job.state, about], () => [h("h1", {}, job.name), statePill(job), h("span", { class: "note" }, about)]);
-    const problem = job.error ?? (job.save_trouble && `Saving is delayed: ${job.save_trouble}`) ?? job.late;
+    const problem = [job.error, job.save_trouble && `Saving is delayed: ${job.save_trouble}`, job.late].filter(Boolean).join("\n");
     this.problem.hidden = !problem;
-    redraw(this.problem, problem, () => problem ?? "");
+    redraw(this.problem, problem, () => problem);
+    const resume = job.how_to_resume && joined(!job.error && job.reason, job.how_to_resume);
+    this.resume.hidden = !resume;
+    redraw(this.resume, resume, () => resume ?? "");
     const answers = [["Size", why.size], ["Growing", why.not_growing], ["Shrinking", why.not_shrinking]];
     redraw(this.why, answers, () => answers.flatMap(([term, text]) => [h("dt", {}, term), h("dd", {}, text)]));
-    this.showTiles(job, series.samples.at(-1)?.at ?? job.started_at);
-    this.showPlots(job, series.samples);
+    this.showTiles(job);
+    this.showCharts(job, series.samples);
     this.events.show(why.decisions.toReversed());
     this.showLogs(logs);
   }
 
-  showTiles(job, now) {
+  showTiles(job) {
     const { limits } = job;
     const pinned = job.pinned === null ? "" : `, pinned at ${job.pinned}`;
     const tiles = [
       ["Workers", sizeText(job), `fixed size ${limits.workers}, limits ${limits.min_workers}–${limits.max_workers}${pinned}`],
       ["Cores", coresText(job), job.claim === null ? "one for each worker" : "guaranteed; it may borrow idle ones"],
-      ["Iteration", number(job.iteration), `${number(job.saved ?? 0)} saved, after ${duration(elapsed(job, now))}`],
-      ["Slack", duration(job.slack_s), `may take ${number(limits.stretch, 2)}× its fixed-size time`, job.slack_s < 0 ? "bad" : ""],
+      ["Iteration", number(job.iteration), `${number(job.saved ?? 0)} saved, after ${timeText(job)}`],
+      ["Slack", duration(job.slack_s), `${speed === 1 ? "" : "in cloud time; "}may take ${number(limits.stretch, 2)}× its fixed-size time`, job.slack_s < 0 ? "bad" : ""],
       ["Resizes and moves", number(job.resizes), count(job.rollbacks, "rollback")],
-      ["Cost", number(job.machine_minutes, 1), `machine-minutes; ${bytesText(job.stored_bytes)} stored`],
+      ["Cost", number(job.machine_minutes, 1), `machine-minutes, against about ${number(job.fixed_machine_minutes, 1)} at fixed size; ${bytesText(job.stored_bytes)} stored`],
     ];
     redraw(this.tiles, tiles, () => tiles.map((parts) => tile(...parts)));
   }
 
-  showPlots(job, samples) {
-    const line = (label, value, colour, looks) => ({ label, colour, points: samples.map((sample) => [sample.at, value(sample)]), ...looks });
-    const marks = samples
-      .filter((sample, index) => index && sample.rollbacks > samples[index - 1].rollbacks)
-      .map((sample) => ({ x: sample.at, colour: "var(--coral)", label: `rollback ${sample.rollbacks}, at ${clock(sample.at)}` }));
+  showCharts(job, samples) {
+    const line = (label, value, colour, looks) => ({ label, colour, points: samples.map((sample, index) => [sample.at, value(sample, samples[index - 1])]), ...looks });
+    const rollbacks = line("rollback", (sample, before) => (sample.rollbacks > before?.rollbacks ? sample.rollbacks : null), "coral", { marks: true });
     const measured = (field) => (sample) => (sample.load ? sample[field] : null); // a load of 0 means none is known yet
-    const upper = line("upper", measured("upper"), "var(--sand)", { dashed: true });
-    const lower = line("lower", measured("lower"), "var(--kelp)", { dashed: true });
-    this.load.show([line("load", measured("load"), "var(--sea)"), upper, lower], { band: [upper, lower] });
-    this.size.show(
-      [
-        line("workers", (sample) => sample.workers, "var(--sea)", { step: true }),
-        line("cores", coresOf, "var(--iris)", { step: true, area: true }),
-        line("fixed size", () => job.limits.workers, "var(--muted)", { dashed: true }),
-      ],
-      { marks },
-    );
-    this.slack.show([line("slack", (sample) => sample.slack_s, "var(--kelp)", { area: true })]);
-    this.saves.show(
-      [line("done", (sample) => sample.iteration, "var(--sea)"), line("saved", (sample) => sample.saved ?? 0, "var(--iris)", { step: true, area: true })],
-      { marks },
-    );
+    this.load.show([
+      line("load", measured("load"), "sea"),
+      line("upper", measured("upper"), "sand", { dashed: true }),
+      line("lower", measured("lower"), "kelp", { dashed: true }),
+    ]);
+    this.size.show([
+      line("workers", (sample) => sample.workers, "sea", { step: true }),
+      line("cores", coresOf, "iris", { step: true, area: true }),
+      line("fixed size", () => job.limits.workers, "muted", { dashed: true }),
+      rollbacks,
+    ]);
+    this.slack.show([line("slack", (sample) => sample.slack_s, "kelp", { area: true })]);
+    this.saves.show([
+      line("done", (sample) => sample.iteration, "sea"),
+      line("saved", (sample) => sample.saved ?? 0, "iris", { step: true, area: true }),
+      rollbacks,
+    ]);
   }
 
+  // Lines are only added, and the log follows them only if nobody is reading, so a selection and its place stay.
   showLogs(logs) {
+    const { log } = this;
     this.logAfter = logs.next;
     if (!logs.lines.length) return;
     const fresh = logs.lines.flatMap((entry) => entry.text.trimEnd().split("\n").map((text) => `${clock(entry.at)}  ${text}`));
-    this.lines = this.lines.concat(fresh).slice(-LOG_LINES);
-    const atEnd = this.log.scrollTop + this.log.clientHeight >= this.log.scrollHeight - 4;
+    const selected = !getSelection().isCollapsed && getSelection().containsNode(log, true);
+    const follows = !selected && log.scrollTop + log.clientHeight >= log.scrollHeight - 4;
+    const most = follows ? LOG_LINES : HELD_LOG_LINES;
     this.logCard.hidden = false;
-    this.log.textContent = this.lines.join("\n");
-    if (atEnd) this.log.scrollTop = this.log.scrollHeight;
+    log.append(...fresh.slice(-most).map((line) => h("div", {}, line)));
+    for (let extra = log.childElementCount - most; extra > 0; extra--) log.firstChild.remove();
+    if (follows) log.scrollTop = log.scrollHeight;
   }
 }

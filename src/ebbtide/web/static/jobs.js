@@ -5,13 +5,19 @@ const ENDED = new Set(["completed", "failed", "cancelled"]);
 const GAUGE_TOP = 1.5;
 
 const statePill = (job) => h("span", { class: `pill ${job.state}` }, job.state);
-const clipped = (text) => h("span", { class: "clip", title: text }, text);
-const jobLink = (job) => h("a", { class: "clip", href: `#job=${encodeURIComponent(job.id)}`, title: `${job.name} (${job.id})` }, job.name, h("small", {}, job.id));
+const jobLink = (job) => h("a", { href: `#job=${encodeURIComponent(job.id)}` }, job.name, " ", h("small", {}, job.id));
 const isResizing = (job) => job.wanted && job.wanted !== job.workers && !ENDED.has(job.state);
 const sizeText = (job) => (isResizing(job) ? `${job.workers} → ${job.wanted}` : number(job.workers));
+const joined = (...parts) => parts.filter(Boolean).join("; ");
+const timeText = (job) => cloudTime(job.time_s || null);
 const coresOf = (job) => job.claim ?? job.workers;
 const coresText = (job) => number(coresOf(job), Number.isInteger(coresOf(job)) ? 0 : 1);
-const elapsed = (job, now) => (job.started_at === null ? null : (job.finished_at ?? now) - job.started_at);
+
+let speed = 1; // the cluster's, which each view sets as it refreshes
+
+// Slack and a job's time are on the cloud's clock. On a cluster where that differs from the real one, they say so.
+const cloudTime = (seconds) => duration(seconds) + (speed === 1 || seconds === null ? "" : " cloud time");
+const speedNote = () => (speed === 1 ? "" : `Cloud time runs ${speed}× as fast as real time. Slack, jobs' times and machine-minutes are in cloud time; times of day are real.`);
 
 // The load as a needle, over the stretch between its two thresholds.
 function loadGauge(job) {
@@ -34,12 +40,12 @@ const JOB_COLUMNS = {
   fixed: ["Fixed size", "number", (job) => number(job.limits.workers)],
   iteration: ["Iteration", "number", (job) => number(job.iteration)],
   load: ["Load", "load", loadGauge],
-  slack: ["Slack", "number", (job) => h("span", { class: job.slack_s < 0 ? "bad" : null }, duration(job.slack_s))],
-  time: ["Time", "number", (job) => duration(elapsed(job, job.finished_at))],
+  slack: ["Slack", "number", (job) => h("span", { class: job.slack_s < 0 ? "bad" : null }, cloudTime(job.slack_s))],
+  time: ["Time", "number", timeText],
   resizes: ["Changes", "number", (job) => number(job.resizes)],
   cost: ["Machine-min", "number", (job) => number(job.machine_minutes, 1)],
   stored: ["Stored", "number", (job) => bytesText(job.stored_bytes)],
-  reason: ["Reason", "reason", (job) => (job.late ? h("span", { class: "bad" }, clipped([job.late, job.reason].filter(Boolean).join("; "))) : clipped(job.reason))],
+  reason: ["Reason", "reason", (job) => h("span", {}, job.late && h("div", { class: "bad" }, job.late), joined(job.reason, job.how_to_resume))],
 };
 
 const jobTable = (names, empty) => new Table(names.map((name) => JOB_COLUMNS[name]), empty);

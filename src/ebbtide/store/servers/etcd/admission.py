@@ -1,17 +1,18 @@
-"""When an etcd member may start. No I/O.
+"""Decides when an etcd member may start. This module does no I/O.
 
-Raft assumes that a member remembers what it acknowledged. One whose disk is empty or old does not, and together with a
-member that merely lagged it can elect a leader that lacks a confirmed write. A disk cannot tell that it is old, so no
-disk is trusted at any start. We assume only that at most one of the three has forgotten anything. The invariant:
+Raft assumes that a member remembers what it acknowledged. A member whose disk is empty or outdated does not, and
+together with a member that merely lagged it can elect a leader that lacks a confirmed write. A member cannot tell that
+its disk is outdated, so no disk is trusted at any start. The only assumption is that at most one of the three members
+has forgotten anything. The invariant is:
 
-    Any two members that run include one that holds every confirmed write.
+    Of any two running members, at least one holds every confirmed write.
 
 - If the other two are running, a member starts once they have both been shown to hold everything.
 - Otherwise it needs to see all three logs. A confirmed write was on two disks, so it is still on one, and so it is in
   the most advanced log. That member starts first, and one more joins it: a pair can only elect a leader whose log is as
   advanced as both of theirs. The third is then in the first case.
 
-Nothing is written down and the membership never changes, so a crash at any point just starts the reasoning again.
+The launchers store no decision and the membership never changes, so after a crash they simply decide again.
 """
 
 from collections.abc import Mapping
@@ -24,26 +25,32 @@ FOUNDING_TERM = 1  # of the entries that list the members; nobody is ever electe
 
 
 class Position(NamedTuple):
-    """Ordered as Raft orders logs."""
+    """The end of a Raft log. Positions compare as Raft compares logs."""
 
     term: int
     entry: int
 
 
-class Report(Struct, frozen=True):
+class MemberReport(Struct, frozen=True):
+    """What one launcher tells the others about its member."""
+
     position: Position | None  # None without a log
     running: bool
     leads: bool
-    has_served: bool  # remembered away from the data, which tells an emptied disk from a new cluster's
+    has_served: bool  # stored outside the data folder, to tell an emptied disk from that of a new cluster
 
 
 @dataclass(frozen=True)
 class Wait:
+    """The member must not start yet."""
+
     reason: str
 
 
 @dataclass(frozen=True)
 class Start:
+    """The member may start now."""
+
     reason: str
 
 
@@ -52,7 +59,7 @@ class CatchUpOthers:
     """Show that both other members hold every confirmed write, then start."""
 
 
-def founded(reports: Mapping[str, Report | None]) -> bool:
+def founded(reports: Mapping[str, MemberReport | None]) -> bool:
     """Whether these members have ever elected a leader."""
     return any(
         report.has_served or (report.position is not None and report.position.term > FOUNDING_TERM)
@@ -61,7 +68,7 @@ def founded(reports: Mapping[str, Report | None]) -> bool:
     )
 
 
-def decide(me: str, reports: Mapping[str, Report | None]) -> Wait | Start | CatchUpOthers:
+def decide(me: str, reports: Mapping[str, MemberReport | None]) -> Wait | Start | CatchUpOthers:
     """`reports` has all three members, with None for one that did not answer. `me` is not running."""
     heard = {name: report for name, report in reports.items() if report is not None}
     if silent := sorted(reports.keys() - heard.keys()):
@@ -79,14 +86,14 @@ def decide(me: str, reports: Mapping[str, Report | None]) -> Wait | Start | Catc
             "Bring a disk back, or restart two members, the one with data first, with --accept-loss"
         )
 
-    def merit(name: str) -> tuple[Position, bool, str]:
+    def rank(name: str) -> tuple[Position, bool, str]:
         return heard[name].position or Position(0, 0), heard[name].running, name
 
-    best, *rest = sorted(heard, key=merit, reverse=True)
+    best, *rest = sorted(heard, key=rank, reverse=True)
     if not heard[best].running:
         return Start("this log is the most advanced") if me == best else Wait(f"waiting for {best}, whose log is ahead")
     if heard[best].leads:
-        # It still counts on what we acknowledged before. Alone, it steps down within two election timeouts.
+        # That leader still trusts this member's old acknowledgements. Alone, it resigns within two election timeouts.
         return Wait(f"waiting for {best} to notice that it has no quorum")
     if me == rest[0]:
         return Start(f"joining {best}, whose log is the most advanced")

@@ -14,16 +14,16 @@ from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
 
-from ebbtide.diskspace import lacks_room
-from ebbtide.net.sockets import join_address
-from ebbtide.store import disk, gateway
-from ebbtide.store.gateway import Range, Status
+from ebbtide.base.diskspace import lacks_room
+from ebbtide.store import disk, etcd_gateway
+from ebbtide.store.etcd_gateway import Range, Status
 from ebbtide.store.records import RecordsError
 from ebbtide.store.servers.etcd import admission, wal
-from ebbtide.store.servers.etcd.admission import Report, Start, Wait
-from ebbtide.store.servers.launcher import Launcher, pass_on
+from ebbtide.store.servers.etcd.admission import MemberReport, Start, Wait
+from ebbtide.store.servers.launcher import Launcher, copy_to_log
 from ebbtide.store.servers.programs import find_etcd
-from ebbtide.store.servers.settings import EtcdSettings, Peer, Standing
+from ebbtide.store.servers.settings import EtcdSettings, MemberStatus, Peer
+from ebbtide.transport.sockets import join_address
 
 POLL_S = 0.1
 CALL_S = 3.0
@@ -34,7 +34,7 @@ log = logging.getLogger(__name__)
 
 
 class EtcdMember(Launcher[EtcdSettings]):
-    """Runs one member of Ebbtide's etcd, which votes only when no disk, however old, could make that lose a write."""
+    """Runs one member of Ebbtide's etcd, and starts it only when an empty or old disk cannot cost a confirmed write."""
 
     program = "etcd"
     room_to_start_bytes = 160 << 20  # etcd allocates its log 64 MB at a time, one segment ahead
@@ -50,56 +50,58 @@ class EtcdMember(Launcher[EtcdSettings]):
     def warning(self) -> str | None:
         return super().warning() or self._etcd.warning
 
-    def answers(self) -> Mapping[str, Callable[[], Awaitable[Any]]]:
+    def peer_routes(self) -> Mapping[str, Callable[[], Awaitable[Any]]]:
         return {"report": self._report}
 
-    async def live(self) -> None:
+    async def run_server_once(self) -> None:
         founded = await self._admission()
         self._running = True
         try:
-            await self.supervise([self._etcd.server, *self._arguments(founded)], {}, pass_on, self._tend)
+            await self.supervise([self._etcd.server, *self._arguments(founded)], {}, copy_to_log, self._monitor)
         finally:
             self._running = self._answering = False
         if self._defragment_due:
             self._defragment_due = False
-            await self.supervise([self._etcd.defragmenter, "defrag", f"--data-dir={self.data}"], {}, pass_on)
+            await self.supervise([self._etcd.defragmenter, "defrag", f"--data-dir={self.data}"], {}, copy_to_log)
 
-    async def _report(self) -> Report:
+    async def _report(self) -> MemberReport:
         leads = False
         if self._answering:
             with contextlib.suppress(RecordsError):
                 leads = (await self._status(self.settings.me)).leads
         position = await asyncio.to_thread(wal.last_position, self.data / "member/wal")
-        return Report(position, self._running, leads, (self.folder / "has-served").exists())
+        return MemberReport(position, self._running, leads, (self.folder / "has-served").exists())
 
     async def _admission(self) -> bool:
-        """Returns, once this member may start, whether the cluster exists already."""
+        """Waits until this member may start. Returns whether the cluster exists already."""
         me, others = self.settings.me, self.settings.others
         while True:
-            theirs = [self.ask(peer, "report", Report, 10 * CALL_S) for peer in others]
+            theirs = [self.ask(peer, "report", MemberReport, 10 * CALL_S) for peer in others]
             found = await asyncio.gather(self._report(), *theirs)
             reports = {peer.name: report for peer, report in zip([me, *others], found, strict=True)}
-            verdict = Start("told to accept loss") if self.accept_loss else admission.decide(me.name, reports)
-            if isinstance(verdict, Start):
-                self.tell(f"starting: {verdict.reason}")
+            decision = Start("told to accept loss") if self.accept_loss else admission.decide(me.name, reports)
+            if isinstance(decision, Start):
+                self.set_status(f"starting: {decision.reason}")
                 return admission.founded(reports)
-            if isinstance(verdict, Wait):
-                self.tell(verdict.reason)
+            if isinstance(decision, Wait):
+                self.set_status(decision.reason)
             elif await self._catch_up_others():
-                self.tell("starting: both other members hold every confirmed write")
+                self.set_status("starting: both other members hold every confirmed write")
                 if self.disk_seems_unusable:
                     self.set_aside(self.data / "member")
                 return True
             await asyncio.sleep(POLL_S)
 
     async def _catch_up_others(self) -> bool:
-        """Have one of the other two hand the lead to the other, and both serve a linearizable read in the new term.
+        """Proves that both other members hold every confirmed write, by moving the Raft leadership between them.
 
-        With us away, the new term's first entry can commit only on both of them, and it follows everything that we ever
-        acknowledged. A new leader also expects nothing of us, where the old one would trust our earlier word.
+        Both must then serve a linearizable read in the new Raft term. While this member is stopped, that term's first
+        entry can commit only on both of them, and it follows everything that this member ever acknowledged. A new
+        leader also assumes nothing about this member's log, whereas the old one would trust its earlier
+        acknowledgements.
         """
         others = self.settings.others
-        self.tell(f"waiting for {others[0].name} and {others[1].name} to agree on everything")
+        self.set_status(f"waiting for {others[0].name} and {others[1].name} to agree on everything")
         try:
             before = await asyncio.gather(*map(self._status, others))
             for leader, status, follower in zip(others, before, reversed(before), strict=True):
@@ -113,8 +115,8 @@ class EtcdMember(Launcher[EtcdSettings]):
             log.debug("%s", error)
         return False
 
-    async def _tend(self) -> None:
-        """Returns when the server is to stop for its file to be defragmented."""
+    async def _monitor(self) -> None:
+        """Keeps the member's status current. Returns when the server should stop for its file to be defragmented."""
         began = lean_at = time.monotonic()
         while True:
             try:
@@ -122,7 +124,7 @@ class EtcdMember(Launcher[EtcdSettings]):
                 self._answering, self.failed_starts = True, 0
                 if not (self.folder / "has-served").exists():
                     disk.replace(self.folder / "has-served", b"")
-                self.tell("serving", ready=True)
+                self.set_status("serving", ready=True)
                 status, now = await self._status(self.settings.me), time.monotonic()
                 if status.db_size - status.db_size_in_use <= max(
                     self.settings.defragment_above_bytes, status.db_size // 2
@@ -136,7 +138,7 @@ class EtcdMember(Launcher[EtcdSettings]):
                     return
                 await asyncio.sleep(random.uniform(0.5, 1.5))  # so that two members seldom want a turn at once
             except RecordsError:
-                self.tell("running, and waiting to catch up with a quorum")
+                self.set_status("running, and waiting to catch up with a quorum")
                 await asyncio.sleep(POLL_S)
 
     async def _lift_alarm(self, status: Status) -> bool:
@@ -150,16 +152,21 @@ class EtcdMember(Launcher[EtcdSettings]):
         return True
 
     async def _take_turn_to_stop(self, status: Status) -> bool:
-        """We say that we are leaving before the look that decides, so two members never both find the other serving."""
+        """Whether this member may stop now.
+
+        It marks itself as not ready before its last check of the others, so two members can never both decide to stop.
+        """
         needed_bytes = status.db_size_in_use + self.room_to_start_bytes
         if not await self._others_serve() or await asyncio.to_thread(lacks_room, self.data, needed_bytes):
             return False
-        self.tell(f"stopping to defragment a file of {status.db_size} bytes")
+        self.set_status(f"stopping to defragment a file of {status.db_size} bytes")
         return await self._others_serve()
 
     async def _others_serve(self) -> bool:
-        found = await asyncio.gather(*(self.ask(peer, "standing", Standing, CALL_S) for peer in self.settings.others))
-        return all(standing and standing.ready for standing in found)
+        found = await asyncio.gather(
+            *(self.ask(peer, "standing", MemberStatus, CALL_S) for peer in self.settings.others)
+        )
+        return all(status and status.ready for status in found)
 
     async def _status(self, peer: Peer) -> Status:
         return await self._call(peer, "maintenance/status", {}, Status)
@@ -169,7 +176,7 @@ class EtcdMember(Launcher[EtcdSettings]):
         return await self._call(peer, "kv/range", {"key": b"\0"}, Range)
 
     async def _call(self, peer: Peer, method: str, request: Mapping[str, Any], reply: type[T]) -> T:
-        return await gateway.call(self.session, peer.client_url, method, request, reply, CALL_S)
+        return await etcd_gateway.call(self.session, peer.client_url, method, request, reply, CALL_S)
 
     def _arguments(self, founded: bool) -> list[str]:
         settings, me = self.settings, self.settings.me

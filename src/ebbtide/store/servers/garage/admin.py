@@ -7,8 +7,8 @@ import aiohttp
 import msgspec
 from msgspec import Struct
 
-from ebbtide.net.sockets import join_address
 from ebbtide.store.servers.settings import GarageSettings
+from ebbtide.transport.sockets import join_address
 
 ADMIN_SOCKET, S3_SOCKET = "admin.sock", "s3.sock"
 LAYOUT = "meta/cluster_layout"
@@ -23,11 +23,15 @@ class GarageError(Exception):
 
 
 class Node(Struct, rename="camel"):
+    """One Garage node, and whether this node is connected to it."""
+
     id: str
     is_up: bool
 
 
 class Cluster(Struct, rename="camel"):
+    """The cluster as this node sees it. A layout version of 0 means that it has no layout."""
+
     layout_version: int
     nodes: list[Node]
 
@@ -36,12 +40,16 @@ class Cluster(Struct, rename="camel"):
 
 
 class Worker(Struct, rename="camel"):
+    """One of Garage's background workers."""
+
     name: str
     state: Any
     queue_length: int | None = None
 
 
 class Bucket(Struct, rename="camel"):
+    """A bucket, and the names that access keys have for it."""
+
     id: str
     local_aliases: list[object]
 
@@ -96,6 +104,8 @@ def configuration(settings: GarageSettings, data: str, token: str) -> str:
 
 
 class Admin:
+    """A client for the admin API of the Garage on this node."""
+
     def __init__(self, socket: str, token: str) -> None:
         self.session = aiohttp.ClientSession(
             connector=aiohttp.UnixConnector(socket),
@@ -132,7 +142,7 @@ class Admin:
         await self._here("RetryBlockResync", {"all": True})
 
     async def lacks_blocks(self) -> bool:
-        """Of whole objects. An upload that a crash cut short may list a block that no node ever wrote."""
+        """Whether a block of a complete object is missing. An upload that a crash cut short does not count."""
         for error in msgspec.json.decode(await self._here("ListBlockErrors", None)):
             if error["refcount"] > 0 and await self._in_whole_object(error["blockHash"]):
                 return True
@@ -143,7 +153,7 @@ class Admin:
         return [bucket for bucket in buckets if bucket.local_aliases]
 
     async def buckets(self, access_key: str) -> list[Bucket]:
-        """Those that the key may use. Raises `LookupError` if there is no such key."""
+        """The buckets that the key may use. Raises `LookupError` if there is no such key."""
         return msgspec.json.decode(await self.call("GetKeyInfo", id=access_key), type=_Key).buckets
 
     async def _in_whole_object(self, block: str) -> bool:

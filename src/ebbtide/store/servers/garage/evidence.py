@@ -1,15 +1,18 @@
-"""When Garage's word can be believed. No I/O.
+"""Decides when Garage's answer that an object does not exist can be trusted. This module does no I/O.
 
-Garage writes to two nodes of three, and reads from two. A node with an empty or old disk, and one that missed a write,
-therefore agree that the object does not exist. Objects never change, so whatever is found is right; only an absence
-can be false. Every node starts out in doubt, until both others have pushed their tables to it, and an absence is passed
-on only if no node in doubt can have had a say in it.
+Garage writes to two nodes of three, and reads from two. A node with an empty or outdated disk, together with a node
+that missed a write, can therefore agree that a stored object does not exist. Objects never change, so an object that is
+found is always right; only an absence can be false.
+
+A node is *current* once both others have pushed their tables to it since its Garage process started. An absence is
+passed on to the client only if every node that could have contributed to the answer was current.
 """
 
 import re
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
+import msgspec
 from msgspec import Struct
 
 # All that Garage syncs on request. Global bucket names are not among them, so our bucket is named by its key alone.
@@ -21,46 +24,52 @@ _COMPLETED = re.compile(r"(\w+): Completed full sync for")
 _CONNECTED = re.compile(r"Connection established to ([0-9a-f]{16})")
 
 
-class Report(Struct, frozen=True):
-    life: str = ""  # new each time that Garage starts; empty while it is not running
-    current: bool = False  # both other nodes have pushed their tables to it in this life
-    lacks_layout: bool = False  # it has looked, and has none
+class NodeReport(Struct, frozen=True):
+    """What one launcher tells the others about its node."""
+
+    incarnation: str = msgspec.field(default="", name="life")  # new at each start of Garage; empty while it is stopped
+    current: bool = False  # both other nodes have pushed their tables to this incarnation
+    lacks_layout: bool = False  # it has checked, and has no cluster layout
 
 
 @dataclass(frozen=True)
-class Sighting:
-    report: Report | None  # None if the node's launcher did not answer, and nothing is remembered
+class NodeState:
+    """What one launcher knows about a node at one moment."""
+
+    report: NodeReport | None  # None if the node's launcher did not answer, and nothing is remembered
     connected: bool  # to the Garage that takes the request
 
 
-def doubt(before: Mapping[str, Sighting], after: Mapping[str, Sighting]) -> str | None:
-    """Why an absence that Garage reported between two sightings of all the nodes may be false, if it may."""
+def why_absence_is_unproven(before: Mapping[str, NodeState], after: Mapping[str, NodeState]) -> str | None:
+    """None if an absence that Garage reported between these two observations of the nodes can be trusted."""
     for name, first in before.items():
         last = after[name]
-        vouched = first.report is not None and first.report.current and first.report == last.report
-        away = not any(seen.connected or (seen.report and seen.report.life) for seen in (first, last))
-        if not vouched and not away:
+        confirmed = first.report is not None and first.report.current and first.report == last.report
+        away = not any(seen.connected or (seen.report and seen.report.incarnation) for seen in (first, last))
+        if not confirmed and not away:
             return f"{name} has not been shown to be up to date, so what seems missing may exist"
     return None
 
 
 @dataclass
 class Connection:
-    """From our Garage to another. It carries all that node's answers, and cannot outlast the process at its far end.
+    """One connection from this node's Garage to another node's.
 
-    So a report that was asked for after it opened holds for whatever comes over it, even once that node falls silent.
+    It carries all of that node's answers, and cannot outlast the process at its far end. So a report that was requested
+    after the connection opened holds for everything that arrives over it, even if that node's launcher later falls
+    silent.
     """
 
-    vouched: Report | None = None
+    confirmed: NodeReport | None = None
 
-    def hear(self, report: Report | None) -> None:
+    def remember(self, report: NodeReport | None) -> None:
         if report is not None and report.current:
-            self.vouched = report
+            self.confirmed = report
 
 
 @dataclass
 class Connections:
-    """Follows Garage's log, which tells of each connection before it is used. Its API cannot tell one from the next."""
+    """Tracks connections through Garage's log, because its API cannot tell a new connection from the previous one."""
 
     _newest: dict[str, Connection] = field(default_factory=dict)
 
@@ -69,13 +78,13 @@ class Connections:
             self._newest[found[1]] = Connection()
 
     def to(self, node_id: str) -> Connection:
-        """One that the log has not told of remembers nothing."""
+        """The newest connection to a node. If the log has shown none, returns one that is not remembered."""
         return self._newest.get(node_id[:16], Connection())
 
 
 @dataclass
-class Push:
-    """Follows a full sync in Garage's log. Its API calls a sync complete even if one of the other two got nothing."""
+class TableSync:
+    """Tracks a full sync through Garage's log, because its API reports success even if one other node got nothing."""
 
     begun: set[str] = field(default_factory=set)
     completed: set[str] = field(default_factory=set)
@@ -88,6 +97,9 @@ class Push:
             self.failed |= found[1] in (self.begun & TABLES) - self.completed
         elif (found := _COMPLETED.search(line)) and found[1] in self.begun:
             self.completed.add(found[1])
+
+    def abort(self) -> None:
+        self.failed = True
 
     @property
     def over(self) -> bool:

@@ -1,4 +1,7 @@
-"""The S3 port. It adds TLS, confirms a write only once it is on disk, and holds back an absence that may be false."""
+"""A proxy in front of Garage's S3 port.
+
+It adds TLS, confirms a write only once that is on disk, and turns an absence that may be false into an error.
+"""
 
 from collections.abc import Mapping
 from typing import Protocol
@@ -12,7 +15,7 @@ from yarl import URL
 from ebbtide.store.blobs import SPACE_KEY, Space
 from ebbtide.store.servers.garage import evidence
 from ebbtide.store.servers.garage.admin import GarageError
-from ebbtide.store.servers.garage.evidence import Sighting
+from ebbtide.store.servers.garage.evidence import NodeState
 
 SILENCE_S = 60.0
 _HOP_BY_HOP = {"connection", "keep-alive", "transfer-encoding", "expect"}
@@ -23,7 +26,7 @@ class NoRoomError(Exception):
 
 
 class Nodes(Protocol):
-    """The calls raise `GarageError` when they cannot."""
+    """What the proxy needs from the node's launcher. The calls raise `GarageError` when they fail."""
 
     def check_answering(self) -> None: ...
 
@@ -32,13 +35,13 @@ class Nodes(Protocol):
 
     async def space(self) -> Space: ...
 
-    async def sight(self) -> Mapping[str, Sighting]: ...
+    async def observe_nodes(self) -> Mapping[str, NodeState]: ...
 
     async def flush_all(self) -> None: ...
 
 
-class Front:
-    """Bodies stream through unread. Garage checks the request's signature before it takes any."""
+class S3Proxy:
+    """Streams requests and responses through without parsing their bodies. Garage itself checks the signatures."""
 
     def __init__(self, socket: str, nodes: Nodes) -> None:
         self._nodes = nodes
@@ -65,7 +68,7 @@ class Front:
                         return await _relay(request, answer)
                 if request.path.endswith(f"/{SPACE_KEY}"):  # Garage's 404 shows that the signature is good
                     return web.Response(body=msgspec.json.encode(await self._nodes.space()))
-            return await self._read_in_sight(request)
+            return await self._read_and_confirm_absence(request)
         except NoRoomError as error:
             return _refusal(507, "InsufficientStorage", error)
         except (GarageError, aiohttp.ClientError, OSError) as error:
@@ -80,10 +83,12 @@ class Front:
             await self._nodes.flush_all()
         return web.Response(status=answer.status, headers=_end_to_end(answer.headers), body=body)
 
-    async def _read_in_sight(self, request: web.Request) -> web.StreamResponse:
-        before = await self._nodes.sight()
+    async def _read_and_confirm_absence(self, request: web.Request) -> web.StreamResponse:
+        before = await self._nodes.observe_nodes()
         async with await self._forward(request) as answer:
-            if answer.status != 403 and (reason := evidence.doubt(before, await self._nodes.sight())):
+            if answer.status != 403 and (
+                reason := evidence.why_absence_is_unproven(before, await self._nodes.observe_nodes())
+            ):
                 raise GarageError(reason)
             return await _relay(request, answer)
 

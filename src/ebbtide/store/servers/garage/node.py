@@ -1,4 +1,4 @@
-"""Runs one Garage node: sets the cluster up, repairs the node at every start, and answers for it."""
+"""Runs one Garage node: sets the cluster up, repairs the node at every start, and reports its state to the others."""
 
 import asyncio
 import contextlib
@@ -14,19 +14,19 @@ from typing import Any
 
 import msgspec
 
-from ebbtide.net.identity import server_context
 from ebbtide.store import disk
 from ebbtide.store.blobs import Space
 from ebbtide.store.servers.garage import admin
 from ebbtide.store.servers.garage.admin import Admin, GarageError
-from ebbtide.store.servers.garage.evidence import TABLES, Connections, Push, Report, Sighting
-from ebbtide.store.servers.garage.front import Front, NoRoomError
-from ebbtide.store.servers.launcher import Launcher, pass_on
+from ebbtide.store.servers.garage.evidence import TABLES, Connections, NodeReport, NodeState, TableSync
+from ebbtide.store.servers.garage.front import NoRoomError, S3Proxy
+from ebbtide.store.servers.launcher import Launcher, copy_to_log
 from ebbtide.store.servers.programs import find_garage
 from ebbtide.store.servers.settings import GarageSettings, Peer
+from ebbtide.transport.identity import server_context
 
 POLL_S = 0.1
-SILENT_S = 3.0  # after which this node's Garage, or another's launcher, is taken to be paused
+SILENT_S = 3.0  # after this long, this node's Garage or another node's launcher counts as paused
 FLUSH_GRACE_S = 1.0
 FLUSH_S = 20.0
 PUSH_S = 3600.0
@@ -47,19 +47,19 @@ class GarageNode(Launcher[GarageSettings]):
         sockets = f"/proc/self/fd/{os.open(folder, os.O_PATH)}"  # a socket's path must be short
         self._token = secrets.token_hex(32)
         self._admin = Admin(f"{sockets}/{admin.ADMIN_SOCKET}", self._token)
-        self._front = Front(f"{sockets}/{admin.S3_SOCKET}", self)
+        self._proxy = S3Proxy(f"{sockets}/{admin.S3_SOCKET}", self)
         self._ids = dict(zip(settings.peers, settings.node_ids, strict=True))
-        self._report = Report()
+        self._report = NodeReport()
         self._asked_at: float | None = None  # when Garage was asked a question that it has yet to answer
-        self._push = Push()
+        self._table_sync = TableSync()
         self._connections = Connections()
         self._unreadable = asyncio.Event()
         self._pushing = asyncio.Lock()
         self._lagging: set[Peer] = set()
         self._flushes: set[asyncio.Task[bool]] = set()
 
-    def answers(self) -> Mapping[str, Callable[[], Awaitable[Any]]]:
-        async def report() -> Report:
+    def peer_routes(self) -> Mapping[str, Callable[[], Awaitable[Any]]]:
+        async def report() -> NodeReport:
             return self._report
 
         async def space() -> Space:
@@ -68,7 +68,7 @@ class GarageNode(Launcher[GarageSettings]):
         return {
             "report": report,
             "space": space,
-            "look": self._look,
+            "look": self._refresh_reports,
             "push": self._push_tables,
             "flush": self._flush,
             "layout": self._layout,
@@ -80,7 +80,7 @@ class GarageNode(Launcher[GarageSettings]):
         return f"the disk is full: {self.data} has under {RESERVE_BYTES >> 20} MiB free, so it takes no new objects"
 
     def _own_space(self) -> Space:
-        """What objects may take. Garage's tables and its blocks can each be a mount of their own."""
+        """The space that objects may take. Garage's tables and its blocks can be on different mounts."""
         folders = [folder for folder in (self.data / "meta", self.data / "blocks") if folder.exists()] or [self.folder]
         fullest = min(map(shutil.disk_usage, folders), key=lambda usage: usage.free)
         copies = sum(peer.host == self.settings.me.host for peer in self.settings.peers)  # taken to share a disk
@@ -88,11 +88,11 @@ class GarageNode(Launcher[GarageSettings]):
         return Space(free, total, KEEPS_DELETED_S)
 
     async def run(self) -> None:
-        front = self.serving(self._front.app, self.settings.me.client_port, server_context(self.settings.identity))
-        async with self._admin.session, self._front.session, front:
+        proxy = self.serving(self._proxy.app, self.settings.me.client_port, server_context(self.settings.identity))
+        async with self._admin.session, self._proxy.session, proxy:
             await super().run()
 
-    async def live(self) -> None:
+    async def run_server_once(self) -> None:
         settings, meta = self.settings, self.data / "meta"
         if self.disk_seems_unusable and all(report and report.current for report in await self._reports()):
             self.set_aside(meta)
@@ -103,7 +103,7 @@ class GarageNode(Launcher[GarageSettings]):
         disk.replace(meta / "node_key", bytes.fromhex(settings.node_seed + settings.node_ids[settings.index]))
         disk.replace(meta / "node_key.pub", bytes.fromhex(settings.node_ids[settings.index]))
         disk.replace(self.folder / "garage.toml", admin.configuration(settings, str(self.data), self._token).encode())
-        self._report = Report(secrets.token_hex(8), self.accept_loss)
+        self._report = NodeReport(secrets.token_hex(8), self.accept_loss)
         self._unreadable.clear()
         environment = {"RUST_LOG": "warn,garage_table::sync=debug,garage_net::netapp=info", "NO_COLOR": "1"}
         try:
@@ -111,32 +111,33 @@ class GarageNode(Launcher[GarageSettings]):
                 [self._garage, "-c", "garage.toml", "server"],
                 environment,
                 self._on_line,
-                self._tend,
+                self._monitor,
                 self._unreadable.wait,
             )
         finally:
-            self._report, self._push.failed, self._connections = Report(), True, Connections()
+            self._report, self._connections = NodeReport(), Connections()
+            self._table_sync.abort()
 
-    async def _reports(self) -> list[Report | None]:
-        return await asyncio.gather(*(self.ask(peer, "report", Report, SILENT_S) for peer in self.settings.others))
+    async def _reports(self) -> list[NodeReport | None]:
+        return await asyncio.gather(*(self.ask(peer, "report", NodeReport, SILENT_S) for peer in self.settings.others))
 
     def _on_line(self, line: str) -> None:
-        self._push.observe(line)
+        self._table_sync.observe(line)
         self._connections.observe(line)
         if "ERROR r2d2: file is not a database" in line:  # Garage would go on trying it for half a minute
             self._unreadable.set()
         if "garage_table::sync" not in line and "INFO garage_net" not in line:  # hundreds, for each sync or redial
-            pass_on(line)
+            copy_to_log(line)
 
-    # What the front needs.
+    # The `Nodes` interface, for the S3 proxy.
 
     def check_room(self) -> None:
-        """On a full disk Garage cannot even delete, and an etcd member beside it dies."""
+        """Keeps a reserve, since on a full disk Garage cannot even delete, and an etcd member on that disk dies."""
         if warning := self.warning():
             raise NoRoomError(warning)
 
     async def space(self) -> Space:
-        """That of the fullest node that answers, since every node holds every object."""
+        """The space of the fullest node that answers, since every node holds every object."""
         others = await asyncio.gather(*(self.ask(peer, "space", Space, SILENT_S) for peer in self.settings.others))
         return min([self._own_space(), *filter(None, others)], key=lambda space: space.free_bytes)
 
@@ -144,28 +145,28 @@ class GarageNode(Launcher[GarageSettings]):
         if self._asked_at is not None and time.monotonic() - self._asked_at > SILENT_S:
             raise GarageError(f"the Garage of {self.settings.me.name} does not answer")
 
-    async def sight(self) -> Mapping[str, Sighting]:
+    async def observe_nodes(self) -> Mapping[str, NodeState]:
         cluster = await self._admin.cluster()
 
-        async def sight(peer: Peer) -> Sighting:
+        async def observe(peer: Peer) -> NodeState:
             if peer == self.settings.me:
-                return Sighting(self._report, True)
+                return NodeState(self._report, True)
             connection, connected = self._connections.to(self._ids[peer]), cluster.connected(self._ids[peer])
-            if connection.vouched:
-                return Sighting(connection.vouched, connected)
+            if connection.confirmed:
+                return NodeState(connection.confirmed, connected)
             if not connected:  # not worth a wait
-                return Sighting(await self.ask(peer, "report", Report, 2 * POLL_S), False)
-            report = await self.ask(peer, "report", Report, SILENT_S)
-            connection.hear(report)
-            return Sighting(report, True)
+                return NodeState(await self.ask(peer, "report", NodeReport, 2 * POLL_S), False)
+            report = await self.ask(peer, "report", NodeReport, SILENT_S)
+            connection.remember(report)
+            return NodeState(report, True)
 
         peers = self.settings.peers
-        return dict(zip([peer.name for peer in peers], await asyncio.gather(*map(sight, peers)), strict=True))
+        return dict(zip([peer.name for peer in peers], await asyncio.gather(*map(observe, peers)), strict=True))
 
     async def flush_all(self) -> None:
-        """Even with `metadata_fsync`, Garage confirms a write before its database has synced it. So we sync it.
+        """Syncs the nodes' databases to disk. Even with `metadata_fsync`, Garage confirms a write before that.
 
-        We cannot tell which two nodes took the write, so we wait for all three, except one that is known to be slow.
+        Nothing shows which two nodes took the write, so this waits for all three, except one that is known to be slow.
         """
 
         async def flush(peer: Peer) -> bool:
@@ -175,7 +176,7 @@ class GarageNode(Launcher[GarageSettings]):
             return bool(done)
 
         tasks = {asyncio.create_task(flush(peer)): peer for peer in self.settings.peers}
-        for task in tasks:  # the loop keeps no hold on them, and the slowest may outlive this call
+        for task in tasks:  # the event loop holds only weak references, and the slowest may outlive this call
             self._flushes.add(task)
             task.add_done_callback(self._flushes.discard)
         pending, flushed = set(tasks), 0
@@ -190,10 +191,10 @@ class GarageNode(Launcher[GarageSettings]):
 
     # What the other launchers ask for.
 
-    async def _look(self) -> None:
-        """Learn which nodes are up to date while they can still say so."""
+    async def _refresh_reports(self) -> None:
+        """Learns which nodes are current while their launchers still answer."""
         with contextlib.suppress(GarageError):
-            await self.sight()
+            await self.observe_nodes()
 
     async def _layout(self) -> bytes:
         path = self.data / admin.LAYOUT
@@ -223,18 +224,18 @@ class GarageNode(Launcher[GarageSettings]):
         trailing = {f"{table} Merkle" for table in TABLES}
         while trailing := trailing - {worker.name for worker in await self._admin.workers() if not worker.queue_length}:
             await asyncio.sleep(POLL_S)
-        self._push = push = Push()
+        self._table_sync = push = TableSync()
         await self._admin.repair("tables")
         while not push.over:
             await asyncio.sleep(POLL_S / 2)
         return not push.failed
 
-    # One life of the server.
+    # What runs beside the Garage process.
 
-    async def _tend(self) -> None:
+    async def _monitor(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._keep_connected())
-            group.create_task(self._keep_looking())
+            group.create_task(self._keep_reports_fresh())
             await self._until(self._lay_out, "waiting for all three nodes, to learn or make the layout")
             if not self.accept_loss:
                 for peer in self.settings.others:
@@ -242,12 +243,12 @@ class GarageNode(Launcher[GarageSettings]):
                         functools.partial(self.ask, peer, "push", bool, PUSH_S),
                         f"waiting for {peer.name} to push its tables here, which needs all three nodes",
                     )
-                self._report = Report(self._report.life, True)
+                self._report = NodeReport(self._report.incarnation, True)
             await self._until(self._make_bucket, "waiting for the bucket")
             await self._until(self._fetch_blocks, "fetching the data that this disk lacks")
             # So that once all three are ready, any one of them may fall silent.
             await asyncio.gather(*(self.ask(peer, "look", type(None), SILENT_S) for peer in self.settings.peers))
-            self.tell("serving", ready=True)
+            self.set_status("serving", ready=True)
             while True:
                 await asyncio.sleep(ABANDONED_UPLOAD_S / 6)
                 with contextlib.suppress(GarageError, LookupError):
@@ -256,14 +257,14 @@ class GarageNode(Launcher[GarageSettings]):
                         await self._admin.call("CleanupIncompleteUploads", abandoned)
 
     async def _until(self, step: Callable[[], Awaitable[bool | None]], waiting: str) -> None:
-        self.tell(waiting)
+        self.set_status(waiting)
         for attempt in itertools.count(1):
             try:
                 if await step():
                     return
             except (GarageError, LookupError, OSError) as error:
                 if attempt > 20:
-                    self.tell(f"{waiting} ({error})")
+                    self.set_status(f"{waiting} ({error})")
             await asyncio.sleep(POLL_S if attempt < 100 else 1.0)
 
     async def _keep_connected(self) -> None:
@@ -283,15 +284,18 @@ class GarageNode(Launcher[GarageSettings]):
                     for peer in self.settings.others:
                         if not cluster.connected(self._ids[peer]) and (peer not in dialling or dialling[peer].done()):
                             dialling[peer] = group.create_task(dial(peer))
-                await asyncio.sleep(1.0 if self.standing.ready else 2 * POLL_S)
+                await asyncio.sleep(1.0 if self.status.ready else 2 * POLL_S)
 
-    async def _keep_looking(self) -> None:
+    async def _keep_reports_fresh(self) -> None:
         while True:
             await asyncio.sleep(1.0)
-            await self._look()
+            await self._refresh_reports()
 
     async def _lay_out(self) -> bool:
-        """Made only if no node has one: made twice, it comes out differently, and Garage cannot merge the two."""
+        """Whether the node has the cluster's layout. Node 0 creates it, but only if no node has one.
+
+        A second layout would differ from the first, and Garage cannot merge the two.
+        """
         cluster = await self._admin.cluster()
         self._report = msgspec.structs.replace(self._report, lacks_layout=not cluster.layout_version)
         if cluster.layout_version:
@@ -306,7 +310,7 @@ class GarageNode(Launcher[GarageSettings]):
         return False
 
     async def _make_bucket(self) -> bool:
-        """Only after the tables have come, or an emptied node would make a second bucket of the same name."""
+        """Call it only after the tables have synced, or an emptied node would create the bucket a second time."""
         settings, key = self.settings, {"accessKeyId": self.settings.access_key}
         try:
             buckets = await self._admin.buckets(settings.access_key)
@@ -326,7 +330,7 @@ class GarageNode(Launcher[GarageSettings]):
         return False
 
     async def _fetch_blocks(self) -> bool:
-        """At full speed: until this is done, some data has a copy fewer than it should."""
+        """Fetches missing blocks at full speed, since until then some data has one copy too few."""
         await self._admin.set("resync-tranquility", 0)
         await self._admin.set("resync-worker-count", 4)
         await self._admin.retry_blocks()

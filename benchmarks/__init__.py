@@ -1,0 +1,12 @@
+"""The commands behind the figures in docs/performance.md. Run each as `python -m benchmarks.NAME`, from the checkout.
+
+fleet             the bill and the lateness of twelve real solvers on real machines
+solvers           real solvers beside `mpiexec`, at fixed size
+resize            what resizes, iterations and checkpoints cost, on one host or across slow links
+policies          the policies' bills and lateness, simulated
+recovery          how long recovery takes after each kind of fault
+controller_scale  the controller under hundreds of jobs and a thousand machines
+stores            the stores' speed, and moving a large array into and out of a job
+yardstick         scores a report of `simulate` or `replay`, with no code of Ebbtide's
+real_replay       scores a replay of real compute against runs under `mpiexec`
+"""

@@ -1,0 +1,85 @@
+"""Times one pass of the allocator, in CPU milliseconds, in the situations that cost it most.
+
+Jobs that share have two workers for each core that they claim, and are spread over about 12 machines each.
+"""
+
+import random
+import statistics
+import time
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from ebbtide.autoscale.policy import Sharing
+from ebbtide.job.spec import Limits
+from ebbtide.scheduler.allocator import Allocator
+from ebbtide.scheduler.ledger import Ledger
+from ebbtide.scheduler.ledger_records import Sighting
+from ebbtide.scheduler.plan import Demand, Plan, Stage
+from ebbtide.scheduler.settings import PoolSettings
+
+SLOTS = 16
+NOW = 1000.0
+REPEATS = 5
+SETTLING_PASSES = 6
+SPREAD = 0.4
+
+
+def scaled(demand: Demand, workers: float, cores: float) -> Demand:
+    sharing = demand.sharing and replace(demand.sharing, claim=cores * demand.sharing.claim)
+    return replace(demand, size=int(workers * demand.size), sharing=sharing)
+
+
+SITUATIONS: dict[str, Callable[[Demand], Demand]] = {
+    "nothing changes": lambda d: d,
+    "all start": lambda d: Demand(d.job, d.limits, Stage.NEW, 0.0, d.limits.workers),
+    "all want to triple": lambda d: scaled(d, 3, 3),
+    "all claims triple": lambda d: replace(d, claim=d.claim and d.claim / 3),
+    "all claims want to double": lambda d: scaled(d, 1, 2),
+    "all begin to share": lambda d: replace(d, size=3 * d.size // 2, sharing=Sharing(0.7 * d.size, spread=0.25)),
+    "all halve": lambda d: scaled(d, 0.5, 0.5),
+    "all recover": lambda d: replace(d, stage=Stage.RECOVERING, held={}),
+}
+
+
+def running_pool(jobs: int, machines: int, share: bool) -> tuple[Ledger, list[Demand]]:
+    """Jobs of 8 to 68 cores, which fill 95% of the machines; 4% are spares, and the quota allows 30% more."""
+    draw = random.Random(0)
+    ledger = Ledger(PoolSettings(SLOTS, machines * 13 // 10, min_spare_slots=machines * SLOTS // 25), 0.0, "s")
+    ledger.carry_out(0.0, Plan(launch=machines))
+    (launch,) = ledger.step(0.0).launch
+    ledger.launched(0.0, launch.token, [Sighting(f"m{n}", launch.token, draw.uniform(0, 60)) for n in range(machines)])
+    for machine in ledger.machines:
+        ledger.heard(100.0, machine, launch.token, SLOTS)
+    sizes = [8 + number % 61 for number in range(jobs)]
+    draw.shuffle(sizes)
+    new = {f"j{n}": Demand(f"j{n}", Limits(size, 4, 200), Stage.NEW, 0.0, size) for n, size in enumerate(sizes)}
+    for job, demand in new.items() if share else ():
+        sharing = Sharing(demand.size, spread=SPREAD)
+        new[job] = replace(demand, stage=Stage.RECOVERING, size=2 * demand.size, sharing=sharing, claim=demand.size)
+    for _ in range(SETTLING_PASSES):
+        for g in Allocator().plan(NOW, ledger, list(new.values())).grants:
+            placed = {"members": g.workers, "held": g.workers, "coordinator": g.coordinator, "claim": g.claim}
+            new[g.job] = replace(new[g.job], stage=Stage.RUNNING, **placed)
+    assert all(demand.stage is Stage.RUNNING for demand in new.values())
+    return ledger, list(new.values())
+
+
+def run(times: float) -> None:
+    for share in (False, True):
+        ledger, running = running_pool(round(400 * times), round(1000 * times), share)
+        spread = statistics.mean(len(demand.members) for demand in running)
+        print(f"{'shared' if share else 'whole'} cores, {spread:.1f} machines a job")
+        for name, change in SITUATIONS.items():
+            if ("begin" if share else "claims") in name:
+                continue
+            demands, times_ms = [change(demand) for demand in running], []
+            for _ in range(REPEATS):
+                began = time.process_time()
+                plan = Allocator().plan(NOW, ledger, demands)
+                times_ms.append(1000 * (time.process_time() - began))
+            print(
+                f"  {name}: median {statistics.median(times_ms):.1f} ms,"
+                f" worst {max(times_ms):.1f} ms"
+                f" ({len(plan.grants)} grants, {len(plan.claims)} claims, {len(plan.waits)} waits)"
+            )

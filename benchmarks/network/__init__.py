@@ -1,0 +1,1 @@
+"""Machines behind rate-limited links, made of network namespaces on one host. `resize` and `solvers` use them."""

@@ -1,1 +1,0 @@
-"""Resizes and checkpoints across machines whose links are slow."""

@@ -1,0 +1,8 @@
+"""Small helpers that any other package may use. Nothing here imports the rest of Ebbtide.
+
+diskspace, linux      full disks; Linux's calls for processes
+history               the record that each process keeps for the audit
+service, work         how a service starts and ends; long computations that yield to an event loop
+tomlfile, userfiles   reading a user's settings, and replacing a user's file safely
+text, old_names       pieces of messages; module names of earlier releases
+"""

@@ -1,0 +1,127 @@
+"""Linux's calls for processes, and what /proc says about them.
+
+Some of these are in `os` and `signal` too, but not in a Python that was built for old systems, as conda's is.
+"""
+
+import ctypes
+import errno
+import os
+import resource
+import signal
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+_libc = ctypes.CDLL(None, use_errno=True)
+_MFD_CLOEXEC = 1
+_M_ARENA_MAX = -8
+_PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
+# The C library has wrapped these only since 2022. Their numbers are the same on x86, Arm, Power and RISC-V.
+_PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434
+
+
+def memfd_create(name: str) -> int:
+    return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
+
+
+def pidfd_open(pid: int) -> int:
+    return _syscall(_PIDFD_OPEN, pid, 0)
+
+
+def pidfd_send_signal(descriptor: int, number: int) -> None:
+    _syscall(_PIDFD_SEND_SIGNAL, descriptor, number, 0, 0)
+
+
+def use_one_heap() -> None:
+    """By default each thread allocates from a heap of its own, and what is free in one is of no use to the others."""
+    _libc.mallopt(_M_ARENA_MAX, 1)
+
+
+def adopt_orphans() -> None:
+    """From now on, a descendant of this process whose parent dies becomes this process's child."""
+    _checked(_libc.prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
+
+
+def die_with_parent() -> None:
+    _checked(_libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0))
+
+
+def raise_file_limit() -> None:
+    """The usual soft limit of 1,024 descriptors is too few for a process that talks to a whole fleet."""
+    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+
+
+def file_limit() -> int:
+    return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+
+
+def name_file_limit(cause: str) -> str:
+    """Adds this process's limit on open files to the text of an error, if the error is that a process ran out."""
+    ran_out = os.strerror(errno.EMFILE) in cause and "ulimit" not in cause
+    return f"{cause} (the limit is {file_limit()}; see ulimit -Hn)" if ran_out else cause
+
+
+def name_process(name: str) -> None:
+    """Sets the name that `ps` and `top` show."""
+    with suppress(OSError):
+        Path("/proc/self/comm").write_text(name)
+
+
+def children(parent: int | None = None) -> Iterator[tuple[int, str]]:
+    """The pid and name of each child of `parent`, or of this process. It reads a file for every process: it is slow."""
+    own = parent or os.getpid()
+    for pid in filter(str.isdecimal, os.listdir("/proc")):
+        with suppress(OSError, IndexError):  # the process has just ended
+            head, _, tail = os.fsdecode(Path(f"/proc/{pid}/stat").read_bytes()).rpartition(") ")
+            if int(tail.split()[1]) == own:
+                yield int(pid), head.partition("(")[2]
+
+
+def is_running(pid: int) -> bool:
+    """False if the process has ended or is stopped."""
+    with suppress(OSError):
+        return status_fields(pid)[0] not in b"TtZX"
+    return False
+
+
+def children_cpu_s() -> float:
+    """The processor time of all that this process has started, whether still running or ended and waited for."""
+    try:
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+    except ChildProcessError:  # none is left, so /proc need not be read
+        return sum(os.times()[2:4])
+    return _descendants_cpu_s(os.getpid())
+
+
+def _descendants_cpu_s(pid: int) -> float:
+    seconds = 0.0
+    with suppress(OSError):  # a process has just ended
+        seconds += sum(map(int, status_fields(pid)[13:15])) / os.sysconf("SC_CLK_TCK")
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            for child in map(int, Path(f"/proc/{pid}/task/{thread}/children").read_bytes().split()):
+                seconds += sum(map(int, status_fields(child)[11:13])) / os.sysconf("SC_CLK_TCK")
+                seconds += _descendants_cpu_s(child)
+    return seconds
+
+
+def status_fields(pid: int) -> list[bytes]:
+    """The fields of /proc/PID/stat that follow the name, which may hold spaces and brackets."""
+    return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].split()
+
+
+def out_of_memory_kills() -> int:
+    """How many processes the kernel has killed for lack of memory since it started."""
+    with suppress(OSError, IndexError):
+        return int(Path("/proc/vmstat").read_text().partition("\noom_kill ")[2].split()[0])
+    return 0
+
+
+def _syscall(*words: int) -> int:
+    return _checked(_libc.syscall(*map(ctypes.c_long, words)))
+
+
+def _checked(result: int) -> int:
+    if result < 0:
+        raise OSError(number := ctypes.get_errno(), os.strerror(number))
+    return result

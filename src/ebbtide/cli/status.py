@@ -1,0 +1,210 @@
+"""Commands that show jobs: list, status, explain and logs."""
+
+import sys
+from typing import get_args
+
+import click
+import msgspec
+
+from ebbtide.base.text import size_text
+from ebbtide.cli import output
+from ebbtide.cli.options import job_argument, json_option, with_client
+from ebbtide.client import Client, ClientError, UnreachableError
+from ebbtide.protocol import api
+
+ENDED_IN_A_TABLE = 1000
+_ENDED_PATIENCE_S = 3.0  # the leader has just answered, so a longer wait would be for the checkpoint store
+
+
+def size(job: api.JobSummary) -> str:
+    return (
+        str(job.workers) if job.wanted in (0, job.workers) or job.state in api.ENDED else f"{job.workers}->{job.wanted}"
+    )
+
+
+@click.command("list")
+@click.option(
+    "--state", "states", multiple=True, type=click.Choice(get_args(api.JobState)), help="Only these. Repeatable."
+)
+@click.option("--active", is_flag=True, help="Only jobs that have not ended.")
+@click.option(
+    "--last", type=click.IntRange(min=1), help=f"Only this many, the newest. [default: {ENDED_IN_A_TABLE} ended jobs]"
+)
+@click.option("--before", metavar="JOB", help="Only jobs submitted before this one, to page back.")
+@click.option("--all", "everything", is_flag=True, help="Every job, however many. --json implies it.")
+@json_option
+@with_client
+def list_jobs(
+    client: Client,
+    states: tuple[api.JobState, ...],
+    active: bool,
+    last: int | None,
+    before: str | None,
+    everything: bool,
+    as_json: bool,
+) -> None:
+    """List jobs, one a line, oldest first."""
+    wanted = set(states or get_args(api.JobState)) - (api.ENDED if active else set())
+    older = None if before is None else client.job(before)
+    if last or everything or as_json:
+        jobs = client.jobs(wanted, last=last, before=older)
+        return output.print_json(jobs) if as_json else _print_jobs(jobs)
+    found = {job.id: job for job in client.jobs(wanted - api.ENDED, before=older)}
+    try:
+        ended = client.with_patience(_ENDED_PATIENCE_S).jobs(
+            wanted & api.ENDED, last=ENDED_IN_A_TABLE + 1, before=older
+        )
+        found.update((job.id, job) for job in ended[-ENDED_IN_A_TABLE:])
+    except UnreachableError as error:
+        raise ClientError(f"ended jobs cannot be listed just now: {error}") from None
+    finally:  # ended jobs are in the checkpoint store, and the others are worth seeing while that is down
+        _print_jobs(sorted(found.values(), key=api.list_position))
+    if len(ended) > ENDED_IN_A_TABLE:
+        output.remark(f"Older ended jobs are not shown. Add --before {ended[1].id}, or --all.")
+
+
+def _print_jobs(jobs: list[api.JobSummary]) -> None:
+    output.print_table(
+        [
+            "ID",
+            "NAME",
+            "STATE",
+            ">WORKERS",
+            ">CORES",
+            ">FIXED",
+            ">ITERATION",
+            ">TIME",
+            ">LOAD",
+            ">SLACK",
+            ">MACHINE-MIN",
+            ">STORED",
+            "REASON",
+        ],
+        (
+            [
+                job.id,
+                job.name,
+                job.state,
+                size(job),
+                job.workers if job.claim is None else output.number(job.claim, 1),
+                job.limits.workers,
+                job.iteration,
+                output.duration(job.time_s or None),
+                output.number(job.load),
+                output.duration(job.slack_s),
+                output.number(job.machine_minutes, 1),
+                size_text(job.stored_bytes),
+                "; ".join(filter(None, [job.late, job.reason, job.how_to_resume])),
+            ]
+            for job in jobs
+        ),
+    )
+
+
+def _cores(job: api.JobSummary) -> str | None:
+    if job.claim is not None:
+        return f"{job.claim:.1f} guaranteed, shared by its workers; it may borrow idle ones"
+    return f"{job.workers}, one for each worker" if job.workers else None
+
+
+def _print_status(job: api.JobStatus) -> None:
+    limits, request = job.limits, job.request
+    thresholds = f"lower threshold {output.number(job.lower)}, upper {output.number(job.upper)}"
+    pinned = "" if job.pinned is None else f", pinned at {job.pinned}"
+    slowed = f"every {job.slowed_save_s:.0f} s, as the checkpoint store's room allows" if job.slowed_save_s else None
+    baseline = f"its fixed-size time is estimated at {output.duration(job.shadow_s)}"
+    saving = output.saving(job.machine_minutes, job.fixed_machine_minutes)
+    compared = f" ({job.fixed_machine_minutes:.2f} at fixed size, a saving of {saving})" if saving else ""
+    output.print_fields(
+        [
+            ("Job", f"{job.id} ({job.name})"),
+            ("State", job.state),
+            ("Reason", job.reason),
+            ("To resume", job.how_to_resume),
+            ("Code", f"{job.spec.entry}, {output.count(job.spec.blocks, 'block')}"),
+            ("Parameters", ", ".join(f"{key}={value!r}" for key, value in job.spec.params.items())[:300]),
+            ("From", f"{job.from_job}, iteration {job.origin.iteration}" if job.origin else None),
+            ("Policy", f"{job.policy}, allowed stretch {limits.stretch:.2f}"),
+            (
+                "Workers",
+                f"{size(job)} (fixed size {limits.workers}, limits {limits.min_workers}-{limits.max_workers}{pinned})",
+            ),
+            ("Cores", _cores(job)),
+            ("Machines", ", ".join(f"{machine} ({workers})" for machine, workers in job.machines.items())),
+            ("Request", f"{request.workers} workers, {request.state}: {request.reason}" if request else None),
+            ("Iterations", f"{job.iteration} done, {job.saved or 0} saved"),
+            ("Saving", f"delayed: {job.save_trouble}" if job.save_trouble else slowed),
+            ("Load", None if job.load is None else f"{job.load:.2f} ({thresholds})"),
+            ("Slack", None if job.slack_s is None else output.duration(job.slack_s)),
+            ("Changes", f"{job.resizes} (resizes and moves), {output.count(job.rollbacks, 'rollback')}"),
+            ("Submitted", output.moment(job.submitted_at)),
+            ("Started", output.moment(job.started_at)),
+            ("Ended", output.moment(job.finished_at)),
+            ("Time", f"{output.duration(job.time_s)} ({baseline})" if job.time_s else None),
+            ("Lateness", job.late),
+            ("Time limit", None if limits.max_time_s is None else output.duration(limits.max_time_s)),
+            ("Cost limit", None if limits.max_cost is None else f"{limits.max_cost:g} machine-minutes"),
+            ("Cost", f"{job.machine_minutes:.2f} machine-minutes{compared}"),
+            ("Stored", None if job.stored_bytes is None else size_text(job.stored_bytes)),
+        ]
+    )
+    if job.error:
+        click.echo("\n" + output.plain(job.error.rstrip()))
+
+
+@click.command()
+@job_argument
+@json_option
+@with_client
+def status(client: Client, job: str, as_json: bool) -> None:
+    """Show one job, named by its id or its name."""
+    found = client.job(job)
+    if as_json:
+        return output.print_json(found)
+    _print_status(found)
+
+
+@click.command()
+@job_argument
+@json_option
+@with_client
+def explain(client: Client, job: str, as_json: bool) -> None:
+    """Say why a job has its size, and is not growing or shrinking."""
+    why = client.explain(job)
+    if as_json:
+        return output.print_json(why)
+    _print_status(why.job)
+    click.echo()
+    output.print_fields([("Size", why.size), ("Growing", why.not_growing), ("Shrinking", why.not_shrinking)])
+    click.echo()
+    output.print_table(
+        ["EVENT", "AGE", "MESSAGE"],
+        (
+            [decision.kind, output.age(decision.last_at) + _repeats(decision), decision.message]
+            for decision in why.decisions
+        ),
+    )
+
+
+def _repeats(decision: api.Decision) -> str:
+    span = output.duration(decision.last_at - decision.first_at)
+    return f" (x{decision.count} over {span})" if decision.count > 1 else ""
+
+
+@click.command()
+@job_argument
+@click.option("-f", "--follow", is_flag=True, help="Keep printing until the job ends.")
+@click.option("-t", "--timestamps", is_flag=True, help="Put the time and the process before each line.")
+@click.option("--json", "as_json", is_flag=True, help="Print one JSON object a line.")
+@with_client
+def logs(client: Client, job: str, follow: bool, timestamps: bool, as_json: bool) -> None:
+    """Print what a job printed, and the controller's messages about it."""
+    for entry in client.logs(job, follow=follow):
+        if as_json:
+            click.echo(msgspec.json.encode(entry))
+            continue
+        prefix = "ebbtide: " if entry.seat is None else f"process {entry.seat}: " if timestamps else ""
+        if timestamps:
+            prefix = f"{output.moment(entry.at)} {prefix}"
+        for line in entry.text.splitlines():
+            click.echo(prefix + (output.plain(line) if sys.stdout.isatty() else line))

@@ -1,0 +1,89 @@
+"""The restart back-off: what follows when a job's attempts keep breaking before they save anything.
+
+Only the job's own crashes fail it soon. After trouble with machines, the network or a store, the job waits a little
+longer before each new attempt, and saves sooner in it, so that it makes progress between the faults. But each attempt
+may buy machines, so a job that they never even start waits twice as long each time, and fails in the end.
+`Job` keeps the counts in its record, and these rules only read them.
+"""
+
+from collections.abc import Iterable
+
+from ebbtide.control.core.records import JobRecord
+from ebbtide.protocol.control import Blame
+
+# A job may be killing itself, or the kernel may end it each time that it uses too much memory. So kills from an
+# unknown source do fail it in the end, after this many times as many as its own crashes would.
+KILLS_PER_CRASH = 5
+# A job that stalls, or is slow to reach its crash, is billed for each try. So it gets fewer once they take this long.
+COSTLY_S = 300.0
+FEWEST_CRASHES = 3
+PROMPT_RETRIES = 5
+DELAY_STEP_S = 0.5
+LONGEST_DELAY_S = 60.0
+PROMPT_STARTS = 3
+MOST_FAILED_STARTS = 12  # the pauses between them add up to 8.5 minutes
+_SAVE_SOONER = 4  # each further broken attempt divides the time to the next checkpoint by this
+_MOST_DIVISIONS = 4
+
+SUSPECT_AFTER = 2  # failures; one may be bad luck, and the job recovers fastest where it was
+BAR_AFTER = 3
+MEMORY_S = 300.0  # a machine is no longer suspected this long after its last failure
+
+
+def most_to_blame(blames: Iterable[Blame], default: Blame) -> Blame:
+    """A crash counts against the job even if a machine was lost in the same attempt."""
+    order: tuple[Blame, ...] = ("job", "kill", "machine")
+    return min(blames, key=order.index, default=default)
+
+
+def reason_to_give_up(record: JobRecord, max_rollbacks: int) -> str | None:
+    is_costly = record.fruitless >= FEWEST_CRASHES and record.fruitless_s >= COSTLY_S
+    if record.fruitless >= max_rollbacks or is_costly:
+        return f"gave up after {record.fruitless} rollbacks without progress"
+    if record.kills >= KILLS_PER_CRASH * max_rollbacks:
+        return f"gave up after its processes were killed {record.kills} times without progress"
+    if record.failed_starts >= MOST_FAILED_STARTS:
+        return f"gave up after {record.failed_starts} attempts in a row could not start"
+    return None
+
+
+def delay_s(record: JobRecord, speed: float) -> float:
+    """The real seconds for which the job waits, holding no machine, before its next attempt."""
+    if record.failed_starts > PROMPT_STARTS:  # not shortened by `speed`, since hosts are mended in real time
+        return 2.0 ** (record.failed_starts - PROMPT_STARTS)
+    return min(max(record.setbacks - PROMPT_RETRIES, 0) * DELAY_STEP_S, LONGEST_DELAY_S) / speed
+
+
+def save_every_s(record: JobRecord, usual_s: float) -> float:
+    """The time between the job's checkpoints, which is shortened while its attempts keep breaking."""
+    return usual_s / float(_SAVE_SOONER ** min(max(record.setbacks - 1, 0), _MOST_DIVISIONS))
+
+
+class Suspects:
+    """Finds machines that may be to blame, by the job's failed assignments on each. A new leader counts afresh."""
+
+    def __init__(self) -> None:
+        self._failures: dict[str, set[int]] = {}
+        self._failed_at: dict[str, float] = {}
+        self._blamed: set[str] = set()  # since the last call of `rank`
+
+    def blame(self, assignment: int, machines: Iterable[str]) -> None:
+        """All the failures under one assignment count as one."""
+        for machine in machines:
+            self._failures.setdefault(machine, set()).add(assignment)
+            self._blamed.add(machine)
+
+    def rank(self, now: float) -> tuple[list[str], str | None]:
+        """The machines that the job should use last, and the one that it should not use at all.
+
+        When several machines fail it again and again, the fault is probably the job's own, and none is barred.
+        """
+        if not self._failures:
+            return [], None
+        self._failed_at.update(dict.fromkeys(self._blamed, now))
+        self._blamed.clear()
+        for machine in [machine for machine, at in self._failed_at.items() if now - at > MEMORY_S]:
+            del self._failures[machine], self._failed_at[machine]
+        suspects = [machine for machine, failures in self._failures.items() if len(failures) >= SUSPECT_AFTER]
+        worst = [machine for machine in suspects if len(self._failures[machine]) >= BAR_AFTER]
+        return suspects, worst[0] if len(worst) == 1 else None

@@ -1,0 +1,63 @@
+"""Before an attempt is ended, finds any checkpoint that it stored while no controller was listening."""
+
+import math
+
+from ebbtide.control.core.outbox import Adopt, Outbox
+from ebbtide.job.spec import CheckpointRef
+
+CURRENT_REPORTS = 3  # a coordinator that has missed this many reports may have saved more than the controller knows
+RETRY_S = 1.0
+PATIENCE_S = 60.0  # if the store cannot be searched for this long, the job goes on from its recorded checkpoint
+
+
+class CheckpointSearch:
+    """One job's search of the checkpoint store, which is skipped while the coordinator's reports are up to date."""
+
+    def __init__(self, job: str, outbox: Outbox) -> None:
+        self._job = job
+        self._outbox = outbox
+        self._current_until = -math.inf
+        self._request: Adopt | None = None
+        self._is_answered = False
+        self._retry_at = self._give_up_at = math.inf
+
+    @property
+    def is_under_way(self) -> bool:
+        return self._request is not None and not self._is_answered
+
+    def is_current(self, now: float) -> bool:
+        """Whether the coordinator has just said that it has no checkpoint beyond those that it has reported."""
+        return now < self._current_until
+
+    def begin_attempt(self) -> None:
+        """A coordinator gets its first directive only once it has reported, so until then it can store nothing."""
+        self._current_until = math.inf
+
+    def heard(self, now: float, interval_s: float, has_newer: bool | None) -> None:
+        """A coordinator has reported. `has_newer` is None if it is not in charge, and so cannot say."""
+        until = -math.inf if has_newer else now + CURRENT_REPORTS * interval_s
+        self._current_until = min(until, self._current_until) if has_newer is None else until
+
+    def may_end_attempt(self, now: float, attempt: int, newest: CheckpointRef | None) -> bool:
+        """Starts a search if one is needed, and is false until it is over. `newest` is the newest recorded one."""
+        if self._request is None and not self.is_current(now):
+            self._request, self._give_up_at = Adopt(self._job, attempt, newest), now + PATIENCE_S
+            self._outbox.request(self._request)
+        return not self.is_under_way
+
+    def answered(self, now: float, request: Adopt, error: str | None) -> None:
+        if request == self._request:
+            self._is_answered = error is None or now >= self._give_up_at
+            self._retry_at = math.inf if self._is_answered else now + RETRY_S
+
+    def is_retry_due(self, now: float) -> bool:
+        return now >= self._retry_at
+
+    def retry_if_due(self, now: float) -> None:
+        if self._request is not None and self.is_retry_due(now):
+            self._retry_at = math.inf
+            self._outbox.request(self._request)
+
+    def forget(self) -> None:
+        """Drops the search, because the attempt has ended, or goes on after all and may store more."""
+        self._request, self._is_answered, self._retry_at = None, False, math.inf

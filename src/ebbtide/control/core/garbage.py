@@ -1,0 +1,62 @@
+"""Fenced garbage collection: deletes an ended job's objects in a way that is safe even if a deposed leader does it.
+
+The checkpoint store knows nothing of leaders, and a request may be carried out arbitrarily late, after the job has been
+resumed, or deleted and submitted again. So no request deletes by prefix. First the keys are listed; then a commit to
+the record store proves that this controller still leads; and only then are exactly those keys deleted. Keys are never
+reused, so a late deletion cannot hit a newer object.
+"""
+
+import math
+from collections.abc import Callable
+from itertools import islice
+
+from ebbtide.control.core.outbox import Outbox
+from ebbtide.control.core.store_requests import DeleteKeys, ListUnneeded, Outcome, Unneeded
+
+RETRY_S = 5.0
+_AT_ONCE = 4
+
+
+class GarbageCollector:
+    """A queue of jobs with objects to delete. `collected` is called with the time, a job and the bytes it has left."""
+
+    def __init__(self, outbox: Outbox, collected: Callable[[float, str, int], None]) -> None:
+        self._outbox = outbox
+        self._collected = collected
+        self._waiting: dict[str, tuple[float, int | None]] = {}  # when each is due, and its `keep_from`
+        self._in_flight: dict[str, ListUnneeded] = {}
+        self._paused_until = -math.inf
+
+    def add(self, job: str, keep_from: int | None, due_at: float) -> None:
+        """Queues the job's checkpoints before iteration `keep_from`, or all its objects if that is None."""
+        self.drop(job)
+        self._waiting[job] = (due_at, keep_from)
+
+    def drop(self, job: str) -> None:
+        self._waiting.pop(job, None)
+        self._in_flight.pop(job, None)
+
+    def advance(self, now: float) -> None:
+        for job, (due_at, keep_from) in list(islice(self._waiting.items(), _AT_ONCE - len(self._in_flight))):
+            if now >= max(due_at, self._paused_until):
+                del self._waiting[job]
+                self._in_flight[job] = ListUnneeded(job, keep_from, self._outbox.serial())
+                self._outbox.request(self._in_flight[job])
+
+    def done(self, now: float, request: ListUnneeded | DeleteKeys, outcome: Outcome) -> None:
+        """Ignores the store_requests of another queue, and of a job that was dropped meanwhile."""
+        listing = request if isinstance(request, ListUnneeded) else request.listing
+        if listing is None or self._in_flight.get(listing.job) != listing:
+            return
+        if isinstance(outcome, Unneeded) and outcome.keys:
+            self._outbox.prove_leadership()
+            self._outbox.request(DeleteKeys(outcome.keys, listing, outcome.kept_bytes))
+            return
+        del self._in_flight[listing.job]
+        if isinstance(outcome, Unneeded):
+            self._collected(now, listing.job, outcome.kept_bytes)
+        elif isinstance(request, DeleteKeys) and outcome is None:
+            self._collected(now, listing.job, request.kept_bytes)
+        else:
+            self._paused_until = now + RETRY_S
+            self.add(listing.job, listing.keep_from, now)

@@ -1,0 +1,127 @@
+"""The interface between the controller and the runtime that executes a job, and the block runtime's side of it.
+
+The controller does the same for every kind of job: it sizes the job, places its tasks (workers and a coordinator),
+records its checkpoints and runs its lifecycle. What the tasks run, what they are told, how their reports are read and
+which losses an attempt survives is the business of a `Runtime`. `Setup.runtime` makes one for each unfinished job.
+
+`LaunchSpec`, `Directive` and `JobReport` are the only messages that agents and the controller's links carry today. A
+runtime that needs others must add them to `protocol.control`.
+"""
+
+from typing import Protocol
+
+from ebbtide.control.core import backoff
+from ebbtide.control.core.job import Job
+from ebbtide.control.core.job_log import RESIZES_A_PAGE
+from ebbtide.control.core.records import code_key
+from ebbtide.control.core.tasks import Membership
+from ebbtide.protocol.control import Broken, Directive, JobReport, LaunchSpec, Phase
+from ebbtide.store.blobs import BlobsSpec
+from ebbtide.transport.identity import Identity
+
+
+class Runtime(Protocol):
+    """The controller's end of the conversation with one job's tasks.
+
+    A runtime reads its `Job`, and changes it only by calling the job's methods. It records nothing of its own: a new
+    leader makes a new one, so each report must state the whole of the job's progress.
+    """
+
+    def launch_spec(self, identity: Identity, blobs: BlobsSpec) -> LaunchSpec:
+        """What an agent needs in order to start the job's tasks."""
+
+    def directives(self) -> dict[int, Directive]:
+        """What to tell each task, by its number. Asked after any change to the job; sent once that is recorded."""
+
+    def receive(self, now: float, report: JobReport) -> bool:
+        """Passes a task's report on to the job. False if the sender has no say in the current attempt."""
+
+    def fatal_loss(self) -> Broken | None:
+        """Why the attempt cannot survive the tasks that it has lost. None if it can, or if a report will tell."""
+
+
+class BlockRuntime:
+    """The `Runtime` of `ebbtide.runtime`, in which one coordinator at a time is in charge and speaks for the job."""
+
+    def __init__(self, job: Job) -> None:
+        self._job = job
+        self._outbox = job.context.outbox
+        self._serials: dict[int, int] = {}  # of each coordinator's newest report
+        self._announced: tuple[int, Phase | None] = (0, None)  # the assignment and phase of the last report
+
+    def launch_spec(self, identity: Identity, blobs: BlobsSpec) -> LaunchSpec:
+        job, checksum = self._job, self._job.submitted.code_checksum
+        code = code_key(job.id, job.submitted.upload or checksum)
+        return LaunchSpec(job.spec, identity, blobs, code, checksum, job.context.speed)
+
+    def directives(self) -> dict[int, Directive]:
+        job, record, tasks = self._job, self._job.record, self._job.tasks
+        lost = tasks.lost()
+        coordinators = [number for number in tasks.coordinators if number not in lost]
+        if not coordinators:
+            return {}
+        assert tasks.record.assignment is not None
+        directive = Directive(
+            leader=self._outbox.leader,
+            serial=self._outbox.serial(),
+            term=record.term,
+            founder=tasks.record.founder,
+            restore=record.restore,
+            assignment=tasks.record.assignment,
+            addresses=dict(tasks.addresses),
+            lost=list(lost),
+            saved=record.checkpoints[-1] if record.checkpoints else None,
+            keep_from=record.keep_from,
+            limits=record.limits,
+            rebalance=job.sizing.policy.rebalances,
+            save_every_s=backoff.save_every_s(record, job.context.save_every_s),
+            save_now=record.state == "suspending",
+            keeps_output=max(record.kept_output, default=0) > (record.restore.iteration if record.restore else 0),
+            report_every=job.context.heartbeats.jobs,
+            claim=tasks.record.claim,
+            lag_s=job.sizing.lag_s,
+        )
+        return dict.fromkeys(coordinators, directive)
+
+    def receive(self, now: float, report: JobReport) -> bool:
+        job = self._job
+        if report.term != job.record.term or report.task not in job.tasks.coordinators:
+            return False
+        if report.serial <= self._serials.get(report.task, -1):
+            return True
+        if report.task not in self._serials:
+            self._serials = {task: serial for task, serial in self._serials.items() if task in job.tasks.by_number}
+        self._serials[report.task] = report.serial
+        # Successors have higher numbers, so a lower one is a predecessor's report that was late.
+        in_charge = report.phase not in ("waiting", "succeeded") and report.task >= job.tasks.record.in_charge
+        job.search.heard(now, job.context.heartbeats.job_interval_s, report.has_newer if in_charge else None)
+        if in_charge:
+            self._apply(now, report)
+        if report.broken and job.has_tasks:
+            job.break_attempt(report.broken)
+        return True
+
+    def fatal_loss(self) -> Broken | None:
+        """The coordinator in charge judges every loss but its own. A successor cannot take over without it."""
+        tasks = self._job.tasks
+        return None if tasks.by_number[tasks.record.in_charge].lost is None else Broken("the coordinator was lost")
+
+    def _apply(self, now: float, report: JobReport) -> None:
+        job = self._job
+        progress = (report.seen, report.settled, report.declined)
+        job.update_members(now, Membership(report.task, *progress, report.members, report.holding))
+        job.update_phase(now, report.phase)
+        if (report.seen, report.phase) != self._announced:
+            self._announced = (report.seen, report.phase)
+            if report.phase in ("preparing", "switching"):
+                self._outbox.announce_handoff(job.id)
+        job.update_saving(now, report.save_trouble, has_offer=report.offer is not None)
+        job.update_progress(now, report.iteration, report.running_s)
+        for change in report.changes[-RESIZES_A_PAGE:]:
+            job.record_resize(now, change)
+        if report.offer is not None:
+            job.record_checkpoint(now, report.offer, report.running_s)
+        if report.failed is not None and job.has_tasks:  # the checkpoint may have ended the attempt
+            job.fail(now, report.failed)
+        if report.load is not None:
+            job.update_load(now, report.load)

@@ -1,0 +1,106 @@
+"""The work on the checkpoint store that the core asks the shell to do, and the outcomes that come back.
+
+The shell passes each request to `control.store_io.perform`, and the outcome to `Controller.store_request_done`.
+"""
+
+from msgspec import Struct
+
+from ebbtide.control.archive.formats import ArchiveRecord, Entry, StoredJob, View
+from ebbtide.control.core.outbox import StoreRequest
+from ebbtide.job.spec import CheckpointRef
+from ebbtide.store.tree import Root
+
+
+class Failed(Struct, frozen=True):
+    """The outcome of any request that could not be carried out."""
+
+    error: str
+    damaged: bool = False  # something that it had to read is lost for good
+
+
+class Usage(Struct, frozen=True):
+    """What one job has in the checkpoint store."""
+
+    total_bytes: int
+
+
+class Measure(StoreRequest, frozen=True):
+    """Adds up the sizes of a job's objects. Outcome: `Usage`."""
+
+    job: str
+
+
+class ListUnneeded(StoreRequest, frozen=True):
+    """Lists an ended job's checkpoints before iteration `keep_from`, or all its objects if that is None.
+
+    Outcome: `Unneeded`.
+    """
+
+    job: str
+    keep_from: int | None
+    serial: int  # tells this listing from others of the same job
+
+
+class Unneeded(Struct, frozen=True):
+    """The objects that may be deleted, and the size of those that remain."""
+
+    keys: list[str]
+    kept_bytes: int
+
+
+class DeleteKeys(StoreRequest, frozen=True):
+    """Deletes exactly these objects. Outcome: None."""
+
+    keys: list[str]
+    listing: ListUnneeded | None = None  # the listing that found the keys
+    kept_bytes: int = 0
+
+
+class JobToArchive(Struct, frozen=True):
+    """An ended job that an update adds to the archive."""
+
+    job: StoredJob
+    old_log_key: str | None  # as in `JobRecord.archive`
+
+
+class UpdateArchive(StoreRequest, frozen=True):
+    """Stores jobs, and writes a new version of the catalogue with entries added and removed. Outcome: `Updated`."""
+
+    record: ArchiveRecord
+    add: list[JobToArchive]
+    remove: list[str]
+
+
+class RebuildArchive(StoreRequest, frozen=True):
+    """Builds a new catalogue from the stored jobs, leaving out those that the view hides. Outcome: `Updated`."""
+
+    view: View
+
+
+class Updated(Struct, frozen=True):
+    """A new version of the catalogue, which the core has yet to record."""
+
+    record: ArchiveRecord
+    added: list[Entry]
+
+
+class CollectPages(StoreRequest, frozen=True):
+    """Deletes the pages that only older versions of the catalogue use. Outcome: None."""
+
+    root: Root
+
+
+class FindExpired(StoreRequest, frozen=True):
+    """Finds the `limit` archived jobs that ended first. Outcome: `Expired`."""
+
+    view: View
+    limit: int
+
+
+class Expired(Struct, frozen=True):
+    """The oldest archived jobs. The core decides which of them to delete."""
+
+    entries: list[Entry]
+
+
+Outcome = Failed | Usage | Unneeded | Updated | Expired | CheckpointRef | None

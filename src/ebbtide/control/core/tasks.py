@@ -1,0 +1,229 @@
+"""One job's tasks: which it holds, which are lost, when each may be freed, and the slot time that they have used.
+
+A task is one process of the job, either a worker or a coordinator. A worker's task occupies a slot on its machine. The
+slot is freed only when the runtime says that it no longer needs the task, or when the attempt ends; never on a timeout.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterable
+from copy import copy
+from typing import Self
+
+from msgspec import Struct, structs
+
+from ebbtide.control.core.agents import Agents
+from ebbtide.control.core.outbox import Outbox
+from ebbtide.control.core.records import TaskRecord, TasksRecord
+from ebbtide.protocol.control import Assignment, Blame, Role, TaskOrder
+from ebbtide.scheduler.plan import Grant, assign_tasks
+
+_WHY_CHARS = 160  # so that the record of the largest job fits one write, even if every task is lost
+
+
+class Membership(Struct, frozen=True):
+    """What a job's runtime says about the job's tasks."""
+
+    coordinator: int  # the one in charge
+    seen: int  # the newest assignment that the runtime has taken up
+    settled: int  # the newest that it has finished with, whether applied or declined
+    declined: str | None  # why `settled` was not applied
+    members: list[int]  # the workers that compute
+    holding: list[int]  # every task of an assignment up to `seen` that is still needed
+
+
+class TaskSet:
+    """Owns a job's `TasksRecord`, and keeps the agents' orders in step with it."""
+
+    def __init__(
+        self, job: str, attempt: int, record: TasksRecord, outbox: Outbox, agents: Agents, period_s: int
+    ) -> None:
+        self.record = record
+        self.by_number = record.seats
+        self.members: list[int] = []  # as the runtime last said
+        self.addresses: dict[int, str] = {}  # of the tasks that listen
+        self._job = job
+        self._outbox = outbox
+        self._agents = agents
+        self._period_s = period_s
+        self._settled = 0
+        self._last: Membership | None = None
+        self._order_all(attempt)
+        self._recount()
+
+    @property
+    def in_flight(self) -> bool:
+        """Whether the newest assignment is still being applied. After a takeover, true until the runtime reports."""
+        return bool(self.by_number and self.record.assignment and self.record.assignment.number > self._settled)
+
+    @property
+    def fallback(self) -> Counter[str]:
+        """The workers that stay if the newest assignment is declined. Until a report names them, all earlier ones."""
+        newest = self.record.assignment.number if self.record.assignment else 0
+        earlier = (task for task in self.by_number.values() if task.role == "worker" and task.named_by < newest)
+        return self.member_slots or Counter(task.machine for task in earlier)
+
+    @property
+    def share(self) -> float:
+        """The part of a core that each of the job's workers is guaranteed."""
+        return min(self.slots / max(self.held.total(), 1), 1.0)
+
+    def machines(self) -> list[str]:
+        return list(dict.fromkeys(task.machine for task in self.by_number.values()))
+
+    def lost(self) -> dict[int, TaskRecord]:
+        return {number: task for number, task in self.by_number.items() if task.lost is not None}
+
+    def assign(self, now: float, attempt: int, grant: Grant) -> Assignment:
+        """Members stay where the grant keeps slots on their machine. Every other slot gets a task with a new number."""
+        self._meter(now)
+        record, is_first = self.record, not self.by_number
+        members = {number: self.by_number[number].machine for number in self.members}
+        workers, record.next_seat = assign_tasks(members, grant.workers, record.next_seat)
+        coordinator = record.in_charge
+        if is_first or self.by_number[coordinator].machine != grant.coordinator:
+            coordinator, record.next_seat = record.next_seat, record.next_seat + 1
+        if is_first:
+            record.founder = record.in_charge = coordinator
+        number = record.assignment.number + 1 if record.assignment else 1
+        record.assignment, record.reason = Assignment(number, workers, coordinator), grant.reason
+        record.claim = grant.claim
+        # The coordinator is ordered first, since all the workers wait for it.
+        self._add(attempt, coordinator, grant.coordinator, "coordinator", number)
+        for worker, machine in workers.items():
+            self._add(attempt, worker, machine, "worker", number)
+        self._changed()
+        return record.assignment
+
+    def set_claim(self, now: float, claim: float | None) -> None:
+        self._meter(now)
+        self.record.claim = claim
+        self._changed()
+
+    def set_address(self, number: int, address: str) -> None:
+        self.addresses[number] = address
+
+    def charge_borrowed(self, now: float, used_s: float) -> None:
+        """`used_s` is all the core-seconds that the job has used. It pays for those if they exceed its claims."""
+        self._meter(now)
+        if (borrowed_s := used_s - sum(self.record.slot_s.values())) > 0:
+            period = math.floor(now / self._period_s) * self._period_s
+            self.record.slot_s[period] = self.record.slot_s.get(period, 0.0) + borrowed_s
+
+    def mark_baseline(self, now: float, baseline_s: float) -> None:
+        """Keeps the first baseline estimate of each period, so that the cost at fixed size can be split by period."""
+        period, marks = math.floor(now / self._period_s) * self._period_s, self.record.baseline_before
+        if not marks or period > next(reversed(marks)):
+            self.record.baseline_before = marks | {period: baseline_s}
+            if baseline_s:
+                self._save()
+
+    def apply_membership(self, now: float, attempt: int, reported: Membership) -> bool:
+        """Frees the tasks that the runtime has seen and no longer needs. Returns whether there were any."""
+        if reported == self._last:
+            return False
+        self._last = reported
+        if reported.coordinator != self.record.in_charge:
+            self.record.in_charge = reported.coordinator
+            self._save()
+        self._settled = max(self._settled, reported.settled)
+        self.members = [number for number in reported.members if number in self.by_number]
+        needed = {*reported.holding, *reported.members, reported.coordinator}
+        if self.in_flight and (newest := self.record.assignment):
+            needed.update(newest.workers, [newest.coordinator])
+        freed = [n for n, task in self.by_number.items() if task.named_by <= reported.seen and n not in needed]
+        if freed:
+            self._outbox.note("freed", job=self._job, term=attempt, seats=freed, seen=reported.seen)
+            self._free(now, freed)
+        else:
+            self._recount()
+        return bool(freed)
+
+    def free_all(self, now: float) -> None:
+        """Safe only in the same write that raises the job's attempt number or ends the job."""
+        self.members, self._last = [], None
+        if self.by_number:
+            self._free(now, list(self.by_number))
+
+    def lose(self, number: int, why: str, blame: Blame) -> TaskRecord | None:
+        """Marks a task as lost, and returns it if it was not before. It keeps its slot until it is freed."""
+        task = self.by_number.get(number)
+        if task is None or task.lost is not None:
+            return None
+        task = self.by_number[number] = structs.replace(task, lost=why.partition("\n")[0][:_WHY_CHARS], blame=blame)
+        self._withdraw(number, task)
+        self._save()
+        return task
+
+    def copy(self) -> Self:
+        """A savepoint for `Job.transaction`. The copy does nothing until it is told to `replace` the original."""
+        twin = copy(self)
+        twin.record = structs.replace(self.record, seats=dict(self.by_number), slot_s=dict(self.record.slot_s))
+        twin.by_number, twin.addresses = twin.record.seats, dict(self.addresses)
+        return twin
+
+    def replace(self, abandoned: "TaskSet", attempt: int) -> None:
+        """Puts this copy's orders and record in the place of those that an undone change has left."""
+        for number, task in abandoned.by_number.items():
+            self._withdraw(number, task)
+        self._order_all(attempt)
+        self._save()
+
+    def slot_seconds(self, now: float) -> dict[int, float]:
+        """The slot time that the job pays for up to now, by the start of each period."""
+        used, at = dict(self.record.slot_s), self.record.metered_at
+        while self.slots and at < now:
+            period = math.floor(at / self._period_s) * self._period_s
+            until = min(now, period + self._period_s)
+            used[period] = used.get(period, 0.0) + self.slots * (until - at)
+            at = until
+        return used
+
+    def run_seconds(self, now: float) -> float:
+        """For how long the job has held any slot, up to now."""
+        return self.record.run_s + (max(0.0, now - self.record.metered_at) if self.slots else 0.0)
+
+    def _meter(self, now: float) -> None:
+        self.record.run_s = self.run_seconds(now)
+        self.record.slot_s = self.slot_seconds(now)
+        self.record.metered_at = max(now, self.record.metered_at)
+
+    def _order_all(self, attempt: int) -> None:
+        for number, task in self.by_number.items():
+            if task.lost is None:
+                self._agents.order(task.machine, TaskOrder(self._job, attempt, number, task.role))
+
+    def _add(self, attempt: int, number: int, machine: str, role: Role, assignment: int) -> None:
+        if number not in self.by_number:
+            self.by_number[number] = TaskRecord(machine, role, assignment)
+            self._agents.order(machine, TaskOrder(self._job, attempt, number, role))
+
+    def _free(self, now: float, numbers: Iterable[int]) -> None:
+        self._meter(now)
+        for number in numbers:
+            self._withdraw(number, self.by_number.pop(number))
+            self.addresses.pop(number, None)
+        self._changed()
+
+    def _withdraw(self, number: int, task: TaskRecord) -> None:
+        self._agents.withdraw(task.machine, self._job, number)
+        if task.role == "coordinator":
+            self._outbox.send((self._job, number), None)
+
+    def _changed(self) -> None:
+        self._recount()
+        self._save()
+
+    def _save(self) -> None:
+        self._outbox.write(self._job, f"seats/{self._job}", self.record)
+        self._outbox.resend_directives([self._job])
+
+    def _recount(self) -> None:
+        """These counts are kept ready, since every pass of the allocator reads them for every job."""
+        tasks, newest = self.by_number, self.record.assignment
+        self.held = Counter(task.machine for task in tasks.values() if task.role == "worker")
+        self.member_slots = Counter(tasks[number].machine for number in self.members)
+        self.coordinators = [number for number, task in tasks.items() if task.role == "coordinator"]
+        is_whole = newest is not None and newest.workers.keys() <= tasks.keys()
+        self.assigned = Counter(newest.workers.values()) if newest and is_whole else self.held
+        self.slots = (self.record.claim or self.held.total()) if self.held else 0  # that the job pays for

@@ -1,0 +1,64 @@
+"""Routes that concern the whole cluster: its machines, the pool's limits, the fleet's figures and teardown."""
+
+import asyncio
+
+from ebbtide.control.core import views
+from ebbtide.control.core.commands import InvalidError
+from ebbtide.control.shell.call import Call
+from ebbtide.control.shell.slicing import in_slices
+from ebbtide.protocol import api
+
+
+async def machines(call: Call) -> list[api.MachineView]:
+    return await in_slices(views.machines(call.core))
+
+
+async def drain(call: Call) -> api.MachineView:
+    machine = call.request.match_info["machine"]
+
+    def change(now: float) -> api.MachineView:
+        call.leader.commands.drain(now, call.key, machine)
+        return views.machine(call.core, call.core.ledger.machines[machine])
+
+    return await call.leader.apply(change)
+
+
+async def pool(call: Call) -> api.PoolLimits:
+    return call.core.machines.limits
+
+
+async def change_pool(call: Call) -> api.PoolLimits:
+    key, change = call.key, await call.body(api.PoolChange)
+    await call.leader.apply(lambda now: call.leader.commands.change_pool(now, key, change))
+    return call.core.machines.limits
+
+
+async def fleet(call: Call) -> api.Fleet:
+    return await in_slices(views.fleet(call.core, call.now))
+
+
+async def fleet_series(call: Call) -> list[api.FleetSample]:
+    return call.core.fleet_series.samples
+
+
+async def handoff(call: Call) -> api.HandoffView | None:
+    """Waits until some job's handoff enters a phase. Fault tests use this route to time their faults."""
+    resize, phase = call.number("resize", 0), call.request.query.get("phase")
+    if phase not in (None, "preparing", "switching"):
+        raise InvalidError(f"phase must be preparing or switching, not {phase!r:.50}")
+
+    def wanted(found: api.HandoffView) -> bool:
+        return phase in (None, found.phase) and not (resize and found.from_workers == found.to_workers)
+
+    return await call.leader.next_handoff(wanted, call.wait_s)
+
+
+async def teardown(call: Call) -> api.Teardown:
+    deadline = call.now + call.wait_s
+    key, save = call.key, bool(call.number("save", 1))
+    suspended = await call.leader.apply(lambda now: call.leader.commands.tear_down(now, key, save))
+    while views.machines_left(call.core) and call.now < deadline:
+        await call.leader.committed()
+        await asyncio.sleep(0.05)
+    saving = [job.id for job in call.core.active.values() if job.has_tasks]
+    return api.Teardown([], views.machines_left(call.core), suspended, saving)

@@ -1,0 +1,122 @@
+"""Routes that read or change one existing job."""
+
+from collections.abc import Callable
+from typing import TypeVar
+
+from ebbtide.control.core import views
+from ebbtide.control.core.commands import UnknownError
+from ebbtide.control.core.job import Job
+from ebbtide.control.core.job_log import LogSnapshot, lines_after
+from ebbtide.control.shell.call import Call
+from ebbtide.protocol import api
+
+_CANCEL_MARGIN_S = 2.0
+T = TypeVar("T")
+
+
+async def status(call: Call) -> api.JobStatus:
+    job = call.job
+    await call.leader.until(job.id, lambda: job.ended, call.wait_s)
+    return call.status(job)
+
+
+async def logs(call: Call) -> api.Logs:
+    job, after = call.job, int(call.number("after", 0))
+
+    def log_ended() -> bool:
+        return views.log_ended(call.core, call.now, job)
+
+    def has_new_lines() -> bool:
+        return bool(lines_after(job.log.lines, after))
+
+    deadline = call.now + call.wait_s
+    await call.leader.until(job.id, lambda: job.ended or has_new_lines(), call.wait_s)
+    await call.leader.until(job.id, lambda: log_ended() or has_new_lines(), deadline - call.now, call.core.tick_s)
+    is_over = log_ended()
+    lines = lines_after(job.log.lines if job.record.archive is None else (await _whole_log(call, job)).lines, after)
+    return api.Logs([line for _, line in lines], lines[-1][0] if lines else after, is_over)
+
+
+async def explain(call: Call) -> api.Explanation:
+    job = call.job
+    decisions = (await _whole_log(call, job)).decisions
+    return views.explanation(call.core, call.now, job, decisions)
+
+
+async def series(call: Call) -> api.Series:
+    job = call.job
+    return api.Series(job.spec, call.core.setup.speed, (await _whole_log(call, job)).samples)
+
+
+async def resizes(call: Call) -> list[api.Resize]:
+    return (await _whole_log(call, call.job)).resizes
+
+
+async def tasks(call: Call) -> list[api.TaskView]:
+    return views.tasks(call.core, call.job)
+
+
+async def scale(call: Call) -> api.ScaleStatus:
+    key, body = call.key, await call.body(api.Scale)
+    await _apply(call, lambda now: call.leader.commands.scale(now, key, call.name, body.workers))
+    return await _scale_status(call, key)
+
+
+async def scale_status(call: Call) -> api.ScaleStatus:
+    return await _scale_status(call, call.request.match_info["key"])
+
+
+async def limits(call: Call) -> api.JobStatus:
+    key, change = call.key, await call.body(api.LimitsChange)
+    return await _changed(call, lambda now: call.leader.commands.change_limits(now, key, call.name, change))
+
+
+async def resume(call: Call) -> api.JobStatus:
+    key, change = call.key, await call.body(api.Resume) if call.request.body_exists else api.Resume()
+    return await _changed(call, lambda now: call.leader.commands.resume(now, key, call.name, change))
+
+
+async def cancel(call: Call) -> api.JobStatus:
+    job = await _apply(call, lambda now: call.leader.commands.cancel(now, call.key, call.name))
+    await call.leader.until(job.id, lambda: job.record.stop_cause != "cancel", api.CANCEL_S + _CANCEL_MARGIN_S)
+    return call.status(job)
+
+
+async def unpin(call: Call) -> api.JobStatus:
+    return await _changed(call, lambda now: call.leader.commands.unpin(now, call.key, call.name))
+
+
+async def suspend(call: Call) -> api.JobStatus:
+    return await _changed(call, lambda now: call.leader.commands.suspend(now, call.key, call.name))
+
+
+async def delete(call: Call) -> api.Deletion:
+    """Reads only the job's catalogue entry, so that a job whose own objects are damaged can still be deleted."""
+    key, wait_s, commands, retention = call.key, call.wait_s, call.leader.commands, call.core.retention
+    job = await call.resolve([call.name], lambda now, found: commands.delete(now, key, call.name, *found.values()))
+    await call.leader.until(job, lambda: not retention.has_objects(job), wait_s)
+    return api.Deletion(job, erased=not retention.has_objects(job))
+
+
+async def _apply(call: Call, change: Callable[[float], T]) -> T:
+    """Runs a command on the job in the path. A repeated idempotency key may refer to an older job of that name."""
+    earlier = call.core.keys.known.get(call.key)
+    return await call.apply([earlier.job if earlier and earlier.job else call.name], change)
+
+
+async def _changed(call: Call, change: Callable[[float], Job]) -> api.JobStatus:
+    return await _apply(call, lambda now: call.status(change(now)))
+
+
+async def _whole_log(call: Call, job: Job) -> LogSnapshot:
+    old_key, log = job.record.archive, job.log.snapshot()
+    return await call.stored(lambda: call.leader.catalogue.whole_log(old_key, log)) if old_key else log
+
+
+async def _scale_status(call: Call, key: str) -> api.ScaleStatus:
+    record = call.core.keys.known.get(key)
+    if record is None or record.scale is None:
+        raise UnknownError(f"there is no scaling request with the key {key!r:.200}")
+    job = await call.find(record.job or "")
+    await call.leader.until(job.id, lambda: record.scale is None or record.scale.state != "queued", call.wait_s)
+    return views.scale_status(job, record.scale)

@@ -1,0 +1,103 @@
+"""Routes that let a client read a job's checkpoints and files from the checkpoint store, through the controller.
+
+The controller does not decode the data. Each request carries at most one chunk, and only a few requests may hold a
+chunk at once, which bounds the controller's memory.
+"""
+
+import asyncio
+import os
+import re
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from weakref import WeakKeyDictionary
+
+import msgspec
+from aiohttp import web
+
+from ebbtide.control.core.commands import BusyError, InvalidError, UnknownError
+from ebbtide.control.shell.call import Call
+from ebbtide.protocol import api
+from ebbtide.protocol.data import MISSING_STATUS, SavedCheckpoint
+from ebbtide.store.blobs import Buffer, DirectorySpec, MissingBlobError, check_key
+from ebbtide.store.checkpoint import CheckpointReader
+from ebbtide.store.chunks import CHUNK_BYTES
+from ebbtide.store.files import list_files
+from ebbtide.store.redundancy import DamagedError
+
+CHUNKS_AT_ONCE = 8  # for all clients together
+CHUNK_S = 120.0  # a client that takes longer over one chunk is dropped, so that it holds up no other
+_MOST_OFFSET = 1 << 50
+_READABLE = re.compile(r"jobs/[^/]+/(state|constant|output|origin|files)/.+")
+_chunk_slots: WeakKeyDictionary[asyncio.AbstractEventLoop, asyncio.Semaphore] = WeakKeyDictionary()
+
+
+@asynccontextmanager
+async def chunk_slot() -> AsyncIterator[None]:
+    """Waits until the caller may hold one chunk in memory, and limits how long it may do so."""
+    async with _chunk_slots.setdefault(asyncio.get_running_loop(), asyncio.Semaphore(CHUNKS_AT_ONCE)):
+        try:
+            async with asyncio.timeout(CHUNK_S):
+                yield
+        except TimeoutError:
+            raise BusyError(f"one chunk of data took over {CHUNK_S:g} s") from None
+
+
+async def checkpoint(call: Call) -> web.Response:
+    job, back = call.job, int(call.number("back", 0))
+    state, refs, kept = job.record.state, job.restorable, dict(job.record.kept_output)
+    ref = refs[back] if back < len(refs) else None
+
+    def describe() -> bytes:
+        try:
+            manifest, damage = CheckpointReader(call.leader.resources.blobs).manifest(ref) if ref else None, None
+        except DamagedError as error:
+            manifest, damage = None, str(error)
+        return msgspec.json.encode(SavedCheckpoint(job.id, state, ref, manifest, damage, store_folder(call), kept))
+
+    return web.Response(body=await call.stored(describe), content_type="application/json")
+
+
+async def files(call: Call) -> web.Response:
+    job, blobs = call.job.id, call.leader.resources.blobs
+    body = await call.stored(lambda: msgspec.json.encode(list_files(blobs, job)))
+    return web.Response(body=body, content_type="application/json")
+
+
+async def read_object(call: Call) -> web.StreamResponse:
+    key = checked_key(call.request.match_info["key"])
+    offset, length = int(call.number("offset", 0)), int(call.number("length", -1))
+    if not _READABLE.fullmatch(key):
+        raise UnknownError(f"{key} is not part of a checkpoint")
+    if not 0 <= length <= CHUNK_BYTES or offset > _MOST_OFFSET:
+        raise InvalidError(f"give an offset within the object, and a length of at most {CHUNK_BYTES} bytes")
+
+    def read() -> Buffer | MissingBlobError:
+        try:
+            return call.leader.resources.blobs.get(key, offset, length)
+        except MissingBlobError as error:
+            return error
+
+    async with chunk_slot():
+        data = await call.stored(read)
+        if isinstance(data, MissingBlobError):
+            return web.json_response(msgspec.to_builtins(api.Problem(str(data))), status=MISSING_STATUS)
+        response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
+        response.content_length = length
+        with suppress(ConnectionError):  # the client has gone
+            await response.prepare(call.request)
+            await response.write(data)
+            await response.write_eof()
+        return response
+
+
+def store_folder(call: Call) -> str | None:
+    """The checkpoint store's path if it is a folder, so that a client on the same host can use it directly."""
+    spec = call.leader.resources.settings.blobs
+    return os.path.abspath(spec.path) if isinstance(spec, DirectorySpec) else None
+
+
+def checked_key(key: str) -> str:
+    try:
+        return check_key(key)
+    except ValueError as error:
+        raise InvalidError(str(error)) from None

@@ -1,0 +1,225 @@
+"""Routes that take in a new job: its code, its large files, and the state of a job that it starts from."""
+
+import asyncio
+import mmap
+import secrets
+from contextlib import suppress
+
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+
+from ebbtide.base.text import size_text
+from ebbtide.control.core import records
+from ebbtide.control.core.commands import ConflictError, InvalidError, UnknownError
+from ebbtide.control.core.job import Job
+from ebbtide.control.shell.call import Call, TooLargeError
+from ebbtide.control.shell.routes.listings import store_use
+from ebbtide.control.shell.routes.objects import checked_key, chunk_slot, store_folder
+from ebbtide.job import values
+from ebbtide.job.spec import CheckpointRef
+from ebbtide.protocol import api
+from ebbtide.protocol.api import job_id
+from ebbtide.protocol.data import Upload, UploadRequest
+from ebbtide.store.bundle import FILES_SUFFIX
+from ebbtide.store.chunks import CHUNK_BYTES
+from ebbtide.store.origin import copy_states, size_of_copy
+from ebbtide.store.redundancy import DamagedError, put_twice
+
+_SUBMISSION_BYTES = api.MAX_CODE_BYTES * 4 // 3 + 16 * api.MAX_SPEC_BYTES
+_NAMED_IN_A_REFUSAL = 5
+_TURN_POLL_S = 0.25
+_spare_buffers: list[mmap.mmap] = []  # reused, since fresh pages cost more than filling them
+
+
+async def submit(call: Call) -> api.JobStatus:
+    """Stores the job's code and any starting state, and only then adds the job. A repeated key gives the same job."""
+    id, submission = job_id(call.key), await call.body(api.Submission, _SUBMISSION_BYTES)
+    if len(submission.code) > api.MAX_CODE_BYTES:
+        raise TooLargeError(f"the code takes {len(submission.code)} bytes, over the limit of {api.MAX_CODE_BYTES}")
+    async with call.leader.submitting.setdefault(id, asyncio.Lock()):  # so that only the first copy stores anything
+        return await _submit(call, id, submission)
+
+
+async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobStatus:
+    key, commands, spec = call.key, call.leader.commands, submission.spec
+    checksum = values.checksum([submission.code])
+
+    def vet(now: float) -> api.JobStatus | None:
+        job = commands.vet(key, spec, checksum, submission.from_job)
+        if job and submission.upload:
+            call.core.uploads.abandon(submission.upload)  # which does nothing if it is the job's own
+        return call.status(job) if job else None
+
+    if repeated := await call.apply([id], vet):
+        return repeated
+    source = None if submission.from_job is None else await call.find(submission.from_job)
+    if source:
+        commands.vet_source(spec, source)
+    await _check_room(call, 2 * len(submission.code) + (await _origin_bytes(call, source) if source else 0))
+    upload = await _upload_for(call, submission)
+    await call.leader.committed()
+    await call.stored(lambda: put_twice(call.leader.resources.blobs, records.code_key(id, upload), [submission.code]))
+    origin, damage = await _copy_origin(call, submission, source, id, upload) if source else (None, None)
+
+    def add(now: float) -> api.JobStatus:
+        job = commands.submit(now, key, spec, checksum, upload, source, origin)
+        if damage:
+            job.log.event(now, "start", f"it starts from an older checkpoint, since the newest is damaged: {damage}")
+        return call.status(job)
+
+    return await call.apply([id], add)
+
+
+async def begin_upload(call: Call) -> Upload:
+    """Opens an upload for a job's large files. The upload has no name if the job has been submitted already.
+
+    It waits while another copy of the submission is uploading, since that one will probably make the job.
+    The marker is an empty object. A client that can see it in the store's folder writes there directly.
+    """
+    job, request = job_id(call.key), await call.body(UploadRequest, 16 * api.MAX_SPEC_BYTES)
+
+    def is_new(_: float) -> bool:
+        return job not in call.core.jobs and not call.leader.commands.vet(call.key, request.spec, "")
+
+    def must_wait(now: float) -> bool:
+        return job in call.core.jobs or (now < waits_until and call.core.uploads.is_under_way(now, job))
+
+    def begin(now: float) -> str | None:
+        return None if must_wait(now) else call.core.uploads.begin(now, job)
+
+    waits_until = call.now + api.COPY_S / 2
+    while True:
+        if not await call.apply([job], is_new):
+            return Upload(None)
+        if not must_wait(call.now):
+            await _check_room(call, request.size)
+            if name := await call.leader.apply(begin):
+                break
+        await asyncio.sleep(_TURN_POLL_S)
+    await call.leader.committed()
+    marker = f"{records.code_key(job, name)}{FILES_SUFFIX}begun-{secrets.token_hex(8)}"
+    await call.stored(lambda: call.leader.resources.blobs.put(marker, []))
+    return Upload(name, store_folder(call), marker)
+
+
+async def write_object(call: Call) -> None:
+    """Stores one chunk of an upload."""
+    request, upload = call.request, call.request.match_info["upload"]
+    if request.content_length is None or request.content_length > CHUNK_BYTES:
+        raise TooLargeError(f"an object needs a Content-Length, of at most {CHUNK_BYTES} bytes")
+    key = checked_key(
+        records.code_key(await _keep_open(call, upload), upload) + FILES_SUFFIX + request.match_info["name"]
+    )
+
+    async with chunk_slot():
+        buffer = _spare_buffers.pop() if _spare_buffers else mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE)
+        size = await _receive(request, buffer)
+        await call.stored(lambda: call.leader.resources.blobs.put(key, [memoryview(buffer)[:size]]))
+        _spare_buffers.append(buffer)  # not in a `finally`: a cancelled request's thread may still read it
+
+
+async def abandon_upload(call: Call) -> None:
+    await call.leader.apply(lambda _: call.core.uploads.abandon(call.request.match_info["upload"]))
+
+
+async def _receive(request: web.Request, buffer: mmap.mmap) -> int:
+    size = 0
+    try:
+        async for part, _ in request.content.iter_chunks():
+            if size + len(part) > len(buffer):  # a compressed body can exceed its Content-Length
+                raise TooLargeError(f"an object takes at most {len(buffer)} bytes")
+            buffer[size : size + len(part)] = part
+            size += len(part)
+    except (web.RequestPayloadError, HttpProcessingError, ConnectionError) as error:
+        raise InvalidError(f"the body cannot be read: {str(error)[:200]}") from None
+    return size
+
+
+async def _upload_for(call: Call, submission: api.Submission) -> str:
+    """The upload under which to store the submission's code: the one that holds its large files, or else a new one."""
+    job = job_id(call.key)
+    if submission.upload is None:
+        return await call.leader.apply(lambda now: call.core.uploads.begin(now, job))
+    if await _keep_open(call, submission.upload) != job:
+        raise InvalidError(f"upload {submission.upload} was begun with another {api.KEY_HEADER}")
+    return submission.upload
+
+
+async def _keep_open(call: Call, upload: str) -> str:
+    """Renews the upload, and returns the id of the job that it is for."""
+    job = await call.leader.apply(lambda now: call.core.uploads.renew(now, upload))
+    if job is None:
+        raise UnknownError(
+            f"there is no upload {upload!r:.100}: it was idle for an hour, or an earlier job with this submission id "
+            "was deleted meanwhile. Submit the job again"
+        )
+    return job
+
+
+async def _check_room(call: Call, incoming_bytes: int) -> None:
+    """Refuses a new job whose data would use the space that is reserved for running jobs' checkpoints."""
+    use = await store_use(call, 0)
+    if use.free_bytes is None or use.free_bytes - incoming_bytes >= use.reserved_bytes:
+        return
+    largest = (await store_use(call, _NAMED_IN_A_REFUSAL)).largest
+    jobs = ", ".join(f"{job.id} ({job.name}, {size_text(job.stored_bytes)})" for job in largest)
+    advice = f"`ebbtide delete` frees what ended jobs store. The largest: {jobs}" if jobs else "No job has ended"
+    raise ConflictError(
+        f"the checkpoint store is nearly full: {size_text(use.free_bytes)} is free, of which "
+        f"{size_text(use.reserved_bytes)} is kept for running jobs, and this job needs {size_text(incoming_bytes)} "
+        f"to begin. {advice}"
+    )
+
+
+async def _origin_bytes(call: Call, source: Job) -> int:
+    """About how much room the copy needs in the checkpoint store."""
+
+    def measure() -> int:
+        for ref in source.restorable:
+            with suppress(DamagedError):
+                return size_of_copy(call.leader.resources.blobs, ref)
+        return 0
+
+    return await call.stored(measure)
+
+
+async def _copy_origin(
+    call: Call, submission: api.Submission, source: Job, job: str, upload: str
+) -> tuple[CheckpointRef, str | None]:
+    """Copies the source's newest intact checkpoint. Returns the copy, and a description of any damaged newer one.
+
+    Only a few copies run at once, which bounds the controller's memory.
+    """
+
+    def copy() -> tuple[CheckpointRef, str | None]:
+        # From an older checkpoint, a job that takes no step would compute the result of another iteration.
+        candidates = source.restorable[: 1 if submission.keep_iterating is False else None]
+        damage = None
+        for ref in candidates:
+            stopped = _goes_straight_to_result(submission, source, ref)
+            try:
+                return copy_states(call.leader.resources.blobs, ref, job, upload, stopped), damage
+            except DamagedError as error:
+                if ref not in source.restorable:
+                    raise ConflictError(
+                        f"job {source.id} saves faster than it can be copied; suspend it first"
+                    ) from None
+                damage = str(error)
+        has_older = len(source.restorable) > len(candidates)
+        advice = "; without --result-only the new job would start from an older checkpoint" if has_older else ""
+        raise ConflictError(f"the saved state of job {source.id} is damaged or has been deleted: {damage}{advice}")
+
+    return await call.stored(copy, call.leader.copies)
+
+
+def _goes_straight_to_result(submission: api.Submission, source: Job, ref: CheckpointRef) -> bool:
+    """A step changes the state before it votes, so the new code cannot be asked whether it would have stopped too.
+
+    If the source had stopped, one more step would change the answer. So the new job iterates only when told to, or
+    when the source has its result already and the parameters are new, as for a run that is being extended.
+    """
+    if submission.keep_iterating is not None:
+        return not submission.keep_iterating
+    if ref.final:
+        return submission.spec.params == source.spec.params
+    return ref.stopped

@@ -1,0 +1,224 @@
+"""Imports a job's file and builds the job, with the process arranged as it would be under `python job.py`.
+
+A job is named within a folder by its *entry*, which takes one of two forms:
+
+    dir/job.py:Class          a script: `dir` comes first on the import path
+    dir/./pkg/job.py:Class    the module `pkg.job`: as in rsync, `/./` marks where the part that counts begins
+"""
+
+import ast
+import importlib
+import importlib.util
+import inspect
+import io
+import marshal
+import multiprocessing
+import os
+import pkgutil
+import signal
+import sys
+from collections.abc import Collection, Iterable, Mapping
+from contextlib import ExitStack, chdir
+from functools import cached_property
+from importlib.machinery import BuiltinImporter, FrozenImporter, ModuleSpec, SourceFileLoader
+from pathlib import Path
+from types import ModuleType
+from typing import Any, Self
+
+from ebbtide.job.api import Job, JobError, count_blocks
+from ebbtide.job.process.position import tracker
+
+PACKAGE_MARK = "/./"
+_MAIN_NAMES = ("__main__", "__mp_main__")  # the second is what multiprocessing's processes call the main module
+
+
+def split_target(target: str) -> tuple[str, str]:
+    source, _, name = target.rpartition(":")
+    if not source or not name.isidentifier():
+        raise JobError(f"name a job as FILE.py:Class, not {target!r}")
+    return source, name
+
+
+def find_installed(name: str) -> ModuleSpec | None:
+    """The top-level module of this name that the process can import already. A mere folder does not count."""
+    try:
+        spec = importlib.util.find_spec(name)
+    except (ImportError, ValueError):
+        return None
+    return spec if spec and spec.origin else None
+
+
+def lies_in(module: object, folder: Path) -> bool:
+    """Whether the module comes from the folder, and not from a virtual environment that is kept there."""
+    attributes = getattr(module, "__dict__", {})  # an ordinary look-up would make a lazy module load
+    file = attributes.get("__file__")
+    places = [file] if isinstance(file, str) else getattr(attributes.get("__spec__"), "submodule_search_locations", ())
+    return any(is_within(Path(os.path.abspath(place)), folder) for place in places or ())
+
+
+def is_within(path: Path, folder: Path) -> bool:
+    return path.is_relative_to(folder) and not {"site-packages", "dist-packages"} & {*path.relative_to(folder).parts}
+
+
+class Program:
+    """A job's code.
+
+    While the context is entered, the process has the program's modules, `__main__`, import path, arguments, empty
+    standard input, working directory, signal handlers and start method. A worker enters once and stays.
+    """
+
+    def __init__(self, folder: str | os.PathLike[str], entry: str, unshipped: Iterable[str] = ()) -> None:
+        """`unshipped` names modules in the job's folder that a worker would not have."""
+        self._source, self._class_name = split_target(entry)
+        self.folder = Path(os.path.abspath(folder))
+        self.file = self.folder / self._source
+        if not self.file.is_file():
+            raise JobError(f"there is no Python file {self._source}")
+        _, in_package, module_path = f"/{self._source}".partition(PACKAGE_MARK)
+        parts = Path(module_path).with_suffix("").parts if in_package else ()
+        self._module_name = ".".join(parts).removesuffix(".__init__")
+        self.import_root = self.file.parents[len(parts) - 1] if parts else self.file.parent
+        # A module of a package may still import its neighbours as a script would, if nothing else has their names.
+        self._path = [str(self.import_root), *sys.path, *([str(self.file.parent)] if parts else [])]
+        # The job's own file may have any name, such as random.py, without hiding the installed module of that name.
+        yielding = {*unshipped, *([] if parts else [self.file.stem])}
+        self._installed = {name: spec for name in yielding if name.isidentifier() and (spec := find_installed(name))}
+        # Other files hide installed modules as they always do, even those that Ebbtide has imported for itself.
+        local = {module.name for module in pkgutil.iter_modules([str(self.import_root)])} - yielding - {"ebbtide"}
+        self._hiding = {
+            name for name in local if not (BuiltinImporter.find_spec(name) or FrozenImporter.find_spec(name))
+        }
+        self._exits = ExitStack()
+
+    def find_spec(self, name: str, *_: object) -> ModuleSpec | None:
+        """Called by the import system, ahead of any search of the path."""
+        return self._installed.get(name)
+
+    def __enter__(self) -> Self:
+        self._exits.enter_context(chdir(self.file.parent))
+        for number in signal.Signals:
+            self._exits.callback(_restore_handler, number, signal.getsignal(number))
+        start_method = multiprocessing.get_start_method(allow_none=True)
+        self._exits.callback(multiprocessing.set_start_method, start_method, force=True)
+        sys.meta_path.insert(0, self)
+        self._exits.callback(sys.meta_path.remove, self)
+        arguments = [str(self.file)]
+        replacements = {
+            "path": self._path,
+            "argv": arguments,
+            "orig_argv": [sys.executable, *arguments],
+            "stdin": sys.stdin if _is_empty(sys.stdin) else io.TextIOWrapper(io.BytesIO()),
+        }
+        for name, value in replacements.items():
+            self._exits.callback(setattr, sys, name, getattr(sys, name))
+            setattr(sys, name, value)
+        hidden = set(_MAIN_NAMES)
+        if self._hiding & sys.modules.keys():
+            hidden.update(name for name in sys.modules.copy() if name.partition(".")[0] in self._hiding)
+        outer = {name: sys.modules.pop(name) for name in hidden if name in sys.modules}
+        self._exits.callback(self._put_modules_away, set(sys.modules), outer)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._exits.close()
+
+    def _put_modules_away(self, before: set[str], outer: dict[str, ModuleType]) -> None:
+        new = sys.modules.keys() - before
+        for name in [name for name in new if name in _MAIN_NAMES or lies_in(sys.modules[name], self.folder)]:
+            del sys.modules[name]
+        sys.modules.update(outer)
+
+    def build(self, params: Mapping[str, Any], optional: Collection[str] = ()) -> Job:
+        """Imports the job's file and calls its class. The context must be entered. Raises JobError.
+
+        A parameter that is named in `optional` is left out if the class does not take it. `self.params` holds the rest.
+        """
+        multiprocessing.set_start_method(None, force=True)  # which a program may set only once
+        tracker.enter("load")
+        try:
+            return self._build(params, optional)
+        finally:
+            tracker.leave()
+
+    def _build(self, params: Mapping[str, Any], optional: Collection[str]) -> Job:
+        source, name = os.path.normpath(self._source), self._class_name
+        try:
+            module = self._import_module() if self._module_name else self._run_script()
+        except BaseException as error:
+            raise JobError.caused_by(error, f"{source} failed to load") from error
+        jobs = {key: item for key, item in vars(module).items() if isinstance(item, type) and issubclass(item, Job)}
+        if name not in jobs:
+            others = ", ".join(key for key, item in jobs.items() if item is not Job) or "none"
+            raise JobError(f"{source} has no subclass of ebbtide.Job called {name} (it has: {others})")
+        self.params = params = _taken_params(jobs[name], params, optional)
+        try:
+            job = jobs[name](**params)
+        except BaseException as error:
+            arguments = ", ".join(f"{key}={value!r:.200}" for key, value in params.items())
+            raise JobError.caused_by(error, f"{name}({arguments}) failed") from error
+        count_blocks(job)
+        return job
+
+    def _import_module(self) -> ModuleType:
+        self._new_main()  # without a file, so that a process pool's processes do not run it
+        module = importlib.import_module(self._module_name)
+        vars(sys.modules["__main__"])["__getattr__"] = lambda name: _public(module, name)  # for pickles of `python -m`
+        return module
+
+    def _run_script(self) -> ModuleType:
+        """The file becomes `__main__`, which is how pickle, multiprocessing and joblib expect to find a script."""
+        module, file = self._new_main(), str(self.file)
+        module.__file__, module.__loader__ = file, SourceFileLoader("__main__", file)
+        exec(marshal.loads(self._script), vars(module))  # a copy, which the interpreter specialises for this block
+        return module
+
+    @cached_property
+    def _script(self) -> bytes:
+        tree = _WithoutMainBlock().visit(ast.parse(self.file.read_bytes(), str(self.file)))
+        return marshal.dumps(compile(tree, str(self.file), "exec", dont_inherit=True))
+
+    def _new_main(self) -> ModuleType:
+        module = ModuleType("__main__")
+        sys.modules.update(dict.fromkeys(_MAIN_NAMES, module))
+        return module
+
+
+class _WithoutMainBlock(ast.NodeTransformer):
+    """Makes a script read `__name__` as multiprocessing's processes do, so that its main block is skipped.
+
+    Its functions and classes still belong to `__main__`. Joblib therefore sends them with the globals that they use.
+    """
+
+    def visit_Name(self, node: ast.Name) -> ast.expr:
+        if node.id == "__name__" and isinstance(node.ctx, ast.Load):
+            return ast.copy_location(ast.Constant(_MAIN_NAMES[1]), node)
+        return node
+
+
+def _restore_handler(number: int, handler: Any) -> None:
+    if handler is not None and signal.getsignal(number) is not handler:
+        signal.signal(number, handler)
+
+
+def _public(module: ModuleType, name: str) -> object:
+    if name.startswith("__"):
+        raise AttributeError(name)
+    return getattr(module, name)
+
+
+def _is_empty(stream: Any) -> bool:
+    try:
+        return os.path.samestat(os.fstat(stream.fileno()), os.stat(os.devnull))
+    except (AttributeError, OSError, ValueError):
+        return False
+
+
+def _taken_params(kind: type[Job], params: Mapping[str, Any], optional: Collection[str]) -> dict[str, Any]:
+    signature = inspect.signature(kind)
+    takes_any = any(one.kind is one.VAR_KEYWORD for one in signature.parameters.values())
+    taken = {key: params[key] for key in params if takes_any or key in signature.parameters or key not in optional}
+    try:
+        signature.bind(**taken)
+    except TypeError as error:
+        raise JobError(f"{kind.__name__}: {error}; it takes {', '.join(signature.parameters) or 'none'}") from None
+    return taken

@@ -1,0 +1,185 @@
+"""Works out which files of a user's project a job needs, by reading its imports. It runs none of the user's code."""
+
+import ast
+import gc
+import os
+import threading
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+from importlib.machinery import EXTENSION_SUFFIXES
+from pathlib import Path
+
+from msgspec import Struct
+
+from ebbtide.job.api import JobError
+from ebbtide.job.loading.program import PACKAGE_MARK, find_installed, split_target
+
+_PARSING = threading.Lock()  # held while the garbage collector is switched off
+
+
+class SeenImports(Struct, frozen=True):
+    """What a job imported from its project when it was really built, which reading its source may not reveal."""
+
+    modules: list[str] = []  # top-level names
+    folders: list[str] = []  # that the job added to `sys.path`
+
+
+@dataclass(frozen=True)
+class Plan:
+    """The files to ship."""
+
+    root: Path  # the folder that becomes the top of the bundle
+    file: Path  # the job's own; its folder is the working directory
+    entry: str  # relative to `root`, in a form that `Program` describes
+    files: list[Path]
+    size: int  # bytes, before compression
+
+
+@dataclass
+class _Needs:
+    """What one Python file asks for."""
+
+    modules: list[str] = field(default_factory=list)  # dotted names, imported absolutely
+    levels: int = 0  # how many packages its relative imports climb
+    patterns: list[str] = field(default_factory=list)  # its `BUNDLE` list
+
+
+def plan(target: str, include: Iterable[str | os.PathLike[str]] = (), seen: SeenImports | None = None) -> Plan:
+    """Chooses FILE.py, the modules of its project that it imports, and `include`: files, folders or glob patterns."""
+    source, name = split_target(target)
+    main = Path(os.path.abspath(source))
+    if main.suffix != ".py" or not main.is_file():
+        raise JobError(f"there is no Python file {source}")
+    try:
+        needs = _read_needs(main)
+    except (SyntaxError, ValueError) as error:
+        raise JobError(f"{main} is not valid Python: {error}") from None
+    seen, patterns = seen or SeenImports(), [os.fspath(pattern) for pattern in include]
+    given_root, marked, _ = source.rpartition(PACKAGE_MARK)
+    package_root = Path(os.path.abspath(given_root or "/")) if marked else _find_package_root(main, needs)
+    files = _gather(main, package_root, patterns, seen)
+    root = Path(os.path.commonpath([package_root or main.parent, *(file.parent for file in files)]))
+    entry = str(main.relative_to(root))
+    if package_root:
+        entry = "/".join([*package_root.relative_to(root).parts, ".", str(main.relative_to(package_root))])
+    return Plan(root, main, f"{entry}:{name}", sorted(files), sum(file.stat().st_size for file in files))
+
+
+def parse(source: str | bytes, name: str) -> ast.Module:
+    """Parses with the garbage collector off, since a collection is what lets another thread run in mid-parse.
+
+    Before Python 3.11.8 the parse fails if that thread parses anything too, as `numpy.load` does (CPython's gh-106905).
+    """
+    with _PARSING:
+        was_enabled = gc.isenabled()
+        gc.disable()
+        try:
+            return ast.parse(source, name)
+        finally:
+            if was_enabled:
+                gc.enable()
+
+
+def _read_needs(file: Path) -> _Needs:
+    needs = _Needs()
+    for node in ast.walk(parse(file.read_bytes(), str(file))):
+        match node:
+            case ast.Import(names=aliases):
+                needs.modules += [alias.name for alias in aliases]
+            case ast.ImportFrom(module=str(module), names=aliases, level=0):
+                needs.modules += [f"{module}.{alias.name}" for alias in aliases]
+            case ast.ImportFrom(level=level):
+                needs.levels = max(needs.levels, level)
+            case ast.Assign(targets=[ast.Name(id="BUNDLE")], value=ast.List(elts=items) | ast.Tuple(elts=items)):
+                needs.patterns += [str(item.value) for item in items if isinstance(item, ast.Constant)]
+    needs.modules = [module for module in needs.modules if module.partition(".")[0] != "ebbtide"]
+    return needs
+
+
+def _find_package_root(main: Path, needs: _Needs) -> Path | None:
+    """The folder from which `python -m` would run the file, or None if the file runs as a script."""
+    parents = main.parents
+    depth = min(needs.levels, len(parents) - 1)
+    for module in needs.modules:
+        top = module.partition(".")[0]
+        if _find_module(top, [main.parent]):
+            continue
+        for height, folder in enumerate(parents[1:], start=1):
+            if height > depth and (found := _find_module(top, [folder])) and _holds(found, module):
+                # The job imports either its own package, or something from the folder where the user stands.
+                installed = find_installed(top)
+                elsewhere = installed is not None and not Path(str(installed.origin)).is_relative_to(found)
+                if found == parents[height - 1] or (folder == Path.cwd() and not elsewhere):
+                    depth = height
+                    break
+    while 0 < depth < len(parents) - 1 and (parents[depth] / "__init__.py").is_file():
+        depth += 1
+    return parents[depth] if depth else None
+
+
+def _find_module(name: str, folders: Sequence[Path]) -> Path | None:
+    """The file or package folder that `import name` would find in these folders."""
+    for folder in folders:
+        if (folder / name / "__init__.py").is_file():
+            return folder / name
+        for suffix in (*EXTENSION_SUFFIXES, ".py"):
+            if (folder / f"{name}{suffix}").is_file():
+                return folder / f"{name}{suffix}"
+    return next((folder / name for folder in folders if (folder / name).is_dir() and not find_installed(name)), None)
+
+
+def _holds(found: Path, module: str) -> bool:
+    """A folder without `__init__.py` counts as the package only if it has the submodule that is imported."""
+    if found.is_file() or (found / "__init__.py").is_file():
+        return True
+    inner = module.split(".")[1:2]
+    return bool(inner and (_find_module(inner[0], [found]) or (found / inner[0]).is_dir()))
+
+
+def _gather(main: Path, package_root: Path | None, patterns: list[str], seen: SeenImports) -> set[Path]:
+    home = package_root or main.parent
+    folders = [home, main.parent, *map(Path, seen.folders)]
+    wanted = [main, *(path for pattern in patterns for path in _match(pattern, [main.parent], home))]
+    if package_root and ((own := home / main.relative_to(home).parts[0]) / "__init__.py").is_file():
+        wanted.append(own)
+    modules, searched = list(seen.modules), {"ebbtide"}
+    chosen: set[Path] = set()
+    while wanted or modules:
+        for top in {module.partition(".")[0] for module in modules} - searched:
+            searched.add(top)
+            wanted += [found for folder in folders if (found := _find_module(top, [folder]))]
+        files, wanted, modules = {file for path in wanted for file in _files(path)} - chosen, [], []
+        chosen |= files
+        for file in files:
+            try:
+                needs = _read_needs(file) if file.suffix == ".py" else _Needs()
+            except (SyntaxError, ValueError):  # if the job imports this file, Python reports the mistake
+                continue
+            modules += needs.modules
+            wanted += [path for item in needs.patterns for path in _match(item, [main.parent, file.parent], home)]
+            if package_root and needs.levels and file.is_relative_to(home):
+                modules.append(file.relative_to(home).parts[0])
+    return chosen
+
+
+def _match(pattern: str, folders: Sequence[Path], home: Path) -> list[Path]:
+    """What the pattern matches in the first of the folders where it matches anything."""
+    if not Path(os.path.abspath(folders[0] / pattern)).is_relative_to(home):
+        raise JobError(f"cannot ship {pattern}: it is outside the job's folder, {home}")
+    for folder in folders:
+        path = Path(os.path.abspath(folder / pattern))
+        if path.is_relative_to(home) and (
+            found := [path] if path.exists() else [*home.glob(str(path.relative_to(home)))]
+        ):
+            return found
+    raise JobError(f"cannot ship {pattern}: nothing in {folders[0]} matches it")
+
+
+def _files(path: Path) -> Iterator[Path]:
+    """The file itself, or the files in a folder, less caches and hidden ones."""
+    if path.is_file():
+        yield path
+    elif path.is_dir():
+        for child in path.iterdir():
+            if not child.name.startswith(".") and child.name != "__pycache__":
+                yield from _files(child)

@@ -1,0 +1,77 @@
+"""Packs a job's files into a zip, its *bundle*, and unpacks them wherever the job is to run."""
+
+import io
+import os
+import shutil
+import stat
+import zipfile
+import zlib
+from pathlib import Path
+from typing import IO
+
+from ebbtide.job.api import JobError
+from ebbtide.job.loading.project import Plan
+
+SMALL_FILE_BYTES = 1 << 20  # a larger file is neither compressed, nor copied for each process
+
+
+def write(chosen: Plan, file: IO[bytes]) -> None:
+    """Streams the bundle into a file, which need not be seekable. The same files always give the same bytes.
+
+    Each file is read twice, and refused if it has changed. Its time stamp alone would miss a write that had begun
+    already, or one through a memory map.
+    """
+    try:
+        versions = list(map(version_of, chosen.files))
+        with zipfile.ZipFile(file, "w") as zipped:
+            for path in chosen.files:
+                member, status = zipfile.ZipInfo(str(path.relative_to(chosen.root))), path.stat()
+                member.filename.encode()
+                member.external_attr = (stat.S_IFREG | (status.st_mode & 0o777)) << 16
+                member.compress_type = zipfile.ZIP_STORED if status.st_size > SMALL_FILE_BYTES else zipfile.ZIP_DEFLATED
+                with open(path, "rb") as source, zipped.open(member, "w", force_zip64=True) as destination:
+                    shutil.copyfileobj(source, destination, SMALL_FILE_BYTES)
+        for path, version, member in zip(chosen.files, versions, zipped.infolist(), strict=True):
+            if _crc_of(path) != member.CRC or version_of(path) != version:
+                raise JobError(f"{path} changed while it was being shipped; try again once it is whole")
+    except UnicodeError as error:
+        raise JobError(f"cannot ship {path}: {error}") from None
+    except (FileNotFoundError, PermissionError) as error:
+        raise JobError(f"cannot ship {error.filename}: {error}") from None
+
+
+def version_of(path: Path | str) -> tuple[int, int, int]:
+    status = os.stat(path)
+    return status.st_ino, status.st_size, status.st_mtime_ns
+
+
+def _crc_of(path: Path) -> int:
+    crc = 0
+    with open(path, "rb") as file:
+        while data := file.read(SMALL_FILE_BYTES):
+            crc = zlib.crc32(data, crc)
+    return crc
+
+
+def unpack(archive: IO[bytes] | bytes | memoryview, folder: str | os.PathLike[str]) -> None:
+    """Extracts a bundle, from memory or from a seekable file, and gives each file the mode that it was shipped with."""
+    try:
+        with zipfile.ZipFile(io.BytesIO(archive) if isinstance(archive, bytes | memoryview) else archive) as zipped:
+            for member in zipped.infolist():
+                path = zipped.extract(member, folder)  # which strips ".." and a leading "/" from the name
+                if stat.S_ISREG(mode := member.external_attr >> 16):  # older bundles record no file type, and no mode
+                    os.chmod(path, (mode & 0o777) | stat.S_IRUSR)
+    except zipfile.BadZipFile as error:
+        raise JobError(f"the job's code is not a valid zip: {error}") from None
+
+
+def copy_for_one_process(shipped: Path, folder: Path) -> None:
+    """Makes a copy of the unpacked files, in which a process can write or compile without meeting any other.
+
+    Large files are linked.
+    """
+
+    def copy(source: str, destination: str) -> None:
+        (shutil.copy if os.path.getsize(source) <= SMALL_FILE_BYTES else os.link)(source, destination)
+
+    shutil.copytree(shipped, folder, copy_function=copy, dirs_exist_ok=True)

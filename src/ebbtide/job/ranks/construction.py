@@ -1,0 +1,87 @@
+"""Notes how each job object was constructed, so that `ebbtide.run` can construct it again for each block."""
+
+import os
+import random
+import weakref
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+from functools import wraps
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+if TYPE_CHECKING:
+    from ebbtide.job.ranks.effects import Effects
+
+_MOST_TWISTS = 2000  # of 624 words each
+_unseeded = [random.getstate()]
+os.register_at_fork(after_in_child=lambda: _unseeded.append(random.getstate()))
+
+
+class Record(NamedTuple):
+    """How one job object was constructed."""
+
+    arguments: tuple[tuple[Any, ...], dict[str, Any]]
+    checksums: dict[str, bytes]  # a hash of each attribute, as the constructor left it
+    effects: "Effects"
+
+
+_records: dict[int, Record] = {}
+_recording = ContextVar("recording", default=True)
+
+
+@contextmanager
+def unrecorded() -> Iterator[None]:
+    token = _recording.set(False)
+    try:
+        yield
+    finally:
+        _recording.reset(token)
+
+
+def recorded(constructor: Callable[..., None]) -> Callable[..., None]:
+    """Wraps the `__init__` of a job's class, so that `record_of` knows each object that it constructs."""
+
+    @wraps(constructor)
+    def construct(job: Any, /, *args: Any, **kwargs: Any) -> None:
+        if not _recording.get():
+            return constructor(job, *args, **kwargs)
+        from ebbtide.job.ranks.effects import Effects  # it imports NumPy, which `ebbtide` itself does without
+
+        effects = Effects(job, (args, kwargs))
+        with unrecorded():  # the constructors of its base classes
+            constructor(job, *args, **kwargs)
+        effects.conclude()
+        _records[id(job)] = Record((args, kwargs), checksums_of(job, vars(job)), effects)
+        weakref.finalize(job, _records.pop, id(job), None)
+
+    return construct
+
+
+def record_of(job: Any) -> Record | None:
+    return _records.get(id(job))
+
+
+def checksums_of(job: Any, values: dict[Any, Any]) -> dict[Any, bytes]:
+    from ebbtide.job.ranks.objects import Fingerprint
+
+    def name_of(obj: Any) -> str | None:
+        unchanging = type(obj).__name__ in ("SuperLU", "CPUDispatcher", "Logger")  # blocks need not construct these
+        return "self" if obj is job else type(obj).__name__ if unchanging else None
+
+    checksums = {name: Fingerprint([value], (), name_of) for name, value in values.items()}
+    # What cannot be copied counts by its identity, so that each block has to construct its own.
+    return {
+        name: checksum.digest + b"%d" % (0 if checksum.savable else id(values[name]))
+        for name, checksum in checksums.items()
+    }
+
+
+def random_is_seeded() -> bool:
+    """Whether the global generator of `random` has left the sequence that it was in when Ebbtide was imported."""
+    generator, words = random.Random(), random.getstate()[1][:-1]
+    generator.setstate(_unseeded[-1])
+    for _ in range(_MOST_TWISTS):
+        if generator.getstate()[1][:-1] == words:
+            return False
+        generator.getrandbits(624 * 32)
+    return True

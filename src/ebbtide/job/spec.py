@@ -1,0 +1,62 @@
+"""What a job is, as everyone outside its own code sees it."""
+
+from typing import Any, Literal
+
+from msgspec import Struct
+
+MAX_BLOCKS = 65_536
+MAX_WORKERS = 2048  # of one job, so that the record of its tasks fits one write
+ORIGIN_TERM = 0  # a job's own attempts are numbered from 1
+
+# Which variables a job takes from the job that it starts from: those that had changed, less the cache, unless the two
+# jobs start one at different values; all that had changed; or none.
+Variables = Literal["changed", "saved", "new"]
+
+
+class Limits(Struct, frozen=True):
+    """The sizes that a job may take, how much later than its fixed-size run it may end, and what it may use up."""
+
+    workers: int
+    min_workers: int
+    max_workers: int
+    stretch: float = 1.10
+    max_time_s: float | None = None  # the job is suspended once it has held workers for this many real seconds in all
+    max_cost: float | None = None  # or once it has used this many machine-minutes
+
+
+class JobSpec(Struct, frozen=True):
+    """What was submitted: the job's code, its arguments and how to size it."""
+
+    name: str
+    entry: str  # "file.py:Class", inside the job's code bundle
+    params: dict[str, Any]  # keyword arguments of the class
+    blocks: int
+    limits: Limits
+    policy: str
+    policy_options: dict[str, float] = {}
+    stall_s: float = 600.0  # an iteration that takes longer than this counts as hung
+    variables: Variables = "changed"  # if it starts from another job
+
+
+class CheckpointRef(Struct, frozen=True):
+    """Names a stored manifest, which holds the state after `iteration` whole iterations."""
+
+    iteration: int
+    term: int
+    key: str
+    checksum: str
+    final: bool = False  # the job has ended, and the manifest holds its result
+    stopped: bool = False  # every block has voted to stop, so only the result is left to compute
+    unsaved_files: bool = False  # its workers had files that were not stored, so it cannot complete a suspension
+    size_bytes: int = 0  # of the objects that a later checkpoint replaces; 0 if not known
+    unused_libraries: tuple[str, ...] = ()  # as in its manifest
+
+    @property
+    def is_origin(self) -> bool:
+        """Whether this is another job's state, which no attempt of this job has made."""
+        return self.term == ORIGIN_TERM
+
+    @property
+    def rank(self) -> tuple[int, int, bool, bool]:
+        """A job's record moves only to a checkpoint of higher rank."""
+        return self.iteration, self.term, self.stopped, self.final

@@ -1,0 +1,75 @@
+"""Promise 5: when capacity runs out, a job keeps running at its current size, and with the cores that it has."""
+
+from bisect import bisect_left, bisect_right
+from statistics import median
+
+from .attempts import Attempt
+from .checks import Checks
+from .reading import Event
+from .records import JobRecord
+
+STALL_S = 30.0  # the shortest boot: a job that waited for a machine would stand still for longer
+STALL_ITERATIONS = 20
+ROUNDING = 1e-3  # cores
+
+
+def judge_sizes(checks: Checks, records: list[Event]) -> None:
+    """Checks that no job lost workers or cores that it still wanted, unless one of its machines was draining."""
+    draining: set[str] = set()
+    machines_of: dict[str, set[str]] = {}
+    for event in records:
+        kind = event["e"]
+        if kind == "leading":
+            draining |= {machine for machine, state in event["states"].items() if state == "draining"}
+        elif kind == "pool" and event["kind"] == "draining":
+            draining.add(event["machine"])
+        elif kind == "inherited":
+            machines_of[event["job"]] = set(event["seats"].values())
+        elif kind == "assignment":
+            job, before, size = event["job"], event["before"], len(event["workers"])
+            if 0 < before <= event["wanted"] and draining.isdisjoint(machines_of.get(job, ())):
+                checks["keeps-size"].expect(
+                    size >= before,
+                    "job %s wanted %d workers, and was cut from %d to %d",
+                    *(job, event["wanted"], before, size),
+                )
+                _judge_claim(checks, event, event.get("claim") or size)
+            machines_of.setdefault(job, set()).update(event["workers"].values())
+        elif kind == "claim" and event["claim"] is not None:  # None is a whole core for each worker
+            _judge_claim(checks, event, event["claim"])
+
+
+def _judge_claim(checks: Checks, event: Event, claim: float) -> None:
+    if "had_cores" in event:  # a history from 0.3.0 has no claims
+        had, wanted = event["had_cores"], event["wanted_cores"]
+        checks["keeps-claim"].expect(
+            claim >= min(had, wanted) - ROUNDING,
+            "job %s wanted %.2f cores, and its claim was cut from %.2f to %.2f",
+            *(event["job"], wanted, had, claim),
+        )
+
+
+def refusals(clouds: list[Event]) -> list[float]:
+    """The times at which the cloud granted fewer machines than a launch asked for."""
+    return sorted(event["t"] for event in clouds if event["e"] == "launch" and len(event["machines"]) < event["count"])
+
+
+def judge_attempt(
+    checks: Checks, attempt: Attempt, record: JobRecord, refused: list[float], injected: list[Event], end: float
+) -> None:
+    """Checks that the attempt kept iterating whenever the cloud refused machines, unless a fault explains a stall."""
+    iterations = attempt.lines_of["iteration"]
+    if not iterations or not refused:
+        return
+    ends = [event["t"] for event in iterations]
+    final = any(event["final"] for event in attempt.lines_of["offer"])
+    ends.append(ends[-1] if final else max(ends[-1], record.closed.get(attempt.number, end)))
+    allowed_s = max(STALL_S, STALL_ITERATIONS * median(event["wall_s"] for event in iterations))
+    for at in refused[bisect_right(refused, ends[0]) : bisect_left(refused, ends[-1])]:
+        place = bisect_left(ends, at)
+        since, until = ends[place - 1], ends[place]
+        stalled = until - since > allowed_s
+        if not (stalled and any(since - allowed_s <= fault["at"] <= until for fault in injected)):
+            checks["keeps-running"].expect(
+                not stalled, "%s stood still for %.0f s while the cloud had no machines", attempt, until - since
+            )

@@ -1,0 +1,189 @@
+"""Promise 2: a saved checkpoint is whole and stays saved, and a crash rolls the job back to exactly that checkpoint."""
+
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Mapping
+from itertools import accumulate
+
+from .attempts import SETUP, Attempt
+from .checks import Checks
+from .reading import Event
+from .records import ENDED, JobRecord
+
+
+def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, resumes: int) -> None:
+    """Checks that the controllers' record of the job only ever moved forward.
+
+    `damaged` says that an injector damaged one of the job's checkpoints, which is the only excuse for skipping one.
+    `resumes` counts the requests to resume the job. Each allows it to be reopened once after a failure or cancellation.
+    """
+    attempt, assignment, ended = 1, 0, None
+    last: Event | None = record.origin
+    for event in record.events:
+        match event["e"]:
+            case "saved" | "resaved":
+                checks["saved-forward"].expect(
+                    event["term"] == attempt and not ended and _rank(event) > _rank(last),
+                    "job %s: attempt %d saved iteration %d, when the record stood at attempt %d and iteration %d",
+                    *(job, event["term"], event["iteration"], attempt, _rank(last)[0]),
+                )
+                last = event
+            case "term":
+                expect, restore = checks["rollback"].expect, event["restore"]
+                expect(
+                    event["term"] == attempt + 1 and not ended, "job %s: attempt %d is out of turn", job, event["term"]
+                )
+                known = _key(restore) == _key(record.origin) or _key(restore) in record.saved
+                older = damaged and _rank(restore) < _rank(last) and known
+                expect(
+                    _key(restore) == _key(last) or older,
+                    "job %s: attempt %d was to begin from %s, but the last saved was %s",
+                    *(job, event["term"], _key(restore), _key(last)),
+                )
+                attempt, last = event["term"], restore
+            case "assignment":
+                assignment = event["number"]
+            case "ended":
+                ended = event["state"]
+            case "reopened":
+                may = ended == event["was"] and ended != "completed" and resumes > 0
+                checks["reopened"].expect(may, "job %s was %s, and was reopened unasked", job, ended or "unfinished")
+                ended, resumes = None, resumes - 1
+            case "inherited":
+                newest = event["checkpoints"][-1] if event["checkpoints"] else record.origin
+                if ended not in (None, "completed") and event["term"] > attempt and resumes > 0:
+                    # A leader has reopened the job, and died before it could say so.
+                    ended, resumes = None, resumes - 1
+                whole = event["term"] >= attempt and (event["assignment"] or 0) >= assignment
+                checks["inherited"].expect(
+                    whole and (_rank(newest) >= _rank(last) or damaged) and ended in (None, event["state"]),
+                    "job %s: leader %d found it %s in attempt %d, assignment %s, at %s; it had been in %d, %d, at %s",
+                    *(job, event["leader"], event["state"], event["term"], event["assignment"], _key(newest)),
+                    *(attempt, assignment, _key(last)),
+                )
+                attempt, last, assignment = event["term"], newest, event["assignment"] or 0
+                ended = event["state"] if event["state"] in ENDED else None
+
+
+def judge_takeovers(checks: Checks, events: list[Event]) -> None:
+    """Checks that each new leader knew of every unfinished job."""
+    known: set[str] = set()
+    for event in events:
+        if event["e"] == "leading":
+            # An ended job may have been archived just before the old leader died, so only unfinished jobs are expected.
+            lost = sorted(known.difference(event["jobs"]))
+            checks["inherited"].expect(not lost, "leader %d knows nothing of jobs %s", event["leader"], lost)
+        elif event["e"] == "reopened":
+            known.add(event["job"])
+        elif event["e"] in ("request", "inherited", "ended") and event["job"]:
+            if event.get("state") in ENDED:
+                known.discard(event["job"])
+            elif event["e"] == "inherited" or event["action"].startswith("submit "):
+                known.add(event["job"])
+
+
+def judge_attempts(checks: Checks, job: str, record: JobRecord, attempts: Mapping[int, Attempt], damaged: bool) -> None:
+    """Checks that each checkpoint was whole, and that each attempt began from the right one."""
+    for number in {ref["term"] for ref in record.saved.values()}:
+        if checks["complete"].expect(
+            number in attempts, "job %s: attempt %d saved, and has left no record", job, number
+        ):
+            refs = [ref for ref in record.saved.values() if ref["term"] == number]
+            _checkpoints(checks, attempts[number], refs, record.restores.get(number))
+    deleted_before = 0
+    for number, attempt in sorted(attempts.items()):
+        if checks["complete"].expect(number in record.restores, "%s is in no controller's record", attempt):
+            restore = record.restores[number]
+            _beginning(checks, attempt, restore)
+            if restore and restore != record.origin and not damaged:
+                checks["kept"].expect(
+                    restore["iteration"] >= deleted_before, "%s began from a deleted checkpoint", attempt
+                )
+        deleted_before = max([deleted_before, *(event["keep_from"] for event in attempt.lines_of["sweep"])])
+    if not damaged:
+        newest = max((ref["iteration"] for ref in record.saved.values()), default=0)
+        checks["kept"].expect(
+            deleted_before <= newest, "job %s: its last checkpoint, of iteration %d, was deleted", job, newest
+        )
+
+
+def judge_client(checks: Checks, events: list[Event], records: Mapping[str, JobRecord]) -> None:
+    """Checks that what one client was told had been recorded, and never went backwards.
+
+    One client has one clock, so its lines show which answers it already had when it asked again.
+    """
+    told = defaultdict(list)
+    for event in events:
+        if event["e"] == "status":
+            told[event["job"]].append(event)
+    for job, answers in told.items():
+        record = records.get(job) or JobRecord()
+        recorded = {None, *(ref["iteration"] for ref in record.saved.values())}
+        answers.sort(key=lambda answer: answer["t"])
+        times = [answer["t"] for answer in answers]
+        # A job that has ended goes on only in a higher attempt.
+        positions = [((answer["term"], answer["state"] in ENDED), answer["saved"] or 0) for answer in answers]
+        highest = list(accumulate([((0, False), 0), *positions], lambda a, b: (max(a[0], b[0]), max(a[1], b[1]))))
+        for answer, position in zip(answers, positions, strict=True):
+            true = answer["saved"] in recorded and answer["term"] <= record.attempt
+            checks["told"].expect(
+                true and (answer["state"] not in ENDED or answer["state"] == record.endings.get(answer["term"])),
+                "job %s: a client was told %s, attempt %d and saved %s, which no controller recorded",
+                *(job, answer["state"], answer["term"], answer["saved"]),
+            )
+            before = highest[bisect_left(times, answer["asked"])]
+            checks["told"].expect(
+                position[0] >= before[0] and position[1] >= before[1],
+                "job %s: a client that knew of ((attempt, ended), saved) = %s was then told %s",
+                *(job, before, position),
+            )
+
+
+def _checkpoints(checks: Checks, attempt: Attempt, refs: list[Event], restore: Event | None) -> None:
+    expect = checks["saved-whole"].expect
+    offered = {(event["key"], event["iteration"], event["final"]) for event in attempt.lines_of["offer"]}
+    copies: defaultdict[int, dict[int, list[int] | None]] = defaultdict(dict)
+    for task, worker in attempt.workers.items():
+        for event in worker.lines_of["copied"]:
+            on_boundary = event["after"] == event["iteration"] - 1
+            copies[event["iteration"]][task] = event["blocks"] if on_boundary else None
+    for ref in refs:
+        iteration = ref["iteration"]
+        expect((ref["key"], iteration, ref["final"]) in offered, "%s never stored %s", attempt, ref["key"])
+        if restore and restore.get("stopped"):
+            only_result = ref["final"] and iteration == restore["iteration"] and not attempt.lines_of["iteration"]
+            expect(only_result, "%s took more steps, though it began after the job's last", attempt)
+            continue
+        epoch = attempt.epoch_of(iteration - 1)
+        expect(
+            epoch and copies[iteration] == epoch.blocks,
+            "%s: iteration %d was saved, though its blocks were not each copied by their owner at that boundary",
+            *(attempt, iteration),
+        )
+
+
+def _beginning(checks: Checks, attempt: Attempt, restore: Event | None) -> None:
+    if (first_epoch := attempt.epochs.get(0)) is None:
+        return
+    expect, first = checks["rollback"].expect, restore["iteration"] if restore else SETUP
+    expect(first_epoch.first == first, "%s began at iteration %d, not at %d", attempt, first_epoch.first, first)
+    for task, worker in attempt.workers.items():
+        fetched = worker.lines_of["restoring"]
+        if restore is None or task not in first_epoch.blocks:
+            expect(not fetched, "%s: task %d restored state that it should not have", attempt, task)
+        elif worker.runs or fetched:
+            stem = restore["key"].rpartition("-")[0]  # names the job, the iteration and the attempt
+            found = [
+                (event["iteration"], event["blocks"], {key.rpartition("-")[0] for key in event["keys"]})
+                for event in fetched
+            ]
+            right = found == [(first, first_epoch.blocks[task], {stem})]
+            expect(right, "%s: task %d did not restore its blocks from %s alone", attempt, task, restore["key"])
+
+
+def _rank(ref: Event | None) -> tuple[int, int, bool, bool]:
+    return (ref["iteration"], ref["term"], ref.get("stopped", False), ref["final"]) if ref else (SETUP, 0, False, False)
+
+
+def _key(ref: Event | None) -> str:
+    return str(ref["key"]) if ref else "setup"

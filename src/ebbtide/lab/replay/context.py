@@ -1,0 +1,55 @@
+"""What the parts of a running replay share: its cluster, its clock and its kind of error."""
+
+import asyncio
+import time
+from dataclasses import dataclass, field
+
+from ebbtide.base.history import History
+from ebbtide.client import Client
+from ebbtide.cloud.simulated.client import SimulatedProvider
+from ebbtide.cluster import Cluster, ClusterError
+from ebbtide.lab.workload.format import Workload
+
+
+class ReplayError(ClusterError):
+    """The replay could not be run. The message is fit to show to a user."""
+
+
+@dataclass(frozen=True)
+class Clock:
+    """Converts between Unix times and the workload's seconds."""
+
+    origin: float
+    speed: float
+
+    def seconds(self, at: float) -> float:
+        return (at - self.origin) * self.speed
+
+    @property
+    def now_s(self) -> float:
+        return self.seconds(time.time())
+
+    async def sleep(self, seconds: float) -> None:
+        await asyncio.sleep(seconds / self.speed)
+
+    async def sleep_until(self, second: float) -> None:
+        await self.sleep(second - self.now_s)
+
+
+@dataclass(frozen=True)
+class ReplayContext:
+    """The workload being replayed, and the connections to the cluster that runs it."""
+
+    workload: Workload
+    cluster: Cluster
+    cloud: SimulatedProvider
+    client: Client  # tries each controller only once, so that no thread outlives the replay
+    clock: Clock
+    history: History
+    real: bool = False  # whether jobs spend their costs on computing, instead of sleep
+    names: dict[str, str] = field(default_factory=dict)  # of the jobs submitted so far, by id
+
+    @property
+    def poll_s(self) -> float:
+        """Real seconds between two looks at the cluster."""
+        return min(max(2 / self.clock.speed, 0.1), 1.0)

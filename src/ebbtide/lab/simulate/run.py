@@ -1,0 +1,90 @@
+"""`simulate`: a whole workload in virtual time."""
+
+import os
+from collections.abc import Callable, Mapping
+
+from ebbtide.autoscale.registry import DEFAULT_POLICY, make_policy
+from ebbtide.lab.simulate.faults import Faults
+from ebbtide.lab.simulate.job import Charges
+from ebbtide.lab.simulate.shards import Shard, Shards
+from ebbtide.lab.simulate.world import Trace, World
+from ebbtide.lab.workload.format import Workload
+from ebbtide.lab.workload.report import WorkloadReport
+from ebbtide.scheduler.settings import PoolSettings
+
+AFTERMATH_S = 120.0  # what still runs this long after the last job is reported as left
+GIVE_UP_S = 2 * 3600.0  # with no job running for this long, and no change to come, the rest are reported unfinished
+JOBS_PER_PROCESS = 12
+MOST_PROCESSES = 16
+PROGRESS_S = 60
+
+Progress = Callable[[float, int], None]  # the virtual time, and how many jobs have finished
+
+
+def simulate(
+    workload: Workload,
+    policy: str = DEFAULT_POLICY,
+    options: Mapping[str, float] | None = None,
+    *,
+    processes: int | None = None,
+    charges: Charges | None = None,
+    settings: PoolSettings | None = None,
+    trace: Trace | None = None,
+    on_progress: Progress | None = None,
+) -> WorkloadReport:
+    """The same arguments give the same report, whatever `processes` is. Raises ValueError for a bad policy."""
+    anchored = not make_policy(policy, options).rebalances
+    if processes is None:
+        processes = max(1, min(len(os.sched_getaffinity(0)), MOST_PROCESSES, len(workload.jobs) // JOBS_PER_PROCESS))
+    elif processes < 1:
+        raise ValueError(f"processes must be 1 or more, not {processes}")
+    cloud = workload.cloud
+    settings = settings or PoolSettings(cloud.slots_per_machine, cloud.quota, cloud.boot_s[1])
+    shards = Shards(Shard(workload, policy, options or {}, charges or Charges()), processes)
+    try:
+        world = World(workload, settings, shards, anchored, trace)
+        faults = Faults(workload, world)
+        _play(workload, world, faults, on_progress)
+        world.cores.close()
+    finally:
+        shards.close()
+
+    minutes = sum(machine.minutes(world.now) for machine in world.cloud.inventory.machines.values())
+    parts = {part: seconds / cloud.slots_per_machine / 60 for part, seconds in world.slot_seconds.items()}
+    counts = world.counts
+    details = {
+        "minutes": {part: round(m, 2) for part, m in (parts | {"rounding": minutes - sum(parts.values())}).items()},
+        "machines_launched": len(world.cloud.inventory.machines),
+        "launch_calls": world.cloud.launch_calls,
+        "moves": counts["moves"],
+        "claim_changes": counts["claims"],
+        "workers_started": counts["workers_started"],
+        "coordinator_moves": counts["coordinator_moves"],
+        "machines_per_job": round(counts["job_machine_seconds"] / max(1, counts["job_seconds"]), 2),
+    }
+    return WorkloadReport(
+        mode="simulate",
+        policy=policy,
+        machine_minutes=minutes,
+        machines_left=len(world.cloud.running),
+        longest_leak_s=world.cloud.longest_leak_s,
+        faults_fired=faults.fired,
+        jobs=world.outcomes,
+        workload=workload.name,
+        details=details,
+    )
+
+
+def _play(workload: Workload, world: World, faults: Faults, on_progress: Progress | None) -> None:
+    active_s = max(workload.cloud.capacity[-1][0], *(job.submit_s for job in workload.jobs))
+    while not world.done and world.now < active_s + GIVE_UP_S:
+        world.skip_idle_time(faults.next_at_s)
+        faults.strike()
+        world.tick()
+        if on_progress and world.now % PROGRESS_S == 0:
+            on_progress(world.now, sum(outcome.finished_s is not None for outcome in world.outcomes))
+        if any(run.machines() for run in world.runs.values()):
+            active_s = max(active_s, world.now)
+    end_s = world.now + AFTERMATH_S
+    while world.cloud.running and world.now < end_s:
+        world.tick()

@@ -1,0 +1,61 @@
+"""Whether a job is late, or is going to be, and where its time has gone. All times are policy seconds."""
+
+from typing import NamedTuple
+
+from ebbtide.model.load import Load
+
+HORIZON_S = 300.0  # how far ahead lateness is foretold
+YOUNG_S = 60.0  # until then, a job that is behind by its start-up and gaining is not yet called late
+
+
+class Times(NamedTuple):
+    """A job's time by the wall, without its first boot and its suspensions."""
+
+    total_s: float
+    starting_s: float  # of the total: until its first iteration
+    finishing_s: float  # from the end of its last iteration, until its result was stored
+    restarted: bool = False  # it has rolled back or been suspended
+
+
+def cautious_slack_s(load: Load, stretch: float, time_s: float) -> float:
+    """The time that a job could still lose even if its baseline were overestimated. Users and policies see this."""
+    return stretch * (load.baseline_s - load.doubt_s) - time_s
+
+
+def lateness(load: Load, times: Times, stretch: float, ended: bool, can_speed_up: bool) -> str | None:
+    """A sentence for the job's owner, or None if the job is on time and set to stay so.
+
+    A job that `can_speed_up` is spending slack on purpose, and its policy will add workers before the slack runs out.
+    """
+    if not load.iterations or load.baseline_s <= 0:
+        return None
+    # The iteration under way has not been added to the baseline yet.
+    total_s = times.total_s - (0.0 if ended else load.iteration_s)
+    slack_s = stretch * load.baseline_s - total_s
+    allowed_s = stretch * (load.serial_s + load.credit_s + load.work_s * load.fixed_share)
+    measured_s = load.serial_s + load.overhead_s + load.work_s * load.share
+    losing = 1 - allowed_s / measured_s if load.settled and measured_s > 0 else 0.0  # seconds of slack, each second
+    if slack_s < 0 and (ended or total_s > YOUNG_S or slack_s < losing * YOUNG_S):
+        verdict = f"late: {total_s / load.baseline_s:.2f} times its fixed-size time, over the limit of {stretch:.2f}"
+    elif not ended and not can_speed_up and 0 <= slack_s < losing * HORIZON_S:
+        has_slack = cautious_slack_s(load, stretch, times.total_s) >= 0
+        verdict = f"will be late in about {slack_s / losing:.0f} s" if has_slack else "out of slack, and losing time"
+    else:
+        return None
+    return f"{verdict}; {_causes(load, times._replace(total_s=total_s))}"
+
+
+def _causes(load: Load, times: Times) -> str:
+    """The largest parts of the time that the job has taken beyond its baseline."""
+    outside_s = times.starting_s + times.finishing_s if times.restarted else times.total_s - load.wall_s
+    computing_s = load.wall_s - load.lost_s - load.core_wait_s
+    losses = {
+        "starting and storing the result": outside_s - load.setup_s,
+        "Ebbtide's overhead and pauses": load.lost_s,
+        "rollbacks and restarts": times.total_s - outside_s - load.wall_s,
+        "waiting for shared cores": load.core_wait_s,
+        "fewer or slower workers than its fixed size": computing_s - (load.baseline_s - load.setup_s),
+    }
+    worst = sorted(losses, key=losses.__getitem__, reverse=True)
+    named = [cause for cause in worst if losses[cause] >= losses[worst[0]] / 4] or worst[:1]
+    return "it has lost " + " and ".join(f"{losses[cause]:.1f} s to {cause}" for cause in named)

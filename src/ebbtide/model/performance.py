@@ -1,0 +1,329 @@
+"""Turns a job's block timings into its load, its baseline estimate and its partition maps.
+
+The model lives in the coordinator, and each iteration costs it a few array passes. The more expensive work, such as
+learning the blocks' weights, is done once every few samples, or sooner after a surprise.
+"""
+
+import statistics
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+import numpy.ma  # NumPy would load these two on first use, for tens of milliseconds, with every worker waiting
+import numpy.random
+from numpy.typing import NDArray
+
+from ebbtide.job.spec import Limits
+from ebbtide.model.layout import PartitionMap
+from ebbtide.model.load import Load
+from ebbtide.model.repartition import Repartitioner
+from ebbtide.model.sampling import SAMPLE_S, SampleAverages, SampleFilter, SampleWindow
+from ebbtide.model.scaling import Forecast
+from ebbtide.model.state import ModelState
+from ebbtide.model.timing import TINY_S, FixedSizeTimer, Sample
+from ebbtide.partition.assignment import Neighbours
+
+CALIBRATION = 8  # samples under the fixed-size run's own conditions, at the start
+# Serial time shows a machine's speed only if it varies by less than the first part of itself, and takes the second part
+# of an iteration: a few microseconds after a reduction say nothing.
+STEADY_SERIAL, SUBSTANTIAL_SERIAL = 0.1, 0.01
+
+
+class Usage(NamedTuple):
+    """What one iteration took of the machines that it shares with other jobs."""
+
+    used_s: float = 0.0  # core-seconds that other jobs could not have had, over all workers
+    core_wait_s: float = 0.0  # the part of the iteration's wall time that was lost in waiting for the core scheduler
+    turns: int = 0  # stretches of computing, over all workers
+    sent_bytes: int = 0  # over all workers
+    memory_bytes: int = 0  # of the largest worker; 0 if it was not measured this time
+
+
+NO_USAGE = Usage()
+
+
+class _SizeEffects(NamedTuple):
+    """What the model expects of the job's present size."""
+
+    contention: float = 1.0  # a block's cost, over its cost at the fixed size
+    contention_error: float = 0.0  # relative
+    best_share: float = 0.0  # under a good partition map; 0 until the weights are known
+
+
+class PerformanceModel:
+    """One job's model. The coordinator calls `place` for each partition map, and `observe` for each iteration.
+
+    `load` reports the estimates, `plan` and `rebalance` propose maps, and `snapshot` gives the state to be saved.
+    """
+
+    def __init__(self, blocks: int, limits: Limits, saved: bytes | None = None) -> None:
+        self._state = state = ModelState.new(blocks) if saved is None else ModelState.decode(saved, blocks)
+        self._limits = limits
+        self._timer = FixedSizeTimer(state, limits.workers)
+        self._filter, self._window, self._averages = SampleFilter(state), SampleWindow(), SampleAverages(state)
+        self._forecast, self._at_size = Forecast(), _SizeEffects()
+        self._repartitioner = Repartitioner(state)
+        self._layout: PartitionMap | None = None
+        self._layout_before: PartitionMap | None = None  # kept after a move, until the moved blocks have been timed
+        self._usage = NO_USAGE  # of the newest iteration
+        self._worker_bytes = 0
+        self._recalibrate()
+
+    # What the coordinator tells the model.
+
+    def configure(self, limits: Limits, rebalances: bool) -> None:
+        """Takes the job's limits, and whether its policy lets blocks move to even out the load."""
+        self._repartitioner.set_rebalancing(rebalances)
+        if limits != self._limits:
+            self._limits = limits
+            self._timer.set_fixed_size(limits.workers)
+            self._recalibrate()
+
+    def place(self, owners: NDArray[np.int32], machines: Mapping[int, str]) -> None:
+        """Sets the task that owns each block, from the next observed iteration on. `machines` is by task."""
+        before, self._layout = self._layout, PartitionMap(owners, machines)
+        self._layout_before = oldest = self._layout_before or before
+        if before is None or before.size != self._layout.size:
+            self._averages.resized()
+        self._state.slow_machines.keep([*self._layout.names, *(oldest.names if oldest else ())])
+        self._repartitioner.cancel_review()
+        self._filter.drop_batch()
+        self._recalibrate()
+
+    def describe(self, partners: Mapping[int, Sequence[int]], block_bytes: Mapping[int, int]) -> None:
+        """Updates part of the neighbour graph and of the sizes of the blocks' state."""
+        self._repartitioner.describe(partners, block_bytes)
+
+    def probed(self, probes_s: Mapping[int, float], machine_cores: int) -> None:
+        """Takes the times of the workers' speed probes, by task, before the iteration in which they ran."""
+        assert self._layout
+        self._state.speeds.add(probes_s, self._layout.machines)
+        self._timer.update_speeds(self._layout, machine_cores)
+
+    def slept(self) -> None:
+        """Most workers' blocks slept instead of computing, so the machines' speeds no longer affect their times."""
+        if self._state.speeds.machines:
+            self._state.speeds.forget()
+            self._recalibrate()
+
+    def moved(self, pause_s: float, blocks: int) -> None:
+        """Takes the measured cost of a finished change of map."""
+        self._state.pauses.add(float(pause_s), int(blocks))
+
+    def started(self, overhead_s: float) -> None:
+        """Takes the time that Ebbtide itself needed to start, connect and fill the job's first workers."""
+        self._state.record_start(max(float(overhead_s), 0.0))
+
+    def add_setup(self, seconds: float, workers: int) -> None:
+        """Adds to the baseline what loading the job, its setup or its result took on this many workers."""
+        self._state.add_setup(seconds * min(workers / self._timer.fixed_size, 1.0))
+
+    def observe(
+        self,
+        wall_s: float,
+        timings: NDArray[np.float32],
+        disturbed: bool,
+        messages_s: float = 0.0,
+        cold: bool = False,
+        usage: Usage = NO_USAGE,
+    ) -> float:
+        """Takes one iteration: seconds in user code by [phase, block]. A handoff, copy or restore `disturbed` it.
+
+        `messages_s` is what an ideal MPI would have added to the busiest workers' time. The iteration is `cold` if it
+        is some worker's first, in which that worker may have compiled what the fixed-size run compiled only once.
+
+        Returns the seconds of the busiest workers' time that were put down to a cold start or a stall, and not to work.
+        """
+        state, layout, timer = self._state, self._layout, self._timer
+        if layout is None:
+            raise RuntimeError("the performance model must be told the partition map before the first iteration")
+        state.add_usage(float(wall_s), float(usage.used_s), float(usage.core_wait_s))
+        self._usage, self._worker_bytes = usage, usage.memory_bytes or self._worker_bytes
+        wall_s = float(wall_s - usage.core_wait_s)  # all below is about the job, and not about its neighbours
+        cold = cold and state.baseline.iterations > 0
+        usable = self._filter.accepts(wall_s, disturbed) and not cold
+        if len(timings) != timer.phases.count or (self._window.is_empty and not self._filter.is_batching):
+            timer.phases.classify(timings, timer.fixed_size)
+        seen = timer.measure(layout, wall_s, timings)
+        busy_s = (timer.uncorrected_work_s(seen, timings) + seen.busiest_serial_s) / layout.size
+
+        # A long iteration is checked for slow machines before it counts. Short ones are checked once they are a sample.
+        if wall_s >= SAMPLE_S and not cold and self._check_machines(layout, seen, usable):
+            seen = timer.measure(layout, wall_s, timings)
+        stalled = not cold and self._filter.is_stall(seen)
+        usable &= not stalled
+        fixed_s, serial_s = self._fixed_size_times(seen, cold, stalled)
+        compute_s = fixed_s / self._at_size.contention + serial_s
+        busiest_s = seen.busiest_s + seen.busiest_serial_s
+        doubted_s = busiest_s * (1 - (fixed_s + serial_s + TINY_S) / (seen.fixed_s + seen.serial_s + TINY_S))
+        state.add_computing(compute_s, busy_s, lost_s=max(wall_s - busiest_s - float(messages_s), 0.0) + doubted_s)
+        if timer.has_fixed_size_map and not (cold or stalled):
+            messages_s = self._measure_messages(float(messages_s), compute_s, busiest_s, wall_s, usable)
+        else:
+            messages_s = state.baseline.messages_s(compute_s)
+
+        sample = self._filter.batch(seen) if usable else None
+        if sample and (wall_s >= SAMPLE_S or not self._check_machines(layout, sample, usable=True)):
+            self._add_sample(layout, sample)
+        at_size = self._at_size
+        state.baseline.add(layout.size, fixed_s, serial_s + messages_s, at_size.contention, at_size.contention_error)
+        return doubted_s
+
+    # What the coordinator asks the model.
+
+    def plan(self, workers: Mapping[int, str]) -> NDArray[np.int32]:
+        """The owner of each block among these tasks, each of which gets at least one block."""
+        return self._repartitioner.plan(self._layout, workers)
+
+    def rebalance(self) -> NDArray[np.int32] | None:
+        """A new map for the same workers, if it would repay the move."""
+        if self._layout is None:
+            return None
+        return self._repartitioner.rebalance(self._layout, self._averages.share.mean, self._at_size.best_share)
+
+    def block_graph(self, target: NDArray[np.int32]) -> tuple[NDArray[np.float64], Neighbours] | None:
+        """The blocks' weights and neighbours, for a caller that would rearrange this map. None if it must not."""
+        weights = self._state.weights
+        if not self._repartitioner.rebalances or not weights.seen or self._timer.is_fixed_size_map(target):
+            return None
+        return weights.denoised(), self._repartitioner.neighbours
+
+    def load(self) -> Load:
+        state, layout, averages, usage = self._state, self._layout, self._averages, self._usage
+        size, serial_block = layout.size if layout else 0, self._timer.phases.serial_block
+        return Load(
+            iterations=state.baseline.iterations,
+            size=size,
+            baseline_s=state.baseline.total_s,
+            doubt_s=state.baseline.doubt_s(state.fixed_jitter.mean),
+            wall_s=state.wall_s,
+            lost_s=state.lost_s,
+            setup_s=state.setup_s,
+            busy_s=state.busy_s,
+            used_s=state.used_s,
+            core_wait_s=state.core_wait_s,
+            samples=state.samples,
+            settled=averages.samples_at_size,
+            iteration_s=state.iteration_s.mean + averages.core_wait_s.mean,
+            work_s=state.work_s,
+            serial_s=state.serial_s.mean,
+            overhead_s=state.overhead_s.mean,
+            credit_s=state.baseline.messages_s(state.last_compute_s),
+            share=averages.share.mean * self._at_size.contention,
+            fixed_share=state.fixed_share.mean,
+            curve=self._forecast.curve,
+            miss=state.miss.mean or 1.0,
+            pause_s=self._repartitioner.pause_s(len(state.weights.mean) / 4, size or self._timer.fixed_size),
+            start_s=state.start_s,
+            state_bytes=self._repartitioner.state_bytes,
+            serial_machine=layout.names[layout.hosts[serial_block]] if layout and serial_block is not None else "",
+            turn_s=(state.work_s + state.serial_s.mean) / int(usage.turns) if usage.turns else 0.0,
+            sent_bytes=float(usage.sent_bytes),
+            worker_bytes=int(self._worker_bytes),
+            memory_bound=state.contention.memory_bound,
+            slow_machines=self._timer.machines_worth_leaving,
+            calibrating=state.samples < CALIBRATION,
+        )
+
+    def snapshot(self) -> bytes:
+        """The state to save with each checkpoint. Without it, a rollback would count work twice."""
+        return self._state.encode()
+
+    # The steps of `observe`.
+
+    def _check_machines(self, layout: PartitionMap, seen: Sample, usable: bool) -> bool:
+        """Looks for machines that have slowed down or recovered. True if any machine's slowness has changed."""
+        state, weights, machines, changed = self._state, self._state.weights, self._state.slow_machines, False
+        if not weights.seen:
+            return False
+        before, self._layout_before = (self._layout_before, None) if usable else (None, self._layout_before)
+        if before is not None:
+            left = layout.changed_machine(before)
+            changed = machines.compare_leavers(seen.times, weights, left, before.hosts, before.names)
+        if changed:
+            self._window.clear()
+        elif len(layout.names) > 1:
+            if before or machines.slowness or self._averages.share.surprised_by(seen.busiest_s / seen.work_s):
+                changed = machines.compare(seen.times, 1, weights, layout.hosts, layout.names)
+        elif state.serial_s.surprised_by(seen.serial_s) and self._serial_time_shows_speed():
+            usual_work_s, usual_serial_s = map(statistics.median, zip(*state.recent, strict=True))
+            serial_ratio = (seen.serial_s + TINY_S) / (usual_serial_s + TINY_S)
+            work_ratio = seen.work_s / self._at_size.contention / usual_work_s
+            changed = machines.compare_serial(layout.names[0], serial_ratio, work_ratio)
+        if changed:
+            self._recalibrate()
+            self._window.shorten()
+            self._repartitioner.request_review()
+        return changed
+
+    def _serial_time_shows_speed(self) -> bool:
+        serial_s, least_s = self._state.serial_s, SUBSTANTIAL_SERIAL * self._state.iteration_s.mean
+        return serial_s.spread < STEADY_SERIAL * serial_s.mean and serial_s.mean > least_s
+
+    def _fixed_size_times(self, seen: Sample, cold: bool, stalled: bool) -> tuple[float, float]:
+        """The parallel and the serial seconds that the fixed-size run would have taken.
+
+        A stalled iteration counts as a usual one, and a cold one counts for no more than the one before it.
+        """
+        state, contention = self._state, self._at_size.contention
+        if stalled:
+            return state.fixed_share.mean * state.work_s * contention, seen.serial_s
+        part = state.last_compute_s / (seen.fixed_s / contention + seen.serial_s + TINY_S) if cold else 1.0
+        return seen.fixed_s * min(part, 1.0), seen.serial_s * min(part, 1.0)
+
+    def _measure_messages(
+        self, messages_s: float, compute_s: float, busiest_s: float, wall_s: float, usable: bool
+    ) -> float:
+        """The time for messages that counts towards the baseline, in an iteration under the fixed-size run's map."""
+        state = self._state
+        # A slow machine also lengthens the waits for it, so those are scaled down as the computing was.
+        messages_s *= min(compute_s / (busiest_s + TINY_S), 1.0)
+        # The first iteration overlaps the setup, and a late report makes the next iteration seem short.
+        if usable and state.baseline.iterations:
+            state.baseline.measure_messages(compute_s, min(messages_s, max(wall_s - busiest_s, state.overhead_s.mean)))
+        return min(messages_s, wall_s - busiest_s)
+
+    def _add_sample(self, layout: PartitionMap, seen: Sample) -> None:
+        state = self._state
+        surprised = self._averages.add(seen, self._at_size.best_share, float(self._usage.core_wait_s))
+        if state.contention.learn(layout.size, self._timer.fixed_size, seen.work_s / state.speeds.level_s):
+            self._recalibrate()
+        state.add_sample(seen.work_s / self._at_size.contention, seen.serial_s)
+        if (window := self._window.add(seen.times, is_first=not state.weights.seen)) is not None:
+            self._learn_weights(layout, window)
+        elif surprised:
+            self._window.shorten()
+
+    def _learn_weights(self, layout: PartitionMap, window: NDArray[np.float64]) -> None:
+        """Updates the blocks' weights from a window of samples, unless a slow machine explains what has changed."""
+        state, weights, timer = self._state, self._state.weights, self._timer
+        # The newest sample shows a recent change at its full size. A mild change shows only in the sum of several.
+        if weights.seen and any(
+            state.slow_machines.compare(times, samples, weights, layout.hosts, layout.names)
+            for times, samples in ((window[-1], 1), (window.sum(axis=0), len(window)))
+        ):
+            self._recalibrate()
+            self._repartitioner.request_review()
+            return
+        weights.learn(window)
+        timer.update_weights()
+        # A worker is taken to go through its state once between two waits. Workers that sleep have timed no probe.
+        passes = max(self._usage.turns / layout.size, 1.0) if state.speeds.machines else 0.0
+        denser = min(int(np.bincount(layout.task_hosts).max()), timer.machine_cores) > timer.fixed_size
+        state_bytes = self._repartitioner.state_bytes
+        refitted = state.contention.expect(state_bytes / timer.fixed_size, passes * state_bytes / state.work_s, denser)
+        if refitted or self._forecast.is_stale(weights):
+            self._recalibrate()
+        self._repartitioner.check_balance(layout)
+
+    def _recalibrate(self) -> None:
+        """Updates everything that is derived from the contention, the machines' speeds, the weights and the map."""
+        state, layout, fixed = self._state, self._layout, self._timer.fixed_size
+        contention = state.contention
+        state.baseline.correct(contention, fixed)
+        if state.weights.seen:
+            self._forecast.update(state.weights, contention, self._limits)
+        if layout is not None:
+            self._timer.update_map(layout)
+            size, best_share = layout.size, self._forecast.share(layout.size)
+            self._at_size = _SizeEffects(contention.factor(size, fixed), contention.error(size, fixed), best_share)

@@ -1,1 +1,0 @@
-"""Authenticated links between processes."""

@@ -1,1 +1,0 @@
-"""How large a job should be, and which worker should own which block."""

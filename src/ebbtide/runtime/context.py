@@ -1,0 +1,30 @@
+"""What an agent hands to a process that it has just forked."""
+
+import socket
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from ebbtide.job.ranks.rank import Ranks
+from ebbtide.protocol.control import LaunchSpec, TaskOrder
+from ebbtide.runtime.core_table import Cores
+from ebbtide.runtime.worker.workdir import WorkingDirectory
+from ebbtide.transport.network import Network
+
+
+@dataclass(frozen=True)
+class TaskContext:
+    """Everything that a worker or coordinator is given as it starts."""
+
+    order: TaskOrder
+    launch: LaunchSpec
+    machine: str
+    network: Network
+    listener: socket.socket  # bound and listening
+    controllers: list[str]
+    cores: Cores
+    ranks: Ranks | str | None  # builds a worker's blocks; a string says why the job would not load
+    serving: Callable[[], None]  # renews the machine's lease, without blocking: call it while the job makes progress
+    scratch: Path = Path()  # a worker's own folder, which is removed when it ends
+    load_s: float = 0.0  # how long the job's import and constructor took in this process
+    workdir: WorkingDirectory | None = None  # only a worker has one

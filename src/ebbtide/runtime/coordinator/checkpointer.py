@@ -1,0 +1,230 @@
+"""Decides when to take a checkpoint, and collects the workers' parts of the one in progress.
+
+The coordinator orders a checkpoint in a `Go`. Each member copies its blocks at that boundary and sends a `Part`. When
+all parts are in, the coordinator stores a manifest, and offers the checkpoint to the controller to record.
+"""
+
+import math
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from ebbtide.arithmetic.libraries import OPTIONAL, unused_by_both
+from ebbtide.job.spec import ORIGIN_TERM, CheckpointRef
+from ebbtide.protocol.control import SAVE_EVERY_S, Directive
+from ebbtide.protocol.peer import Go, PaceUpload, Part, SaveOrder
+from ebbtide.runtime.actions import DiscardRolledBack, FetchManifest, Send, Sweep, WriteMarker
+from ebbtide.runtime.coordinator.rounds import EpochLayout
+from ebbtide.runtime.coordinator.unrecorded import Unrecorded
+from ebbtide.store.blobs import means_full
+from ebbtide.store.checkpoint import Draft, Extent, Manifest, Piece
+from ebbtide.transport.pacing import UploadPriority
+
+COPY_SHARE = 0.005  # the share of a worker's core that copying and storing may take
+STORE_SHARE = 1 / 3  # the share of the time for which a job may keep the store busy
+NOTICE_SHARE = 0.4  # workers are warned this share of the interval ahead, to get memory for their copies
+LONGEST_WAIT_S = 120.0  # the longest that a checkpoint waits for a lengthy handoff to end
+LEAVERS_CRAWL_S = 30.0  # a departing worker waits for its upload, and its machine may be about to be preempted
+REBALANCE_ITERATIONS = 6  # about as many as a rebalance takes
+CLEAR_SHARE = 1 / 4  # at most this share of the interval is kept free of rebalances on each side of a copy
+INLINE_BYTES = 16 << 20  # the most data of one checkpoint that passes through the coordinator; more counts as large
+
+
+@dataclass
+class _Save:
+    """The checkpoint in progress."""
+
+    iteration: int
+    final: bool
+    stopped: bool
+    unstored: set[int]
+    stores_files: bool
+    unsaved_files: bool
+    unused_libraries: tuple[str, ...] = tuple(OPTIONAL)
+    model: bytes = b""
+    began: float = 0.0
+    cpu_s: float = 0.0
+    priority: UploadPriority | None = None  # as the workers were last told
+    priority_since: float = 0.0
+    crawled_s: float = 0.0
+    pieces: list[Piece] = field(default_factory=list)
+    extents: list[Extent] = field(default_factory=list)
+
+
+class Checkpointer:
+    """Makes one checkpoint at a time. Each builds on the one before, and so publishes that one's output too."""
+
+    def __init__(self, attempt: int, speed: float) -> None:
+        self.base: Manifest | None = None  # the checkpoint that this attempt began from, or the last that it took
+        self.due_at = 0.0
+        self.unrecorded = Unrecorded()
+        self.has_final_states = False  # `base` holds the states after the job's last iteration
+        self.result_ordered = False  # the checkpoint with the result has been ordered
+        self.trouble: str | None = None  # why the store is delaying a call
+        self.interval_s = SAVE_EVERY_S / speed
+        self._gap_s = 0.0  # from the last checkpoint to `due_at`
+        self._postponed_at = self._move_over_at = -math.inf
+        self._attempt, self._speed = attempt, speed
+        self._to_restore: list[Piece] = []  # the pieces of a small checkpoint, until the workers are sent them
+        self._room_made_at: int | None = None  # the directive's `keep_from` when the store was last found full
+        self._save: _Save | None = None
+
+    @property
+    def idle(self) -> bool:
+        return self._save is None
+
+    @property
+    def may_begin(self) -> bool:
+        return self.idle and self.unrecorded.has_room
+
+    @property
+    def all_recorded(self) -> bool:
+        return self.idle and self.unrecorded.offer is None
+
+    @property
+    def unstored(self) -> set[int]:
+        """Workers whose part is not stored yet, and so cannot be released."""
+        return self._save.unstored if self._save else set()
+
+    def follow(self, directive: Directive) -> list[Sweep]:
+        """Once the controller has recorded a checkpoint, older ones can be deleted."""
+        self.interval_s = directive.save_every_s / self._speed
+        return [Sweep(directive.keep_from)] if self.unrecorded.recorded(directive.saved) else []
+
+    def delayed(self, cause: str) -> None:
+        self.trouble = cause
+
+    def make_room(self, directive: Directive) -> list[DiscardRolledBack | Sweep]:
+        """Deletes what it may if the store is full. The controller then gives up the older checkpoint too."""
+        if not means_full(self.trouble) or directive.keep_from == self._room_made_at:
+            return []
+        self._room_made_at, sweep = directive.keep_from, Sweep(directive.keep_from)
+        return [sweep] if directive.keeps_output else [DiscardRolledBack(directive.restore), sweep]
+
+    def inherit(self, base: Manifest | None, due_at: float) -> None:
+        """Continues the previous coordinator's schedule."""
+        self.base, self.due_at = base, due_at
+
+    def fetch(self, ref: CheckpointRef) -> FetchManifest:
+        self.has_final_states = ref.stopped
+        return FetchManifest(ref, INLINE_BYTES)
+
+    def fetched(self, manifest: Manifest, pieces: list[Piece]) -> None:
+        self.base, self._to_restore, self.trouble = manifest, pieces, None
+
+    def start(self, now: float, go: Go, layout: EpochLayout) -> list[Send]:
+        """Sends the attempt's first `Go`. After a restore it says where each member's blocks are stored."""
+        self.due_at = now + self.interval_s
+        if self.base is None:
+            return [Send(layout.members, go)]
+        shares: dict[int, tuple[list[Extent], list[Piece]]] = {task: ([], []) for task in layout.members}
+        for extent in self.base.extents:
+            shares[layout.epoch.owners[extent.block]][0].append(extent)
+        for piece in self._to_restore:
+            shares[layout.epoch.owners[piece.block]][1].append(piece)
+        self._to_restore = []
+        go = replace(go, stopped=self.has_final_states, new_constants=self.base.term == ORIGIN_TERM)
+        return [Send([task], replace(go, restore=where, pieces=pieces)) for task, (where, pieces) in shares.items()]
+
+    def due(self, now: float, resizing: bool, worker_bytes: float, lengthy: bool = False) -> bool:
+        """Whether a periodic checkpoint is due.
+
+        A large one is postponed during a resize, for one interval at most, since it would compete for bandwidth and
+        delay the release of workers. It is postponed for longer during a `lengthy` handoff.
+        """
+        if (resizing or lengthy) and worker_bytes > INLINE_BYTES:
+            self._postponed_at = now
+            if lengthy:
+                self._move_over_at = now + NOTICE_SHARE * self.interval_s
+        return now >= self._next_at()
+
+    def near(self, now: float) -> bool:
+        """Whether a checkpoint is so near that workers should get memory ready for their copies."""
+        return self.idle and now + NOTICE_SHARE * self.interval_s > self._next_at()
+
+    def holds_rebalance(self, now: float, worker_bytes: float, iteration_s: float) -> bool:
+        """Whether a rebalance should wait, because a large copy has just been made or is about to be."""
+        clear_s = min(REBALANCE_ITERATIONS * iteration_s, CLEAR_SHARE * max(self.interval_s, self._gap_s))
+        last_at = self.due_at - self._gap_s
+        return worker_bytes > INLINE_BYTES and min(abs(now - last_at), abs(now - self._next_at())) < clear_s
+
+    def _next_at(self) -> float:
+        wanted_at = max(self.due_at, self._postponed_at + NOTICE_SHARE * self.interval_s)
+        for_move_s = min(self._move_over_at - self.due_at, LONGEST_WAIT_S)
+        return min(wanted_at, self.due_at + max(self.interval_s, self._gap_s, for_move_s))
+
+    def order(
+        self, iteration: int, members: list[int], stopped: bool = False, files: bool = False, leavers: bool = False
+    ) -> SaveOrder:
+        """Begins a checkpoint. `stopped` says that the iterations are over.
+
+        With `files`, the members also store the files that the job has written. `leavers` says that former members may
+        still be storing theirs.
+        """
+        final = self.result_ordered = self.has_final_states
+        self._save = _Save(iteration, final, stopped, set(members), files, leavers)
+        constants = not final and (self.base is None or self.base.term == ORIGIN_TERM)
+        return SaveOrder(constants, INLINE_BYTES // len(members), files)
+
+    def pace_upload(self, now: float, awaited: bool, moving: bool, leaving: bool, job_bytes: float) -> list[Send]:
+        """Tells the workers, on any change, how much of the network a large upload may take.
+
+        It yields to the job's messages, nearly stops while blocks are `moving`, and hurries if it is `awaited`.
+        """
+        save = self._save
+        if save is None or job_bytes <= INLINE_BYTES:
+            return []
+        if save.priority == "minimal" and save.began:
+            save.crawled_s += now - max(save.priority_since, save.began)
+        crawls = moving and not (leaving and save.crawled_s > LEAVERS_CRAWL_S)
+        priority: UploadPriority = "full" if awaited else "minimal" if crawls else "background"
+        told, save.priority, save.priority_since = save.priority, priority, now
+        return [] if told == priority else [Send(sorted(save.unstored), PaceUpload(priority))]
+
+    def awaits(self, iteration: int) -> bool:
+        """Whether the checkpoint in progress is of the boundary before `iteration`."""
+        return self._save is not None and self._save.iteration == iteration
+
+    def reach(self, now: float, model: bytes) -> None:
+        """Every member is at the checkpoint's boundary."""
+        assert self._save
+        self._save.began, self._save.model = now, model
+
+    def cancel(self) -> None:
+        """The job has ended at the checkpoint's boundary, so no worker has copied anything for it."""
+        self._save = None
+
+    def add(self, task: int, part: Part) -> Draft | None:
+        """Takes a worker's part. Returns the draft of the whole checkpoint once all parts are in."""
+        save = self._save
+        assert save and part.iteration == save.iteration
+        save.unstored.remove(task)
+        save.pieces += part.pieces
+        save.extents += part.extents
+        save.cpu_s = max(save.cpu_s, part.cpu_s)
+        save.unsaved_files |= part.has_files and not save.stores_files
+        save.unused_libraries = unused_by_both(save.unused_libraries, part.unused_libraries)
+        if save.unstored:
+            return None
+        pieces, save.pieces = save.pieces, []
+        if save.final:
+            assert self.base
+            save.extents += self.base.blocks
+        facts = save.final, save.stopped, save.unsaved_files, save.unused_libraries
+        return Draft(save.iteration, self._attempt, pieces, save.extents, self.base, save.model, *facts)
+
+    def marker_written(self, closed: bool) -> None:
+        self.unrecorded.marker_written(closed)
+        if self.idle:
+            self.trouble = None  # the marker was the call that the store had delayed
+
+    def committed(self, now: float, ref: CheckpointRef, manifest: Manifest) -> list[WriteMarker]:
+        """The manifest is stored. The next checkpoint is timed by what this one cost."""
+        save = self._save
+        assert save
+        # After an outage the time taken says nothing about the store's load, and much work is unsaved.
+        store_s = 0.0 if self.trouble else now - save.began - save.crawled_s
+        self._gap_s = max(self.interval_s, save.cpu_s / COPY_SHARE, store_s / STORE_SHARE)
+        self.due_at = save.began + self._gap_s
+        self._save, self.base, self.trouble, self.has_final_states = None, manifest, None, ref.stopped
+        return self.unrecorded.add(ref)

@@ -1,0 +1,120 @@
+"""A task's calls to the checkpoint store. They run in background threads, and are retried until the store answers."""
+
+import asyncio
+import contextlib
+import functools
+import threading
+import time
+from collections.abc import Callable, Sequence
+from typing import ParamSpec, TypeVar
+
+from ebbtide.runtime.context import TaskContext
+from ebbtide.store.blobs import UPLOADS_AT_ONCE, Blobs, BlobsError, BlobsSpec, Buffer, S3Spec, open_blobs
+from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.store.redundancy import DamagedError
+from ebbtide.transport.network import Network
+from ebbtide.transport.pacing import UploadRate, paced
+
+# An upload first lets the workers start the iteration, since at a boundary all wait for the slowest.
+AFTER_BOUNDARY_S = 0.02
+
+P = ParamSpec("P")
+
+FIRST_RETRY_S, LAST_RETRY_S = 0.2, 5.0
+
+T = TypeVar("T")
+
+
+def retry_until_answered(network: Network, call: Callable[[], T], on_trouble: Callable[[str], None]) -> T:
+    """Repeats a call to the store until it succeeds. `on_trouble` is called with the cause of each failure."""
+    wait_s = FIRST_RETRY_S
+    while True:
+        try:
+            return network.call_store(call)
+        except BlobsError as error:
+            on_trouble(str(error))
+        time.sleep(wait_s)
+        wait_s = min(2 * wait_s, LAST_RETRY_S)
+
+
+class RetryingStore:
+    """A store whose reads and writes wait out any outage. It is opened when it is first used."""
+
+    def __init__(self, spec: BlobsSpec, network: Network, on_trouble: Callable[[str], None]) -> None:
+        self._spec, self._network, self._on_trouble = spec, network, on_trouble
+
+    @functools.cached_property
+    def _blobs(self) -> Blobs:
+        return open_blobs(self._spec)
+
+    def put(self, key: str, parts: Sequence[Buffer]) -> None:
+        retry_until_answered(self._network, lambda: self._blobs.put(key, parts), self._on_trouble)
+
+    def get(self, key: str, offset: int = 0, length: int | None = None) -> Buffer:
+        return retry_until_answered(self._network, lambda: self._blobs.get(key, offset, length), self._on_trouble)
+
+
+class BackgroundStore:
+    """Runs each call to the store in a thread, for as long as it takes.
+
+    Callbacks run on the event loop, and each is followed by `act`, which carries out the state machine's actions.
+    """
+
+    def __init__(
+        self,
+        context: TaskContext,
+        on_delayed: Callable[[str], None],
+        on_damaged: Callable[[str], None],
+        act: Callable[[], None],
+    ) -> None:
+        self._context, self._on_delayed, self._on_damaged, self._act = context, on_delayed, on_damaged, act
+        self._loop = asyncio.get_running_loop()
+        self.upload_rate = UploadRate()
+
+    def start(self, call: Callable[[CheckpointStore], None]) -> None:
+        threading.Thread(target=self._run, args=(call,), name="store", daemon=True).start()
+
+    def upload(self, call: Callable[[CheckpointStore], None], size: int) -> None:
+        """As `start`, but at `upload_rate` if the store is across a network."""
+        spec = self._context.launch.blobs
+        self.upload_rate.begin(size / UPLOADS_AT_ONCE)
+
+        def at_limited_rate(checkpoints: CheckpointStore) -> None:
+            if self.upload_rate.priority != "full":
+                time.sleep(AFTER_BOUNDARY_S)
+            with paced(spec.ports, self.upload_rate) if isinstance(spec, S3Spec) else contextlib.nullcontext():
+                call(checkpoints)
+
+        self.start(at_limited_rate)
+
+    def answer(self, callback: Callable[P, None], *args: P.args, **kwargs: P.kwargs) -> None:
+        """From any thread: has the event loop run the callback."""
+
+        def run() -> None:
+            callback(*args, **kwargs)
+            self._act()
+
+        self._loop.call_soon_threadsafe(run)
+
+    def delayed(self, cause: str) -> None:
+        """From any thread: reports that the store is not answering."""
+        self.answer(self._on_delayed, cause)
+
+    def retrying_store(self) -> RetryingStore:
+        return RetryingStore(self._context.launch.blobs, self._context.network, self.delayed)
+
+    @functools.cached_property
+    def _checkpoints(self) -> CheckpointStore:
+        return CheckpointStore(open_blobs(self._context.launch.blobs), self._context.order.job)
+
+    def _run(self, call: Callable[[CheckpointStore], None]) -> None:
+        try:
+            retry_until_answered(self._context.network, lambda: call(self._checkpoints), self.delayed)
+        except DamagedError as error:
+            self.answer(self._on_damaged, str(error))
+        except Exception as error:
+            self.answer(_reraise, error)
+
+
+def _reraise(error: Exception) -> None:
+    raise error

@@ -1,0 +1,82 @@
+"""The allocator's first step: which jobs may run, and how many cores each may have of the quota or of a shortage."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ebbtide.scheduler.plan import Cause, Demand, Stage, Wait
+
+
+def admit(demands: Sequence[Demand], quota_slots: int) -> tuple[list[Demand], list[Wait]]:
+    """The jobs that may run: those that have started, and then new ones in order while all fixed sizes fit."""
+    admitted = [d for d in demands if d.stage is not Stage.NEW]
+    waits = []
+    promised = sum(d.limits.workers for d in admitted if d.size)
+    ahead = 0
+    for demand in sorted((d for d in demands if d.stage is Stage.NEW), key=lambda d: d.submitted_at):
+        need = max(demand.limits.workers, math.ceil(demand.cores))
+        if need > quota_slots:
+            reason = f"it needs {need} slots, and the whole quota has {quota_slots}"
+            waits.append(Wait(demand.job, Cause.TOO_LARGE, need, reason))
+        elif ahead or promised + need > quota_slots:
+            reason = f"it needs {need} slots; running jobs have reserved {promised} of the quota's {quota_slots}"
+            waits.append(Wait(demand.job, Cause.ADMISSION, need, f"{reason}, and {ahead} older jobs wait"))
+            ahead += 1
+        else:
+            promised += need
+            admitted.append(demand)
+    return admitted, waits
+
+
+def within_quota(demands: Sequence[Demand], has: Sequence[float], quota_slots: int) -> list[float]:
+    """The cores that each job may have, if every job is to be able to return to its fixed size.
+
+    No job is ever made to shrink, so cores beyond a fixed size come only from the part of the quota that is not
+    reserved.
+    """
+    wanted = [
+        now if d.exact and d.cores > quota_slots else min(d.cores, quota_slots)
+        for d, now in zip(demands, has, strict=True)
+    ]
+    owed = [
+        max(d.limits.workers, want if d.exact else min(now, want)) if d.size else 0
+        for d, now, want in zip(demands, has, wanted, strict=True)
+    ]
+    if sum(map(max, wanted, owed)) <= quota_slots:
+        return wanted
+    levels = _fill(demands, owed, list(map(max, wanted, owed)), [d.limits.workers for d in demands], quota_slots)
+    return list(map(min, wanted, levels))
+
+
+def within_capacity(demands: Sequence[Demand], has: Sequence[float], wanted: list[float], slots: int) -> list[float]:
+    """Each job's fair part of the cores in a shortage: all fall short of what they need by the same factor."""
+    least = [
+        min(want, max(now, d.limits.min_workers * d.cores / max(d.size, 1)))
+        for d, now, want in zip(demands, has, wanted, strict=True)
+    ]
+    # A job keeps pace at its fixed size, so asking for more than that earns no larger part.
+    weights = [min(want, d.limits.workers) for d, want in zip(demands, wanted, strict=True)]
+    return _fill(demands, least, wanted, weights, slots)
+
+
+def _fill(
+    demands: Sequence[Demand], least: list[float], most: list[float], weights: Sequence[float], total: int
+) -> list[float]:
+    """Raises all shares in proportion to their weights, each within its bounds, until `total` is handed out."""
+    whole, bounds, scale = np.array([d.sharing is None for d in demands]), np.array([least, most]), np.array(weights)
+
+    def shares_at(level: float) -> NDArray[np.float64]:
+        shares: NDArray[np.float64] = np.clip(np.where(whole, np.floor(level * scale), level * scale), *bounds)
+        return shares
+
+    low, high = 0.0, max(most) + 1
+    for _ in range(24):
+        level = (low + high) / 2
+        low, high = (level, high) if shares_at(level).sum() <= total else (low, level)
+    shares = shares_at(low)
+    # Equal jobs step up together, which can leave many cores over: they go one each to those next in line.
+    next_in_line = np.flatnonzero(whole & (shares_at(high) >= shares + 1))
+    shares[next_in_line[: max(0, int(total - shares.sum()))]] += 1
+    return list(shares.tolist())

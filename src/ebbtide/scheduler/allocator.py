@@ -1,0 +1,162 @@
+"""The allocator: one pass decides where each job's workers go, what it may claim, and which machines to hold.
+
+ admit        which jobs run, on which arithmetic, and with how many cores      admit, admit_arithmetic
+ consolidate  which machines are to be emptied                                  consolidate
+ place        where workers go, and which of them move                          place, place_picker, place_balancer
+ claim        how far claims can rise                                           claim
+ provision    which machines are released, and how many are launched            provision
+
+The steps read the machines from a `supply.Supply`, and record their changes in an `occupancy.Occupancy`.
+"""
+
+import math
+from collections.abc import Container, Sequence
+
+from ebbtide.base.work import Work, finish
+from ebbtide.scheduler.admit import within_capacity, within_quota
+from ebbtide.scheduler.admit_arithmetic import Matching
+from ebbtide.scheduler.claim import SHORT_PART, claim_of, raise_claims
+from ebbtide.scheduler.consolidate import Consolidator, HandoffHistory
+from ebbtide.scheduler.ledger import Ledger
+from ebbtide.scheduler.ledger_records import State
+from ebbtide.scheduler.occupancy import Occupancy, Tenant
+from ebbtide.scheduler.place import Placement
+from ebbtide.scheduler.place_balancer import Balancer
+from ebbtide.scheduler.plan import Demand, Grant, Plan, Stage
+from ebbtide.scheduler.provision import Need, Provisioner
+from ebbtide.scheduler.supply import SlowMachineReports, Supply
+
+BALANCE_EVERY_S = 3.0
+GATHER_AFTER_S = 30.0  # by then, most new jobs have begun to share
+
+
+class Allocator:
+    """Makes plans. It remembers only hints that keep its choices steady, so a new one may take over at any pass."""
+
+    def __init__(self) -> None:
+        self._matching = Matching()
+        self._slow = SlowMachineReports()
+        self._handoffs = HandoffHistory()
+        self._consolidator = Consolidator(self._handoffs)
+        self._provisioner = Provisioner()
+        self._balanced_at = -math.inf
+        self._held_back: set[str] = set()  # jobs whose machines had no room for their claims in the last pass
+
+    def plan(self, now: float, ledger: Ledger, demands: Sequence[Demand]) -> Plan:
+        return finish(self.planning(now, ledger, demands))
+
+    def planning(self, now: float, ledger: Ledger, demands: Sequence[Demand]) -> Work[Plan]:
+        """`plan` as a generator that yields between slices of work. Its arguments must not change until it ends."""
+        match = self._matching.match(now, ledger, demands)
+        freeing, stuck = self._handoffs.update(now, demands)
+        supply = Supply(now, ledger, match.jobs, self._slow.update(now, match.jobs, ledger.by_state[State.UP]), freeing)
+        has = [demand.granted for demand in match.jobs]
+        allowed = fair = within_quota(match.jobs, has, supply.quota * supply.slots)
+        if supply.short:
+            fair = within_capacity(match.jobs, has, allowed, supply.cores + len(supply.booting) * supply.slots)
+        tenants = [Tenant(demand, cores) for demand, cores in zip(match.jobs, fair, strict=True)]
+        yield
+        admitted = {demand.job for demand in match.jobs}
+        occupancy = Occupancy([*tenants, *(Tenant(d, d.cores) for d in demands if d.job not in admitted and d.held)])
+        yield
+
+        need = Need(supply, match, allowed, stuck, occupancy)
+        if self._provisioner.is_adding_for_blocked_jobs:
+            self._consolidator.cancel()
+        else:
+            self._consolidator.consolidate(supply, need, tenants, occupancy)
+        leaving = self._consolidator.leaving
+        why = f"{need.cores - need.wanted:.0f} slots are idle, so it can be released"
+        closed = dict.fromkeys(leaving, why) | supply.avoided()
+
+        placement = Placement(supply, occupancy, closed)
+        yield from placement.run(tenants)
+        if now - self._balanced_at >= BALANCE_EVERY_S or any(t.reasons and not t.whole for t in tenants):
+            self._balanced_at = now
+            yield from self._balance(supply, occupancy, tenants)
+
+        raise_claims(tenants, occupancy, ledger.machines)
+        yield
+        plan = Plan(waits=match.waits + placement.waits)
+        self._held_back = set()
+        for tenant in (tenant for tenant in tenants if tenant.workers):
+            claim = claim_of(tenant, occupancy)
+            _add_to_plan(plan, tenant, claim, supply, closed)
+            if claim is not None:
+                self._note_shortfall(plan, tenant, claim, supply)
+            yield
+
+        used = occupancy.occupied.union(*(grant.workers for grant in plan.grants))
+        empty = {machine: why for machine, why in closed.items() if machine not in used}
+        self._provisioner.provision(plan, supply, need, empty, len(leaving), placement.queued, self._held_back)
+        return plan
+
+    def _note_shortfall(self, plan: Plan, tenant: Tenant, claim: float, supply: Supply) -> None:
+        """Lists a job as waiting if its claim is well short, or if it still shares though it wants whole cores."""
+        demand = tenant.demand
+        if demand.sharing and claim >= SHORT_PART * demand.cores:
+            return
+        may_have = min(tenant.cores, tenant.size)
+        is_held_back = claim < SHORT_PART * may_have or (not demand.sharing and may_have == tenant.size)
+        if is_held_back and not demand.busy:
+            self._held_back.add(demand.job)
+        if tenant.size == demand.size:  # or it is listed already, as waiting for workers
+            missing = max(may_have - claim, tenant.least) if is_held_back else 0.0
+            plan.waits.append(supply.explain(tenant, demand.size, missing, 0.0, 0.0, "more to raise its claim"))
+
+    def _balance(self, supply: Supply, occupancy: Occupancy, tenants: Sequence[Tenant]) -> Work[None]:
+        """Evens out the machines. The jobs that were moved longest ago are moved first."""
+        now, handoffs = supply.now, self._handoffs
+        sharers = [t for t in tenants if not t.whole and t.demand.stage is Stage.RUNNING]
+        # A job with far too many workers on one machine loses time until it is spread, so it moves even without slack.
+        movable = [
+            t
+            for t in sharers
+            if not t.demand.busy and (t.reasons or handoffs.affordable(now, t.demand) or occupancy.is_concentrated(t))
+        ]
+        movable.sort(key=lambda tenant: handoffs.still_since[tenant.demand.job])
+        shared = set().union(*(tenant.workers for tenant in sharers))
+        for kind in sorted({tenant.demand.arithmetic for tenant in movable}):
+            machines = [machine for machine in occupancy.open[kind] if machine not in supply.last_resort]
+            alike = [tenant for tenant in movable if tenant.demand.arithmetic == kind]
+            balancer = Balancer(occupancy, machines, alike, shared)
+            for tenant in tenants:
+                if tenant.demand.arithmetic == kind and self._is_scattered(tenant, supply):
+                    balancer.gather(tenant)
+                    yield
+            yield from balancer.run(self._held_back)
+
+    def _is_scattered(self, tenant: Tenant, supply: Supply) -> bool:
+        """Whether a job with whole cores has for a while been on far more machines than it needs."""
+        demand = tenant.demand
+        if not tenant.whole or demand.busy or demand.anchored or demand.stage is not Stage.RUNNING:
+            return False
+        is_settled = supply.now - self._handoffs.still_since[demand.job] >= GATHER_AFTER_S
+        return is_settled and len(tenant.workers) > 1.5 * math.ceil(tenant.size / supply.slots)
+
+
+def _add_to_plan(plan: Plan, tenant: Tenant, claim: float | None, supply: Supply, closed: dict[str, str]) -> None:
+    """Adds to the plan whatever has changed for one job."""
+    demand, workers = tenant.demand, tenant.workers
+    present = demand.coordinator if demand.stage is Stage.RUNNING else None
+    leave = supply.draining if demand.anchored else closed
+    if not demand.busy and (tenant.reasons or present in leave):
+        coordinator = _coordinator_machine(present, workers, leave, closed, supply.ledger.reachable)
+        # The coordinator moves alone only if no worker must follow it: the job would be busy when their slots come.
+        if not tenant.reasons and present not in (coordinator, *workers):
+            tenant.reasons.append(f"its coordinator leaves {present}: {closed[present or '']}")
+        if tenant.reasons:
+            reason = "; ".join(tenant.reasons)
+            plan.grants.append(Grant(demand.job, workers, coordinator, reason, demand.arithmetic, claim))
+    if not tenant.reasons and claim != demand.claim:
+        plan.claims[demand.job] = claim
+
+
+def _coordinator_machine(
+    present: str | None, workers: dict[str, int], leave: Container[str], closed: Container[str], reachable: set[str]
+) -> str:
+    """A coordinator stays on a machine of its workers. Elsewhere, it would add a machine whose loss hurts the job."""
+    if present in workers and present not in leave:
+        return present
+    best = max(workers, key=lambda machine: (machine in reachable and machine not in closed, workers[machine]))
+    return best if present is None or (best in reachable and best not in closed) else present

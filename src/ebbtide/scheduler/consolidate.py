@@ -1,0 +1,143 @@
+"""The allocator's second step: chooses machines to be emptied, when the pool has more cores than its jobs want.
+
+A machine is chosen shortly before the end of the period that it is billed for, and only if its workers fit on the other
+machines and its jobs can afford the pause of a move. Placement then moves the workers, and provisioning releases it.
+"""
+
+import heapq
+import math
+from collections.abc import Sequence
+from itertools import chain, islice
+
+from ebbtide.scheduler.occupancy import ROUNDING, Occupancy, Tenant, Vacancies
+from ebbtide.scheduler.plan import Demand
+from ebbtide.scheduler.provision import Need
+from ebbtide.scheduler.supply import Supply
+
+EMPTYING_S = 30.0  # a machine is chosen at most this long before its release: workers leave only at boundaries
+QUICKEST_EMPTYING_S = 4.0
+SPARE_CANDIDATES = 8  # machines that are tried for emptying, beyond the number that may go
+WORKER_MOVE_SLOT_S = 8.0  # what moving one core's workers is taken to cost, in slot-seconds
+PAUSES_OF_SLACK = 10.0  # the slack that a move to save money asks for: one pause in a hundred is this much longer
+PAUSES_APART = 100.0  # a job with less slack is moved once in this many pauses, which costs it 1% of its time
+# Once this many machines could go, and the idle cores are this part of those that jobs want, a job that is behind by
+# more than a pause, and by more than `FAR_BEHIND_S`, is moved too. One that is less behind usually catches up.
+FAR_BEHIND_S = 60.0
+WASTEFUL_MACHINES, WASTEFUL_IDLE = 2, 0.5
+STUCK_S = 60.0  # slots that a handoff has not freed in this long are no longer counted on
+
+
+class HandoffHistory:
+    """How long each job's last handoff took, and how long ago that was. These decide whether it can afford another."""
+
+    def __init__(self) -> None:
+        self.took_s: dict[str, float] = {}
+        self.still_since: dict[str, float] = {}
+        self._busy_since: dict[str, float] = {}
+
+    def update(self, now: float, demands: Sequence[Demand]) -> tuple[float, float]:
+        """Returns the whole cores that handoffs are about to free, and those that they have failed to free."""
+        before, self._busy_since = (
+            self._busy_since,
+            {d.job: self._busy_since.get(d.job, now) for d in demands if d.busy},
+        )
+        for job in before.keys() - self._busy_since.keys():
+            self.took_s[job] = now - before[job]
+        if len(self.took_s) > 2 * len(demands):
+            self.took_s = {d.job: self.took_s[d.job] for d in demands if d.job in self.took_s}
+        self.still_since = {d.job: self.still_since.get(d.job, now) for d in demands if not d.busy}
+        freeing = stuck = 0
+        for demand in demands:
+            if demand.claim is None and (extra := sum(demand.held.values()) - demand.size) > 0:
+                if now - self._busy_since.get(demand.job, now) > STUCK_S:
+                    stuck += extra
+                else:
+                    freeing += extra
+        return freeing, stuck
+
+    def affordable(self, now: float, demand: Demand) -> bool:
+        """Whether the job may be moved merely to save money or to even out the machines."""
+        if demand.slack_s >= PAUSES_OF_SLACK * demand.pause_s:
+            return True
+        return now - self.still_since.get(demand.job, now) >= PAUSES_APART * demand.pause_s
+
+
+class Consolidator:
+    """Remembers the machines that are being emptied, and prefers them in later passes so that no move is wasted."""
+
+    def __init__(self, history: HandoffHistory) -> None:
+        self.leaving: list[str] = []
+        self._history = history
+
+    def cancel(self) -> None:
+        self.leaving = []
+
+    def consolidate(self, supply: Supply, need: Need, tenants: Sequence[Tenant], occupancy: Occupancy) -> None:
+        """Sets `leaving`: the surplus machines that jobs should now move off."""
+        now, ledger, chosen, count = supply.now, supply.ledger, set(self.leaving), int(need.idle() // supply.slots)
+        if count <= 0:
+            self.cancel()
+            return
+        left_s = {
+            machine.id: left
+            for machine in supply.up.values()
+            if (left := ledger.paid_s(now, machine) - ledger.settings.release_margin_s) <= EMPTYING_S
+            and machine.id in ledger.reachable
+            and machine.id not in need.match.needed
+        }
+        takes_s: dict[str, float] = {}
+        is_wasteful = count >= WASTEFUL_MACHINES and need.idle() >= WASTEFUL_IDLE * need.wanted
+        for demand in (tenant.demand for tenant in tenants):
+            # Sharing jobs leave only small gaps, so a job with whole cores would end up on many machines.
+            stays = demand.anchored or (demand.sharing is None and need.shared >= 2 * supply.slots)
+            is_late_anyway = demand.slack_s <= -max(demand.pause_s, FAR_BEHIND_S)
+            if stays or not (self._history.affordable(now, demand) or (is_wasteful and is_late_anyway)):
+                for machine in (*demand.held, demand.coordinator or ""):
+                    if stays or not (demand.busy and machine in chosen):  # it may be leaving that machine now
+                        left_s.pop(machine, None)
+            for machine in left_s.keys() & demand.members.keys():
+                handoff_s = self._history.took_s.get(demand.job, 0.0) + 1
+                # A job with slow handoffs is asked as early as any is, though it may not be in time.
+                takes_s[machine] = max(takes_s.get(machine, QUICKEST_EMPTYING_S), min(handoff_s, 0.75 * EMPTYING_S))
+        ranked = [
+            (machine not in chosen, occupancy.planned[machine] * WORKER_MOVE_SLOT_S + left * supply.slots, machine)
+            for machine, left in left_s.items()
+            if machine in chosen or left >= takes_s.get(machine, -math.inf)
+        ]
+        self.leaving = _can_be_emptied([machine for _, _, machine in sorted(ranked)], count, supply, tenants, occupancy)
+
+
+def _can_be_emptied(
+    candidates: list[str], count: int, supply: Supply, tenants: Sequence[Tenant], occupancy: Occupancy
+) -> list[str]:
+    """The first `count` machines whose workers all fit on the others. Free cores may be in too small pieces."""
+    if not candidates:
+        return []
+    shares: dict[str, list[float]] = {machine: [] for machine in candidates}
+    for tenant in tenants:
+        for machine in shares.keys() & tenant.workers.keys():
+            shares[machine] += [tenant.wants] * tenant.workers[machine]
+    planned = occupancy.planned.copy()
+    cores = {machine.id: machine.slots for machine in supply.usable() if machine.id not in supply.slow}
+    by_kind = {
+        kind: Vacancies((m for m in cores if supply.up[m].arithmetic == kind), cores, planned)
+        for kind in {supply.up[machine].arithmetic for machine in candidates}
+    }
+    leaving: list[str] = []
+    for machine in candidates[: count + SPARE_CANDIDATES]:
+        vacancies = by_kind[supply.up[machine].arithmetic]
+        workers = sorted(shares[machine], reverse=True)
+        emptiest = islice(filter(machine.__ne__, chain.from_iterable(vacancies.groups(0.0))), len(workers))
+        heap = sorted((planned[other] - cores[other], other) for other in emptiest)
+        for share in workers:
+            if not heap or heap[0][0] + share > ROUNDING:
+                break
+            heapq.heapreplace(heap, (heap[0][0] + share, heap[0][1]))
+        else:
+            leaving.append(machine)
+            filled = {other: cores[other] + excess for excess, other in heap} | {machine: supply.up[machine].slots}
+            planned.update(filled)
+            vacancies.mark_changed(filled)
+        if len(leaving) == count:
+            break
+    return leaving

@@ -1,0 +1,455 @@
+"""The ledger: every machine that the pool pays for, from before its launch call until the cloud stops listing it.
+
+Events record what the world shows, and `step` then decides. Nothing that the cloud or an agent says can be an error
+here: a report that fits no legal transition is ignored, so one odd machine never stops the others.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+
+import msgspec
+
+from ebbtide.arithmetic.fingerprint import Fingerprint
+from ebbtide.cloud.provider import CloudError, NoCapacityError, RejectedError, ThrottledError
+from ebbtide.scheduler.ledger_pacing import CallErrors, CallRate, Capacity, backing_off, next_trial_at
+from ebbtide.scheduler.ledger_records import (
+    LAUNCHES,
+    MACHINES,
+    PREFIX,
+    TOTALS,
+    TRANSITIONS,
+    Actions,
+    Launch,
+    Machine,
+    Note,
+    Sighting,
+    State,
+    Totals,
+    decode,
+)
+from ebbtide.scheduler.plan import Cause, Plan
+from ebbtide.scheduler.settings import PoolSettings
+
+__all__ = ["PREFIX", "Actions", "Ledger"]
+
+BOOT_SAMPLES = 32
+OVERDUE_S = 5.0  # past the longest boot, a replacement is asked for
+GIVE_UP_FACTOR = 1.25  # times the longest boot, after which a machine ends with the period that it has paid for
+MOST_OPEN_LAUNCHES = 8
+FRESH_LAUNCH_S = 30.0  # a new leader repeats a launch this young at once, before it knows what jobs want
+MERGE_S = 1.0  # needs that arise within this long of a launch call share the next one
+SERVING = (State.UP, State.DRAINING)
+
+
+class Ledger:
+    """The state machine for the pool's machines and launch calls, rebuilt from `records` by each new leader.
+
+    Each launch has a *token*, which the cloud attaches to its machines, so that repeating a call starts no more of
+    them. A launch is *in doubt* if a call failed in a way that leaves open whether the cloud carried it out. An
+    *orphan* is a machine whose token belongs to no open launch.
+    """
+
+    def __init__(self, settings: PoolSettings, now: float, stem: str, records: Mapping[str, bytes] = {}) -> None:
+        """`stem` begins each token, and must differ from that of every other ledger of the deployment."""
+        self.settings = settings
+        self.machines: dict[str, Machine] = {}
+        self.by_state: dict[State, dict[str, Machine]] = {state: {} for state in State}
+        self.launches: dict[str, Launch] = {}
+        self.totals = Totals()
+        self.reachable: set[str] = set()  # serving machines whose agents are in touch with this controller
+        self.capacity = Capacity()
+        self.errors = CallErrors()
+        self.closed: str | None = None
+
+        self._stem, self._tokens_made = stem, 0
+        self._rate = CallRate(now)
+        self._by_token: Counter[str] = Counter()
+        self._called_at: dict[str, float] = {}  # launches whose latest call is unanswered
+        self._in_doubt: dict[str, float] = {}  # launches that may have been carried out, and when at the latest
+        self._terminate_at: dict[str, float] = {}
+        self._listed_at: dict[str, float] = {}  # when a listing last showed each machine
+        self._list_at = self._merge_until = self._stepped_at = self._listening_since = now
+        self._unwanted: bool | None = None  # whether more machines are on their way than are wanted; None until a plan
+        self._dirty: dict[str, Machine | Launch | Totals | None] = {}
+        self._sighted: list[Machine] = []  # since the last step
+        self._next = Actions()
+
+        for key, value in records.items():
+            if key.startswith(MACHINES):
+                self._index(decode(key, value, Machine))
+            elif key.startswith(LAUNCHES):
+                launch = decode(key, value, Launch)
+                self.launches[launch.token], self._in_doubt[launch.token] = launch, now
+            elif key == TOTALS:
+                self.totals = decode(key, value, Totals)
+
+    def configure(self, settings: PoolSettings) -> None:
+        """May be called at any time."""
+        self.settings = settings
+
+    # Queries
+
+    @property
+    def boot_s(self) -> float:
+        """A cautious figure for how long a machine takes to come."""
+        boots = self.totals.boots_s
+        return max(boots) if len(boots) >= BOOT_SAMPLES // 2 else max([self.settings.boot_s, *boots])
+
+    @property
+    def unanswered(self) -> int:
+        """Machines asked for and not yet named."""
+        return sum(max(0, launch.count - self._by_token[token]) for token, launch in self.launches.items())
+
+    @property
+    def held(self) -> int:
+        """Machines that count against the quota."""
+        return len(self.machines) - len(self.by_state[State.GONE]) + self.unanswered
+
+    def room(self, now: float) -> int:
+        """The most machines that may be asked for now."""
+        room = 0 if self.closed else max(0, self.capacity.limit(now, self.settings.quota) - self.held)
+        if backing_off(self.totals):
+            on_trial = self.launches or any(not m.overdue for m in self.by_state[State.BOOTING].values())
+            return 0 if on_trial or now < next_trial_at(self.totals) else min(room, 1)
+        return room
+
+    def obstacle(self, now: float) -> tuple[Cause, str] | None:
+        """What keeps machines from coming, other than the quota."""
+        if rejection := self.errors.rejection(now):
+            return Cause.CLOUD_ERROR, rejection
+        if backing_off(self.totals):
+            wait_s = max(0.0, next_trial_at(self.totals) - now)
+            return Cause.BOOT_FAILURES, (
+                f"no machine came up in the last {self.totals.failures_in_a_row} rounds of launches;"
+                f" one is tried at a time, the next in {wait_s:.0f} s or once the last has failed"
+            )
+        if self.capacity.ceiling is not None:
+            return Cause.CAPACITY, f"the cloud refused to go beyond {self.capacity.ceiling} machines"
+        return None
+
+    def trouble(self, now: float) -> str | None:
+        obstacle = self.obstacle(now)
+        others = [obstacle[1]] if obstacle and obstacle[0] is not Cause.CLOUD_ERROR else []
+        return "; ".join(others + self.errors.describe(now)) or None
+
+    def paid_s(self, now: float, machine: Machine) -> float:
+        """What is left of the period that the machine is billed for."""
+        period = self.settings.billing_s
+        return period - (now - machine.launched_at) % period
+
+    def billed_minutes(self, now: float) -> float:
+        periods = self.totals.billed_periods + sum(self._periods(now, m) for m in self.machines.values())
+        return periods * self.settings.billing_s / 60
+
+    def empty(self, now: float) -> bool:
+        """No machine is left, no launch is in doubt, and the cloud's listing agrees."""
+        return not self.launches and not self.machines
+
+    def is_releasing(self, machine: str, token: str) -> bool:
+        known = self.by_state[State.RELEASING].get(machine)
+        return known is not None and known.token == token
+
+    # Events from agents and operators
+
+    def heard(
+        self, now: float, machine: str, token: str, slots: int, preempted: bool = False, arithmetic: Fingerprint = ""
+    ) -> bool:
+        """An agent reported. False means that its machine is not ours, or is on its way out."""
+        launch = self.launches.get(token)
+        if machine not in self.machines and launch and self._by_token[token] < launch.count:
+            self._record_sighting(now, Sighting(machine, token, launch.asked_at))
+        known = self.machines.get(machine)
+        if known is None or known.token != token:
+            return False
+        if known.state is State.BOOTING:
+            self._came_up(now, known, slots)
+        if known.state not in SERVING:
+            return False
+        if preempted and not known.preempted:
+            known.preempted, known.since = True, now
+            self._dirty[MACHINES + machine] = known
+            self._move(now, known, State.DRAINING, "the cloud gave notice of preemption")
+        if known.arithmetic != arithmetic:
+            known.arithmetic, self._dirty[MACHINES + machine] = arithmetic, known
+        known.slots = min(known.slots, slots)  # `were_up` had to guess
+        self.reachable.add(machine)
+        return True
+
+    def were_up(self, now: float, machines: Iterable[str]) -> None:
+        """Marks machines as up because job records name them. They get no new work until their agents report."""
+        for machine in machines:
+            if known := self.by_state[State.BOOTING].get(machine):
+                self._came_up(now, known, known.slots)
+
+    def quiet(self, machine: str) -> None:
+        """An agent is silent. Until it reports, its machine gets no new work and is not released for being idle."""
+        self.reachable.discard(machine)
+
+    def lost(self, now: float, machine: str, reason: str) -> None:
+        known = self.machines.get(machine)
+        if known and known.state is not State.GONE:
+            self._move(now, known, State.RELEASING, reason)
+
+    def drain(self, now: float, machine: str, reason: str) -> None:
+        self._move(now, self._serving(machine), State.DRAINING, reason)
+
+    def close(self, now: float, reason: str) -> None:
+        """Release everything, and launch nothing more."""
+        self.closed = reason
+        for machine in self.machines:
+            self.lost(now, machine, reason)
+
+    def reopen(self) -> None:
+        self.closed = None
+
+    # Events from the cloud
+
+    def launched(self, now: float, token: str, machines: Sequence[Sighting]) -> None:
+        self._rate.answered()
+        self.errors.record(now, "launch", None)
+        for sighting in machines:
+            self._record_sighting(now, sighting)
+        launch = self._forget_launch(token)
+        if launch and len(machines) < launch.count:
+            self._refused(now, f"the cloud granted {len(machines)} of {launch.count} machines")
+        elif launch:
+            self.capacity.granted(self.held)
+
+    def launch_failed(self, now: float, token: str, error: CloudError) -> None:
+        if token not in self.launches:
+            return
+        self._called_at.pop(token, None)
+        self.errors.record(now, "launch", None if isinstance(error, NoCapacityError) else error)
+        if isinstance(error, NoCapacityError):
+            self._rate.answered()
+            self._forget_launch(token)
+            self._refused(now, f"the cloud has no machines: {error}")
+            return
+        self._rate.failed(now, error)
+        self._note(now, None, "launch-failed", f"launch {token}: {error}")
+        if not isinstance(error, ThrottledError | RejectedError):
+            self._in_doubt[token] = now
+        elif token not in self._in_doubt:
+            self._forget_launch(token)  # the need is stated again if it lasts, merged with newer ones
+
+    def listed(self, now: float, machines: Sequence[Sighting] | None) -> None:
+        """A listing, or None if the call failed."""
+        self._list_at = now + self.settings.list_every_s
+        if machines is None:
+            return
+        lag_s = self.settings.listing_lag_s
+        for sighting in machines:
+            known = self.machines.get(sighting.id) or self._record_sighting(now, sighting)
+            self._listed_at[known.id] = now
+            if known.state is State.GONE and now - known.since > lag_s:
+                self._move(now, known, State.RELEASING, "still listed after it was terminated")
+        if len(machines) < len(self.machines):
+            for machine in [m for m in self.machines.values() if self._listed_at.get(m.id) != now]:
+                self._unlisted(now, machine)
+        # By now the listing shows whatever such a launch started. Should it lag further, those are ended as orphans.
+        for token, at in list(self._in_doubt.items()):
+            dropped = token not in self._called_at and (self._unwanted or self.errors.rejection(now))
+            if (self.closed or dropped) and now - at > lag_s:
+                self._forget_launch(token)
+
+    def terminated(self, now: float, ids: Iterable[str]) -> None:
+        for machine in ids:
+            if known := self.by_state[State.RELEASING].get(machine):
+                known.ended_at = now
+                self._move(now, known, State.GONE, known.reason)
+
+    def terminate_failed(self, now: float, ids: Iterable[str]) -> None:
+        for machine in ids:
+            if machine in self._terminate_at:
+                self._terminate_at[machine] = now + 1.0
+
+    # Decisions
+
+    def carry_out(self, now: float, plan: Plan) -> None:
+        """Records a plan's releases and its launch. The next `step` makes the calls."""
+        self._unwanted = plan.too_many_coming
+        for machine, reason in plan.release.items():
+            self.lost(now, machine, reason)
+        count = min(plan.launch, self.room(now)) if plan.launch else 0
+        waiting = len(self.launches) > len(self._called_at) or len(self.launches) >= MOST_OPEN_LAUNCHES
+        if count and not waiting and now >= self._merge_until and self._rate.ready(now, self.settings):
+            self._tokens_made += 1
+            launch = Launch(f"{self._stem}-{self._tokens_made}", count, now, plan.launch_reason)
+            self.launches[launch.token] = self._dirty[LAUNCHES + launch.token] = launch
+            self._merge_until = now + MERGE_S
+            self._note(now, None, "launch", f"asking for {count} machines: {plan.launch_reason}")
+
+    def step(self, now: float) -> Actions:
+        """Returns the writes and cloud calls that are due, and clears them."""
+        if now - self._stepped_at > self.settings.listing_lag_s:
+            self._listening_since = now  # this process was paused, so no machine is blamed for silence meanwhile
+        self._stepped_at = now
+        self.capacity.forget_if_stale(now)
+        if now - self._listening_since >= OVERDUE_S:
+            self._check_boot_deadlines(now)
+        self._call_launches(now)
+        for machine in self.by_state[State.RELEASING]:
+            if now >= self._terminate_at.get(machine, now):
+                if machine in self._terminate_at:
+                    self._next.power_off.append(machine)
+                self._terminate_at[machine] = now + self.settings.call_timeout_s
+                self._next.terminate.append(machine)
+        if now >= self._list_at:
+            self._list_at, self._next.list_now = now + self.settings.call_timeout_s, True
+
+        actions, self._next = self._next, Actions()
+        actions.joined = [MACHINES + machine.id for machine in self._sighted if machine.state in SERVING]
+        # Deletions go last, so that a commit cut short never drops a launch before its machines are recorded.
+        for key, record in sorted(self._dirty.items(), key=lambda item: item[1] is None):
+            actions.writes[key] = None if record is None else msgspec.json.encode(record)
+        self._dirty.clear()
+        self._sighted.clear()
+        return actions
+
+    def _call_launches(self, now: float) -> None:
+        for token, launch in list(self.launches.items()):
+            if token in self._called_at:
+                if now - self._called_at[token] < self.settings.call_timeout_s:
+                    continue
+                del self._called_at[token]
+                self._in_doubt[token] = now
+            if self.closed:
+                if token not in self._in_doubt:
+                    self._forget_launch(token)
+            elif self._is_wanted(now, launch) and self._rate.ready(now, self.settings):
+                self._rate.spend()
+                self._called_at[token] = now
+                self._next.launch.append(launch)
+
+    def _is_wanted(self, now: float, launch: Launch) -> bool:
+        """A launch that has failed is not repeated once its need has passed, since the repeat could buy machines."""
+        if launch.token not in self._in_doubt or self._by_token[launch.token]:
+            return True
+        return now - launch.asked_at < FRESH_LAUNCH_S if self._unwanted is None else not self._unwanted
+
+    def _check_boot_deadlines(self, now: float) -> None:
+        longest_s, totals = max(self.settings.boot_s, self.settings.least_boot_wait_s), self.totals
+        overdue_s = max([longest_s, *totals.boots_s]) + OVERDUE_S
+        periods = math.ceil(max(longest_s * GIVE_UP_FACTOR, longest_s + 2 * OVERDUE_S) / self.settings.billing_s)
+        deadline_s = max(periods * self.settings.billing_s - self.settings.release_margin_s, longest_s + OVERDUE_S)
+        for machine in list(self.by_state[State.BOOTING].values()):
+            age_s = now - machine.launched_at
+            if age_s >= min(overdue_s, deadline_s) and not machine.overdue:
+                machine.overdue = True
+                self._dirty[MACHINES + machine.id] = machine
+                self._boot_failed(now, machine)
+            if age_s >= deadline_s:
+                self._move(now, machine, State.RELEASING, f"it did not come up in {age_s:.0f} s")
+
+    def _boot_failed(self, now: float, machine: Machine) -> None:
+        totals = self._change_totals()
+        totals.failed_boots += 1
+        if machine.launched_at >= max(totals.last_failure_at, totals.last_boot_at):
+            totals.failures_in_a_row += 1
+            totals.last_failure_at = now
+        self._note(now, machine.id, "boot-failed", f"not up {now - machine.launched_at:.0f} s after its launch")
+
+    def _came_up(self, now: float, machine: Machine, slots: int) -> None:
+        totals, boot_s = self._change_totals(), now - machine.launched_at
+        totals.failures_in_a_row, totals.last_boot_at = 0, now
+        if machine.launched_at >= self._listening_since:
+            totals.boots_s = [*totals.boots_s[1 - BOOT_SAMPLES :], round(boot_s, 1)]
+        machine.slots, machine.overdue = min(slots, self.settings.slots_per_machine), False
+        self._move(now, machine, State.UP, f"came up in {boot_s:.0f} s")
+
+    def _unlisted(self, now: float, machine: Machine) -> None:
+        lag_s, listed_at = self.settings.listing_lag_s, self._listed_at.get(machine.id)
+        if machine.state is State.GONE:
+            if machine.token in self.launches:
+                return  # the reply to that launch may yet name it, and it must not come back as new
+            if now - machine.since > (0 if self.closed and listed_at is not None else lag_s):
+                self._forget_machine(now, machine)
+        elif machine.state is State.RELEASING:
+            if listed_at is not None and now - listed_at > lag_s:
+                self.terminated(now, [machine.id])
+        elif listed_at is not None and now - listed_at > lag_s and machine.id not in self.reachable:
+            # One that was never listed may just be newer than the listing; its boot deadline still applies.
+            if machine.state is State.BOOTING and not machine.overdue:
+                self._boot_failed(now, machine)
+            self._move(now, machine, State.RELEASING, f"the cloud has not listed it for {now - listed_at:.0f} s")
+
+    def _record_sighting(self, now: float, sighting: Sighting) -> Machine:
+        """Records a machine that the cloud or an agent has reported. If no open launch explains it, releases it."""
+        launch, slots = self.launches.get(sighting.token), self.settings.slots_per_machine
+        # The cloud's clock may differ from ours, but a machine was launched after it was asked for, and before now.
+        launched_at = min(max(sighting.launched_at, launch.asked_at if launch else -math.inf), now)
+        if known := self.machines.get(sighting.id):
+            if launch and known.launched_at == launch.asked_at:  # first known from its agent, which cannot tell
+                known.launched_at = launched_at
+                self._dirty[MACHINES + known.id] = known
+            return known
+        machine = Machine(sighting.id, sighting.token, launched_at, State.BOOTING, now, "launched", slots)
+        self._index(machine)
+        self._sighted.append(machine)
+        self._dirty[MACHINES + machine.id] = machine
+        totals = self._change_totals()
+        totals.launched += launch is not None
+        totals.orphans += launch is None
+        if launch is None or self.closed:
+            self._move(now, machine, State.RELEASING, self.closed or f"an orphan: launch {machine.token} is not open")
+        return machine
+
+    def _move(self, now: float, machine: Machine, state: State, reason: str) -> None:
+        if state not in TRANSITIONS[machine.state]:
+            return
+        if state is State.RELEASING:
+            machine.ended_at = None
+            self.reachable.discard(machine.id)
+            if machine.state in SERVING:
+                self._next.lost.append(machine.id)
+        self._terminate_at.pop(machine.id, None)
+        del self.by_state[machine.state][machine.id]
+        machine.state, machine.since, machine.reason = state, now, reason
+        self.by_state[state][machine.id] = self._dirty[MACHINES + machine.id] = machine
+        self._note(now, machine.id, state.value, reason)
+
+    def _index(self, machine: Machine) -> None:
+        self.machines[machine.id] = self.by_state[machine.state][machine.id] = machine
+        self._by_token[machine.token] += 1
+
+    def _forget_machine(self, now: float, machine: Machine) -> None:
+        self._change_totals().billed_periods += self._periods(now, machine)
+        del self.machines[machine.id], self.by_state[machine.state][machine.id]
+        self._listed_at.pop(machine.id, None)
+        self._by_token[machine.token] -= 1
+        if not self._by_token[machine.token]:
+            del self._by_token[machine.token]
+        self._dirty[MACHINES + machine.id] = None
+
+    def _forget_launch(self, token: str) -> Launch | None:
+        self._called_at.pop(token, None)
+        self._in_doubt.pop(token, None)
+        if launch := self.launches.pop(token, None):
+            self._dirty[LAUNCHES + token] = None
+        return launch
+
+    def _refused(self, now: float, text: str) -> None:
+        held = self.held - self.unanswered
+        if self.capacity.ceiling != held:
+            self._note(now, None, "no-capacity", f"{text}; we hold {held}")
+        self.capacity.refused(now, held)
+
+    def _serving(self, machine: str) -> Machine:
+        known = self.machines.get(machine)
+        if known is None:
+            raise ValueError(f"there is no machine {machine}")
+        if known.state not in SERVING:
+            raise ValueError(f"machine {machine} is {known.state}, not up")
+        return known
+
+    def _periods(self, now: float, machine: Machine) -> int:
+        ended_at = now if machine.ended_at is None else machine.ended_at
+        return max(1, math.ceil((ended_at - machine.launched_at) / self.settings.billing_s))
+
+    def _change_totals(self) -> Totals:
+        self._dirty[TOTALS] = self.totals
+        return self.totals
+
+    def _note(self, now: float, machine: str | None, kind: str, text: str) -> None:
+        self._next.notes.append(Note(now, machine, kind, text))

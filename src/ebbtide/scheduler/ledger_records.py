@@ -1,0 +1,120 @@
+"""The ledger's records, and the one table of a machine's legal transitions."""
+
+from enum import StrEnum
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from ebbtide.arithmetic.fingerprint import Fingerprint
+
+RECORD_VERSION = 1
+PREFIX = "pool/"
+MACHINES, LAUNCHES, TOTALS = f"{PREFIX}machines/", f"{PREFIX}launches/", f"{PREFIX}totals"
+
+
+class State(StrEnum):
+    """The stages of a machine's life, in order."""
+
+    BOOTING = "booting"  # billed, and its agent has not been heard yet
+    UP = "up"
+    DRAINING = "draining"  # an operator or a preemption notice wants it empty
+    RELEASING = "releasing"  # recorded before terminate is called, and never undone: the cloud has no fencing
+    GONE = "gone"  # remembered a while, so that a lagging listing cannot bring it back as an orphan
+
+
+TRANSITIONS: dict[State, frozenset[State]] = {
+    State.BOOTING: frozenset({State.UP, State.RELEASING}),
+    State.UP: frozenset({State.DRAINING, State.RELEASING}),
+    State.DRAINING: frozenset({State.RELEASING}),
+    State.RELEASING: frozenset({State.GONE}),
+    State.GONE: frozenset({State.RELEASING}),  # still listed long after it was terminated
+}
+
+
+class Machine(Struct):
+    """The stored record of one machine."""
+
+    id: str
+    token: str
+    launched_at: float  # billed from here
+    state: State
+    since: float  # when it entered `state`
+    reason: str  # why it did
+    slots: int
+    preempted: bool = False
+    overdue: bool = False  # so late in booting that it is no longer counted on
+    ended_at: float | None = None  # billed until here
+    arithmetic: Fingerprint = ""  # as its agent last reported
+    version: int = RECORD_VERSION
+
+
+class Launch(Struct):
+    """One launch call, recorded before it is made and kept until its machines are known."""
+
+    token: str
+    count: int
+    asked_at: float
+    reason: str
+    version: int = RECORD_VERSION
+
+
+class Totals(Struct):
+    """Counts that outlive the records of single machines."""
+
+    billed_periods: int = 0  # of machines that are gone
+    launched: int = 0
+    failed_boots: int = 0
+    orphans: int = 0
+    boots_s: list[float] = []  # the latest few
+    failures_in_a_row: int = 0  # rounds of failed boots since a machine last came up
+    last_failure_at: float = 0.0
+    last_boot_at: float = 0.0
+    version: int = RECORD_VERSION
+
+
+class Sighting(Struct, frozen=True):
+    """A machine as the cloud names it, in a launch reply or a listing."""
+
+    id: str
+    token: str
+    launched_at: float  # in policy seconds, like `now`
+
+
+class Note(Struct, frozen=True):
+    """One line for the event log."""
+
+    at: float
+    machine: str | None
+    kind: str
+    text: str
+
+
+class Actions(Struct):
+    """Commit `writes` first, in order. Only then may the calls be made, and each answer is reported to the ledger."""
+
+    writes: dict[str, bytes | None] = {}
+    joined: list[str] = []  # keys of `writes`: machines that are up and not yet on record, as they must be to be used
+    launch: list[Launch] = []
+    terminate: list[str] = []
+    power_off: list[str] = []  # those of `terminate` that an earlier call has not ended: tell their agents too
+    list_now: bool = False
+    lost: list[str] = []  # machines that were up and have left service: any task on them is lost
+    notes: list[Note] = []
+
+
+class _Versioned(Struct):
+    version: int
+
+
+Record = TypeVar("Record", Machine, Launch, Totals)
+
+
+def decode(key: str, value: bytes, kind: type[Record]) -> Record:
+    try:
+        version = msgspec.json.decode(value, type=_Versioned).version
+        if version == RECORD_VERSION:
+            return msgspec.json.decode(value, type=kind)
+    except msgspec.DecodeError as error:
+        raise ValueError(f"record {key} is damaged: {error}") from None
+    raise ValueError(f"record {key} has version {version}, and this release reads version {RECORD_VERSION}")

@@ -1,0 +1,142 @@
+"""Part of placement: which machines a job's new workers go to, and which workers it gives up.
+
+A job with whole cores is kept on as few machines as can be, where its messages are cheapest. A job that shares is
+spread over several, a few workers on each, so that it seldom has to wait for many cores of one machine at once.
+"""
+
+import heapq
+from collections.abc import Collection
+from itertools import chain, islice
+
+from ebbtide.scheduler.occupancy import Occupancy, Tenant
+
+CHOICE_IF_MEMORY_BOUND = 24  # such a job looks at this many more machines than it needs, to avoid other such jobs
+OVERBOOKING = 0.05  # of a machine's cores may be claimed beyond them, where a job's claim does not divide evenly
+
+
+class Picker:
+    """Adds workers to tenants, and takes them away. It uses the machines in `last` only when no other has room."""
+
+    def __init__(self, occupancy: Occupancy, last: Collection[str]) -> None:
+        self._occupancy, self._last = occupancy, last
+
+    def rooms(self, tenant: Tenant, count: int, wanted: bool = True, even_barred: bool = False) -> dict[str, int]:
+        """Machines that have room for the tenant's workers, and for how many. See `Occupancy.room`.
+
+        They are its own and the emptiest others, as many as give a choice for `count` workers, or else all there are.
+        """
+        occupancy, demand, workers = self._occupancy, tenant.demand, tenant.workers
+        barred = None if even_barred else demand.barred
+        limit = count if tenant.whole else occupancy.limit(tenant, tenant.size + count)
+        rooms = {m: room for m in workers if m != barred and (room := occupancy.room(tenant, m, wanted))}
+        lacking = count + limit * CHOICE_IF_MEMORY_BOUND * tenant.sharing.memory_bound
+        for group in occupancy.vacancies(demand.arithmetic, wanted).groups(tenant.wants if wanted else tenant.has):
+            for machine in group:
+                if machine not in workers and machine != barred and (room := occupancy.room(tenant, machine, wanted)):
+                    rooms[machine] = room
+                    if machine not in self._last and (lacking := lacking - min(room, limit)) <= 0:
+                        break
+            # Whole cores are packed by best fit, so they are shown a machine of every fullness.
+            if lacking <= 0 and not tenant.whole:
+                break
+        return rooms
+
+    def take(self, tenant: Tenant, count: int, rooms: dict[str, int]) -> int:
+        """Adds as many of `count` workers as these rooms hold. Returns how many are left over."""
+        fill = self._pack if tenant.whole else self._spread
+        count = fill(tenant, count, {machine: room for machine, room in rooms.items() if machine not in self._last})
+        for machine in sorted(rooms.keys() & self._last, key=lambda m: (m == tenant.demand.barred, m)):
+            count -= self._add(tenant, machine, min(count, rooms[machine]))
+        return count
+
+    def reclaim(self, tenant: Tenant, count: int) -> None:
+        """Gives a recovering tenant up to `count` more workers, on the machines that it had before."""
+        for machine, room in self.reclaimable(tenant).items():
+            count -= self._add(tenant, machine, min(count, room))
+
+    def reclaimable(self, tenant: Tenant) -> dict[str, int]:
+        return {
+            machine: min(had - tenant.workers.get(machine, 0), self._occupancy.room(tenant, machine, wanted=False))
+            for machine, had in tenant.demand.members.items()
+            if machine not in self._last
+        }
+
+    def squeeze(self, tenant: Tenant, count: int) -> int:
+        """Adds workers by slightly overbooking the machines with the least granted. Returns how many are left over."""
+        occupancy = self._occupancy
+        vacancies = occupancy.vacancies(tenant.demand.arithmetic, wanted=False)
+
+        def fits(machine: str) -> bool:
+            is_within = occupancy.granted[machine] + tenant.has <= occupancy.cores[machine] * (1 + OVERBOOKING)
+            is_usable = machine not in self._last or machine in tenant.workers
+            return is_within and is_usable and occupancy.processes_that_fit(tenant, machine) > 0
+
+        least = tenant.has - OVERBOOKING * next(iter(occupancy.cores.values()), 0)
+        while count and (fitting := list(islice(filter(fits, chain.from_iterable(vacancies.groups(least))), count))):
+            count -= sum(self._add(tenant, machine, 1) for machine in fitting)
+        return count
+
+    def give_up(self, tenant: Tenant, count: int, closed: Collection[str]) -> None:
+        """Drops workers: on machines that are to be emptied, and then where it has the fewest."""
+        workers, planned = tenant.workers, self._occupancy.planned
+        for machine in sorted(workers, key=lambda m: (m not in closed, workers[m], planned[m])):
+            dropped = min(count, workers[machine])
+            self._occupancy.shift(tenant, machine, -dropped)
+            count -= dropped
+
+    def thin_out(self, tenant: Tenant, count: int, closed: Collection[str]) -> None:
+        """Drops workers that share, one at a time: on machines that are to be emptied, and then on the fullest."""
+        occupancy, workers = self._occupancy, tenant.workers
+        homes = (tenant.demand.coordinator, tenant.sharing.serial_machine)
+
+        def rank(machine: str) -> tuple[bool, bool, float, str]:
+            free = occupancy.cores.get(machine, 0) - occupancy.granted[machine]
+            return machine not in closed, workers[machine] == 1 and machine in homes, free, machine
+
+        queue = sorted(map(rank, workers))
+        for _ in range(count):
+            machine = heapq.heappop(queue)[-1]
+            occupancy.shift(tenant, machine, -1)
+            if machine in workers:
+                heapq.heappush(queue, rank(machine))
+
+    def gather(self, tenant: Tenant) -> None:
+        """Moves a tenant's workers from machines where it has few to those where it has more, as far as they fit."""
+        workers, occupancy = tenant.workers, self._occupancy
+        for machine in sorted(workers, key=workers.__getitem__):
+            count = workers[machine]
+            homes = (m for m in workers if m != machine and workers[m] >= count and m not in self._last)
+            rooms = {home: occupancy.room(tenant, home) for home in homes}
+            if sum(rooms.values()) >= count:
+                occupancy.shift(tenant, machine, -count)
+                self._pack(tenant, count, rooms)
+
+    def _pack(self, tenant: Tenant, count: int, rooms: dict[str, int]) -> int:
+        """Fills the tenant's own machines, then the largest rooms until the rest fits in one, and then the best fit."""
+        for machine in sorted(rooms.keys() & tenant.workers.keys(), key=lambda m: (-tenant.workers[m], m)):
+            count -= self._add(tenant, machine, min(count, rooms.pop(machine)))
+        for machine in sorted(rooms, key=rooms.__getitem__, reverse=True) if count else ():
+            if rooms[machine] >= count:
+                best = min((m for m, room in rooms.items() if room >= count), key=rooms.__getitem__)
+                return count - self._add(tenant, best, count)
+            count -= self._add(tenant, machine, rooms.pop(machine))
+        return count
+
+    def _spread(self, tenant: Tenant, count: int, rooms: dict[str, int]) -> int:
+        """Its own machines first and then the emptiest, up to its limit on each; and only then beyond that."""
+        occupancy, workers = self._occupancy, tenant.workers
+        limit = occupancy.limit(tenant, tenant.size + count)
+        order = sorted(rooms, key=lambda m: (m not in workers, occupancy.effective_fill(tenant, m)))
+        while count and order:
+            for machine in order:
+                added = self._add(tenant, machine, min(count, rooms[machine], limit - workers.get(machine, 0)))
+                rooms[machine] -= added
+                if not (count := count - added):
+                    break
+            order, limit = [machine for machine in order if rooms[machine]], limit + 1
+        return count
+
+    def _add(self, tenant: Tenant, machine: str, count: int) -> int:
+        if count > 0:
+            self._occupancy.shift(tenant, machine, count)
+        return max(count, 0)

@@ -1,0 +1,182 @@
+"""What the allocator is asked (a `Demand` for each job), and what it answers (a `Plan`)."""
+
+from collections.abc import Mapping, Sequence
+from enum import StrEnum
+
+from msgspec import Struct, structs
+
+from ebbtide.arithmetic.fingerprint import Fingerprint
+from ebbtide.autoscale.policy import Recommendation, Sharing
+from ebbtide.job.spec import Limits
+
+Slots = Mapping[str, int]  # from machine to a number of workers, never 0
+
+
+class Stage(StrEnum):
+    """Where a job stands, as far as the allocator cares."""
+
+    NEW = "new"  # not admitted yet (or resumed after a suspension); it holds nothing
+    RECOVERING = "recovering"  # its attempt has failed, and it needs a whole new set of tasks
+    RUNNING = "running"  # it has an assignment in its current attempt
+
+
+class Demand(Struct):
+    """One unfinished job, stated afresh for each pass. `demand_of` builds it.
+
+    The allocator remembers no reservation: cores are taken exactly while some demand lists them. So a job that has
+    ended, but whose tasks are not yet freed, is listed as `busy` with size 0. A recovering job holds nothing, and
+    `members` and `claim` say what it had; plan in the same instant as they are freed, and it gets them back.
+    """
+
+    job: str
+    limits: Limits
+    stage: Stage
+    submitted_at: float
+    size: int  # the workers that it wants
+    members: Slots = {}  # the workers that own blocks, or that will once the assignment in flight is carried out
+    held: Slots = {}  # members, newcomers and leavers
+    coordinator: str | None = None  # the machine of the coordinator in charge
+    other_coordinators: Sequence[str] = ()  # the machines of a coordinator that is arriving or leaving
+    busy: bool = False  # an assignment is in flight, or the job is starting or ending: its workers stay where they are
+    sharing: Sharing | None = None  # None if it wants a whole core for each worker
+    claim: float | None = None  # the cores that it has been granted; None if each worker has a whole one
+    memory_share: float = 1.0  # of a slot, that each worker takes while it waits for a whole core; all if unknown
+    exact: bool = False  # a person asked for `size`: it is granted whole or not at all
+    anchored: bool = False  # its policy moves nothing, so it leaves a machine only if that is draining
+    slack_s: float = 0.0
+    reason: str = ""  # why it wants `size`
+    avoid: Sequence[str] = ()  # machines that it has found slow
+    pause_s: float = 0.0  # what a move would take out of its slack; 0 if it does not care
+    suspects: Sequence[str] = ()  # machines on which its processes have failed repeatedly: their slots are taken last
+    barred: str | None = None  # the suspect that is so probably broken that the job would rather wait for another
+    arithmetic: Fingerprint = ""  # it may use only machines with this fingerprint; if empty, any that are alike
+    unused_libraries: Sequence[str] = ()  # it has no workers, and may start on machines that differ only in these
+    fallback: Slots = {}  # the workers that it keeps if the assignment in flight is declined; empty if none is
+
+    @property
+    def cores(self) -> float:
+        """The cores that it wants."""
+        return min(self.sharing.claim, self.size) if self.sharing else self.size
+
+    @property
+    def granted(self) -> float:
+        """The cores that it has."""
+        return (self.claim or sum(self.members.values())) if self.stage is Stage.RUNNING else 0
+
+
+class Grant(Struct, frozen=True):
+    """A job's whole next assignment, on machines that are up. Record it before the next pass."""
+
+    job: str
+    workers: dict[str, int]
+    coordinator: str
+    reason: str
+    arithmetic: Fingerprint = ""  # of every machine in it
+    claim: float | None = None  # None gives each worker a whole core
+
+    @property
+    def size(self) -> int:
+        return sum(self.workers.values())
+
+
+class Cause(StrEnum):
+    """Why a job does not have what it wants. The demand stays queued whichever it is."""
+
+    BOOTING = "booting"  # machines are on their way
+    ADMISSION = "admission"  # the fixed sizes of older jobs fill the quota
+    QUOTA = "quota"  # refused: the quota is used up
+    CAPACITY = "capacity"  # refused: the cloud has no more machines
+    BOOT_FAILURES = "boot-failures"  # refused: launches are held back because machines do not come up
+    CLOUD_ERROR = "cloud-error"  # refused: the cloud rejects launches, for a reason that an operator must mend
+    ARITHMETIC = "arithmetic"  # refused: the machines that can be had compute differently from the job's own
+    TOO_LARGE = "too-large"  # refused: it would not fit in the quota even alone
+
+
+class Wait(Struct, frozen=True):
+    """Why a job does not get what it wants, in words for its owner."""
+
+    job: str
+    cause: Cause
+    size: int  # what it waits for
+    reason: str
+
+    @property
+    def refused(self) -> bool:
+        return self.cause not in (Cause.BOOTING, Cause.ADMISSION)
+
+
+class Plan(Struct):
+    """All that one pass of the allocator has decided."""
+
+    grants: list[Grant] = []
+    claims: dict[str, float | None] = {}  # new claims of jobs whose workers stay where they are
+    waits: list[Wait] = []  # every job that waits now; one that was granted part of its growth is in both lists
+    launch: int = 0  # machines to ask for, beyond those on their way
+    launch_reason: str = ""
+    too_many_coming: bool = False  # jobs could do without a whole machine of those on their way
+    release: dict[str, str] = {}  # machine to reason; none of them holds a task or is named by a grant
+
+
+def demand_of(
+    job: str,
+    limits: Limits,
+    stage: Stage,
+    submitted_at: float,
+    recommendation: Recommendation | None,
+    members: Slots,
+    held: Slots,
+    coordinator: str | None,
+    other_coordinators: Sequence[str] = (),
+    busy: bool = False,
+    size: int | None = None,
+    anchored: bool = False,
+    memory_floor: int = 0,
+    claim: float | None = None,
+) -> Demand:
+    """Builds a job's demand from its policy's recommendation, for the controller and the simulator alike.
+
+    `size` overrides the recommendation, with whole cores, and is granted in full or not at all. It is 0 once a job has
+    ended. `memory_floor` is the fewest workers whose memory holds the job's state; no shortage takes the job below it.
+    """
+    demand = Demand(
+        job, limits, stage, submitted_at, limits.workers, members, held, coordinator, other_coordinators, busy
+    )
+    demand.reason, demand.anchored, demand.claim = "its fixed size", anchored, claim
+    if recommendation is not None:
+        demand.slack_s, demand.pause_s, demand.avoid = (
+            recommendation.slack_s,
+            recommendation.pause_s,
+            recommendation.avoid,
+        )
+        demand.memory_share = recommendation.memory_share
+    if size is not None:
+        demand.size, demand.exact, demand.reason = size, True, "the size that was asked for"
+    elif recommendation is not None:
+        demand.size = min(max(recommendation.size, limits.min_workers), limits.max_workers)
+        demand.reason, demand.sharing = recommendation.reason, recommendation.sharing
+    elif members and (stage is Stage.RUNNING or (stage is Stage.RECOVERING and claim)):
+        # Nothing is known of its load yet, as after a change of controller, so it stays as it is.
+        size_now = sum(members.values())
+        demand.size, demand.reason = (
+            min(max(size_now, limits.min_workers), limits.max_workers),
+            "its present size, within its limits",
+        )
+        demand.sharing = Sharing(claim, claim / size_now) if claim else None
+    if memory_floor > limits.min_workers:
+        if recommendation is None and size is None and stage is not Stage.RUNNING:
+            demand.size = min(max(demand.size, memory_floor), limits.max_workers)
+        demand.limits = structs.replace(limits, min_workers=max(limits.min_workers, min(memory_floor, demand.size)))
+    return demand
+
+
+def assign_tasks(members: Mapping[int, str], target: Slots, next_task: int) -> tuple[dict[int, str], int]:
+    """The machine of each task under a grant, and the next unused task number. Each machine's oldest members stay."""
+    wanted, tasks = dict(target), {}
+    for task, machine in sorted(members.items()):
+        if wanted.get(machine, 0) > 0:
+            wanted[machine] -= 1
+            tasks[task] = machine
+    for machine, count in sorted(wanted.items()):
+        tasks.update(dict.fromkeys(range(next_task, next_task + count), machine))
+        next_task += count
+    return tasks, next_task

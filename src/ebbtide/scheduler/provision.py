@@ -1,0 +1,118 @@
+"""The allocator's last step: which machines are released, and how many are launched.
+
+What jobs want and what the pool has are both counted as they will be once every boot and handoff under way has ended.
+So a need is never counted both as placed and as waiting, and one that is withdrawn stops counting at once.
+"""
+
+import math
+from collections.abc import Sequence, Set
+
+from ebbtide.scheduler.admit_arithmetic import Match
+from ebbtide.scheduler.occupancy import ROUNDING, Occupancy
+from ebbtide.scheduler.plan import Plan
+from ebbtide.scheduler.supply import Supply
+
+# Shared claims may fill this part of their cores before a machine is launched, and must fit in the second part for one
+# to be emptied. The rest is room to move workers about in. It is not idle: any job may borrow it.
+LAUNCH_FILL, RELEASE_FILL = 0.98, 0.95
+# Every claim is somewhat above its job's use. So no machine is launched for claims that are short by this part of
+# them, as long as that is also under the second part of one machine.
+TOLERABLE_PART, TOLERABLE_MACHINES = 0.06, 0.4
+LOW_SLACK_S = 5.0  # a job with less cannot do without any of its claim
+PATIENCE_S = 20.0  # if jobs wait this long though the cores are there, those are too scattered, and a machine is added
+
+
+class Need:
+    """The cores that jobs want, with the operator's minimum of spare slots, against the cores that the pool has."""
+
+    def __init__(self, supply: Supply, match: Match, allowed: Sequence[float], stuck: float, occupancy: Occupancy):
+        self._supply, self.match = supply, match
+        self.shared = sum(cores for d, cores in zip(match.jobs, allowed, strict=True) if d.sharing)
+        self.wanted, self.spare = sum(allowed) + stuck - match.unobtainable, supply.ledger.settings.min_spare_slots
+        # A slow machine that is not yet to be replaced counts only for the work that is on it.
+        avoided = (supply.up[m].slots - occupancy.planned[m] for m, replace in supply.slow.items() if not replace)
+        self.cores = supply.cores - sum(max(idle, 0) for idle in avoided)
+        self.unused = len(supply.up.keys() - occupancy.occupied - supply.slow.keys()) * supply.slots
+
+    def missing(self) -> float:
+        """The cores that are needed beyond those that are up or on their way. Negative if there is a surplus."""
+        missing = self.wanted + self._headroom(LAUNCH_FILL) + self.spare - self.cores - ROUNDING
+        return (max(missing, self.match.missing) if self.match.mixed else missing) - self._supply.coming
+
+    def tolerable(self) -> float:
+        """The missing cores that are not worth a machine."""
+        short = (d for d in self.match.jobs if d.sharing and d.claim is not None and d.claim < d.cores - ROUNDING)
+        if self.spare or self.match.mixed or any(demand.slack_s < LOW_SLACK_S for demand in short):
+            return 0.0
+        return min(TOLERABLE_PART * self.shared, TOLERABLE_MACHINES * self._supply.slots)
+
+    def idle(self) -> float:
+        """The cores that are up, and could go."""
+        idle = self.match.idle if self.match.mixed else self.cores - self.wanted
+        return idle - self._headroom(RELEASE_FILL) - self.spare + ROUNDING
+
+    def _headroom(self, fill: float) -> float:
+        return self.shared * (1 / fill - 1)
+
+
+class Provisioner:
+    """Releases each empty machine at the end of its billed period, and launches machines for any shortfall."""
+
+    def __init__(self) -> None:
+        self._planned_at = math.inf
+        # Since when each job has been held back with no machine on its way. None stands for all that wait for workers.
+        self._blocked_since: dict[str | None, float] = {}
+        self._adding_for: set[str | None] = set()  # those for which machines are added, until they find room
+
+    @property
+    def is_adding_for_blocked_jobs(self) -> bool:
+        """Whether the pool has enough cores in total, but in gaps too small for some job. It must not shrink then."""
+        return bool(self._adding_for)
+
+    def provision(
+        self,
+        plan: Plan,
+        supply: Supply,
+        need: Need,
+        empty: dict[str, str],
+        leaving: int,
+        queued: float,
+        held_back: Set[str],
+    ) -> None:
+        """Adds releases and launches to the plan. `empty` gives the reason for each closed machine that is empty.
+
+        `leaving` machines are being emptied. Workers wait for `queued` cores, and the jobs in `held_back` wait for room
+        for their claims.
+        """
+        now, ledger, slots, missing = supply.now, supply.ledger, supply.slots, need.missing()
+        # If passes come seldom, the next may be too late.
+        margin_s = ledger.settings.release_margin_s + max(0.0, now - self._planned_at - 1.0)
+        self._planned_at = now
+        for machine in sorted(empty.keys() & ledger.reachable):
+            if machine in supply.draining:
+                plan.release[machine] = f"drained: {empty[machine]}"
+            elif (paid_s := ledger.paid_s(now, ledger.machines[machine])) <= margin_s:
+                plan.release[machine] = f"empty, with {paid_s:.0f} s paid for: {empty[machine]}"
+        surplus = -missing - slots * leaving
+        # While a job waits, any of the machines on their way may be the first to come.
+        for booting in supply.booting if not (queued or self._adding_for) else ():
+            if surplus >= slots and ledger.paid_s(now, booting) <= margin_s:
+                plan.release[booting.id] = f"still booting, and no longer needed: {surplus:.0f} slots would be idle"
+                surplus -= slots
+
+        is_short = missing > (0 if queued else need.tolerable())
+        is_explained = supply.coming or supply.freeing or is_short or len(ledger.reachable) < len(supply.up)
+        waiting = [*held_back, *[None] * bool(queued)]
+        blocked = [] if is_explained or need.match.mixed else waiting
+        self._blocked_since = {job: self._blocked_since.get(job, now) for job in blocked}
+        self._adding_for.intersection_update(waiting)
+        overdue = [job for job, since in self._blocked_since.items() if now - since >= PATIENCE_S]
+        self._adding_for.update(overdue)
+        plan.too_many_coming = supply.coming > 0 and missing <= -slots
+        # If empty machines already have the room, more of them would not help.
+        if is_short or (overdue and need.unused <= queued):
+            plan.launch = min(max(math.ceil(missing / slots), 1), ledger.room(now))
+            plan.launch_reason = (
+                f"jobs want {need.wanted:.0f} slots and {need.spare} spare;"
+                f" {need.cores:.0f} are up and {supply.coming} on their way"
+            )

@@ -1,0 +1,112 @@
+"""The machines as one pass of the allocator finds them, and why a job has to wait for them."""
+
+import math
+from collections import Counter
+from collections.abc import Mapping, Sequence
+
+from ebbtide.scheduler.ledger import Ledger
+from ebbtide.scheduler.ledger_records import Machine, State
+from ebbtide.scheduler.occupancy import Tenant
+from ebbtide.scheduler.plan import Cause, Demand, Wait
+
+SOON_PART = 0.15  # of the machines old enough to be up, about this part comes within a few seconds
+SLOW_MEMORY_S = 120.0  # a machine is avoided for this long after the last complaint
+SLOW_PATIENCE_S = 30.0  # and replaced once complaints have lasted this long
+MOST_AVOIDED_PART = 0.1  # when more machines than this look slow, the fault is not theirs
+
+
+class SlowMachineReports:
+    """Remembers which machines jobs have found slow."""
+
+    def __init__(self) -> None:
+        self._complaints: dict[str, tuple[float, float]] = {}  # the first and the latest
+
+    def update(self, now: float, demands: Sequence[Demand], up: Mapping[str, Machine]) -> dict[str, bool]:
+        """The machines to keep work from, and for each whether it is worth a replacement."""
+        for machine in _found_slow(demands):
+            self._complaints[machine] = (self._complaints.get(machine, (now, now))[0], now)
+        self._complaints = {m: at for m, at in self._complaints.items() if m in up and now - at[1] < SLOW_MEMORY_S}
+        if len(self._complaints) > max(2, MOST_AVOIDED_PART * len(up)):
+            return {}
+        return {machine: last - first >= SLOW_PATIENCE_S for machine, (first, last) in self._complaints.items()}
+
+
+def _found_slow(demands: Sequence[Demand]) -> set[str]:
+    """A job that shares has few blocks on each machine, and can mistake their work for the machine's speed.
+
+    So half of the jobs that share a machine must agree. A job with whole cores is believed by itself.
+    """
+    sharers = [demand for demand in demands if demand.claim and len(demand.members) > 1]
+    votes = Counter(machine for demand in sharers for machine in demand.avoid)
+    voters = Counter(machine for demand in sharers for machine in votes.keys() & demand.members.keys())
+    agreed = {machine for machine, count in votes.items() if 2 * count >= voters[machine]}
+    return agreed.union(*(d.avoid for d in demands if not d.anchored and not (d.claim and len(d.members) > 1)))
+
+
+class Supply:
+    """What the ledger offers to one pass: the cores that are up or on their way, and the machines to avoid."""
+
+    def __init__(self, now: float, ledger: Ledger, jobs: Sequence[Demand], slow: dict[str, bool], freeing: float):
+        """`freeing` is what handoffs under way are about to give up."""
+        self.now, self.ledger, self.freeing = now, ledger, freeing
+        self.slots, self.quota = ledger.settings.slots_per_machine, ledger.settings.quota
+        self.up, self.draining = ledger.by_state[State.UP], ledger.by_state[State.DRAINING]
+        self.booting = [machine for machine in ledger.by_state[State.BOOTING].values() if not machine.overdue]
+        self.coming = (len(self.booting) + ledger.unanswered) * self.slots
+        shortest_boot_s = min(ledger.totals.boots_s, default=0.0)
+        due = sum(now - machine.launched_at >= shortest_boot_s for machine in self.booting)
+        self.coming_soon = freeing + due * self.slots * SOON_PART
+        self.obstacle = ledger.obstacle(now)
+
+        self.barred = {d.barred for d in jobs if d.barred is not None and d.barred in self.up}
+        self.slow = slow | dict.fromkeys(self.barred, True)  # true if it is to be replaced
+        self.last_resort = set(self.slow).union(*(d.suspects for d in jobs))
+        if self.obstacle or ledger.held >= self.quota:
+            self.slow = {}  # a slow machine is better than none
+        self.cores = sum(machine.slots for machine in self.up.values() if not self.slow.get(machine.id))
+        # In a shortage, new jobs come before growth only while every job could have its fixed size.
+        wanted, promised = sum(d.cores for d in jobs), sum(d.limits.workers for d in jobs if d.size)
+        self.short = self.obstacle is not None and wanted > self.cores + self.coming
+        self.starts_first = not self.short or promised <= self.cores + self.coming
+
+    def usable(self) -> list[Machine]:
+        """The machines that are up and in touch, those with the most paid time left first."""
+        reachable, period_s = self.ledger.reachable, self.ledger.settings.billing_s
+        machines = [machine for machine in self.up.values() if machine.id in reachable]
+        return sorted(machines, key=lambda machine: (self.now - machine.launched_at) % period_s)
+
+    def avoided(self) -> dict[str, str]:
+        """The machines that jobs should leave whatever it saves, each with the reason."""
+        slow = {m: "a job keeps failing there" if m in self.barred else "that machine is slow" for m in self.slow}
+        return slow | {name: machine.reason for name, machine in self.draining.items()}
+
+    def notice_left_s(self, machine: str) -> float:
+        known = self.draining.get(machine)
+        return known.since + self.ledger.settings.notice_s - self.now if known and known.preempted else math.inf
+
+    def explain(self, tenant: Tenant, size: int, missing: float, ahead: float, free: float, what: str) -> Wait:
+        """Why a job that wants `size` workers waits for `missing` cores, behind jobs that wait for `ahead` cores."""
+        demand, obstacle, held, quota = tenant.demand, self.obstacle, self.ledger.held, self.quota
+        numbers = f"{missing:.4g} slots {what or f'for {size} workers'}; {free:.4g} are free"
+        numbers += f", {self.coming} are on their way"
+        if demand.barred in self.up:
+            numbers += f"; it does not use {demand.barred}, where it keeps failing"
+        if ahead:
+            numbers += f", and jobs ahead wait for {ahead:.4g}"
+        rejected = obstacle is not None and obstacle[0] is Cause.CLOUD_ERROR
+        lacking = ahead + missing - free - self.freeing - (len(self.booting) * self.slots if rejected else self.coming)
+        share = f"its share is {tenant.cores:.4g} of the {demand.cores:.4g} slots that it wants"
+        if demand.cores > quota * self.slots and not what:
+            cause, reason = Cause.TOO_LARGE, f"it wants {size} slots, and the whole quota has {quota * self.slots}"
+        elif not missing and obstacle and self.short:
+            cause, reason = obstacle[0], f"{obstacle[1]}; {share}"
+        elif not missing:
+            cause = Cause.QUOTA
+            reason = f"the quota of {quota} machines is in use, or reserved for jobs' fixed sizes; {share}"
+        elif lacking > 0 and obstacle:
+            cause, reason = obstacle[0], f"{obstacle[1]}; it needs {numbers}"
+        elif lacking > max(0, quota - held) * self.slots or (held >= quota and not self.coming and not self.freeing):
+            cause, reason = Cause.QUOTA, f"{held} machines of a quota of {quota} are held; it needs {numbers}"
+        else:
+            cause, reason = Cause.BOOTING, "; ".join([f"it needs {numbers}", *self.ledger.errors.describe(self.now)])
+        return Wait(demand.job, cause, size, reason)

@@ -1,0 +1,61 @@
+"""A job's code bundle is a zip of its files. Files too large for the bundle are stored in chunks beside it.
+
+The index of those large files is a member of the bundle, so the bundle's checksum covers it. Keys in the index are
+relative to the bundle's key. The same files therefore always give the same bundle, which is how a repeated submission
+is recognised.
+"""
+
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec import Struct, structs
+
+from ebbtide.store.blobs import Blobs
+from ebbtide.store.chunks import Span
+from ebbtide.store.redundancy import COPY_SUFFIX
+
+FORMAT = 1
+INDEX_MEMBER = ".ebbtide-catalog"
+FILES_SUFFIX = ".files/"  # a bundle's large files are stored under its key plus this suffix
+
+
+class StoredInput(Struct, frozen=True):
+    """Where the elements of one `Input` array are stored, and how to interpret them."""
+
+    names: tuple[str, ...]
+    dataset: str | None
+    shape: tuple[int, ...]
+    dtype: Any  # as `describe_dtype` gives it
+    transposed: bool  # the elements lie in Fortran order
+    span: Span
+
+
+class BundleIndex(Struct, frozen=True):
+    """The large files of one bundle."""
+
+    inputs: list[StoredInput] = []
+    files: Span | None = None  # the zip of the job's files, if that is too large to be the bundle itself
+    format: int = FORMAT
+
+
+def read_bundle_index(folder: Path) -> BundleIndex:
+    """The index of the bundle that is unpacked in `folder`. It is empty if the job has no large files."""
+    if not (folder / INDEX_MEMBER).exists():
+        return BundleIndex()
+    index = msgspec.msgpack.decode((folder / INDEX_MEMBER).read_bytes(), type=BundleIndex)
+    if index.format != FORMAT:
+        raise ValueError(
+            f"the job's index of large files has format {index.format}, and this Ebbtide reads format {FORMAT}"
+        )
+    return index
+
+
+def delete_bundle(blobs: Blobs, key: str) -> None:
+    """Deletes a bundle, its second copy and its large files."""
+    blobs.delete([*blobs.keys(key + FILES_SUFFIX), key + COPY_SUFFIX, key])
+
+
+def beside(code_key: str, span: Span) -> Span:
+    """Turns a span from the index, whose key is relative to the bundle, into one with a full key."""
+    return structs.replace(span, key=code_key + FILES_SUFFIX + span.key)

@@ -1,0 +1,78 @@
+"""Checkpoint markers (format 1): they let a controller find checkpoints that were stored while none was listening.
+
+    jobs/<id>/offers/<attempt>/<order>-<nonce>    a marker: names one complete checkpoint, written after its manifest
+    jobs/<id>/offers/<attempt>/closed-<nonce>     a controller is about to adopt (record) the attempt's newest marker
+
+A coordinator deletes an unrecorded checkpoint once it has written a marker for a newer one. It may still be running,
+cut off from the controller, while the controller adopts. To keep it from deleting the adopted checkpoint, each side
+writes first and reads second: the coordinator writes its marker and then looks for `closed`, and the controller writes
+`closed` and then lists the markers. Either the coordinator sees `closed` and deletes nothing, or the controller sees
+the newer marker and ignores the checkpoint that is being deleted.
+"""
+
+import contextlib
+import secrets
+
+import msgspec
+from msgspec import Struct
+
+from ebbtide.job.spec import CheckpointRef
+from ebbtide.store.blobs import Blobs, MissingBlobError
+from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.store.redundancy import DamagedError
+
+FORMAT = 1
+_CLOSED = "closed"
+
+
+class _Marker(Struct, frozen=True):
+    format: int
+    ref: CheckpointRef
+
+
+def announce(blobs: Blobs, job: str, ref: CheckpointRef, replaced: CheckpointRef | None) -> bool:
+    """Writes a marker for `ref`, and deletes the checkpoint `replaced`.
+
+    If a controller has closed the attempt, deletes nothing and returns True.
+    """
+    folder, name = _folder(job, ref.term), _name(ref)
+    blobs.put(f"{folder}{name}-{secrets.token_hex(8)}", [msgspec.msgpack.encode(_Marker(FORMAT, ref))])
+    keys = blobs.keys(folder)
+    if any(key.startswith(folder + _CLOSED) for key in keys):
+        return True
+    blobs.delete([key for key in keys if key < folder + name])
+    if replaced is not None:
+        CheckpointStore(blobs, job).discard(replaced.iteration, replaced.term)
+    return False
+
+
+def adopt(blobs: Blobs, job: str, attempt: int, after: CheckpointRef | None) -> CheckpointRef | None:
+    """The attempt's newest marked checkpoint, if that is newer than `after`. The coordinator will never delete it."""
+    folder = _folder(job, attempt)
+
+    def newest() -> str | None:
+        keys = [key for key in blobs.keys(folder) if not key.startswith(folder + _CLOSED)]
+        return max(
+            (key for key in keys if after is None or key.rpartition("-")[0] > folder + _name(after)), default=None
+        )
+
+    if newest() is None:
+        return None
+    blobs.put(f"{folder}{_CLOSED}-{secrets.token_hex(8)}", [b""])
+    # A damaged marker or manifest costs only the work since the last recorded checkpoint.
+    with contextlib.suppress(MissingBlobError, DamagedError, msgspec.DecodeError):
+        if key := newest():
+            ref = msgspec.msgpack.decode(blobs.get(key), type=_Marker).ref
+            manifest = CheckpointStore(blobs, job).manifest(ref)
+            if key.startswith(f"{folder}{_name(ref)}-") and manifest.term == ref.term == attempt:
+                return msgspec.structs.replace(ref, size_bytes=manifest.size_bytes)  # the marker has no checksum
+    return None
+
+
+def _folder(job: str, attempt: int) -> str:
+    return f"jobs/{job}/offers/{attempt}/"
+
+
+def _name(ref: CheckpointRef) -> str:
+    """Names sort in the order in which an attempt makes its checkpoints. They repeat the flags, so damage shows."""
+    return f"{ref.iteration:012d}-{ref.stopped:d}{ref.final:d}" + "u" * ref.unsaved_files

@@ -1,1 +1,0 @@
-"""Workload files and their reports."""

@@ -1,0 +1,246 @@
+"""What `adaptive` promises: through the simulator on small workloads, and on the loads of a made-up solver."""
+
+import math
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from benchmarks import yardstick
+from ebbtide.autoscale.adaptive import DWELL_S
+from ebbtide.autoscale.cost_model import Configuration, CostModel, Overheads, Rates
+from ebbtide.autoscale.policy import PEAK_MEMORY, Recommendation, Situation
+from ebbtide.autoscale.registry import make_policy
+from ebbtide.job.spec import Limits
+from ebbtide.lab.simulate.run import simulate
+from ebbtide.lab.workload.format import Cloud, Fault, Job, Noise, Workload
+from ebbtide.lab.workload.generate import generate
+from ebbtide.model.load import Load
+from ebbtide.scheduler.plan import Stage, demand_of
+from tests.autoscale.rig import BOOT_S, Solver, Steered
+
+
+def job(name, work_s=((0, 12.0),), serial_s=0.4, iterations=600, most=32):
+    """Of 16 workers. Unless told otherwise, it keeps about two thirds of its cores busy."""
+    return Job(
+        name, "stencil", 0, 16, 4, most, iterations, 192, 1024, list(work_s), serial_s, noise=Noise(0.03, 0, 0.05)
+    )
+
+
+def fleet(*jobs, faults=(), capacity=((0, 60),), boot_s=(30, 90)):
+    return Workload("fleet", 1, Cloud(8, boot_s, list(capacity)), list(jobs), list(faults))
+
+
+def stretches(workload, report):
+    """Each job's time, over its time at fixed size."""
+    specs, rng = msgspec.to_builtins(workload.jobs), np.random.default_rng(0)
+    fixed_s = {spec["name"]: yardstick.fixed_size_time(spec, workload.seed, rng) for spec in specs}
+    return {one.name: (one.finished_s - one.started_s) / fixed_s[one.name] for one in report.jobs}
+
+
+def run(workload, policy="adaptive", **options):
+    report = simulate(workload, policy, options, processes=1)
+    assert max(stretches(workload, report).values()) <= 1.10
+    return report
+
+
+def test_jobs_that_wait_cost_less_if_they_lend_their_cores_and_lending_can_be_turned_off():
+    workload = fleet(*(job(f"j{n}", iterations=900) for n in range(6)))
+    lending, whole, fixed = run(workload), run(workload, lend=0), run(workload, "fixed")
+    assert lending.machine_minutes < 0.85 * fixed.machine_minutes
+    assert lending.machine_minutes < whole.machine_minutes
+    assert lending.details["claim_changes"] > 0 == whole.details["claim_changes"] == fixed.details["claim_changes"]
+
+
+@pytest.mark.parametrize("most", [16, 48])
+@pytest.mark.parametrize("cliff", [60, 300, 900])
+def test_no_job_is_late_though_all_end_soon_after_one_cliff_and_every_boot_is_the_longest(cliff, most):
+    work_s = [(0, 2.0), (cliff, 2.0), (cliff + 1, 60.0)]
+    run(fleet(*(job(f"j{n}", work_s, 0.5, cliff + 10 + 10 * n, most) for n in range(4)), boot_s=(90, 90)))
+
+
+def test_perfectly_parallel_jobs_cost_no_more_than_at_fixed_size():
+    workload = fleet(*(job(f"j{n}", [(0, 16.0 + n)], 0.0, 900) for n in range(6)))
+    assert run(workload).machine_minutes <= run(workload, "fixed").machine_minutes
+
+
+def test_in_a_drought_a_hopelessly_late_job_takes_from_its_neighbours_only_what_they_had_borrowed():
+    first = replace(job("first", [(0, 3.0), (1500, 3.0), (1501, 150.0)], 0.6, 1900, most=96), workers=48)
+    jobs = [first, *(job(f"j{n}", iterations=2500) for n in range(4))]
+    dry, plenty = fleet(*jobs, capacity=[(0, 60), (150, 0)]), fleet(*jobs)
+    pressed, served = stretches(dry, simulate(dry, processes=1)), stretches(plenty, run(plenty))
+    assert pressed.pop("first") > 1.10
+    # Their claims cover their use, so they keep at least the slack that they had: over 4% of their time.
+    assert max(pressed.values()) < 1.06
+    # Beside an idle job they would borrow its cores. So they are compared with a run in which it gets its machines.
+    assert all(stretch < 1.03 * served[name] for name, stretch in pressed.items())
+
+
+def test_a_new_controller_carries_on_at_the_same_cost():
+    jobs = [job(f"j{n}", iterations=900) for n in range(4)]
+    restarts = [Fault(at_s, "kill_controller", for_s=10) for at_s in (300, 500, 700)]
+    assert run(fleet(*jobs, faults=restarts)).machine_minutes <= 1.05 * run(fleet(*jobs)).machine_minutes
+
+
+def test_a_steady_noisy_load_settles_at_one_size():
+    noisy = [replace(job(f"j{n}", [(0, 4.0 * 2**n)], iterations=1500), noise=Noise(0.2, 0, 0.2)) for n in range(3)]
+    for one in run(fleet(*noisy)).jobs:
+        late = [resize for resize in one.resizes if resize.iteration > 900]
+        assert sum(resize.from_workers != resize.to_workers for resize in late) <= 1
+
+
+class Advised:
+    """A solver of 32 workers, half idle, that is given at once whatever its policy asks for."""
+
+    def __init__(self, slot_memory_bytes=0, **load):
+        self.solver, self.policy = Solver(work_s=lambda _: 16.0, serial_s=0.5), make_policy("adaptive")
+        self.claim, self._load, self._memory = None, load, slot_memory_bytes
+
+    def step(self, **trouble) -> Recommendation:
+        solver = self.solver
+        solver.step(**trouble)
+        facts = (solver.limits, solver.size, solver.size, BOOT_S, self._memory, self.claim)
+        recommendation = self.policy.decide(
+            replace(solver.model.load(), **self._load), Situation(solver.now, solver.now, *facts)
+        )
+        msgspec.msgpack.encode(recommendation)  # fails on a stray NumPy scalar
+        self.claim = recommendation.sharing and recommendation.sharing.claim
+        if recommendation.size != solver.size:
+            solver.resize(recommendation.size)
+        return recommendation
+
+    def run(self, iterations) -> list[Recommendation]:
+        return [self.step() for _ in range(iterations)]
+
+
+def test_a_job_starts_on_whole_cores_and_then_claims_far_fewer_and_says_so():
+    first, *_, last = Advised().run(900)
+    assert (first.size, first.sharing) == (32, None)
+    assert 8 < last.sharing.claim < 20
+    assert f"claims {last.sharing.claim:.1f} cores" in last.reason
+
+
+def test_a_job_with_very_frequent_reductions_keeps_whole_cores():
+    assert not any(recommendation.sharing for recommendation in Advised(turn_s=0.0005).run(600))
+
+
+def test_a_job_whose_workers_start_slowly_shares_only_once_its_slack_can_pay_for_the_moves():
+    quick, slow = (next(one for one in Advised(start_s=s).run(900) if one.sharing) for s in (0.0, 7.0))
+    assert quick.slack_s < 7 and slow.slack_s >= 28
+
+
+def test_a_job_that_never_has_slack_shares_once_it_has_run_long_enough_to_repay_the_moves():
+    advised = Advised(start_s=1.0)
+    advised.solver.now += 300  # an outage
+    while not (recommendation := advised.step()).sharing:
+        assert advised.solver.now < 400 + DWELL_S
+    assert recommendation.slack_s < 0 and advised.solver.now >= 400
+
+
+def test_a_job_that_falls_behind_claims_more():
+    advised = Advised()
+    before = advised.run(900)[-1]
+    advised.step(extra_s=before.slack_s + 50)
+    after = advised.run(20)[-1]
+    assert (after.sharing.claim if after.sharing else after.size) > 1.1 * before.sharing.claim
+
+
+def test_a_claim_covers_the_memory_of_the_workers():
+    recommendations = Advised(slot_memory_bytes=100 << 20).run(900)  # each worker takes 64 MiB
+    assert all(
+        recommendation.sharing.claim >= 0.6 * recommendation.size
+        for recommendation in recommendations
+        if recommendation.sharing
+    )
+    assert any(recommendation.sharing for recommendation in recommendations)
+
+
+def test_a_job_that_wants_whole_cores_tells_the_pool_its_memory():
+    advised = Advised(slot_memory_bytes=100 << 20, turn_s=0.0005)
+    recommendation = advised.run(100)[-1]
+    demand = demand_of("j", advised.solver.limits, Stage.RUNNING, 0.0, recommendation, {}, {}, None)
+    assert (demand.sharing, demand.memory_share) == (None, pytest.approx(0.64, rel=0.05))
+
+
+def test_a_restarted_policy_keeps_the_size_and_about_the_claim():
+    advised = Advised()
+    before = advised.run(900)[-1]
+    advised.policy = make_policy("adaptive")
+    for recommendation in advised.run(10):
+        assert recommendation.sharing.claim == pytest.approx(before.sharing.claim, rel=0.15)
+        assert recommendation.size == pytest.approx(before.size, rel=0.25)
+
+
+def test_a_spike_caused_by_a_handoff_triggers_no_resize():
+    advised = Advised()
+    size = advised.run(900)[-1].size
+    for _ in range(3):
+        advised.step(extra_s=1.0, disturbed=True, spoil=lambda timings: np.multiply(timings[0], 4, out=timings[0]))
+    assert {recommendation.size for recommendation in advised.run(60)} == {size}
+
+
+def test_new_limits_take_effect_within_a_few_seconds():
+    advised = Advised()
+    advised.run(600)
+    advised.solver.limits = Limits(32, 32, 32)
+    assert advised.run(5)[-1].size == 32
+
+
+@pytest.mark.parametrize("size", [1, 2, 3, 10, 31])
+@pytest.mark.parametrize("policy", ["adaptive", "static", "live-thresholds", "hpa"])
+def test_sustained_overload_asks_for_more_at_every_size(policy, size):
+    """Rounding in a sizing rule can keep a small, fully busy pool from ever growing."""
+    solver = Solver(limits=Limits(64, 1, 96), work_s=lambda k: 0.9 * size * (1 + k / 100), serial_s=0.3)
+    solver.run(10)
+    solver.resize(size)
+    solver.serial_s = 0.3 if policy == "live-thresholds" else 0.01
+    assert max(Steered(solver, policy).run(1500).sizes(), default=0) > size
+
+
+def test_no_size_is_chosen_whose_state_would_not_fit():
+    solvers = (Solver(work_s=lambda _: 0.3, serial_s=0.5) for _ in range(2))
+    roomy, tight = (
+        Steered(s, options={"lend": 0}, slot_memory_bytes=m) for s, m in zip(solvers, (1 << 30, 160 << 10), strict=True)
+    )
+    least = math.ceil(PEAK_MEMORY * 384 * 4096 / (160 << 10))
+    assert min(roomy.run(2000).sizes()) < least == min(tight.run(2000).sizes())
+
+
+def test_a_job_with_ample_slack_still_claims_what_it_uses():
+    last = Advised().run(3000)[-1]
+    assert last.slack_s > 300
+    assert last.load <= 1
+
+
+def test_a_job_that_waits_often_does_not_grow_onto_more_machines_to_catch_up():
+    advised = Advised(turn_s=0.005)
+    advised.run(50)
+    advised.step(extra_s=60)
+    assert max(recommendation.size for recommendation in advised.run(100)) == 32
+
+
+def test_a_job_that_has_grown_is_not_sent_back_when_its_rate_of_waits_crosses_the_limit():
+    advised = Advised()
+    advised.run(50)
+    load, trend = advised.solver.model.load(), Rates(60.0)
+    trend.add(Load(), replace(load, turn_s=0.005), 1.1)
+    for asked, may_have_36 in ((32, False), (36, True)):
+        situation = Situation(0.0, 0.0, advised.solver.limits, asked, asked, BOOT_S)
+        costs = CostModel(load, situation, Overheads(), trend, lend=True)
+        assert costs.possible[costs.at(Configuration(36, shared=False))] == may_have_36
+
+
+def test_until_a_move_has_been_timed_its_pause_is_expected_from_the_workers_start():
+    advised = Advised()
+    model = advised.solver.model
+    advised.run(3)
+    model.started(8.0)
+    assert model.load().pause_s == pytest.approx(2.0)  # of a quarter of the blocks
+    model.moved(0.1, 96)
+    assert model.load().pause_s == pytest.approx(0.1)
+
+
+def test_a_job_whose_slack_runs_out_gets_a_machine_for_the_last_few_cores_of_its_claim():
+    """It wants 83 cores and has 80. While it had slack, that shortfall was not worth a machine."""
+    run(generate("saw", 308242, 1))

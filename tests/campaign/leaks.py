@@ -1,0 +1,66 @@
+"""Watches a cluster on this host for processes and shared memory that outlive their job."""
+
+import contextlib
+import os
+import re
+import threading
+import time
+from pathlib import Path
+
+from ebbtide.cluster import Cluster
+from ebbtide.cluster.processes import Process, marked
+
+LOOK_S = 3.0
+GRACE_S = 30.0  # longer than any pause that the campaign injects
+MAX_RINGS = 2 * 2 * 13  # one each way to 12 workers and a coordinator, and as many again to those that are leaving
+
+
+class LeakWatch:
+    """Looks at the cluster's processes every few seconds, from its creation until `finish` or `close`."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self.problems: dict[Process, str] = {}
+        self._folder_gone_since: dict[Process, float] = {}
+        self._segments: set[str] = set()
+        self._over = threading.Event()
+        self._thread = threading.Thread(target=self._watch)
+        self._thread.start()
+
+    def close(self) -> None:
+        self._over.set()
+        self._thread.join()
+
+    def finish(self) -> list[str]:
+        """Call it once every job has ended and every machine has gone. Returns all the leaks that were seen."""
+        self.close()
+        deadline = time.monotonic() + GRACE_S
+        while (strays := self._strays()) and time.monotonic() < deadline:
+            time.sleep(0.5)
+        problems = [f"{process.describe()} has outlived its machine" for process in strays]
+        problems += [f"{path} was never removed" for path in self._segments if Path(path).exists()]
+        return [*self.problems.values(), *problems]
+
+    def _strays(self) -> list[Process]:
+        """A service and its helpers work in the service's own folder, and nothing else does."""
+        folders = {service.folder.resolve() for service in self._cluster.services()}
+        return [
+            one for one in marked(self._cluster.name) if Path(os.path.realpath(f"/proc/{one.pid}/cwd")) not in folders
+        ]
+
+    def _watch(self) -> None:
+        while not self._over.wait(LOOK_S):
+            for process in marked(self._cluster.name):
+                with contextlib.suppress(OSError):  # it has ended meanwhile
+                    self._look_at(process)
+
+    def _look_at(self, process: Process) -> None:
+        maps = Path(f"/proc/{process.pid}/maps").read_text()
+        self._segments.update(re.findall(r"/dev/shm/\S+", maps))
+        if (rings := len(set(re.findall(r"ebbtide-ring-\w+", maps)))) > MAX_RINGS:
+            self.problems[process] = f"{process.describe()} has {rings} queues of shared memory mapped"
+        # A job's processes work in its folder, which goes when their task or their machine does.
+        if (folder := os.readlink(f"/proc/{process.pid}/cwd")).endswith(" (deleted)"):
+            since = self._folder_gone_since.setdefault(process, time.monotonic())
+            if time.monotonic() > since + GRACE_S:
+                self.problems[process] = f"{process.describe()} has outlived its folder, {folder}"

@@ -1,0 +1,184 @@
+"""The fault campaign's `--sharing` mode: jobs that share cores, faults aimed at the core scheduler, and their counts.
+
+The default campaign's clients pin their jobs, and a pinned job has whole cores. So it hardly reaches any of this.
+"""
+
+import contextlib
+import os
+import random
+import secrets
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+
+from ebbtide.base.history import History
+from ebbtide.protocol.api import JobStatus, TaskView
+from ebbtide.runtime.core_table import Cores, CoreTable
+from tests.campaign.clients import BLOCKS, DrawPlan, JobPlan
+from tests.campaign.injector import SLOTS, Injector
+from tests.campaign.jobs import SerialChurn
+from tests.campaign.saved_work import SavedWorkClients
+from tests.campaign.storm import Storm
+
+# Each fault's name, the state in which the core scheduler must have its victim, and the fault that is injected.
+ON_CORES = {
+    "kill_holder": ("holder", "kill_worker"),
+    "pause_holder": ("holder", "pause_worker"),
+    "kill_suspended": ("suspended", "kill_worker"),
+    "pause_suspended": ("suspended", "pause_worker"),
+    "freeze_suspended": ("suspended", "pause_machine"),
+    "kill_agent": ("suspended", "kill_agent"),
+}
+ON_CLAIMS = "takeover_at_claim"
+AIMED_AT_SHARING = (*ON_CORES, ON_CLAIMS)
+SHARING_ACTIONS = ("read a job's files", "read a job's printed lines")
+
+
+def with_sharing_jobs(others: DrawPlan) -> DrawPlan:
+    """Makes most of the jobs `SerialChurn` jobs."""
+
+    def draw_plan(draw: random.Random, iterations: int) -> JobPlan:
+        if draw.random() < 0.3:
+            return others(draw, iterations)
+        length = draw.randint(iterations // 4, iterations // 2)
+        params = {"blocks": BLOCKS, "iterations": length, "words": 64, "seed": draw.getrandbits(32)}
+        return JobPlan(SerialChurn, params, draw.randint(4, 8), "adaptive", secrets.token_hex(8))
+
+    return draw_plan
+
+
+class SharingClients(SavedWorkClients):
+    """Clients that leave a `SerialChurn`'s size to its policy most of the time, and check its files and its log."""
+
+    def __init__(self, injector: Injector, *arguments: object) -> None:
+        self._injector = injector
+        self._sharing_jobs: set[str] = set()
+        super().__init__(*arguments)
+
+    def _submit(self, plan: JobPlan) -> str:
+        job = super()._submit(plan)
+        if plan.kind is SerialChurn:
+            self._sharing_jobs.add(job)
+        return job
+
+    def _send_request(self, job: str, size: int, asked: dict[str, int], draw: random.Random) -> None:
+        chance = draw.random()
+        if job not in self._sharing_jobs or chance < 0.01:
+            super()._send_request(job, size, asked, draw)
+        elif chance < 0.015:
+            self._unless_ended(self._client.suspend, job)
+        elif asked and chance < 0.3:
+            self._unless_ended(self._client.unpin, job)
+
+    def _conclude(self, status: JobStatus, plan: JobPlan, expected, draw: random.Random) -> None:
+        if status.state == "completed" and plan.kind is SerialChurn:
+            self._record_check("read a job's files", status.id, self._retry(self._wrong_in_files, status, expected))
+            log = self._retry(lambda: [line.text for line in self._client.logs(status.id) if line.seat is not None])
+            lines = Counter(line for text in log for line in text.splitlines() if line.endswith(" printed"))
+            doubled = [f"second copy of {line!r}" for line, copies in lines.items() if copies > 1]
+            self._record_check("read a job's printed lines", status.id, doubled + ["empty log"] * (not lines))
+        super()._conclude(status, plan, expected, draw)
+
+    def _wrong_in_files(self, status: JobStatus, expected) -> list[str]:
+        """Every block's result must be there, and every line of each unharmed worker of the last attempt."""
+        with tempfile.TemporaryDirectory() as folder:
+            files = {path.name: path.read_text() for path in self._client.save_files(status.id, folder)}
+        names = [f"result-{block}.txt" for block in range(BLOCKS)]
+        wrong = [name for name, right in zip(names, expected.result, strict=True) if files.get(name) != str(right)]
+        lines = {line for name, text in files.items() if name.startswith("trace") for line in text.splitlines()}
+        recorded, term = self._injector.recorded, {"job": status.id, "term": status.term}
+        faults = recorded("injector", "fault")
+        spared = {
+            worker["seat"]: worker["pid"]
+            for worker in recorded("worker", "shares_cores", **term)
+            if not any(fault["victim"] == worker["machine"] and fault["t"] > worker["t"] for fault in faults)
+        }
+        due = {
+            f"{spared[event['seat']]} {event['iteration']}"
+            for event in recorded("worker", "computed", **term)
+            if event["seat"] in spared and 0 <= event["iteration"] < expected.iterations
+        }
+        self.tried["found a line in a job's files"] += len(due & lines)
+        return wrong + [f"absence of the line {line!r}" for line in sorted(due - lines)[:3]]
+
+
+class CoreStorm(Storm):
+    """Also strikes workers by their state in the table of cores, and the leader as a claim changes."""
+
+    def _extra_lanes(self) -> list[Callable[[random.Random], None]]:
+        self._tables: dict[str, CoreTable] = {}  # by machine
+        return [self._on_cores, self._on_claims]
+
+    def _on_cores(self, draw: random.Random) -> None:
+        what = min(ON_CORES, key=lambda what: self._injector.injected[what])
+        (state, fault), for_s = ON_CORES[what], draw.choice([0.3, 1.0, 2.0, 6.0])
+        with self._skip_if_down():
+            jobs = [job.id for job in self._client.jobs(["running"]) if job.claim is not None]
+            tasks = {task.pid: (job, task) for job in jobs for task in self._client.seats(job) if task.pid}
+            for pid, (_, task) in tasks.items():
+                if task.machine not in self._tables and (table := _table_of(pid)):
+                    self._tables[task.machine] = table
+            tables = [self._tables[name] for name in {task.machine for _, task in tasks.values()} & self._tables.keys()]
+            if pid := _await_worker(state, tables, set(tasks), draw):
+                self._strike(what, fault, *tasks[pid], for_s)
+                self._over.wait(draw.uniform(2.0, 10.0))
+
+    def _strike(self, what: str, fault: str, job: str, task: TaskView, for_s: float) -> None:
+        if fault.startswith("pause"):
+            self._injector.task(fault, job, task, for_s, name=what)
+            return
+        with contextlib.suppress(ProcessLookupError):
+            at = time.time()
+            # An agent leads its machine's process group.
+            if self._injector.kill(os.getpgid(task.pid) if fault == "kill_agent" else task.pid):
+                self._injector.record(what, at, task.machine, jobs=[job], seat=task.seat)
+
+    def _on_claims(self, draw: random.Random) -> None:
+        if self._over.wait(draw.uniform(20.0, 50.0)):
+            return
+        with self._controllers, self._skip_if_down():
+            leader, deadline = self._cluster.leader(0.0), time.monotonic() + 5.0
+            with contextlib.ExitStack() as stack:
+                tails = [stack.enter_context(path.open("rb")) for path in self._cluster.history.glob("controller-*")]
+                for tail in tails:
+                    tail.seek(0, 2)
+                while not any(b'{"e":"claim"' in tail.read() for tail in tails):
+                    if self._over.wait(0.002) or time.monotonic() > deadline:
+                        return
+            self._injector.service(draw.choice(["kill", "pause"]), leader, 7.0, name=ON_CLAIMS)
+
+
+def _await_worker(state: str, tables: list[CoreTable], pids: set[int], draw: random.Random) -> int | None:
+    """Watches the tables for a second, until one of `pids` is a "holder" or is "suspended"."""
+    for _ in range(200):
+        for table in tables:
+            holders = {int(table.pid[int(place)]) for place in table.holder}
+            if found := pids & (holders if state == "holder" else table.suspended()):
+                return draw.choice(sorted(found))
+        time.sleep(0.005)
+    return None
+
+
+def _table_of(pid: int) -> CoreTable | None:
+    """The table of the machine on which this worker runs."""
+    with contextlib.suppress(OSError):  # the worker or its machine has ended
+        for file in Path(f"/proc/{os.getpgid(pid)}/fd").iterdir():
+            if "ebbtide-cores" in os.readlink(file):
+                return CoreTable(Cores(str(file), SLOTS, None), History("injector"))
+    return None
+
+
+def sharing_counts(injector: Injector) -> dict[str, int]:
+    """How much sharing the campaign saw. It has not tried whatever has a count of 0."""
+    recorded = injector.recorded
+    shared = [event for event in recorded("controller", "assignment") if event["claim"] is not None]
+    claims = [event for event in recorded("controller", "claim") if event["claim"] is not None]
+    return {
+        "jobs shared cores": len({event["job"] for event in shared + claims}),
+        "claims were changed in place": len(claims),
+        "assignments moved or resized a job on shared cores": sum(bool(event["before"]) for event in shared),
+        "attempts began on shared cores": sum(not event["before"] for event in shared),
+        "holders lost a core in mid-block": len(recorded("worker", "core_taken") + recorded("agent", "core_taken")),
+    } | {f"faults of the kind {what}": injector.injected[what] for what in AIMED_AT_SHARING}

@@ -1,0 +1,96 @@
+"""Bundling a job's code, and unpacking it safely."""
+
+import io
+import os
+import sys
+import zipfile
+
+import pytest
+
+from ebbtide import JobError
+from ebbtide.job.loading import shipping
+from tests import bundles
+
+JOB = """
+import ebbtide
+class Solver(ebbtide.Job):
+    def __init__(self, blocks=2): self.blocks = blocks
+    def setup(self, block): return {}
+    def step(self, block, state): return True
+"""
+
+
+def write(folder, files):
+    for name, text in files.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_text(text)
+
+
+def test_a_bundle_holds_what_the_job_imports_and_names_and_nothing_else(tmp_path):
+    shipped = {
+        "main.py": "import loader_mesh\nBUNDLE = ['*.csv']\n" + JOB,
+        "loader_mesh.py": "def later():\n    from kernels.fast import go\n",
+        "kernels/fast.py": "",
+        "table.csv": "",
+        "data/a.bin": "",
+    }
+    write(tmp_path, shipped | {"unused.py": "", "data/.token": "", "kernels/__pycache__/fast.pyc": ""})
+    archive, entry = bundles.bundle(f"{tmp_path}/main.py:Solver", ["data"])
+    assert zipfile.ZipFile(io.BytesIO(archive)).namelist() == sorted(shipped)
+    os.utime(tmp_path / "main.py", (1e9, 1e9))
+    assert bundles.bundle(f"{tmp_path}/main.py:Solver", ["data"]) == (archive, "main.py:Solver")
+    shipping.unpack(archive, tmp_path / "there")
+    assert bundles.load(tmp_path / "there", entry, {"blocks": 5}).blocks == 5
+
+
+@pytest.mark.parametrize(
+    ("target", "include", "message"),
+    [
+        ("main.py", [], "FILE.py:Class"),
+        ("absent.py:Solver", [], "no Python file absent.py"),
+        ("broken.py:Solver", [], "broken.py is not valid Python.*line 1"),
+        ("main.py:Solver", ["../other"], "outside the job's folder"),
+        ("main.py:Solver", ["*.dat"], "nothing in .* matches"),
+    ],
+)
+def test_a_bad_bundle_is_refused(tmp_path, monkeypatch, target, include, message):
+    write(tmp_path, {"main.py": JOB, "broken.py": "def"})
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(JobError, match=message):
+        bundles.bundle(target, include)
+
+
+@pytest.mark.parametrize(
+    ("source", "entry", "params", "message"),
+    [
+        (JOB, "main.py:Other", {}, r"called Other \(it has: Solver\)"),
+        (JOB, "main.py:Solver", {"size": 1}, "unexpected keyword argument 'size'; it takes blocks"),
+        (JOB, "main.py:Solver", {"blocks": "9"}, "blocks must be an int"),
+        (JOB.replace("def step", "def stop"), "main.py:Solver", {}, "abstract method.*step"),
+        ("raise SystemExit(3)", "main.py:Solver", {}, "(?s)main.py failed to load.*line 1.*SystemExit"),
+    ],
+)
+def test_a_job_that_cannot_be_built_says_why(tmp_path, source, entry, params, message):
+    write(tmp_path, {"main.py": source})
+    with pytest.raises(JobError, match=message):
+        bundles.load(tmp_path, entry, params)
+
+
+def test_a_job_named_like_a_module_does_not_replace_it(tmp_path):
+    write(tmp_path, {"os.py": JOB})
+    bundles.load(tmp_path, "os.py:Solver", {})
+    assert sys.modules["os"] is os
+
+
+def test_an_installed_job_loads_by_module_name():
+    assert bundles.load(None, "ebbtide.examples.heat:Heat", {"blocks": 4}).blocks == 4
+
+
+def test_unpacking_stays_inside_its_folder(tmp_path):
+    archive = io.BytesIO()
+    with zipfile.ZipFile(archive, "w") as zipped:
+        zipped.writestr("../escaped", "")
+    shipping.unpack(archive.getvalue(), tmp_path / "code")
+    assert not (tmp_path / "escaped").exists()
+    with pytest.raises(JobError, match="not a valid zip"):
+        shipping.unpack(b"junk", tmp_path)

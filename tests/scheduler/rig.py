@@ -1,0 +1,260 @@
+"""The real ledger and allocator against the simulated cloud's accounts, with jobs that only hold workers and claims.
+
+Every second it checks what must always hold, so each test proves those too.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any, ClassVar
+
+import msgspec
+
+from ebbtide.autoscale.policy import Sharing
+from ebbtide.job.spec import Limits
+from ebbtide.lab.simulate.cloud import VirtualCloud
+from ebbtide.lab.workload.format import Cloud
+from ebbtide.scheduler.allocator import Allocator
+from ebbtide.scheduler.ledger import Ledger
+from ebbtide.scheduler.ledger_records import LAUNCHES, MACHINES, Actions, Machine, State
+from ebbtide.scheduler.place_picker import OVERBOOKING
+from ebbtide.scheduler.plan import Demand, Grant, Plan, Stage, Wait
+from ebbtide.scheduler.settings import PoolSettings
+
+SLOTS = 8
+ROUNDING = 1e-3
+
+
+@dataclass
+class Job:
+    name: str
+    limits: Limits
+    submitted_at: float
+    wants: int
+    extra: dict[str, Any]
+    stage: Stage = Stage.NEW
+    members: dict[str, int] = field(default_factory=dict)
+    coordinator: str | None = None
+    pending: Grant | None = None
+    settles_at: float = 0.0
+    handoff_s: float = 2.0
+    started_at: float | None = None
+    grants: list[Grant] = field(default_factory=list)
+    arithmetic: str = ""
+    sharing: Sharing | None = None  # what it asks for
+    claim: float | None = None  # what it has
+    least_share: float = 0.0  # of a core's memory, that each worker really takes
+    declines: int = 0  # this many of its next handoffs fail
+    states_memory: ClassVar[bool] = True  # a policy that is still measuring does not
+
+    def share(self, claim: float, least_share: float = 1 / 16, spread: float = 0.25, **more: Any) -> None:
+        self.sharing, self.least_share = Sharing(claim, least_share, spread, **more), least_share
+
+    @property
+    def cores(self) -> float:
+        """That it is guaranteed, once its handoff has ended."""
+        size = sum(self.target.values())
+        return min(self.claim or size, size)
+
+    @property
+    def target(self) -> dict[str, int]:
+        return {} if self.stage is not Stage.RUNNING else self.pending.workers if self.pending else self.members
+
+    @property
+    def size(self) -> int:
+        return sum(self.members.values()) if self.stage is Stage.RUNNING else 0
+
+    @property
+    def held(self) -> dict[str, int]:
+        if self.stage is not Stage.RUNNING:
+            return {}
+        return dict(Counter(self.members) | Counter(self.pending.workers if self.pending else {}))
+
+    @property
+    def machines(self) -> set[str | None]:
+        return {*self.held, self.coordinator} if self.stage is Stage.RUNNING else set()
+
+    def demand(self) -> Demand:
+        pinned = [self.pending.coordinator] if self.pending else []
+        members = self.pending.workers if self.pending else self.members
+        facts = (self.wants, members, self.held, self.coordinator, pinned, self.pending is not None)
+        extra = {"arithmetic": self.arithmetic, "sharing": self.sharing, "claim": self.claim, **self.extra}
+        if self.pending:
+            extra["fallback"] = self.members
+        if self.states_memory:
+            extra["memory_share"] = max(self.least_share, 1 / 16)
+        return Demand(self.name, self.limits, self.stage, self.submitted_at, *facts, **extra)
+
+
+class Pool:
+    def __init__(
+        self,
+        quota: int = 100,
+        capacity: list[tuple[float, int]] | None = None,
+        boot_s: tuple[float, float] = (30, 90),
+        seed: int = 1,
+        slots: int = SLOTS,
+        **settings: Any,
+    ) -> None:
+        self.now, self.slots = 0.0, slots
+        self.settings = PoolSettings(slots, quota, boot_s[1], **settings)
+        self.cloud = VirtualCloud(Cloud(slots, boot_s, capacity or [(0, quota)]), seed)
+        self.inventory = self.cloud.inventory
+        self.records: dict[str, bytes] = {}
+        self.jobs: dict[str, Job] = {}
+        self.plan = Plan()
+        self.dead: set[str] = set()
+        self.answer: Callable[[float, Ledger, Actions], None] = self.cloud.answer
+        self.leader_terms = 0
+        self.delivers: Callable[[], str] = lambda: ""  # the arithmetic of the next machine to come up
+        self.arithmetic: dict[str, str] = {}
+        self.restart()
+
+    def restart(self) -> None:
+        """A successor that knows only what was committed."""
+        self.leader_terms += 1
+        self.ledger, self.allocator = (
+            Ledger(self.settings, self.now, f"s{self.leader_terms}", self.records),
+            Allocator(),
+        )
+
+    def submit(self, name: str, workers: int, least: int = 1, most: int = 1000, **extra: Any) -> Job:
+        self.jobs[name] = Job(name, Limits(workers, least, most), self.now, workers, extra)
+        return self.jobs[name]
+
+    def start(self, name: str, workers: int, least: int = 1, most: int = 1000, **extra: Any) -> Job:
+        job = self.submit(name, workers, least, most, **extra)
+        self.until(lambda: job.size == workers and not job.pending)
+        return job
+
+    def lend(self, name: str, workers: int, claim: float, fixed: int | None = None, **sharing: Any) -> Job:
+        """Starts a job on whole cores, as every job starts, and then has it share."""
+        job = self.start(name, fixed or math.ceil(claim))
+        job.wants = workers
+        job.share(claim, **sharing)
+        self.until(lambda: job.size == workers and job.claim is not None and not job.pending)
+        return job
+
+    def granted(self) -> Counter[str]:
+        """The cores that are guaranteed on each machine, with the serial part of each claim on its own machine."""
+        cores: Counter[str] = Counter()
+        for job in self.jobs.values():
+            sharing, spread = job.sharing, job.cores
+            if job.claim and sharing and sharing.serial_machine in job.target:
+                cores[sharing.serial_machine] += sharing.serial_part * job.cores
+                spread -= sharing.serial_part * job.cores
+            for machine, count in job.target.items():
+                cores[machine] += count * spread / sum(job.target.values())
+        return cores
+
+    def kill(self, machine: str, noticed: bool = True) -> None:
+        self.dead.add(machine)
+        self.cloud.end(self.now, machine, "killed")
+        self.ledger.quiet(machine)
+        if noticed:
+            self.ledger.lost(self.now, machine, "silent")
+        for job in self.jobs.values():
+            if machine in job.machines or (job.pending and job.pending.coordinator == machine):
+                job.stage, job.pending = Stage.RECOVERING, None
+
+    def wait_of(self, job: Job) -> Wait | None:
+        return next((wait for wait in self.plan.waits if wait.job == job.name), None)
+
+    @property
+    def minutes(self) -> int:
+        return sum(machine.minutes(self.now) for machine in self.inventory.machines.values())
+
+    def until(self, done: Callable[[], bool], within_s: float = 300) -> float:
+        began = self.now
+        while not done():
+            assert self.now - began < within_s, f"still waiting after {within_s} s: {self.plan.waits}"
+            self.tick()
+        return self.now - began
+
+    def run(self, seconds: float) -> None:
+        for _ in range(round(seconds)):
+            self.tick()
+
+    def tick(self) -> None:
+        now = self.now
+        self.cloud.boot(now)
+        for machine in self.cloud.running.values():
+            if machine.up_s is not None:
+                if machine.id not in self.arithmetic:
+                    self.arithmetic[machine.id] = self.delivers()
+                self.ledger.heard(now, machine.id, machine.token, self.slots, arithmetic=self.arithmetic[machine.id])
+        for job in self.jobs.values():
+            if job.pending and now >= job.settles_at and job.declines:
+                job.pending, job.declines = None, job.declines - 1
+            elif job.pending and now >= job.settles_at:
+                job.members, job.coordinator, job.pending = job.pending.workers, job.pending.coordinator, None
+        self.plan = self.allocator.plan(now, self.ledger, [job.demand() for job in self.jobs.values()])
+        before = self.granted()
+        for grant in self.plan.grants:
+            self._apply(grant)
+        for name, claim in self.plan.claims.items():
+            self._set_claim(self.jobs[name], claim)
+        if self.plan.grants or self.plan.claims:
+            self._check_claims(before)
+        self.ledger.carry_out(now, self.plan)
+        actions = self.ledger.step(now)
+        for key, value in actions.writes.items():
+            self.records.pop(key, None) if value is None else self.records.update({key: value})
+        self._check(actions)
+        self.answer(now, self.ledger, actions)
+        self.now += 1
+
+    def _apply(self, grant: Grant) -> None:
+        job = self.jobs[grant.job]
+        assert job.pending is None, "a busy job was given a grant"
+        assert grant.reason
+        assert all(count > 0 for count in grant.workers.values())
+        assert grant.size >= min(job.limits.min_workers, job.wants)
+        assert grant.size <= max(job.wants, job.size)
+        assert {self.arithmetic[machine] for machine in [*grant.workers, grant.coordinator]} == {grant.arithmetic}
+        assert job.arithmetic in ("", grant.arithmetic), "a job was moved to another arithmetic"
+        job.arithmetic = grant.arithmetic
+        kept, had, size = job.held, job.cores, job.size
+        gains = [machine for machine, count in grant.workers.items() if count > kept.get(machine, 0)]
+        for machine in gains + [grant.coordinator] * (grant.coordinator != job.coordinator):
+            assert machine in self.ledger.reachable
+            assert self.ledger.machines[machine].state is State.UP
+        if job.stage is not Stage.RUNNING:
+            job.stage, job.members, job.coordinator = Stage.RUNNING, grant.workers, grant.coordinator
+            job.started_at = self.now if job.started_at is None else job.started_at
+        job.pending, job.settles_at = grant, self.now + job.handoff_s
+        job.grants.append(grant)
+        job.claim = grant.claim
+        owed = min(had * min(1, grant.size / max(size, 1)), job.demand().cores)
+        assert job.cores >= owed - ROUNDING or "preempted" in grant.reason, (
+            f"a move cut the claim of {job.name} from {had} to {job.cores}"
+        )
+
+    def _set_claim(self, job: Job, claim: float | None) -> None:
+        assert job.stage is Stage.RUNNING and claim != job.claim and (claim is None or claim > 0)
+        had, job.claim = job.cores, claim
+        assert job.cores >= min(had, job.demand().cores) - ROUNDING, f"{job.name}'s claim was cut from {had} to {claim}"
+
+    def _check_claims(self, before: Counter[str]) -> None:
+        """It is not known where the serial phases of a job that it changes will run. They take under a core."""
+        moved = [self.jobs[name] for name in (*self.plan.claims, *(grant.job for grant in self.plan.grants))]
+        unknown = sum(job.sharing.serial_part * job.cores for job in moved if job.sharing)
+        for machine, cores in self.granted().items():
+            most = max(before[machine], self.slots * (1 + OVERBOOKING)) + unknown
+            assert cores <= most + ROUNDING, f"{cores} cores of {machine} are claimed"
+
+    def _check(self, actions: Actions) -> None:
+        used: Counter[str] = Counter()
+        for job in self.jobs.values():
+            for machine, count in job.held.items():
+                used[machine] += count * (1 if job.claim is None else job.least_share)
+        assert max(used.values(), default=0) <= self.slots + ROUNDING, "a machine is overbooked"
+        assert all(wait.reason for wait in self.plan.waits)
+        occupied = set(used).union(*(job.machines for job in self.jobs.values()))
+        occupied.update(job.pending.coordinator for job in self.jobs.values() if job.pending)
+        assert not occupied.intersection(self.plan.release), "a machine was released from under a job"
+        for launch in actions.launch:
+            assert LAUNCHES + launch.token in self.records, "a launch was made before it was recorded"
+        for machine in actions.terminate:
+            assert msgspec.json.decode(self.records[MACHINES + machine], type=Machine).state is State.RELEASING

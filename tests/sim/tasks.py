@@ -1,0 +1,324 @@
+"""Shells that run the real worker and coordinator in virtual time. Every message goes through the real codec."""
+
+import itertools
+import math
+
+import msgspec
+
+from ebbtide.job.api import JobError
+from ebbtide.protocol import peer
+from ebbtide.protocol.control import HEARTBEAT_S
+from ebbtide.runtime import actions
+from ebbtide.runtime.coordinator.core import Coordinator
+from ebbtide.runtime.worker import copies
+from ebbtide.runtime.worker.core import Host, Worker
+from ebbtide.store import markers
+from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError
+from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.store.published import Published
+from ebbtide.store.redundancy import DamagedError
+from tests.sim.kernel import Process
+
+_decode = msgspec.msgpack.Decoder(peer.PeerMessage).decode
+
+
+class MemoryBlobs:
+    def __init__(self):
+        self.objects = {}
+        self.down = False
+        self.replies_to_lose = 0
+        self.capacity = math.inf
+        self.on_delete = lambda keys: None
+
+    def _reach(self):
+        if self.down:
+            raise BlobsError("the store is down")
+
+    def put(self, key, parts):
+        self._reach()
+        assert key not in self.objects, "a key is never written twice"
+        data = b"".join(parts)
+        if self.capacity < math.inf and sum(map(len, self.objects.values())) + len(data) > self.capacity:
+            raise StoreFullError("it is at its capacity")
+        self.objects[key] = data
+        if self.replies_to_lose:
+            self.replies_to_lose -= 1
+            raise BlobsError("the store did not answer")
+
+    def get(self, key, offset=0, length=None):
+        self._reach()
+        if key not in self.objects:
+            raise MissingBlobError(key)
+        return self.objects[key][offset:][:length]
+
+    def keys(self, prefix):
+        self._reach()
+        return [key for key in self.objects if key.startswith(prefix)]
+
+    def sizes(self, prefix):
+        return {key: len(self.objects[key]) for key in self.keys(prefix)}
+
+    def delete(self, keys):
+        self._reach()
+        self.on_delete(keys)
+        for key in keys:
+            self.objects.pop(key, None)
+
+
+class Ground:
+    """What the tasks of a simulation share: who listens where, the checkpoint store, and the history."""
+
+    def __init__(self, kernel):
+        self.kernel = kernel
+        self.listeners = {}
+        self.blobs = MemoryBlobs()
+        self.history = []
+        self.watchers = []  # each is called with (task, action) before the action is carried out
+        self._ports = 0
+
+    def listen(self, task):
+        self._ports += 1
+        self.listeners[f"{task.host}:{self._ports}"] = task
+        return self._ports
+
+
+class TaskShell(Process):
+    def __init__(self, ground, host, order):
+        super().__init__(ground.kernel, host)
+        self.ground, self.order = ground, order
+        self.port = ground.listen(self)
+        self.checkpoints = CheckpointStore(ground.blobs, order.job)
+        self.places = {}
+        self.links = {}
+        self.lost = set()
+
+    def act(self):
+        while self.alive and (todo := self.core.take_actions()):
+            for action in todo:
+                for watcher in list(self.ground.watchers):
+                    watcher(self, action)
+                if not self.alive:
+                    return
+                self.carry_out(action)
+
+    def carry_out(self, action):
+        match action:
+            case actions.Send():
+                for task in action.tasks:
+                    self.send(task, action.message)
+            case actions.Connect():
+                self.places |= action.places
+                for task in action.tasks:
+                    if other := self.link(task):
+                        self.kernel.stream(self, other, self.kernel.stream, other, self, self.core.on_connected, task)
+            case actions.Note():
+                who = {"role": self.order.role, "job": self.order.job, "term": self.order.term, "seat": self.order.task}
+                self.ground.history.append({"e": action.event, "t": self.kernel.now, **who, **action.facts})
+            case _:
+                raise AssertionError(action)
+
+    def link(self, task):
+        if task not in self.links and task not in self.lost:
+            other = self.links[task] = self.ground.listeners[self.places[task].address]
+            assert (other.order.job, other.order.term, other.order.task) == (self.order.job, self.order.term, task)
+            if other.alive and self.order.task not in other.lost:
+                other.links.setdefault(self.order.task, self)
+            elif other.announces_death:
+                self.kernel.stream(other, self, self.close, task)
+        return None if task in self.lost else self.links[task]
+
+    def send(self, task, message, lane=0):
+        if other := self.link(task):
+            frame = msgspec.msgpack.encode(message)
+            self.kernel.stream(self, other, other.receive, self.order.task, frame, lane=lane)
+
+    def receive(self, sender, frame):
+        if sender not in self.lost:
+            self.on_message(sender, _decode(frame))
+
+    def close(self, task):
+        if task not in self.lost:
+            self.lost.add(task)
+            self.on_link_lost(task)
+
+    def reset_link(self, task):
+        """Whatever is in flight either way is lost."""
+        other = self.links[task]
+        self.handle(self.close, task)
+        other.after(self.kernel.latency(), other.close, self.order.task)
+
+    announces_death = True
+
+    def kill(self, silently=False):
+        """A killed process's links close. Those of a machine that vanishes just go quiet."""
+        if self.alive:
+            super().kill()
+            self.announces_death = not silently
+            for other in [] if silently else self.links.values():
+                self.kernel.stream(self, other, other.close, self.order.task)
+
+    def in_background(self, work):
+        def attempt():
+            try:
+                if (self.host, "store") in self.kernel.cuts:
+                    raise BlobsError("the store is out of reach")
+                work()
+            except BlobsError as error:
+                self.on_store_delayed(str(error))
+                self.after(1.0, attempt)
+            except DamagedError as error:
+                self.on_damaged(str(error))
+
+        self.after(10 * self.kernel.latency(), attempt)
+
+
+class WorkerShell(TaskShell):
+    STRETCH_S = 0.02
+
+    def __init__(self, ground, host, order, job):
+        super().__init__(ground, host, order)
+        self.speed, self.store_cpu_s = 1.0, 0.0
+        self.files_s, self.files_stored = 0.0, []  # how long storing its files takes, and in which iterations it did
+        self._spent_s = 0.0
+        self._busy = False
+        self._has_files = False
+        self.core = Worker(job, order.task, self._clock, Host(has_files=lambda: self._has_files))
+        self.on_message, self.on_damaged = self.core.on_message, self.core.on_damaged
+        self.on_store_delayed = self.core.on_store_delayed
+
+    def _clock(self):
+        self._spent_s += self.STRETCH_S / self.speed
+        return self._spent_s
+
+    def on_link_lost(self, task):
+        self.core.on_link_lost(task, "reset")
+
+    def act(self):
+        super().act()
+        if self.core.runnable and not self._busy:
+            self._busy = True
+            self.after(self.STRETCH_S / self.speed, self._compute)
+
+    def _compute(self):
+        self._busy = False
+        if self.core.runnable:
+            self.core.compute()
+
+    def carry_out(self, action):
+        match action:
+            case actions.SendPayload():
+                payload = peer.Payload(action.head, memoryview(b"".join(action.parts)))
+                self.send(action.task, payload, lane=self.kernel.random.randrange(2))
+            case actions.Stream():
+                self.stream_later(action)
+            case actions.Copy():
+                self.copy_later(copies.carry_out(action))
+            case actions.Store():
+                at, term = action.iteration, self.order.term
+                self.in_background(
+                    lambda: self.core.on_stored(at, self.checkpoints.store(at, term, action.pieces), self.store_cpu_s)
+                )
+            case actions.StoreFiles():
+                self.after(self.files_s, self._files_stored, action)
+            case actions.Fetch():
+                self.in_background(lambda: self._fetch(action.extents))
+            case _:
+                super().carry_out(action)
+
+    def write_files(self, upload_s):
+        self.files_s, self._has_files = upload_s, True
+
+    def _files_stored(self, action):
+        self.files_stored.append(self.core.iteration)
+        self.core.on_files_stored(action.then)
+
+    def stream_later(self, stream):
+        """Each fragment is read as late as it may be, so a buffer that is handed back too soon shows."""
+
+        def send():
+            if fragment := next(stream.fragments, None):
+                self.send(stream.task, fragment)
+                self.stream_later(stream)
+
+        self.after(self.kernel.latency(), send)
+
+    def copy_later(self, pieces):
+        """Each original is read as late as it may be, so one that has changed since the boundary shows."""
+
+        def copy():
+            try:
+                for piece, _ in itertools.islice(pieces, 1):
+                    self.core.on_copied(piece, self.STRETCH_S / self.speed / 4)
+                    self.copy_later(pieces)
+            except JobError as error:
+                self.core.fail(str(error))
+
+        self.after(2 * self.kernel.latency(), copy)
+
+    def _fetch(self, extents):
+        for piece in sorted(self.checkpoints.read(extents), key=lambda piece: piece.kind):
+            self.kernel.stream(self, self, self.core.on_fetched, piece)
+
+
+class CoordinatorShell(TaskShell):
+    """`report` is called with each report for the controller."""
+
+    def __init__(self, ground, host, order, spec, report, speed=1.0):
+        super().__init__(ground, host, order)
+        self.core = Coordinator(order, spec, speed, self.kernel.now)
+        self.report = report
+        self.after(self.kernel.latency(), self._tick)
+
+    def _tick(self):
+        self.after(HEARTBEAT_S, self._tick)
+        self.core.tick(self.kernel.now)
+
+    def on_directive(self, directive):
+        self.core.on_directive(self.kernel.now, directive)
+
+    def on_message(self, sender, message):
+        self.core.on_message(self.kernel.now, sender, message)
+
+    def on_link_lost(self, task):
+        self.core.on_link_lost(self.kernel.now, task, "reset")
+
+    def on_store_delayed(self, cause):
+        self.core.on_store_delayed(self.kernel.now, cause)
+
+    def on_damaged(self, cause):
+        self.core.on_damaged(self.kernel.now, cause)
+
+    def carry_out(self, action):
+        match action:
+            case actions.SendReport():
+                self.report(action.report)
+            case actions.FetchManifest():
+                self.in_background(
+                    lambda: self.core.on_manifest(
+                        self.kernel.now, *self.checkpoints.reopen(action.ref, action.most_bytes)
+                    )
+                )
+            case actions.Commit():
+                self.in_background(
+                    lambda: self.core.on_committed(self.kernel.now, *self.checkpoints.commit(action.draft))
+                )
+            case actions.WriteMarker():
+                self.in_background(
+                    lambda: self.core.on_marker_written(
+                        markers.announce(self.ground.blobs, self.order.job, action.ref, action.replaced)
+                    )
+                )
+            case actions.DiscardRolledBack():
+                self.in_background(lambda: self.checkpoints.discard_rolled_back(self.order.term, action.restored))
+            case actions.Sweep():
+                self.in_background(lambda: self.checkpoints.sweep(action.keep_from))
+            case _:
+                super().carry_out(action)
+
+
+def published(checkpoints, ref, kept={}):  # noqa: B006
+    """The result and the emitted values, as a client would read them."""
+    found = Published(checkpoints, checkpoints.manifest(ref), kept)
+    outputs = [(one.iteration, one.block, one.value.load()) for one in found.emitted()]
+    assert not found.losses
+    return found.result().load(), outputs
