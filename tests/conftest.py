@@ -26,7 +26,7 @@ os.environ.pop("EBBTIDE_CLUSTER", None)
 def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.TestReport]:
     """A test may skip for want of a program on a developer's machine. In CI that would hide it for good."""
     report = yield
-    if report.skipped and os.environ.get("CI"):
+    if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("CI"):
         report.outcome, report.longrepr = "failed", f"CI must skip nothing: {report.longrepr}"
     return report
 
