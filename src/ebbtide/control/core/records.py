@@ -1,4 +1,4 @@
-"""What the controller keeps in the record store (format 1). The ledger keeps its own records under `pool/`.
+"""What the controller keeps in the record store (format 2). The ledger keeps its own records under `pool/`.
 
 specs/<job>           what was submitted; written once
 jobs/<job>            its state, attempt number and checkpoints: one record, so that they advance together
@@ -34,7 +34,7 @@ from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
 from ebbtide.protocol.api import Decision, FleetSample, JobState, LogLine, Resize, Sample, ScaleStatus, StopCause
 from ebbtide.protocol.control import Assignment, Blame, Role
 
-FORMAT = 1
+FORMAT = 2  # format 1 lacks some fields, and is read with their defaults
 CLUSTER = "cluster"  # the write group, and the record, of whatever concerns no job
 CLOCK = "clock"
 FLEET_SERIES = "fleet-series"
@@ -234,7 +234,7 @@ R = TypeVar("R", bound=Record)
 
 def encode(record: Record) -> bytes:
     """Large records are compressed. A wide job's tasks, which are rewritten with each claim, shrink to an eighth."""
-    data = msgspec.msgpack.encode(record)
+    data = msgspec.msgpack.encode(record if record.format == FORMAT else msgspec.structs.replace(record, format=FORMAT))
     return zlib.compress(data, 1) if len(data) > _PLAIN_BYTES else data
 
 
@@ -245,8 +245,8 @@ def decode(key: str, data: bytes, kind: type[R]) -> R:
         except zlib.error as error:
             raise ValueError(f"record {key} is damaged: {error}") from None
     found = msgspec.msgpack.decode(data, type=Record).format
-    if found != FORMAT:
-        raise ValueError(f"record {key} has format {found}, and this Ebbtide reads format {FORMAT}")
+    if not 1 <= found <= FORMAT:
+        raise ValueError(f"record {key} has format {found}, and this Ebbtide reads formats 1 to {FORMAT}")
     return msgspec.msgpack.decode(data, type=kind)
 
 
