@@ -100,7 +100,7 @@ ONE = np.zeros(1)
         (lambda b, s: b.Irecv(ONE.copy(), 0) is None, "without a Wait"),
         (lambda b, s: b.Sendrecv(np.zeros(2), b.index, 0, ONE.copy(), b.index), "16 bytes, but the array has 8"),
         (lambda b, s: around(b, np.zeros(1 << 17), np.zeros(1 << 16)), "1048576 bytes, but the array has 524288"),
-        (lambda b, s: around(b, np.zeros(2, "i8"), np.zeros(2)), r"\(float64\), but has a message .* \(int64\)"),
+        (lambda b, s: around(b, np.zeros(2, "i8"), np.zeros(2)), "an array of int64 cannot fill one of float64"),
         (lambda b, s: b.send(1, b.index) or b.Recv(ONE.copy(), b.index), "but has a message for recv from block 0"),
         (reused_before_wait, "was changed before its Wait"),
         (lambda b, s: reused_before_wait(b, s, waits=False), "was changed before its Wait"),

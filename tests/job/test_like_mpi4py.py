@@ -110,7 +110,7 @@ def resized(block, array):
         (resized, "f8", None),
         (lambda _, array: setattr(array, "shape", (2, 3)), "f8", None),
         (lambda _, array: setattr(array, "dtype", "i8"), "i8", None),
-        (lambda _, array: setattr(array, "dtype", "i8"), "f8", "but has a message"),
+        (lambda _, array: setattr(array, "dtype", "i8"), "f8", "same dtype"),
         (lambda _, array: setattr(array, "dtype", ">f8"), "<f8", "same dtype"),
         (lambda _, array: array.setflags(write=False), "f8", "read-only"),
     ],

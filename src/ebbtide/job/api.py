@@ -63,8 +63,14 @@ class Request:
 
     @staticmethod
     def Waitall(requests: Iterable["Request"]) -> None:
+        requests = list(requests)
+        for request in requests:
+            request._prepare()
         for request in requests:
             request.Wait()
+
+    def _prepare(self) -> None:
+        """The job is about to wait, so a receive may now fill its buffer."""
 
 
 class Group(ABC):
@@ -129,7 +135,7 @@ class Group(ABC):
 
     @abstractmethod
     def Irecv(self, buf: Array, source: Peer = ANY_SOURCE, tag: int = 0) -> Request:
-        """Start to receive into an array. A shorter message fills only the start of a contiguous array."""
+        """Receive into an array, which `Wait` fills. A shorter message fills only the start of a contiguous array."""
 
     @abstractmethod
     def Send(self, buf: Array, dest: Peer, tag: int = 0) -> None:

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.job.api import Block
+from ebbtide.job.casting import concatenate
 from ebbtide.job.grid import ROUND_CELLS, gather_regions
 
 
@@ -78,7 +79,7 @@ class Graph:
         if math.prod(shape) > ROUND_CELLS and block.allreduce(len(values) == len(self.nodes(block)), "all"):
             return gather_regions(block, values, shape, lambda index: (self.region(index),), root)
         pieces = block.gather(values, root)
-        return None if pieces is None else np.concatenate(pieces)
+        return None if pieces is None else concatenate(pieces)
 
     def write(self, block: Block, name: str, values: NDArray[Any]) -> None:
         """Publish a value (or a row) for each of the block's nodes, as its part of an array of all nodes."""
@@ -90,4 +91,4 @@ class Graph:
     @staticmethod
     def _fetch(block: Block, piece: SimpleNamespace, values: NDArray[Any]) -> NDArray[Any]:
         received = block.exchange({partner: values[nodes] for partner, nodes in piece.sends.items()}, piece.sources)
-        return np.concatenate([values, *received.values()])
+        return concatenate([values, *received.values()])

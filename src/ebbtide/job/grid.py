@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from ebbtide.job.api import Block
+from ebbtide.job.casting import cast_exactly, common_dtype
 
 # `gather_regions` moves at most this many cells in a round. It counts cells, not bytes, so that all blocks agree.
 ROUND_CELLS = 4 << 20
@@ -90,7 +91,7 @@ class Grid:
         for partner, received in block.exchange(outgoing).items():
             pieces = received if type(received) is list else [received]
             for (region, array), piece in zip(product(ghosts[partner], arrays), pieces, strict=True):
-                array[region] = piece
+                _fill(array[region], piece)
 
     def gather(self, block: Block, array: NDArray[Any], root: int = 0) -> NDArray[Any] | None:
         """The whole grid, without ghost cells, in block `root`; None in the others."""
@@ -130,16 +131,24 @@ def gather_regions(
 ) -> NDArray[Any] | None:
     """Returns to block `root` an array of `shape`, with each block's `own` values in that block's region.
 
-    The values travel in rounds, so that no process on the way holds much of the array.
+    The values travel in rounds, so that no process on the way holds much of the array. Its dtype holds all blocks'.
     """
     rounds = max(1, -(-math.prod(shape) // ROUND_CELLS))
-    whole = np.empty(shape, own.dtype) if block.index == root else None
+    whole = np.zeros(shape, own.dtype) if block.index == root else None
     for number in range(rounds):
         pieces = block.gather(_part_for_round(own, number, rounds), root)
         if whole is not None and pieces is not None:
+            whole = cast_exactly(whole, common_dtype([whole.dtype, *(piece.dtype for piece in pieces)]))
             for index, piece in enumerate(pieces):
-                _part_for_round(whole[region_of(index)], number, rounds)[...] = piece
+                _fill(_part_for_round(whole[region_of(index)], number, rounds), piece)
     return whole
+
+
+def _fill(cells: NDArray[Any], piece: NDArray[Any]) -> None:
+    """Unlike an assignment, this neither rounds another block's values nor repeats them along an axis."""
+    if piece.shape != cells.shape:
+        raise ValueError(f"blocks' arrays differ in their further axes: {piece.shape} cannot fill {cells.shape}")
+    cells[...] = cast_exactly(piece, cells.dtype)
 
 
 def _part_for_round(array: NDArray[Any], number: int, rounds: int) -> NDArray[Any]:

@@ -1,11 +1,18 @@
 """Takes NumPy's and SciPy's objects apart into plain values, and puts them together exactly as they were."""
 
+import secrets
 import sys
+from collections import deque
+from contextlib import suppress
+from copy import deepcopy
 from functools import lru_cache
 from typing import Any
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
+
+from ebbtide.job.api import JobError
 
 _COMPRESSED = ("data", "indices", "indptr")
 _SPARSE_FIELDS = {
@@ -20,28 +27,66 @@ BIT_GENERATORS = frozenset({"MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64"})
 
 _X87_MANTISSA_BITS, _X87_BYTES = 63, 10
 
+UNSEEDED = "unseeded"  # stands for a seed sequence that came from the system, and that no draw has depended on
+_STREAM_MARKS = {"PCG64": "inc", "PCG64DXSM": "inc", "Philox": "key"}  # parts of a state that only its seed decides
+_REMEMBERED_DRAWS = 1 << 16
+_drawn: set[int] = set()
+_drawn_in_order: deque[int] = deque()
+
 
 def describe_dtype(dtype: np.dtype[Any]) -> Any:
+    description: Any
     if dtype.subdtype is not None:
-        return [describe_dtype(dtype.base), dtype.shape]
-    if dtype.names is None:
-        return dtype.str
-    fields: Any = dtype.fields
-    return {
-        "names": dtype.names,
-        "formats": [describe_dtype(fields[name][0]) for name in dtype.names],
-        "offsets": [fields[name][1] for name in dtype.names],
-        "itemsize": dtype.itemsize,
-        "aligned": dtype.isalignedstruct,
-    }
+        description = [describe_dtype(dtype.base), dtype.shape]
+    elif dtype.names is None:
+        description = dtype.str
+    else:
+        fields: Any = dtype.fields
+        description = {
+            "names": dtype.names,
+            "formats": [describe_dtype(fields[name][0]) for name in dtype.names],
+            "offsets": [fields[name][1] for name in dtype.names],
+            "itemsize": dtype.itemsize,
+            "aligned": dtype.isalignedstruct,
+        }
+    if not _has_own_extras(dtype):
+        return description
+    extras: dict[str, Any] = {"record": dtype.type is np.record}
+    if dtype.metadata is not None:
+        extras["metadata"] = dict(dtype.metadata)
+    if dtype.names:
+        extras["titles"] = [(*fields[name], None)[2] for name in dtype.names]
+    with suppress(TypeError, OverflowError, msgspec.MsgspecError):
+        if msgspec.msgpack.decode(msgspec.msgpack.encode(extras)) == extras:
+            return {"of": description, **extras}
+    raise JobError(f"the titles and metadata of a dtype may hold only plain numbers, text, lists and dicts: {extras}")
+
+
+def _has_own_extras(dtype: np.dtype[Any]) -> bool:
+    titled = dtype.names is not None and any(len(field) > 2 for field in (dtype.fields or {}).values())
+    return titled or dtype.metadata is not None or dtype.type is np.record
+
+
+def has_extras(dtype: np.dtype[Any]) -> bool:
+    """Whether the dtype, or any part of it, has titles or metadata, or gives its rows as `numpy.record`."""
+    if dtype.names is None and dtype.subdtype is None:
+        return dtype.metadata is not None
+    parts = [dtype.base] if dtype.subdtype else [dtype[name] for name in dtype.names or ()]
+    return _has_own_extras(dtype) or any(map(has_extras, parts))
 
 
 def build_dtype(description: Any) -> np.dtype[Any]:
+    options = {}
     if isinstance(description, list):
         description = (build_dtype(description[0]), tuple(description[1]))
+    elif isinstance(description, dict) and "of" in description:
+        inner = description["of"]
+        options = {"metadata": description["metadata"]} if "metadata" in description else {}
+        plain = build_dtype(inner | {"titles": description["titles"]} if "titles" in description else inner)
+        description = (np.record, plain) if description["record"] else plain
     elif isinstance(description, dict):
         description = {**description, "formats": [build_dtype(item) for item in description["formats"]]}
-    dtype: np.dtype[Any] = np.dtype(description)
+    dtype: np.dtype[Any] = np.dtype(description, **options)
     if dtype.hasobject:  # bytes from outside must never be taken for pointers
         raise ValueError(f"an array of {dtype} cannot be decoded")
     return dtype
@@ -100,23 +145,44 @@ def build_sparse(name: str, shape: tuple[int, ...], fields: dict[str, Any]) -> A
     return matrix
 
 
+def draw_entropy(bits: int) -> int:
+    """What NumPy calls for a seed sequence that is given no seed."""
+    if len(_drawn_in_order) == _REMEMBERED_DRAWS:
+        _drawn.discard(_drawn_in_order.popleft())
+    _drawn_in_order.append(entropy := secrets.randbits(bits))
+    _drawn.add(entropy)
+    return entropy
+
+
 def is_generator(value: Any) -> bool:
     return (
         type(value) is getattr(sys.modules.get("numpy.random"), "Generator", None)
         and type(value.bit_generator).__name__ in BIT_GENERATORS
-        and type(value.bit_generator.seed_seq) is np.random.SeedSequence
+        and type(value.bit_generator.seed_seq) in (np.random.SeedSequence, type(None))
     )
 
 
 def generator_fields(generator: Any) -> dict[str, Any]:
-    # The seed sequence decides what `spawn` returns.
-    return {"state": generator.bit_generator.state, "seeds": generator.bit_generator.seed_seq.state}
+    """The seed sequence decides what `spawn` returns. A generator that was made from a key has none."""
+    bits = generator.bit_generator
+    seeds = None if bits.seed_seq is None else UNSEEDED if _has_stray_seeds(bits) else deepcopy(bits.seed_seq.state)
+    return {"state": bits.state, "seeds": seeds}
+
+
+def _has_stray_seeds(bits: Any) -> bool:
+    """`jumped()` makes an unseeded generator and then sets its state. Its seeds differ in every run, to no effect."""
+    if type(entropy := bits.seed_seq.entropy) is not int or entropy not in _drawn:
+        return False
+    mark = _STREAM_MARKS.get(type(bits).__name__)
+    return not mark or bool(np.any(type(bits)(bits.seed_seq).state["state"][mark] != bits.state["state"][mark]))
 
 
 def build_generator(fields: dict[str, Any]) -> Any:
-    name = fields["state"]["bit_generator"]
+    name, seeds = fields["state"]["bit_generator"], fields["seeds"]
     if name not in BIT_GENERATORS:
         raise ValueError(f"{name} is not a bit generator")
-    bits = getattr(np.random, name)(np.random.SeedSequence(**fields["seeds"]))
-    bits.state = fields["state"]
+    if seeds == UNSEEDED:
+        seeds = {"entropy": draw_entropy(128)}
+    bits = getattr(np.random, name)(0)
+    bits.__setstate__((fields["state"], seeds and np.random.SeedSequence(**seeds)))
     return np.random.Generator(bits)

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.job.api import JobError
+from ebbtide.job.casting import cast_exactly, common_dtype
 from ebbtide.job.numerics import build_dtype
 from ebbtide.job.output import Placement
 from ebbtide.job.values import Buffer
@@ -102,18 +103,19 @@ class TiledArray:
             box, dtype = tuple(map(range, part.start, part.stop)), build_dtype(part.dtype)
             # An encoded array ends with its elements.
             tiles.append(Tile(box, dtype, read, length - math.prod(shape_of(box)) * dtype.itemsize))
-        dtypes = {tile.dtype for tile in tiles}
-        return cls(first.shape, np.result_type(*dtypes) if len(dtypes) > 1 else tiles[0].dtype, tiles)
+        tiles = [tile for tile in tiles if all(tile.box)] or tiles[:1]  # an empty part has no say in the dtype
+        return cls(first.shape, common_dtype(tile.dtype for tile in tiles), tiles)
 
-    def read(self, box: Box) -> NDArray[Any]:
-        """A new array with the cells of `box`, whose steps are positive."""
-        array = np.zeros(shape_of(box), self.dtype)
+    def read(self, box: Box, dtype: np.dtype[Any] | None = None) -> NDArray[Any]:
+        """A new array with the cells of `box`, whose steps are positive. Raises JobError if any would be rounded."""
+        array = np.zeros(shape_of(box), self.dtype if dtype is None else dtype)
         for tile in self._touching(box):
             wanted = tuple(map(_clip, box, tile.box))
             target = view(array, map(_positions, box, tile.box))
             for slab in slabs(shape_of(tile.box), tile.dtype.itemsize, wanted):
                 picked = tuple(map(_clip, wanted, slab))
-                view(target, map(_positions, wanted, slab))[...] = view(tile.load(slab), as_slices(picked))
+                cells = view(tile.load(slab), as_slices(picked))
+                view(target, map(_positions, wanted, slab))[...] = cast_exactly(cells, array.dtype)
         return array
 
     def read_slab(self, slab: Box) -> NDArray[Any]:
@@ -126,7 +128,14 @@ class TiledArray:
         return self.read(slab)
 
     def __getitem__(self, index: Any) -> Any:
-        return read_index(self.shape, index, self.read)
+        return read_index(self.shape, index, self._read_region)
+
+    def _read_region(self, box: Box) -> NDArray[Any]:
+        """If the whole array's dtype would round some cells, the region can still be had in that of its own tiles."""
+        try:
+            return self.read(box)
+        except JobError:
+            return self.read(box, common_dtype(tile.dtype for tile in self._touching(box)))
 
     def _touching(self, box: Box) -> list[Tile]:
         starts, stops = [axis.start for axis in box], [axis.stop for axis in box]

@@ -7,6 +7,7 @@ multiple of 64. In the tree None, bools, floats, strings, bytes and 64-bit ints 
 else is a list that begins with a tag. Equal values give equal bytes, and decoding runs no code of the sender's choice.
 """
 
+import mmap
 import struct
 from collections.abc import Callable, Iterable
 from functools import lru_cache
@@ -26,7 +27,8 @@ from ebbtide.job.frozen import FrozenDict, FrozenList, FrozenNamespace
 Buffer = bytes | bytearray | memoryview
 Parts = list[bytes | memoryview]
 
-VERSION = 1
+# Version 2 added dtypes' extras and generators with no seeds. A value without them keeps its bytes, and so its digest.
+VERSION, EXTENDED_VERSION = 1, 2
 ALIGNMENT = 64
 MAX_DEPTH = 100
 
@@ -51,13 +53,14 @@ class _Writer:
         self.path: list[Any] = []
         self.arrays: list[memoryview] = []
         self.size = 0
+        self.version = VERSION
 
     def where(self, path: Iterable[Any]) -> str:
         return self.name + "".join(f"[{key!r}]" for key in path)
 
     def parts(self, value: Any) -> Parts:
         try:
-            head = _head(self.node(value), _LONE_ARRAY if type(value) is np.ndarray else _TREE)
+            head = _head(self.node(value), _LONE_ARRAY if type(value) is np.ndarray else _TREE, self.version)
         except (UnicodeEncodeError, msgspec.EncodeError, struct.error) as error:
             raise JobError(f"{self.name} cannot be sent: {error}") from None
         parts: Parts = []
@@ -70,7 +73,7 @@ class _Writer:
             if len(array) < _VIEW_BYTES:
                 small.append(array)
             else:
-                parts += b"".join(small), array
+                parts += b"".join(small), lasting(array)
                 small = []
         return [*parts, b"".join(small)] if small else parts
 
@@ -111,7 +114,7 @@ class _Writer:
             return [_NUMPY_TEXT, value[:]]
         if isinstance(value, np.generic) and not value.dtype.hasobject:
             data = bytes(numerics.array_bytes(np.asarray(value), False))
-            return [_SCALAR, numerics.describe_dtype(value.dtype), data]
+            return [_SCALAR, self.dtype(value.dtype), data]
         if kind is complex:
             return [_COMPLEX, value.real, value.imag]
         if kind is slice or kind is range:
@@ -127,7 +130,10 @@ class _Writer:
             return [_SPARSE, kind.__name__, shape, self.node(numerics.sparse_fields(value))]
         if numerics.is_generator(value):
             self.mutable(value.bit_generator)
-            return [_GENERATOR, self.node(numerics.generator_fields(value))]
+            fields = numerics.generator_fields(value)
+            if not isinstance(fields["seeds"], dict):
+                self.version = EXTENDED_VERSION
+            return [_GENERATOR, self.node(fields)]
         raise JobError(f"{self.where(self.path)} is a {kind.__qualname__}, which cannot be sent: {_advice(value)}")
 
     def array(self, array: NDArray[Any]) -> list[Any]:
@@ -139,7 +145,15 @@ class _Writer:
         offset = self.size + -self.size % ALIGNMENT
         self.arrays.append(numerics.array_bytes(array, fortran))
         self.size = offset + array.nbytes
-        return [_ARRAY, numerics.describe_dtype(array.dtype), array.shape, fortran, offset]
+        return [_ARRAY, self.dtype(array.dtype), array.shape, fortran, offset]
+
+    def dtype(self, dtype: np.dtype[Any]) -> Any:
+        if numerics.has_extras(dtype):
+            self.version = EXTENDED_VERSION
+        try:
+            return numerics.describe_dtype(dtype)
+        except JobError as error:
+            raise JobError(f"{self.where(self.path)} cannot be sent: {error}") from None
 
     def mutable(self, value: object) -> None:
         """Meet an object whose identity matters. In a message it does not, since every message is copied."""
@@ -203,9 +217,9 @@ def _advice(value: object) -> str:
     return "use arrays, numbers, strings, lists, tuples, dicts or SimpleNamespace, or rebuild it in the cache hook"
 
 
-def _head(tree: Any, form: int) -> bytes:
+def _head(tree: Any, form: int, version: int = VERSION) -> bytes:
     packed = _encode(tree)
-    return _PREFIX.pack(VERSION, form, len(packed)) + packed
+    return _PREFIX.pack(version, form, len(packed)) + packed
 
 
 @lru_cache(maxsize=1024)
@@ -273,7 +287,7 @@ def encoded_if_under(limit: int, value: Any, name: str) -> bytes | Parts:
     kind = type(value)
     if kind is np.ndarray and value.nbytes < limit and (value.ndim == 1 or not value.flags.fnc):
         head = _plain_array_head(value.dtype, value.shape)
-        if head is not None:
+        if head is not None and value.dtype.metadata is None:
             body: bytes = value.tobytes()
             return head + body
     elif kind is float or (kind is bytes and len(value) < min(limit, _PLAIN_BYTES)):
@@ -298,6 +312,28 @@ def dump_state(state: Any) -> Parts:
     return _StateWriter().parts(state)
 
 
+def stays_put(data: object) -> bool:
+    """Whether an array or a buffer keeps its contents while its block waits, and so can be read or filled meanwhile.
+
+    That is known only of memory that NumPy or Python has allocated. Blocks take turns at the addresses of a library's
+    static arrays, and of a kernel's local arrays on the C stack.
+    """
+    while True:
+        if isinstance(data, np.ndarray):
+            if data.base is None:
+                return data.flags.owndata
+            data = data.base
+        elif type(data) is memoryview:
+            data = data.obj
+        else:
+            return isinstance(data, bytes | bytearray | mmap.mmap)
+
+
+def lasting(data: bytes | memoryview) -> bytes | memoryview:
+    """The buffer itself if it `stays_put`, and else a copy."""
+    return data if stays_put(data) else bytes(data)
+
+
 def reloaded(parts: Parts) -> Any:
     """Decode a copy of the parts. It lies in NumPy's memory, which unlike Python's has huge pages where it is large."""
     return loads_apart(np.concatenate([np.frombuffer(part, np.uint8) for part in parts]).data)
@@ -306,8 +342,8 @@ def reloaded(parts: Parts) -> Any:
 def loads(buffer: Buffer) -> Any:
     """Decode a value. Its arrays are writable and aligned, and live in the buffer if that is writable."""
     version, form, length = _PREFIX.unpack_from(buffer)
-    if version != VERSION:
-        raise ValueError(f"this value is in format {version}, and this Ebbtide reads only format {VERSION}")
+    if not VERSION <= version <= EXTENDED_VERSION:
+        raise ValueError(f"this value is in format {version}, and this Ebbtide reads formats up to {EXTENDED_VERSION}")
     end = _PREFIX.size + length
     tree = (buffer if length < _VIEW_BYTES else memoryview(buffer))[_PREFIX.size : end]
     start = end + -end % ALIGNMENT
@@ -317,17 +353,14 @@ def loads(buffer: Buffer) -> Any:
 
 
 def loads_apart(buffer: Buffer) -> Any:
-    """As `loads`, but a view of one of its arrays has a base that spans just that array, and not the whole buffer."""
+    """As `loads`, but each array owns its memory, as a new one does. So it can be resized, and is its views' base."""
 
     def array_apart(*where: Any) -> NDArray[Any]:
         array = _array(*where)
-        if array.base is None or not array.size:
-            return array
-        alone = np.frombuffer(array.ravel("K").view(np.uint8).data, np.uint8)
-        return np.ndarray(array.shape, array.dtype, alone, 0, array.strides)
+        return array if array.flags.owndata else array.copy("K")
 
     version, _, length = _PREFIX.unpack_from(buffer)
-    if version != VERSION:
+    if not VERSION <= version <= EXTENDED_VERSION:
         return loads(buffer)  # which says what is wrong
     return _build(_decode(buffer[_PREFIX.size : _PREFIX.size + length]), buffer, head_length(buffer), array_apart)
 
@@ -356,7 +389,7 @@ def as_received(value: Any, name: str = "value") -> Any:
         return value
     if kind is np.ndarray and (value.ndim == 1 or not value.flags.fnc):
         head = _plain_array_head(value.dtype, value.shape)
-        if head is not None:
+        if head is not None and value.dtype.metadata is None:
             copy = np.empty(value.shape, value.dtype.str)
             copy[...] = value
             return copy

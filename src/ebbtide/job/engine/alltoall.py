@@ -18,6 +18,7 @@ from ebbtide.job.engine.critical_path import Burst
 from ebbtide.job.engine.local_group import LocalGroup
 from ebbtide.job.engine.mailbox import ALLTOALL, SOURCE_MASK, Pending, Receive
 from ebbtide.job.engine.rendezvous import SegmentedArrays, Segments
+from ebbtide.job.values import stays_put
 
 if TYPE_CHECKING:
     from ebbtide.job.engine.fiber import Fiber, SharedState
@@ -32,7 +33,7 @@ def transpose(fiber: "Fiber", local_group: LocalGroup, channel: int, sendbuf: Ar
     if sendbuf.size % count:
         raise JobError(f"Alltoall takes arrays that can be cut into {count} equal parts, not {sendbuf.size} of {dtype}")
     outgoing, incoming = buffers.bytes_of(sendbuf), buffers.bytes_of(elements)
-    if np.may_share_memory(sendbuf, recvbuf):
+    if np.may_share_memory(sendbuf, recvbuf) or not stays_put(outgoing):
         outgoing = np.array(outgoing).data
     moved, call = Pending(fiber), call_on("Alltoall", 0, dtype, sendbuf.size)
     local_group.buffers[fiber.index] = outgoing, incoming, moved

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec import Struct
 
 from ebbtide.job.api import Array, JobError
-from ebbtide.job.values import checksum
+from ebbtide.job.values import checksum, stays_put
 
 _NAME_CHARS = 1000
 _ORDERS = {"C": "in C order", "F": "in Fortran order", "strided": "that is not contiguous"}
@@ -111,4 +111,4 @@ def bytes_of(array: Array) -> memoryview:
 
 def to_fill(array: Array) -> Array:
     """Where to receive elements in C order: the array itself, or a contiguous stand-in to copy it from."""
-    return array if array.flags.c_contiguous else np.empty(array.shape, array.dtype)
+    return array if array.flags.c_contiguous and stays_put(array) else np.empty(array.shape, array.dtype)

@@ -16,7 +16,7 @@ from ebbtide.job.engine.collectives import ALLGATHER, BROADCAST, GATHER, SCATTER
 from ebbtide.job.engine.local_group import LocalGroup
 from ebbtide.job.engine.mailbox import COLLECTED, MAX_CONTEXT, Pending
 from ebbtide.job.engine.point_to_point import PointToPoint
-from ebbtide.job.values import dumps, encoded_if_under, loads
+from ebbtide.job.values import dumps, encoded_if_under, loads, stays_put
 
 # The sizes from which a value goes as a message. One for many blocks stays in the round for longer, since the round
 # carries it to each machine only once.
@@ -70,11 +70,11 @@ class CollectiveCalls(PointToPoint):
         if dtype.kind not in "biufc":
             raise JobError(f"Allreduce takes numeric arrays, not arrays of {dtype}")
         operand: Any
-        if dtype is _FLOAT64 and 0 < size <= FEW_FLOATS and op in ("sum", "min", "max"):
+        if dtype == _FLOAT64 and 0 < size <= FEW_FLOATS and op in ("sum", "min", "max"):
             operand = given.item() if size == 1 else tuple(given.tolist())
         else:
             # Another block of this worker might reuse the array.
-            operand = given if len(self._local_group.blocks) == 1 else given.copy()
+            operand = given if len(self._local_group.blocks) == 1 and stays_put(given) else given.copy()
             self._local_group.bulky = size >= BULKY_ITEMS
         result = fiber.collect(self._local_group, call_on(op, 0, name, size), operand).reduced()
         filled[...] = result if type(result) is float else np.asarray(result).reshape(filled.shape)

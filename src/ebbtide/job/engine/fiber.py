@@ -20,7 +20,8 @@ from ebbtide.job.engine.collective_calls import CollectiveCalls
 from ebbtide.job.engine.collectives import Call, CollectiveResult
 from ebbtide.job.engine.critical_path import CriticalPathClock
 from ebbtide.job.engine.local_group import LocalGroup
-from ebbtide.job.engine.mailbox import CONTEXT_SHIFT, SOURCE_MASK, Mailbox, Pending, Receive, ZeroCopyIsend, describe
+from ebbtide.job.engine.mailbox import CONTEXT_SHIFT, SOURCE_MASK, Mailbox, Pending, Receive, describe
+from ebbtide.job.engine.nonblocking import OpenRequests
 from ebbtide.job.engine.rendezvous import Spans, ZeroCopySend
 from ebbtide.job.ranks.context import Context
 from ebbtide.job.values import as_received, encoded_if_under
@@ -94,9 +95,7 @@ class Fiber:
         self.calls = 0
         self.sent: set[int] = set()  # the blocks that it has sent to
         self.unread_sends: deque[Pending] = deque()  # zero-copy sends, whose memory is still in use
-        self.open_receives = 0  # started by `Irecv`, and not yet waited for
-        self.filling: set[int] = set()  # the ids of the arrays of those receives
-        self.open_isends: set[ZeroCopyIsend] = set()  # started by `Isend`, and not yet waited for
+        self.requests = OpenRequests()
         self.contexts = 0  # the highest number that `Split` has given to a group of this block
         self.groups: list[Subgroup] = []
 
@@ -231,11 +230,9 @@ class Fiber:
 
     def conclude(self) -> None:
         """Called when a hook has returned."""
-        while self.open_isends:
-            next(iter(self.open_isends)).Wait()
+        if self.requests.by_address:
+            self.requests.conclude()
         self.enter()
-        if self.open_receives:
-            raise JobError(f"it returned without a Wait for {self.open_receives} of the requests that Irecv gave it")
         if self.unread_sends:
             self.wait(self.unread_sends)
         for group in self.groups:

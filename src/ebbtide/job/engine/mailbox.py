@@ -1,7 +1,7 @@
 """Matches the messages that reach a block with the receives that it has started.
 
-A message is matched by its key, which packs the source block, the kind of call, the type of its elements, the tag and
-the group into one integer. Messages with one key are matched in the order in which they were sent.
+A message's key packs the source block, the kind of call, the type of its elements, the tag and the group into one
+integer. As in MPI, messages are matched in the order in which they were sent, by all of that but the type.
 
 The key says all about an array of plain numbers in C order. Any other array follows a message that holds its `Layout`.
 """
@@ -12,10 +12,10 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from ebbtide.job.api import JobError, Request
-from ebbtide.job.engine.buffers import Layout, in_memory_order, place
+from ebbtide.job.api import Array, JobError, Request
+from ebbtide.job.engine.buffers import Layout, as_it_travels, bytes_of, in_memory_order, place, to_fill
 from ebbtide.job.engine.rendezvous import OnRead, RendezvousMessage, Spans, SpanWriter
-from ebbtide.job.values import loads
+from ebbtide.job.values import loads, stays_put
 
 if TYPE_CHECKING:
     from ebbtide.job.engine.fiber import Fiber
@@ -25,7 +25,7 @@ SOURCE_MASK, KIND_MASK = 0xFFFF, 7 << 16
 EXCHANGED, VALUE, COLLECTED, BYTES, ALLTOALL, LAYOUT = (kind << 16 for kind in (0, 1, 2, 4, 5, 6))
 ELEMENT_SHIFT, TAG_SHIFT, CONTEXT_SHIFT = 19, 24, 50
 MAX_TAG, MAX_CONTEXT = (1 << 26) - 1, (1 << 14) - 1
-SPOT_CHECKS = 128  # so many bytes of a zero-copy `Isend` are compared, to see whether the job has changed its array
+MATCH_MASK = ~((1 << TAG_SHIFT) - (1 << ELEMENT_SHIFT))
 
 # The types of an array's elements, by NumPy's number for them. Some types have two numbers, as int64 has.
 _TYPE_NAMES = {np.dtype(code).num: np.dtype(code).name for code in np.typecodes["All"]}
@@ -72,33 +72,17 @@ class Pending(Struct, Request, eq=False):
             self.fiber.leave()
 
 
-class ZeroCopyIsend(Request):
-    """An `Isend` whose array is read in place. Its `Wait` fails if the job has visibly changed the array meanwhile."""
-
-    def __init__(self, send: Pending, data: memoryview, dest: object) -> None:
-        self._send, self._dest = send, dest
-        self._spots = data[:: len(data) // SPOT_CHECKS | 1]
-        self._seen = self._spots.tobytes()
-        send.fiber.open_isends.add(self)
-
-    def Wait(self) -> None:
-        open_isends = self._send.fiber.open_isends
-        if self in open_isends:
-            open_isends.remove(self)
-            self._send.Wait()
-            if self._spots.tobytes() != self._seen:
-                raise JobError(f"the array of an Isend to block {self._dest} was changed before its Wait")
-
-
 class Receive(Pending):
     """A receive of a value (if `target` is None), or of bytes into `target`."""
 
     key: int = 0
     target: memoryview | Spans | None = None
-    array: Any = None  # the caller's array. Holding it keeps its id from being reused
-    elements: Any = None  # the array that `target` is the bytes of, unless `array` holds plain numbers in C order
+    array: Any = None  # the caller's array
+    elements: Any = None  # the array that `target` is the bytes of, unless that is `array` and holds plain numbers
     layout: Layout | None = None  # of the array that was sent, if the key does not say all about it
     value: Any = None  # of a receive of bytes: None, or the size of a message that did not fit
+    sent_key: int = 0  # the message's, which differs from `key` if it has another type
+    size: int | None = None  # of a message of bytes, unless it is known to fill the target
     open: bool = True  # `Wait` has not been called
     arrival_s: float = 0.0  # these two are for the critical-path clock, if another worker sent the message
     copy_s: float = 0.0
@@ -113,8 +97,8 @@ class Receive(Pending):
             self.fiber.shared.critical_path.receive(self.arrival_s, self.copy_s)
         return self.value
 
-    def fill(self, payload: Any, arrival_s: float) -> None:
-        target, kind, self.arrival_s = self.target, type(payload), arrival_s
+    def fill(self, key: int, payload: Any, arrival_s: float) -> None:
+        target, kind, self.sent_key, self.arrival_s = self.target, type(payload), key, arrival_s
         if type(target) is memoryview and (kind is bytes or kind is memoryview) and len(payload) == len(target):
             target[:] = payload
         elif target is None:
@@ -126,9 +110,16 @@ class Receive(Pending):
             self.layout = payload
             self.fiber.mailbox.start(self, first=True)
             return
-        elif (size := len(payload) if kind is bytes else payload.nbytes) != target.nbytes and (
-            size > target.nbytes or (self.elements is not None and not self.array.flags.forc)
-        ):
+        else:
+            return self._fill_bytes(target, payload)
+        self.done = True
+        if self.awaited:
+            self.fiber.wake()
+
+    def _fill_bytes(self, target: memoryview | Spans, payload: Any) -> None:
+        kind = type(payload)
+        size = self.size = len(payload) if kind is bytes else payload.nbytes
+        if size > target.nbytes or (size < target.nbytes and self.elements is not None and not self.array.flags.forc):
             self.value = size
             if kind not in (bytes, memoryview, _Buffered):
                 _Buffered(payload)  # the sender waits until its message has been read
@@ -139,9 +130,7 @@ class Receive(Pending):
             SpanWriter(target).write(payload)
         else:
             target[:size] = payload
-        self.done = True
-        if self.awaited:
-            self.fiber.wake()
+        self.finish()
 
     def Wait(self) -> None:
         if not self.open:
@@ -154,25 +143,39 @@ class Receive(Pending):
             self.take()
             fiber.leave()
         self.open = False
-        fiber.open_receives -= 1
-        fiber.filling.discard(id(self.array))
-        if self.value is not None or self.layout or self.elements is not None:
+        if self.value is not None or self.layout or self.elements is not None or self.sent_key != self.key:
             fiber.enter()
             self._conclude()
             fiber.leave()
 
     def _conclude(self) -> None:
-        assert self.target is not None
-        sent = self.layout or Layout(_element(self.key))
+        assert isinstance(self.target, memoryview)
+        sent = self.layout or Layout(_element(self.sent_key))
         try:
-            filled_in_place = in_memory_order(sent, self.array) or self.array.flags.c_contiguous
+            as_in_memory = in_memory_order(sent, self.array) or self.array.flags.c_contiguous
         except JobError as error:
             raise JobError(f"in the message from block {self.key & SOURCE_MASK}, {error}") from None
         if self.value is not None:
             source = describe(self.key)[1]
             raise JobError(f"the message from {source} has {self.value} bytes, but the array has {self.target.nbytes}")
-        if not filled_in_place:
+        if not as_in_memory:
             place(sent, self.elements, self.array)
+        elif self.elements is not None and not np.may_share_memory(self.elements, self.array):
+            bytes_of(as_it_travels(self.array))[: self.size] = self.target[: self.size]
+
+
+def receive_into(fiber: "Fiber", key: int, array: Array, stand_in: bool = False) -> Receive:
+    """Starts a receive, whose `key` lacks the type. With `stand_in`, only its `Wait` changes the array."""
+    if not stand_in and array.flags.carray and (element := PLAIN_KEYS.get(array.dtype)) and stays_put(array):
+        receive = Receive(fiber, False, False, key | element, bytes_of(array), array)
+    else:
+        in_order = as_it_travels(array)
+        elements = np.empty(in_order.shape, array.dtype) if stand_in else to_fill(in_order)
+        key |= ELEMENT_KEYS.get(array.dtype.num, 0)
+        receive = Receive(fiber, False, False, key, bytes_of(elements), array, elements)
+    fiber.claim(array)
+    fiber.mailbox.start(receive)
+    return receive
 
 
 class _Buffered(RendezvousMessage):
@@ -217,18 +220,19 @@ class Mailbox:
     __slots__ = ("arrived", "started", "unmatched")
 
     def __init__(self, unmatched: list["Mailbox"]) -> None:
-        self.arrived: dict[int, list[tuple[Any, float]]] = {}
+        self.arrived: dict[int, list[tuple[int, Any, float]]] = {}  # by key, less the type; each with its whole key
         self.started: dict[int, list[Receive]] = {}
         self.unmatched = unmatched  # the worker's mailboxes that may hold a rendezvous, whose sender waits
 
     def put(self, key: int, payload: Any, arrival_s: float = 0.0) -> None:
         """Take in a decoded value, a rendezvous or bytes. A memoryview need be valid only during this call."""
-        receives = self.started.pop(key, None)
+        match = key & MATCH_MASK
+        receives = self.started.pop(match, None)
         if receives is not None:
             receive = receives.pop(0)
             if receives:
-                self.started[key] = receives
-            receive.fill(payload, arrival_s)
+                self.started[match] = receives
+            receive.fill(key, payload, arrival_s)
             return
         if key & KIND_MASK == LAYOUT:  # it joins the queue of the array's bytes, just ahead of them
             return self.put(key - LAYOUT + BYTES, _decode_layout(payload))
@@ -236,10 +240,7 @@ class Mailbox:
             payload = payload.tobytes()
         elif type(payload) is not bytes and key & KIND_MASK == BYTES and self not in self.unmatched:
             self.unmatched.append(self)
-        if key in self.arrived:
-            self.arrived[key].append((payload, arrival_s))
-        else:
-            self.arrived[key] = [(payload, arrival_s)]
+        self.arrived.setdefault(match, []).append((key, payload, arrival_s))
 
     def put_encoded(self, key: int, payload: bytes | RendezvousMessage, arrival_s: float = 0.0) -> None:
         """Take in a message as it travels between workers."""
@@ -249,13 +250,13 @@ class Mailbox:
             self.put(key, loads(payload) if isinstance(payload, bytes) else _Buffered(payload), arrival_s)
 
     def start(self, receive: Receive, first: bool = False) -> None:
-        key = receive.key
+        key = receive.key & MATCH_MASK
         messages = self.arrived.pop(key, None)
         if messages is not None:
-            payload, arrival_s = messages.pop(0)
+            message = messages.pop(0)
             if messages:
                 self.arrived[key] = messages
-            receive.fill(payload, arrival_s)
+            receive.fill(*message)
         elif key in self.started:
             self.started[key].insert(0 if first else len(self.started[key]), receive)
         else:
@@ -266,6 +267,6 @@ class Mailbox:
         for key, messages in self.arrived.items():
             if key & KIND_MASK == BYTES:
                 self.arrived[key] = [
-                    (payload if type(payload) in (bytes, _Buffered, Layout) else _Buffered(payload), arrival_s)
-                    for payload, arrival_s in messages
+                    (sent, payload if type(payload) in (bytes, _Buffered, Layout) else _Buffered(payload), arrival_s)
+                    for sent, payload, arrival_s in messages
                 ]

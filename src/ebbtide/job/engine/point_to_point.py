@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from ebbtide.job.api import ANY_SOURCE, PROC_NULL, Array, Group, JobError, Peer, Request
-from ebbtide.job.engine.buffers import as_it_travels, bytes_of, checked, layout_of, to_fill, writable
+from ebbtide.job.engine.buffers import as_it_travels, bytes_of, checked, layout_of, writable
 from ebbtide.job.engine.mailbox import (
     BYTES,
     ELEMENT_KEYS,
@@ -20,9 +20,10 @@ from ebbtide.job.engine.mailbox import (
     TAG_SHIFT,
     VALUE,
     Pending,
-    Receive,
-    ZeroCopyIsend,
+    receive_into,
 )
+from ebbtide.job.engine.nonblocking import DeferredIrecv, ZeroCopyIsend
+from ebbtide.job.values import stays_put
 
 if TYPE_CHECKING:
     from ebbtide.job.engine.fiber import Fiber
@@ -133,31 +134,18 @@ class PointToPoint(Group):
         if buf.dtype not in PLAIN_KEYS or (buf.ndim > 1 and not buf.flags.c_contiguous):
             fiber.send_bytes(destination, key | LAYOUT, memoryview(msgspec.msgpack.encode(layout_of(buf))))
             buf = as_it_travels(buf)
-        data = bytes_of(buf.copy() if copy else buf)
+        data = bytes_of(buf.copy() if copy or not stays_put(buf) else buf)
         send = fiber.send_bytes(destination, key, data)
         if send is None:
             return SENT
         fiber.claim(buf)
         return ZeroCopyIsend(send, data, dest) if returns_early else send
 
-    def _start_receive(self, buf: "Array | None", source: Peer, tag: int) -> Request:
-        fiber = self._fiber
+    def _receive_key(self, source: Peer, tag: int) -> int | None:
+        """The key of an array's message, but for its type. None if there is no such block."""
         if type(source) is int and type(tag) is int and 0 <= source < self.count and 0 <= tag <= MAX_TAG:
-            key = self._channel | tag << TAG_SHIFT | BYTES | self._members[source]
-        elif (origin := self._block(source)) is None:
-            return SENT
-        else:
-            key = self._key(BYTES, tag) | origin
-        if type(buf) is np.ndarray and buf.flags.carray and (element := PLAIN_KEYS.get(buf.dtype)):
-            receive = Receive(fiber, False, False, key | element, bytes_of(buf), buf)
-        else:
-            buf = writable(buf)
-            key, elements = key | ELEMENT_KEYS.get(buf.dtype.num, 0), to_fill(as_it_travels(buf))
-            receive = Receive(fiber, False, False, key, bytes_of(elements), buf, elements)
-        fiber.claim(buf)
-        fiber.open_receives += 1
-        fiber.mailbox.start(receive)
-        return receive
+            return self._channel | tag << TAG_SHIFT | BYTES | self._members[source]
+        return None if (origin := self._block(source)) is None else self._key(BYTES, tag) | origin
 
     def Isend(self, buf: Array, dest: Peer, tag: int = 0) -> Request:
         fiber = self._fiber
@@ -173,12 +161,9 @@ class PointToPoint(Group):
     def Irecv(self, buf: Array, source: Peer = ANY_SOURCE, tag: int = 0) -> Request:
         fiber = self._fiber
         fiber.enter()
-        request = self._start_receive(buf, source, tag)
-        if type(request) is Receive and buf.size:
-            if (key := id(buf)) in fiber.filling:
-                raise JobError("two calls of Irecv fill the same array, so its contents would depend on timing")
-            request.array = buf
-            fiber.filling.add(key)
+        request = SENT
+        if (key := self._receive_key(source, tag)) is not None:
+            fiber.requests.add_receive(request := DeferredIrecv(fiber, key, writable(buf)))
         fiber.leave()
         return request
 
@@ -199,12 +184,19 @@ class PointToPoint(Group):
         recvtag: int = 0,
     ) -> None:
         fiber = self._fiber
+        if (key := self._receive_key(source, recvtag)) is not None:
+            recvbuf = writable(recvbuf)
+            if fiber.requests.by_address:
+                fiber.requests.make_way(key, recvbuf)
         fiber.enter()
-        if dest is not None and isinstance(recvbuf, np.ndarray) and np.may_share_memory(sendbuf, recvbuf):
+        receive: Request
+        if key is None or recvbuf is None:
+            receive, send = SENT, self._start_send(sendbuf, dest, sendtag)
+        elif dest is not None and np.may_share_memory(sendbuf, recvbuf):
             send = self._start_send(sendbuf, dest, sendtag, copy=True)  # first, since a receive may fill it at once
-            receive = self._start_receive(recvbuf, source, recvtag)
+            receive = receive_into(fiber, key, recvbuf)
         else:
-            receive, send = self._start_receive(recvbuf, source, recvtag), self._start_send(sendbuf, dest, sendtag)
+            receive, send = receive_into(fiber, key, recvbuf), self._start_send(sendbuf, dest, sendtag)
         fiber.wait([request for request in (receive, send) if isinstance(request, Pending)])
         fiber.leave()
         receive.Wait()

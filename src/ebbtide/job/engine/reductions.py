@@ -13,7 +13,8 @@ from typing import Any
 
 import numpy as np
 
-from ebbtide.job.api import JobError
+from ebbtide.job.api import Array, JobError
+from ebbtide.job.casting import fits
 
 # For each reduction, how it combines two of Python's numbers, and two of NumPy's. A NaN always wins min and max.
 REDUCTIONS: dict[str, tuple[Callable[[Any, Any], Any], np.ufunc]] = {
@@ -66,9 +67,21 @@ def _combine(op: str, left: Any, right: Any) -> Any:
         if type(right) is dict and left.keys() == right.keys():
             return {key: _combine(op, item, right[key]) for key, item in left.items()}
     elif type(right) not in (tuple, list, dict) and getattr(left, "shape", ()) == getattr(right, "shape", ()):
+        # A numpy.float64 travels as Python's float, which NumPy would round to the other operand's precision.
+        left, right = (np.float64(one) if type(one) is float else one for one in (left, right))
         with np.errstate(all="ignore"):  # or a warning would depend on which process does this step
-            return ufunc(left, right)
+            combined = ufunc(left, right)
+        if op not in ("all", "any"):
+            _refuse_rounding(np.asarray(left), np.asarray(right), combined.dtype)
+        return combined
     raise ValueError(f"one block gave {_outline(left)}, and another {_outline(right)}")
+
+
+def _refuse_rounding(left: Array, right: Array, dtype: np.dtype[Any]) -> None:
+    """NumPy promotes int64 to float64 beside a float or a uint64, though that does not hold every integer."""
+    for one in (left, right):
+        if one.dtype.kind in "iu" and not fits(one, dtype):
+            raise ValueError(f"one block gave {left.dtype}, and another {right.dtype}, so integers would be rounded")
 
 
 def first_leaf(blocks: int) -> int:
@@ -121,7 +134,7 @@ def reduce(op: str, blocks: int, nodes: tuple[int, ...], values: list[Any]) -> t
     if kinds <= _NUMBERS:
         for left, right in steps:
             values[left] = plain(values[left], values[right])
-    elif kinds == {np.ndarray} and len({value.shape for value in values}) == 1 and values[0].ndim:
+    elif kinds == {np.ndarray} and len({(value.shape, value.dtype) for value in values}) == 1 and values[0].ndim:
         with np.errstate(all="ignore"):
             for left, right in steps:
                 values[left] = ufunc(values[left], values[right])

@@ -9,7 +9,6 @@ import ctypes
 import logging
 import os
 import random
-import secrets
 import signal
 import sys
 import threading
@@ -22,6 +21,8 @@ from types import ModuleType
 from typing import Any
 
 import numpy as np
+
+from ebbtide.job.numerics import draw_entropy
 
 _TWISTER_BYTES = 2500  # a Mersenne Twister's 624 words and its position
 _NUMBA_BYTES = 2520  # the same, and a spare normal deviate
@@ -282,7 +283,7 @@ class Process:
 
     def _draw_entropy(self, bits: int) -> int:
         self.entropy_draws += 1
-        return secrets.randbits(bits)
+        return draw_entropy(bits)
 
 
 class _Builtins(ModuleType):
