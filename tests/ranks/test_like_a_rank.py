@@ -68,9 +68,19 @@ def test_a_run_in_one_process_gives_the_answer_of_one_process_for_each_block(fol
 
 
 @pytest.mark.parametrize("name", REFUSED)
-def test_what_cannot_travel_stops_the_job_with_its_name_and_the_fix(client, folder, name):
-    job = disturbed(client, name, folder)
-    assert job.state == "failed" and getattr(jobs, name).named in job.error and "constructor" in job.error
+def test_what_cannot_travel_starts_the_job_again_at_one_size_with_its_name_and_the_fix(client, folder, name):
+    right = result_of(name, folder)
+    (folder / "brake").touch()
+    job = submit(client, name, folder)
+    eventually(lambda: client.job(job).iteration > 5)
+    client.scale(job, 1)
+    eventually(lambda: (now := client.job(job)).rollbacks and "keeps one size" in now.reason)
+    status = client.job(job)
+    assert getattr(jobs, name).named in status.reason and "constructor" in status.reason
+    (folder / "brake").unlink()
+    status = client.wait(job, timeout_s=100)
+    assert status.state == "completed", status.error
+    assert client.result(job) == right
 
 
 @pytest.mark.parametrize("name", REFUSED)

@@ -164,6 +164,14 @@ class Broken(Struct, frozen=True):
     output: bytes = b""  # with `damaged`: the `Manifest.output_links` of that checkpoint, if its manifest is intact
 
 
+class Loss(Struct, frozen=True):
+    """A move or a restore has lost a variable that the job needs, so no checkpoint of the job is complete."""
+
+    what: str
+    iteration: int = 0  # of the attempt's newest checkpoint
+    output: bytes = b""  # the `Manifest.output_links` of that checkpoint
+
+
 Phase = Literal["waiting", "starting", "running", "preparing", "switching", "finishing", "succeeded"]
 
 
@@ -196,3 +204,4 @@ class JobReport(Struct, frozen=True, tag=True):
     save_trouble: str | None = None  # why saving is delayed
     broken: Broken | None = None
     failed: str | None = None  # the traceback or cause, if the job's own code has failed. This ends the job
+    loss: Loss | None = None  # with `failed`: the job may start again instead, and never move

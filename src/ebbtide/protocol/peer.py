@@ -201,9 +201,10 @@ class Damaged(_Message, frozen=True):
 
 
 class Failed(_Message, frozen=True):
-    """The job's own code has failed, which ends the job."""
+    """The job's own code has failed, which ends the job unless a move or a restore is to blame."""
 
     cause: str
+    loss: str | None = None  # what a move or a restore has lost, if the job might not have failed without one
 
 
 # Worker to worker.

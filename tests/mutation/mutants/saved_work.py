@@ -108,7 +108,7 @@ MUTANTS = [
         "damage-drops-output",
         "Output stays published when the checkpoint that published it is given up",
         "tests/live/test_saved_work.py::test_output_outlives_the_damaged_checkpoint_that_published_it",
-        (JOB, "record.kept_output[record.restore.iteration] = broken.output", "pass"),
+        (JOB, "self._keep_output(record.restore.iteration, broken.output)", "pass"),
     ),
     mutant(
         "erase-unfenced",

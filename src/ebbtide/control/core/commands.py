@@ -15,6 +15,7 @@ from msgspec import structs
 
 from ebbtide.autoscale.registry import make_policy
 from ebbtide.control.archive.formats import Entry
+from ebbtide.control.core import summaries
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.records import CLUSTER, KeyRecord, SpecRecord
@@ -87,7 +88,7 @@ class Commands:
                 f"job {source.id} has {source.spec.blocks} blocks and the new job has {spec.blocks}; "
                 "a job can start only from one with as many blocks"
             )
-        if source.resume_point is None:
+        if not source.restorable:
             raise ConflictError(f"job {source.id} has saved nothing to start from: it is {source.record.state}")
 
     def submit(
@@ -127,6 +128,8 @@ class Commands:
             limits = job.record.limits
             if job.ended:
                 refusal: str | None = f"the job has ended ({job.record.state})"
+            elif job.is_immovable and workers != job.size:
+                refusal = summaries.fixed_size_reason(job)
             elif not limits.min_workers <= workers <= limits.max_workers:
                 refusal = f"{workers} is outside the job's limits of {limits.min_workers} to {limits.max_workers}"
             else:

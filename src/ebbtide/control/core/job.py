@@ -28,7 +28,7 @@ from ebbtide.job.spec import CheckpointRef, Limits
 from ebbtide.model.lateness import Times, cautious_slack_s, lateness
 from ebbtide.model.load import Load
 from ebbtide.protocol.api import CANCEL_S, ENDED, Resize, Sample, StopCause
-from ebbtide.protocol.control import Blame, Broken, Change, Phase
+from ebbtide.protocol.control import Blame, Broken, Change, Loss, Phase
 from ebbtide.scheduler.plan import Demand, Grant, Stage, Wait, demand_of
 from ebbtide.store.blobs import means_full
 
@@ -36,6 +36,7 @@ from ebbtide.store.blobs import means_full
 _ERROR_CHARS = 16_000
 _REF_CHARS = 1000
 _LINKS_BYTES = 2000
+_HIDDEN_STATE = "hidden state"  # begins the error of a job that release 0.3.0 failed for keeping variables
 
 _STOP_PURPOSES: dict[StopCause, str] = {
     "request": "in order to suspend",
@@ -117,9 +118,27 @@ class Job:
 
     @property
     def wanted(self) -> int:
-        limits, advice = self.record.limits, self.sizing.recommendation
+        if self.is_immovable:
+            return self.size
+        limits, advice = self.record.limits, None if self.record.lost_variable else self.sizing.recommendation
         size = self.record.pinned or (advice.size if advice else self.size or limits.workers)
         return min(max(size, limits.min_workers), limits.max_workers)
+
+    @property
+    def is_immovable(self) -> bool:
+        """Whether its blocks must stay on the workers that they have, since a move would lose a variable."""
+        return self.record.lost_variable is not None and self.has_tasks
+
+    @property
+    def rebalances(self) -> bool:
+        return self.sizing.policy.rebalances and self.record.lost_variable is None
+
+    @property
+    def keeps_later_data(self) -> bool:
+        """Whether readers may still ask for output or states that are later than this attempt's beginning."""
+        record = self.record
+        begins_at = record.restore.iteration if record.restore else 0
+        return record.set_aside is not None or max(record.kept_output, default=0) > begins_at
 
     @property
     def resume_point(self) -> CheckpointRef | None:
@@ -133,9 +152,9 @@ class Job:
 
     @property
     def restorable(self) -> list[CheckpointRef]:
-        """The resume point, and then what the job would fall back to if that were damaged."""
-        origin = self.submitted.origin
-        return [*reversed(self.record.checkpoints), *([origin] if origin else [])]
+        """The checkpoints that can be read, newest first."""
+        refs = self.record.set_aside, *reversed(self.record.checkpoints), self.submitted.origin
+        return [ref for ref in refs if ref]
 
     @property
     def saved_iteration(self) -> int:
@@ -224,20 +243,20 @@ class Job:
             coordinator = tasks.by_number[in_charge].machine
             others = [tasks.by_number[number].machine for number in tasks.coordinators if number != in_charge]
             unsteady = record.state != "running" or self.phase != "running" or self.broken is not None
-            busy = unsteady or tasks.in_flight or bool(others) or now < self.sizing.retry_at
+            busy = unsteady or tasks.in_flight or bool(others) or now < self.sizing.retry_at or self.is_immovable
         demand = demand_of(
             self.id,
             record.limits,
             stage,
             self.submitted.submitted_at * self.context.speed,
-            self.sizing.recommendation,
+            None if record.lost_variable else self.sizing.recommendation,
             members,
             tasks.held,
             coordinator,
             other_coordinators=others,
             busy=busy,
-            size=record.pinned,
-            anchored=not self.sizing.policy.rebalances,
+            size=self.size if self.is_immovable else record.pinned,
+            anchored=not self.rebalances,
             memory_floor=record.memory_floor,
             claim=tasks.record.claim,
         )
@@ -390,7 +409,9 @@ class Job:
             return
         self.context.save_budget.count_deleted(now, record.checkpoints[:-1])
         record.checkpoints = [*(old for old in record.checkpoints if old.iteration < ref.iteration), ref][-2:]
-        # After a damaged checkpoint the job saves iterations again that it had saved before.
+        if record.set_aside and (ref.final or ref.iteration >= record.set_aside.iteration):
+            record.set_aside = None
+        # After a damaged checkpoint or a lost variable, the job saves iterations again that it had saved before.
         again = record.saved is not None and ref.iteration < record.saved
         if record.saved is None or ref.iteration > record.saved:
             record.saved = ref.iteration
@@ -421,6 +442,36 @@ class Job:
         is_due = self.sizing.is_due(now, load, context.speed, context.heartbeats.job_interval_s)
         if is_due and record.state == "running" and self.tasks.members:
             self._run_policy(now, load)
+
+    def report_failure(self, now: float, error: str, loss: Loss | None) -> None:
+        """Fails the job, unless a move or a restore may be to blame. Then the job starts again, and never moves."""
+        record = self.record
+        was_undisturbed = record.lost_variable is not None and record.restore == self.submitted.origin
+        if loss is None or was_undisturbed or record.replays >= self.context.tuning.max_rollbacks:
+            self.fail(now, error)
+            return
+        record.lost_variable, record.replays = loss.what[:_REF_CHARS], record.replays + 1
+        record.rollbacks += 1
+        self._keep_output(loss.iteration, loss.output)
+        self._set_checkpoints_aside()
+        cause = f"it starts again and will keep one size, because {record.lost_variable}"
+        self.log.event(now, "rollback", f"attempt {record.term} broke near iteration {record.iteration}: {cause}")
+        if record.state == "suspending":
+            self._finish_stop(now, cause)
+        else:
+            self._next_attempt(now, Event.ROLL_BACK, cause)
+
+    def _keep_output(self, iteration: int, links: bytes) -> None:
+        """Readers may have seen the output before `iteration`, so the job's second computation does not replace it."""
+        if 0 < len(links) <= _LINKS_BYTES and iteration > max(self.record.kept_output, default=0):
+            self.record.kept_output[iteration] = links
+
+    def _set_checkpoints_aside(self) -> None:
+        """The job cannot go on from them. The newest can still be read, and can start another job."""
+        record = self.record
+        refs = filter(None, (record.set_aside, *record.checkpoints))
+        record.set_aside, record.checkpoints = max(refs, key=lambda ref: ref.rank, default=None), []
+        self._outbox.note("set_aside", job=self.id)
 
     def fail(self, now: float, error: str) -> None:
         if len(error) > _ERROR_CHARS:
@@ -507,8 +558,7 @@ class Job:
         cause = "; ".join([broken.cause, *list(losses.values())[:3]])
         if broken.damaged and record.restore in record.checkpoints:
             record.checkpoints.remove(record.restore)
-            if 0 < len(broken.output) <= _LINKS_BYTES and record.restore.iteration > max(record.kept_output, default=0):
-                record.kept_output[record.restore.iteration] = broken.output
+            self._keep_output(record.restore.iteration, broken.output)
         elif broken.damaged and record.restore is not None and record.restore.is_origin:
             self.fail(now, f"its copy of the state of job {self.submitted.from_job} is damaged: {cause}")
             return
@@ -608,7 +658,11 @@ class Job:
         if self.ended:
             self._outbox.note("reopened", job=self.id, was=record.state, why=why)
             record.suspended_at = record.suspended_at or record.ended_at
+            if (record.error or "").startswith(_HIDDEN_STATE):
+                self._set_checkpoints_aside()
+                why += ", from its start, since its checkpoints lack its variables"
             record.error = record.ended_at = record.finished_at = None
+            record.replays = 0
             self._reset_backoff()
             self._next_attempt(now, Event.REOPEN, why)
             record.furthest = record.iteration

@@ -79,6 +79,9 @@ class JobRecord(Record):
     restore: CheckpointRef | None = None  # where this attempt begins
     checkpoints: list[CheckpointRef] = []  # the newest two that are not known to be damaged, oldest first
     kept_output: dict[int, bytes] = {}  # by iteration: the `output_links` of checkpoints that were given up as damaged
+    lost_variable: str | None = None  # what a move or a restore has lost. From then on the job's blocks never move
+    replays: int = 0  # how often it has gone back to its start for that reason
+    set_aside: CheckpointRef | None = None  # its newest checkpoint before that, until the replay passes it
     saved: int | None = None  # the highest iteration ever saved
     iteration: int = 0
     furthest: int = 0  # the most iterations that any broken attempt had done

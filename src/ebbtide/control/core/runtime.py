@@ -73,10 +73,10 @@ class BlockRuntime:
             saved=record.checkpoints[-1] if record.checkpoints else None,
             keep_from=record.keep_from,
             limits=record.limits,
-            rebalance=job.sizing.policy.rebalances,
+            rebalance=job.rebalances,
             save_every_s=backoff.save_every_s(record, job.context.save_every_s),
             save_now=record.state == "suspending",
-            keeps_output=max(record.kept_output, default=0) > (record.restore.iteration if record.restore else 0),
+            keeps_output=job.keeps_later_data,
             report_every=job.context.heartbeats.jobs,
             claim=tasks.record.claim,
             lag_s=job.sizing.lag_s,
@@ -122,6 +122,6 @@ class BlockRuntime:
         if report.offer is not None:
             job.record_checkpoint(now, report.offer, report.running_s)
         if report.failed is not None and job.has_tasks:  # the checkpoint may have ended the attempt
-            job.fail(now, report.failed)
+            job.report_failure(now, report.failed, report.loss)
         if report.load is not None:
             job.update_load(now, report.load)

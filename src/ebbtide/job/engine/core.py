@@ -27,6 +27,7 @@ from ebbtide.job.engine.rendezvous import RendezvousMessage
 from ebbtide.job.frozen import freeze, thawed
 from ebbtide.job.output import ArrayPart, Emitted
 from ebbtide.job.process.position import BLOCK, tracker
+from ebbtide.job.ranks import losses
 from ebbtide.job.ranks.rank import Rank, Ranks
 from ebbtide.job.spec import Variables
 from ebbtide.job.values import Parts, dump_parts, dump_state, dumps, reloaded
@@ -215,6 +216,8 @@ class Engine:
         else:
             fiber.leave()
             returned = (rank.job.step if self.stage is Stage.STEP else rank.job.result)(block, held.state)
+        if rank.lost and (used := list(filter(losses.was_used, rank.lost))):  # the job has caught the error
+            raise losses.LostError(losses.explanation_of(used[0]))
         held.cache = block.cache
         fiber.conclude()
         if self.stage is Stage.STEP:
@@ -280,7 +283,9 @@ class Engine:
         """A block that has been built arrives, before or after the `begin` that first owns it."""
         index = held.rank.block.index
         held.state, held.outputs = state, list(outputs)
-        if variables:
+        if variables is None and inherits != "new":
+            held.rank.restore_without_variables()
+        elif variables:
             tracker.enter("cache", block=index)
             try:
                 held.state, held.cache = held.rank.restore(variables, state, held.cache, inherits)
@@ -290,6 +295,10 @@ class Engine:
         if index in self._absent:
             self._absent.remove(index)
             heappush(self.shared.ready, (-1, self.shared.fibers[index].slot))  # its neighbours have been waiting
+
+    def loss_behind(self, error: JobError) -> str | None:
+        """What a move or a restore has lost, if that may have caused the error."""
+        return losses.behind(error, [lost for held in self.held.values() for lost in held.rank.lost])
 
     def remove(self, index: int) -> HeldBlock:
         """Give up a block, between iterations."""

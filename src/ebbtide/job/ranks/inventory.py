@@ -75,6 +75,11 @@ def path_of(holder: str, label: Any, place: int) -> str:
     return f"{holder}[{label[0]!r:.80}]" if label and type(label[0]) in SCALARS else f"{holder}[#{place}]"
 
 
+def is_memo(path: str) -> bool:
+    """Whether the path leads into the table of a `memos.Memo`, which its function holds in a closure."""
+    return ".memo" in path and "<" in path
+
+
 def is_same(old: Any, new: Any) -> bool:
     return old is new or (type(old) is type(new) and type(new) in (*SCALARS, bytes) and old == new)
 
@@ -126,6 +131,17 @@ class Inventory:
 
     def arrays(self) -> list[Array]:
         return [item.obj for item in self.items.values() if isinstance(item.obj, np.ndarray)]
+
+    def changed_paths(self) -> Iterator[str]:
+        """The variables that the last save found changed since the build, less memos and the cache."""
+        for item in self.items.values():
+            if item.path.startswith(CACHE) or is_memo(item.path) or is_scratch(item.obj):
+                continue
+            if item.first is not None:
+                paths = (path_of(item.path, label, place) for place, label in enumerate(item.changed))
+                yield from (path for path in paths if not is_memo(path))
+            elif item.kind in (Kind.ARRAY, Kind.OTHER, Kind.MUTABLE) and not (item.checksum or item.members):
+                yield item.path
 
     def add_modules(self) -> list[Item]:
         """Returns the items of the modules that were not listed yet."""

@@ -35,6 +35,8 @@ from xxhash import xxh3_128, xxh3_128_digest
 from ebbtide.job.api import Group, Request
 from ebbtide.job.inputs import Input
 from ebbtide.job.ranks.context import memory_at
+from ebbtide.job.ranks.losses import Lost as Lost  # saved variables name it here
+from ebbtide.job.ranks.losses import LostError as LostError
 
 
 class Kind(enum.Enum):
@@ -47,35 +49,6 @@ class Kind(enum.Enum):
     GLOBAL = enum.auto()  # belongs to a library, where it can be found by name
     HANDLE = enum.auto()  # stands for something outside the process's data, such as a file or a pool
     OTHER = enum.auto()  # can be saved only by its own `__reduce__`, if at all
-
-
-class LostError(BaseException):
-    """The job has used a `Lost` object. This is not an Exception, or the job's own handlers would hide it."""
-
-
-class Lost:
-    """Stands in for an object that could not be saved. Any use of it stops the job."""
-
-    def __init__(self, what: str) -> None:
-        object.__setattr__(self, "what", what)
-
-    def _stop(self, *_: Any, **__: Any) -> Any:
-        raise LostError(explain_loss(object.__getattribute__(self, "what")))
-
-    def __getattribute__(self, name: str) -> Any:
-        return Lost._stop(self)
-
-    __call__ = __bool__ = __len__ = __iter__ = __next__ = __getitem__ = __setitem__ = __setattr__ = _stop
-    __contains__ = __enter__ = __eq__ = __hash__ = __float__ = __index__ = __repr__ = __fspath__ = _stop
-    __matmul__ = __mul__ = __add__ = __lt__ = __gt__ = _stop
-
-
-def explain_loss(what: str) -> str:
-    return (
-        f"{what}, which cannot be saved, and so is lost when its block is moved or restored. If a new one would do "
-        "as well, make it in the constructor, in the cache hook, or in a function under `functools.lru_cache`. "
-        "If it changes as it is used, as a generator does, keep a counter or the data that it is made from instead"
-    )
 
 
 Array = NDArray[Any]

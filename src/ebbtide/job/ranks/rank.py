@@ -9,7 +9,7 @@ import os
 import signal
 import sys
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, nullcontext
 from functools import cache, lru_cache, partial
 from importlib.machinery import ExtensionFileLoader, SourceFileLoader
@@ -22,7 +22,18 @@ from ebbtide.job.engine.fiber import IsolatedBlock, LiveBlock
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.program import Program, lies_in
 from ebbtide.job.loading.user_code import is_own_installation, is_users_file
-from ebbtide.job.ranks import construction, memos, native, objects, resources, sharing, temporary
+from ebbtide.job.ranks import (
+    construction,
+    losses,
+    memos,
+    native,
+    objects,
+    older_releases,
+    resources,
+    saving,
+    sharing,
+    temporary,
+)
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.inventory import CACHE, CONSTANT, Inventory, checksum_of
 from ebbtide.job.ranks.restoring import InheritingRestorer, Restorer
@@ -34,6 +45,8 @@ from ebbtide.job.values import Parts
 
 _NAMES_LOGGED = 12
 _COLLECT_BYTES = 64 << 20
+_PASSING_ERRORS = (OSError, MemoryError)  # they say nothing of the variables, so the job keeps its checkpoints
+_WILL_START_AGAIN = "The job will start again, and keep one size, if it"
 
 
 class Rank:
@@ -48,6 +61,7 @@ class Rank:
         self.contextvars = contextvars.copy_context()  # where NumPy and `decimal` keep their settings
         self.saved_bytes = 0  # of its variables, when they last travelled
         self.overhead_s = 0.0  # the part of `make_cache` that was not the job's own code
+        self.lost: list[losses.Lost] = []  # what stands for the variables that its last restore could not bring back
 
     @contextmanager
     def entered(self) -> Iterator[None]:
@@ -75,6 +89,9 @@ class Rank:
     def restore(self, data: memoryview, state: Any, cache: Any, inherits: Variables | None) -> tuple[Any, Any]:
         """Returns the state and the cache to go on with. `inherits` is set if another job has saved the variables."""
         return state, cache
+
+    def restore_without_variables(self) -> None:
+        """The block goes on from a checkpoint of an older release. Raises JobError if it needs its variables."""
 
     def close(self) -> None:
         """The block has been saved, and is about to leave."""
@@ -109,6 +126,7 @@ class MovableRank(Rank):
         self._saved_files: list[str] = []
         self._resources: list[Any] = []
         self._last_save = LastSave(self._built)
+        self._lacks_variables = False  # it once went on without them, which is right only if they never change
         variables = contextvars.copy_context()
         with self._building():
             job = variables.run(ranks.construct)
@@ -181,12 +199,15 @@ class MovableRank(Rank):
             if saved := self._last_save.if_current(watched, state):
                 return [saved]
             parts, is_self_contained = self._save_afresh(state, files, roots, cache, settings)
+            if self._lacks_variables:
+                self._refuse_any([*self._built.changed_paths(), *settings["native"], *settings["drawn"]])
             self._last_save.replace(parts, watched if is_self_contained and surroundings else None)
         return parts
 
     def _current_settings(self) -> dict[str, Any]:
         context, generators = self.context, self._generators()
         return {
+            "lacks_variables": self._lacks_variables,
             "generators": generators,
             "drawn": [name for name in generators if generators[name] != self._first_generators.get(name)],
             "spare_normal": context.spare_normal,
@@ -209,11 +230,14 @@ class MovableRank(Rank):
             parts = (saver := Saver(self._built, state, {})).save(*variables)
             if saver.by_id:  # some ints have turned out to be the ids of its objects
                 parts = (saver := Saver(self._built, state, saver.by_id)).save(*variables)
-        except Exception as error:
+        except _PASSING_ERRORS as error:
             raise JobError(f"block {self.block.index} cannot save {saver.where}: {error!r}") from error
+        except (Exception, losses.LostError) as error:
+            self._ranks.warn(f"{(why := f'{saver.where} cannot be saved ({error!r})')}. {_WILL_START_AGAIN} moves")
+            return saving.unsaved(why), False
         self._resources, self._saved_files, self.saved_bytes = saver.resources, list(files), sum(map(len, parts))
         for loss in saver.lost:
-            self._ranks.warn(f"{objects.explain_loss(loss)}. The job will stop if it is used after that")
+            self._ranks.warn(f"{losses.explain_loss(loss)}. {_WILL_START_AGAIN} uses it after that")
         for patch in settings["native"].values():
             if isinstance(patch, str):
                 self._ranks.warn(f"the job will stop at its next move or restore: {patch}")
@@ -230,7 +254,13 @@ class MovableRank(Rank):
                 settings = self.contextvars.run(restorer.restore, self._import)
             except (Exception, objects.LostError) as error:
                 where = f"block {self.block.index} could not be restored"
-                raise JobError(f"{where}: {error}") if isinstance(error, JobError) else JobError.caused_by(error, where)  # noqa: B904
+                if isinstance(error, JobError | losses.LostError):
+                    raise JobError(f"{where}: {error}") from error
+                failure = JobError.caused_by(error, where)
+                if inherits or isinstance(error, _PASSING_ERRORS):
+                    raise failure from error
+                raise failure from losses.LostError(f"{where}: {error!r}")
+            self.lost, self._lacks_variables = restorer.losses, not inherits and settings.get("lacks_variables", False)
             context.install_builtins()
             taken = settings["drawn"] if inherits else settings["generators"]
             for name in taken:
@@ -243,7 +273,11 @@ class MovableRank(Rank):
                 for number, handler in settings["signals"].items():
                     signal.signal(number, handler)
             self.contextvars.run(self._settings.restore, settings["python"])
-            self._native.restore(settings["native"])
+            try:
+                self._native.restore(settings["native"])
+            except (JobError, losses.LostError) as error:
+                cause = None if inherits else losses.LostError(str(error))
+                raise JobError(f"block {self.block.index} could not be restored: {error}") from cause
             context.capture()
             context.images |= {name: settings["generators"][name] for name in taken}
             context.spare_normal = settings["spare_normal"]
@@ -258,6 +292,16 @@ class MovableRank(Rank):
         self.saved_bytes = len(data)
         return restorer.state, restorer.cache
 
+    def restore_without_variables(self) -> None:
+        self._lacks_variables = True
+        with self.entered():
+            self._refuse_any(older_releases.assigned_variables(self.job, self.context.modules.values()))
+
+    def _refuse_any(self, changed: Iterable[str]) -> None:
+        for variable in changed:
+            loss = older_releases.loss_of(variable)
+            raise JobError(f"block {self.block.index} cannot go on: {loss}") from loss
+
     def _import(self, names: list[str]) -> None:
         self._late_modules = [importlib.import_module(name).__name__ for name in names]
         self.context.capture()
@@ -267,7 +311,8 @@ class MovableRank(Rank):
         self._ranks.left_bytes += sum(array.nbytes for array in self._built.arrays())
         with self.entered():
             for resource in (*self._resources, *self.context.own_handlers(self._ranks.first_context)):
-                resources.close(resource)
+                if id(resource) not in objects.shared:  # the blocks that stay may still use it
+                    resources.close(resource)
         temporary.write(dict.fromkeys(self._saved_files))
 
 

@@ -13,7 +13,7 @@ import numpy as np
 from ebbtide.job.api import Block, JobError
 from ebbtide.job.ranks import inventory, objects, resources, sets, temporary
 from ebbtide.job.ranks.inventory import CACHE, SCALARS, Inventory, Item
-from ebbtide.job.ranks.objects import Array, Kind, Lost
+from ebbtide.job.ranks.objects import Array, Kind, Lost, LostError
 from ebbtide.job.ranks.saving import Keep, KeepIfLocal, state_parts, unpack
 from ebbtide.job.spec import Variables
 
@@ -34,6 +34,7 @@ class Restorer(pickle.Unpickler):
         self._built, self._block = built, block
         self._state_parts = list(state_parts(state))
         self._found: dict[str, Any] = {}
+        self.losses: list[Lost] = []
 
     def restore(self, import_modules: Callable[[list[str]], None]) -> Any:
         """Returns the settings that were saved."""
@@ -48,6 +49,10 @@ class Restorer(pickle.Unpickler):
     def persistent_load(self, pid: Any) -> Any:
         return getattr(self, pid[0])(*pid[1:])
 
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        return self.lost if found is Lost else found
+
     def itself(self) -> "Restorer":
         return self
 
@@ -61,7 +66,12 @@ class Restorer(pickle.Unpickler):
         temporary.write(files)
 
     def lost(self, what: str) -> Lost:
-        return Lost(what)
+        self.losses.append(lost := Lost(what))
+        return lost
+
+    def unsaved(self, why: str) -> None:
+        """Stands for all the variables of a block that could not be saved."""
+        raise LostError(why)
 
     def reorder(self, obj: Any, *order: Any) -> None:
         if issubclass(type(obj), set | frozenset):
@@ -93,7 +103,7 @@ class Restorer(pickle.Unpickler):
     def handle(self, path: str, position: Any) -> Any:
         if path not in self._found:
             item = self._built.by_path.get(path)
-            self._found[path] = item.obj if item else Lost(f"{path} holds something that was not built again")
+            self._found[path] = item.obj if item else self.lost(f"{path} holds something that was not built again")
             if item and position:
                 resources.set_position(item.obj, *position)
         return self._found[path]
@@ -108,7 +118,7 @@ class Restorer(pickle.Unpickler):
     def same(self, path: str, checksum: bytes) -> Any:
         """A large value that was not saved, since it had not changed."""
         if not (item := self._built.by_path.get(path)) or item.checksum != checksum:
-            raise JobError(
+            raise LostError(
                 f"{path} came out differently when its block was built again. Seed whatever fills it, or make it "
                 "in `setup` or `constant`"
             )
@@ -124,7 +134,7 @@ class Restorer(pickle.Unpickler):
             elif type(cls) is not Lost and cls and (objects.is_plain(cls) or cls in (dict, list, set)):
                 self._found[path] = cls.__new__(cls)
             else:
-                self._found[path] = Lost(f"{path} holds something that was not built again")
+                self._found[path] = self.lost(f"{path} holds something that was not built again")
         return self._found[path]
 
     def array(self, path: str | None, checksum: bytes | None, source: Any, scratch: bool, *layout: Any) -> Array:
@@ -199,7 +209,7 @@ class InheritingRestorer(Restorer):
 
     def _takes(self, holder: str, name: str, conflict: str = "") -> bool:
         item = self._built.by_path.get(holder)
-        if ".memo" in name and "<" in name:
+        if inventory.is_memo(name):
             return False
         if self._choice != "saved" and holder.startswith(CACHE):
             self.left.append(name)

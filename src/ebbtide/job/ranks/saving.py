@@ -63,6 +63,11 @@ def _pack(pickles: bytes) -> bytes:
     return _HEAD.pack(VERSION, len(body), compressed) + body
 
 
+def unsaved(why: str) -> Parts:
+    """What is saved for a block whose variables cannot be. The job can go on for as long as that block stays."""
+    return [_pack(pickle.dumps(([], [])) + pickle.dumps(("unsaved", why)))]
+
+
 def unpack(data: memoryview) -> tuple[bytes | memoryview, memoryview]:
     """The pickles and the bytes of arrays in a block's saved variables."""
     if not 1 <= data[0] <= VERSION:

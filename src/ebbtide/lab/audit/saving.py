@@ -28,6 +28,8 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, res
                     *(job, event["term"], event["iteration"], attempt, _rank(last)[0]),
                 )
                 last = event
+            case "set_aside":
+                last = record.origin
             case "term":
                 expect, restore = checks["rollback"].expect, event["restore"]
                 expect(
@@ -55,8 +57,9 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, res
                     # A leader has reopened the job, and died before it could say so.
                     ended, resumes = None, resumes - 1
                 whole = event["term"] >= attempt and (event["assignment"] or 0) >= assignment
+                is_current = _rank(newest) >= _rank(last) or damaged or record.replayed
                 checks["inherited"].expect(
-                    whole and (_rank(newest) >= _rank(last) or damaged) and ended in (None, event["state"]),
+                    whole and is_current and ended in (None, event["state"]),
                     "job %s: leader %d found it %s in attempt %d, assignment %s, at %s; it had been in %d, %d, at %s",
                     *(job, event["leader"], event["state"], event["term"], event["assignment"], _key(newest)),
                     *(attempt, assignment, _key(last)),
@@ -95,7 +98,7 @@ def judge_attempts(checks: Checks, job: str, record: JobRecord, attempts: Mappin
         if checks["complete"].expect(number in record.restores, "%s is in no controller's record", attempt):
             restore = record.restores[number]
             _beginning(checks, attempt, restore)
-            if restore and restore != record.origin and not damaged:
+            if restore and restore != record.origin and not (damaged or record.replayed):
                 checks["kept"].expect(
                     restore["iteration"] >= deleted_before, "%s began from a deleted checkpoint", attempt
                 )
@@ -133,7 +136,7 @@ def judge_client(checks: Checks, events: list[Event], records: Mapping[str, JobR
             )
             before = highest[bisect_left(times, answer["asked"])]
             checks["told"].expect(
-                position[0] >= before[0] and position[1] >= before[1],
+                position[0] >= before[0] and (position[1] >= before[1] or record.replayed),
                 "job %s: a client that knew of ((attempt, ended), saved) = %s was then told %s",
                 *(job, before, position),
             )

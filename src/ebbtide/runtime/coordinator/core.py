@@ -36,6 +36,7 @@ class Coordinator:
         self.phase: Phase = "waiting"
         self.broken: Broken | None = None  # why the attempt cannot go on, though another may
         self.failed: str | None = None  # the job's own error, which ends the job
+        self.loss: str | None = None  # as in `peer.Failed`
         self._task, self._attempt, self._stall_s = order.task, order.term, spec.stall_s
         self._directive: Directive | None = None
         self._created_at = self._directive_heard_at = now
@@ -119,7 +120,7 @@ class Coordinator:
                 # A new worker's failure may be its machine's fault, and the job can do without that worker.
                 self.reconfig.exclude(sender, f"failed while joining: {message.cause}")
             case peer.Failed():
-                self.failed = message.cause
+                self.failed, self.loss = message.cause, message.loss
         self._review(now)
 
     def on_connected(self, task: int) -> None:

@@ -4,7 +4,7 @@ from typing import Protocol
 
 from ebbtide.model.load import Load
 from ebbtide.model.performance import PerformanceModel
-from ebbtide.protocol.control import Broken, JobReport, Phase, TaskOrder
+from ebbtide.protocol.control import Broken, JobReport, Loss, Phase, TaskOrder
 from ebbtide.runtime.actions import Note, SendReport
 from ebbtide.runtime.coordinator.checkpointer import Checkpointer
 from ebbtide.runtime.coordinator.reconfiguration import Reconfiguration
@@ -20,6 +20,7 @@ class AttemptStatus(Protocol):
     phase: Phase
     broken: Broken | None
     failed: str | None
+    loss: str | None
 
     @property
     def live(self) -> bool: ...
@@ -110,7 +111,12 @@ class Reporter:
             save_trouble=checkpointer.trouble,
             broken=status.broken,
             failed=failed,
+            loss=self._loss(status.loss) if failed and status.loss else None,
         )
         if changed and status.broken:
             return [Note("broken", {"cause": status.broken.cause}), SendReport(report)]
         return [SendReport(report)]
+
+    def _loss(self, what: str) -> Loss:
+        base = self._checkpointer.base
+        return Loss(what, base.iteration, base.output_links) if base else Loss(what)

@@ -120,7 +120,7 @@ class Worker:
                 if self.engine.finished:
                     self._finish_round()
         except JobError as error:
-            self.fail(str(error))
+            self.fail(error)
 
     def progress(self, poll: Callable[[], bool]) -> bool:
         """Moves messages on the greenlet of a block that must wait. Returns True once some block is ready to run.
@@ -139,7 +139,7 @@ class Worker:
                 elif shared.unmatched or not poll():
                     break
         except JobError as error:
-            self.fail(str(error))
+            self.fail(error)
         return False
 
     def on_traffic(self, sender: int, message: TrafficMessage) -> None:
@@ -151,7 +151,7 @@ class Worker:
             elif self.state is not State.ENDED or (self._final and self.engine.finished):
                 raise self.traffic.too_late(message)
         except JobError as error:
-            self.fail(str(error))
+            self.fail(error)
 
     def on_table(self, outcome: CollectiveResult | Contribution | None) -> None:
         """Takes the outcome of a round of the shared-memory allreduce."""
@@ -159,7 +159,7 @@ class Worker:
             if outcome is not None and self.state is State.COMPUTING:
                 self.traffic.on_table(outcome)
         except JobError as error:
-            self.fail(str(error))
+            self.fail(error)
 
     def on_message(self, sender: int, message: peer.PeerMessage) -> None:
         if isinstance(message, TrafficMessage):
@@ -199,7 +199,7 @@ class Worker:
                 case peer.Probe():
                     self._on_probe(sender, message)
         except JobError as error:
-            self.fail(str(error))
+            self.fail(error)
 
     def state_sizes(self) -> list[int]:
         """The size of each state that a checkpoint would copy."""
@@ -243,15 +243,15 @@ class Worker:
                 inherits = self._inherits if self._new_constants else None
                 self.engine.adopt(held, values.loads_apart(piece.data), variables, inherits=inherits)
         except JobError as error:
-            self.fail(str(error))
+            self.fail(error)
 
     def on_damaged(self, cause: str) -> None:
         self.state = State.ENDED
         self._tell_coordinator(peer.Damaged(cause))
 
-    def fail(self, cause: str) -> None:
+    def fail(self, error: JobError) -> None:
         self.state = State.ENDED
-        self._tell_coordinator(peer.Failed(cause))
+        self._tell_coordinator(peer.Failed(str(error), self.engine.loss_behind(error)))
 
     def close(self) -> None:
         self.engine.close()

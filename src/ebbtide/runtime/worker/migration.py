@@ -30,7 +30,7 @@ class Migration:
         engine: Engine,
         out: list[WorkerAction],
         clock: Callable[[], float],
-        fail: Callable[[str], None],
+        fail: Callable[[JobError], None],
         schedule_build: Callable[[Callable[[], None]], None],
     ) -> None:
         self._engine, self._fail, self._schedule_build = engine, fail, schedule_build
@@ -91,7 +91,7 @@ class Migration:
             built: HeldBlock | memoryview = self._engine.build(head.block, values.loads_apart(body))
         except JobError as error:
             if not isinstance(error.__cause__, OSError):
-                self._fail(str(error))
+                self._fail(error)
                 return
             built = body  # build it later: it may need a file that its old owner keeps locked, as HDF5 does
         self._build_s = self._clock() - began

@@ -91,7 +91,7 @@ class WorkerShell(Shell):
     def _on_copy_failed(self, error: Exception) -> None:
         if not isinstance(error, JobError):
             raise error
-        self._core.fail(str(error))
+        self._core.fail(error)
 
     def _send(self, action: Send) -> None:
         if not self._warm_up.holds(action):
@@ -120,7 +120,7 @@ class WorkerShell(Shell):
                     for piece, cpu_s in copies.carry_out(action, self._buffers.allocate):
                         self._core.on_copied(piece, cpu_s)
                 except JobError as error:
-                    self._core.fail(str(error))
+                    self._core.fail(error)
             case Store():
                 self._store(action)
             case StoreFiles():

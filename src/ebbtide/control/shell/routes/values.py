@@ -55,7 +55,7 @@ async def block(call: Call) -> web.StreamResponse:
     def body(published: Published) -> Iterator[Buffer]:
         return _pieces(published.state(int(call.request.match_info["block"])))
 
-    if not call.job.resume_point:
+    if not call.job.restorable:
         raise ConflictError(f"job {call.job.id} has saved nothing: it is {call.job.record.state}")
     return await _stream(call, "application/octet-stream", body)
 
@@ -65,7 +65,7 @@ def _pieces(value: StoredValue) -> Iterator[Buffer]:
 
 
 async def _stream(call: Call, content_type: str, body: _Body) -> web.StreamResponse:
-    ref, reader = call.job.resume_point, CheckpointReader(call.leader.resources.blobs)
+    ref, reader = next(iter(call.job.restorable), None), CheckpointReader(call.leader.resources.blobs)
     kept = dict(call.job.record.kept_output)
     pieces = iter(await call.stored(lambda: body(Published(reader, reader.manifest(ref) if ref else None, kept))))
     response = web.StreamResponse(headers={"Content-Type": content_type})

@@ -1,0 +1,63 @@
+"""Judges whether a block can go on from a checkpoint of release 0.3.0 or earlier, which holds no variables.
+
+It can if its variables are as its build left them. Two signs show that they may not be: its hooks assign to one, or one
+changes after the restore.
+"""
+
+import ast
+import inspect
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from types import ModuleType
+
+from ebbtide.job.api import Job
+from ebbtide.job.ranks.losses import LostError
+
+_HOOKS = ("constant", "setup", "step")
+_MUTATORS = frozenset({"append", "clear", "extend", "fill", "insert", "pop", "remove", "seed", "setdefault", "update"})
+
+
+def loss_of(variable: str) -> LostError:
+    return LostError(
+        f"the job changes {variable}, and its checkpoint is from a release that saved no variables. "
+        "To start a job from that checkpoint all the same, use `submit --from JOB --variables new`"
+    )
+
+
+def assigned_variables(job: Job, modules: Iterable[ModuleType]) -> Iterator[str]:
+    """The variables that the source of the hooks changes, or that of any function whose name they lead to."""
+    job_classes = {cls.__name__ for cls in type(job).__mro__}
+    functions: dict[str, list[tuple[ast.FunctionDef, bool]]] = {}
+    for module in dict.fromkeys(modules):
+        with suppress(OSError, TypeError):  # it has no source
+            for holder in ast.walk(ast.parse(inspect.getsource(module))):
+                is_job = isinstance(holder, ast.ClassDef) and holder.name in job_classes
+                for node in holder.body if isinstance(holder, ast.Module | ast.ClassDef) else ():
+                    if isinstance(node, ast.FunctionDef):
+                        functions.setdefault(node.name, []).append((node, is_job))
+    names = list(_HOOKS)
+    for name in names:  # which grows meanwhile
+        for function, is_job in functions.pop(name, ()):
+            yield from _assigned_in(function, is_job)
+            names += {getattr(node, "attr", getattr(node, "id", "")) for node in ast.walk(function)} - {"__init__"}
+
+
+def _assigned_in(function: ast.FunctionDef, is_method_of_job: bool) -> Iterator[str]:
+    nodes = list(ast.walk(function))
+    local = {node.arg for node in nodes if isinstance(node, ast.arg)}
+    local |= {node.id for node in nodes if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)}
+    local -= {one.arg for one in function.args.args[:1] if is_method_of_job and one.arg in ("self", "cls")}
+    for node in nodes:
+        if isinstance(node, ast.Global):
+            yield from local.intersection(node.names)
+        target: ast.expr | None = None
+        if isinstance(node, ast.Attribute | ast.Subscript) and not isinstance(node.ctx, ast.Load):
+            target = node
+        elif isinstance(node, ast.Expr) and isinstance(node.value, ast.Call):
+            called = node.value.func
+            target = called.value if isinstance(called, ast.Attribute) and called.attr in _MUTATORS else None
+        root = target
+        while isinstance(root, ast.Attribute | ast.Subscript):
+            root = root.value
+        if target and isinstance(root, ast.Name) and root.id not in local:
+            yield ast.unparse(target)
