@@ -204,7 +204,7 @@ def test_the_format_is_pinned_and_versioned():
     encoded = dumps({"u": np.arange(2, dtype="<i2"), "n": (1,)})
     assert encoded[:37].hex() == "010016000000930292a175a16e929504a33c69329102c20092019101000000000000000000"
     with pytest.raises(ValueError, match="format 3"):
-        loads(b"\2" + encoded[1:])
+        loads(b"\3" + encoded[1:])
     with pytest.raises(ValueError, match="cannot be decoded"):
         loads(dumps(np.zeros(1)).replace(b"<f8", b"|O8"))
     assert checksum([b"ab", b"c"]) == checksum([b"abc"])
