@@ -69,3 +69,74 @@ class EachStep(ebbtide.Job):
     def result(self, block, state):
         if Path(self.until).read_text():
             raise NameError("a typo")
+
+
+class Bookkeeper(ebbtide.Job):
+    """Writes files in every usual way, and reads one back, until the file `until` exists."""
+
+    blocks = 4
+
+    def __init__(self, until):
+        self.until = until
+        Path("settings.txt").write_text("the same on every worker")
+
+    def setup(self, block):
+        os.mkdir(folder := f"block-{block.index}")
+        os.mkdir(f"{folder}/late")
+        os.makedirs("../above", exist_ok=True)
+        self.held = open(f"{folder}/held.txt", "w")  # noqa: SIM115
+        np.save(f"{folder}/sum.npy", 0)
+        return {}
+
+    def step(self, block, state):
+        time.sleep(0.02)
+        folder, k = f"block-{block.index}", block.iteration
+        print(k, file=self.held)
+        with open(f"../above/{block.index}.txt", "a") as own, open("shared.txt", "a") as shared:
+            print(k, file=own)
+            print(k, block.index, file=shared)
+        np.save(f"{folder}/draft.npy", np.load(f"{folder}/sum.npy") + k)
+        os.replace(f"{folder}/draft.npy", f"{folder}/sum.npy")
+        Path(f"{folder}/frame-{k}").write_text(str(k))
+        if k >= 3:
+            os.remove(f"{folder}/frame-{k - 3}")
+        return block.allreduce(os.path.exists(self.until), "max")
+
+    def result(self, block, state):
+        Path(f"block-{block.index}/late/end.txt").write_text("done")
+
+
+class Rewriter(ebbtide.Job):
+    """Replaces a large file in each step, and adds a small one."""
+
+    blocks = 1
+
+    def setup(self, block):
+        return {}
+
+    def step(self, block, state):
+        time.sleep(0.05)
+        Path("restart.bin").write_bytes(np.random.default_rng(block.iteration).bytes(1 << 20))
+        Path(f"note-{block.iteration}").write_text(str(block.iteration))
+
+
+class Collector(ebbtide.Job):
+    """Reads back at the end what is too large to have come along."""
+
+    blocks = 2
+
+    def __init__(self, until):
+        self.until = until
+
+    def setup(self, block):
+        os.mkdir(f"frames-{block.index}")
+        for number in range(3):
+            Path(f"frames-{block.index}/{number}").write_bytes(bytes([number]) * (7 << 20))
+        return {}
+
+    def step(self, block, state):
+        time.sleep(0.02)
+        return block.allreduce(os.path.exists(self.until), "max")
+
+    def result(self, block, state):
+        return block.allreduce(len(os.listdir(f"frames-{block.index}")))

@@ -1,4 +1,4 @@
-"""No worker is ended in good order before the files that the job wrote there are stored."""
+"""Each checkpoint lists the files that the job had written by then, on every worker that it has had."""
 
 import pytest
 
@@ -15,6 +15,11 @@ def writing(iterations, seed, upload_s):
     return stage, workers
 
 
+def diaries(stage, ref):
+    """By task, the last iteration that its file had seen when the checkpoint took it."""
+    return {file.seat: file.modified_ns for file in stage.checkpoints.manifest(ref).files}
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_the_job_ends_only_after_leavers_and_members_have_stored_their_files(seed):
     stage, workers = writing(20, seed, upload_s=100.0)
@@ -23,21 +28,39 @@ def test_the_job_ends_only_after_leavers_and_members_have_stored_their_files(see
     (member,) = (stage.tasks[task] for task in stage.assignment.workers)
     member.files_s = 1.0
     stage.finish_right()
-    assert all(worker.files_stored for worker in workers) and stage.term == 1
-    assert member.files_stored[-1] == stage.saved.iteration
+    assert diaries(stage, stage.saved).keys() == {worker.order.task for worker in workers} and stage.term == 1
+    assert diaries(stage, stage.saved)[member.order.task] == stage.saved.iteration
 
 
-@pytest.mark.parametrize("shrinks", [False, True])
-def test_a_checkpoint_says_whether_files_are_unsaved(shrinks):
-    stage, workers = writing(2000, 0, upload_s=50.0)
-    assert stage.run(until=lambda: stage.saved)
-    assert stage.saved.unsaved_files and not any(worker.files_stored for worker in workers)
-    if shrinks:
-        stage.resize(1)
-        stage.settle()
-        stage.tasks[next(iter(stage.assignment.workers))].files_s = 1.0
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("upload_s", [0.01, 50.0])
+def test_each_checkpoint_has_the_files_of_its_boundary_from_members_and_leavers(seed, upload_s):
+    stage, workers = writing(100_000, seed, upload_s)
+    listed = {}  # read as each is saved, since later ones replace it
+
+    def saved(count):
+        if stage.saved and stage.saved.iteration not in listed:
+            listed[stage.saved.iteration] = diaries(stage, stage.saved)
+        return len(listed) >= count and stage.report.settled == stage.assignment.number
+
+    assert stage.run(until=lambda: saved(1))
+    stage.resize(1, move_coordinator=bool(seed % 2))
+    (member,) = stage.assignment.workers
+    stage.tasks[member].files_s = 1.0
+    stage.save_now = seed % 2 == 0
+    assert stage.run(until=lambda: saved(1))
+    enough = len(listed) + 2
+    assert stage.run(until=lambda: saved(enough))
+    left_at = {note["seat"]: note["iteration"] for note in stage.notes("cleared") if note["seat"] != member}
+    tasks = [worker.order.task for worker in workers]
+    for iteration, found in listed.items():
+        assert found == {task: min(left_at.get(task, iteration), iteration) - 1 for task in tasks}
+    assert stage.term == 1
+
+
+def test_a_job_iterates_on_while_its_files_wait_for_the_store():
+    stage, _ = writing(100_000, 0, upload_s=10_000.0)
     stage.save_now = True
-    assert stage.run(until=lambda: not stage.saved.unsaved_files)
-    assert all(worker.files_stored for worker in workers) and stage.term == 1
-    for task in stage.assignment.workers:
-        assert stage.tasks[task].files_stored[-1] == stage.saved.iteration, "its blocks waited at that boundary"
+    stage.direct()
+    stage.run_to(200)
+    assert not stage.saves and stage.term == 1

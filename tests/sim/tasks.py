@@ -12,9 +12,12 @@ from ebbtide.runtime import actions
 from ebbtide.runtime.coordinator.core import Coordinator
 from ebbtide.runtime.worker import copies
 from ebbtide.runtime.worker.core import Host, Worker
+from ebbtide.runtime.worker.file_copies import FileCopy
+from ebbtide.runtime.worker.workdir import Files
 from ebbtide.store import markers
 from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError
 from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.store.files import StoredFile
 from ebbtide.store.published import Published
 from ebbtide.store.redundancy import DamagedError
 from tests.sim.kernel import Process
@@ -172,17 +175,28 @@ class TaskShell(Process):
         self.after(10 * self.kernel.latency(), attempt)
 
 
+class Diary(Files):
+    """One file of a worker's own, whose time is the last iteration that the worker had finished."""
+
+    def __init__(self, shell):
+        self.is_kept, self._shell = False, shell
+
+    def copy(self, held, closing=False):
+        order = self._shell.order
+        entry = StoredFile(f"diary-{order.task}", order.task, order.term, self._shell.core.iteration, "", [])
+        return FileCopy([(entry, [])]) if self.is_kept else None
+
+
 class WorkerShell(TaskShell):
     STRETCH_S = 0.02
 
     def __init__(self, ground, host, order, job):
         super().__init__(ground, host, order)
         self.speed, self.store_cpu_s = 1.0, 0.0
-        self.files_s, self.files_stored = 0.0, []  # how long storing its files takes, and in which iterations it did
+        self.files_s, self.files = 0.0, Diary(self)  # how long storing its files takes
         self._spent_s = 0.0
         self._busy = False
-        self._has_files = False
-        self.core = Worker(job, order.task, self._clock, Host(has_files=lambda: self._has_files))
+        self.core = Worker(job, order.task, self._clock, Host(files=self.files))
         self.on_message, self.on_damaged = self.core.on_message, self.core.on_damaged
         self.on_store_delayed = self.core.on_store_delayed
 
@@ -219,18 +233,16 @@ class WorkerShell(TaskShell):
                     lambda: self.core.on_stored(at, self.checkpoints.store(at, term, action.pieces), self.store_cpu_s)
                 )
             case actions.StoreFiles():
-                self.after(self.files_s, self._files_stored, action)
+                self.after(self.files_s, action.then, [entry for entry, _ in action.copy.files], self.files_s)
+            case actions.FetchFiles():
+                self.in_background(lambda: self.core.on_files_fetched([]))
             case actions.Fetch():
                 self.in_background(lambda: self._fetch(action.extents))
             case _:
                 super().carry_out(action)
 
     def write_files(self, upload_s):
-        self.files_s, self._has_files = upload_s, True
-
-    def _files_stored(self, action):
-        self.files_stored.append(self.core.iteration)
-        self.core.on_files_stored(action.then)
+        self.files_s, self.files.is_kept = upload_s, True
 
     def stream_later(self, stream):
         """Each fragment is read as late as it may be, so a buffer that is handed back too soon shows."""

@@ -24,7 +24,7 @@ from ebbtide.job.process import crashes, supervisor
 from ebbtide.job.process.position import Position
 from ebbtide.job.process.supervisor import End, Ended, Stopped
 from ebbtide.protocol.control import HEARTBEAT_S, Blame, TaskOrder
-from ebbtide.runtime.loading import CODE_FOLDER
+from ebbtide.runtime.worker.workdir import CODE_FOLDER
 
 _READ_BYTES = 1 << 20  # the most that a pipe can hold
 # The kernel counts a kill for memory at once, but the process is reported only when its gigabytes have been freed.

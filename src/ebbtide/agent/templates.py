@@ -43,7 +43,7 @@ from ebbtide.job.ranks.rank import Ranks
 from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime import loading
 from ebbtide.runtime.context import TaskContext
-from ebbtide.runtime.worker.workdir import WorkingDirectory
+from ebbtide.runtime.worker.workdir import CODE_FOLDER, WorkingDirectory
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.transport import identity, sockets
 from ebbtide.transport.network import Network
@@ -111,14 +111,15 @@ def _run_task(
     shipped, scratch, environment = Path(settings.folder), Path(request.folder), dict(os.environ)
     builds_job = order.role == "worker" and not failure
     if builds_job:  # before the announcement, so that a full disk counts against the machine and not the job
-        shipping.copy_for_one_process(shipped, scratch / loading.CODE_FOLDER)
-    workdir = WorkingDirectory(scratch / loading.CODE_FOLDER, settings.launch.spec.entry)
+        shipping.copy_for_one_process(shipped, scratch / CODE_FOLDER)
+    workdir = WorkingDirectory(scratch, settings.launch.spec.entry)
     tell(channel, Announce(os.getpid(), supervisor_pid, [request.folder, environment["TMPDIR"]]))
     began = time.monotonic()
     ranks: Ranks | str | None = failure or None
     if builds_job:
+        workdir.users.watch()
         try:
-            ranks = loading.build_job(settings.launch, network, scratch / loading.CODE_FOLDER)
+            ranks = loading.build_job(settings.launch, network, scratch / CODE_FOLDER)
         except JobError as error:
             ranks = str(error)
     load_s = time.monotonic() - began

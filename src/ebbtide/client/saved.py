@@ -114,7 +114,7 @@ class SavedData:
 
     def files(self) -> dict[str, int]:
         stored = self._stored_files()
-        sizes = {file.name: file.span.length for file in stored.files}
+        sizes = {file.name: file.size for file in stored.files}
         if stored.losses:
             raise DamagedDataError(stored.losses, sizes)
         return sizes
@@ -122,16 +122,22 @@ class SavedData:
     def save_files(self, folder: Path) -> list[Path]:
         stored, reader = self._stored_files(), ChunkReader(objects_to_read(self._transport, self._newest))
         saved, losses = [], list(stored.losses)
-        for file in stored.files:
+        in_the_way: OSError | None = None
+        # Saving a file removes what looks like a dead writer's draft of it, so such names come last.
+        for file in sorted(stored.files, key=lambda file: len(file.name) * file.name.endswith(".partial")):
             if os.path.isabs(file.name) or ".." in Path(file.name).parts:  # the job's own code could have listed it
                 raise ClientError(f"job {self._job} lists a file that would lie outside {folder}: {file.name!r}")
-            (path := folder / file.name).parent.mkdir(parents=True, exist_ok=True)
             try:
+                (path := folder / file.name).parent.mkdir(parents=True, exist_ok=True)
                 with userfiles.replacing(path) as draft, open(draft, "wb") as destination:
-                    destination.writelines(reader.stream(file.span))
+                    destination.writelines(in_background(partial(reader.read, span) for span in file.chunks()))
                 saved.append(path)
             except DamagedError as error:
                 losses.append(f"the file {file.name}: {error}")
+            except (FileExistsError, IsADirectoryError, NotADirectoryError) as error:  # the others can still be saved
+                in_the_way = in_the_way or error
+        if in_the_way:
+            raise in_the_way
         if losses:
             raise DamagedDataError(losses, saved)
         return saved

@@ -13,9 +13,9 @@ from msgspec import Struct
 
 from ebbtide.autoscale.priority import Priority
 from ebbtide.job.engine.collectives import CollectiveResult, Contribution
-from ebbtide.job.output import Emitted
 from ebbtide.protocol.control import Change
 from ebbtide.store.checkpoint import Extent, Manifest, Piece
+from ebbtide.store.files import StoredFile
 from ebbtide.transport.pacing import UploadPriority
 
 SETUP = -1  # the number of the round in which the blocks are set up
@@ -46,7 +46,22 @@ class SaveOrder(Struct, frozen=True, array_like=True):
 
     constants: bool  # store the blocks' constant data too, since no checkpoint has yet
     inline_bytes: int  # a part this small goes to the coordinator, which stores many as one object
-    files: bool = False  # the attempt may end with this checkpoint, so store the job's files first
+
+
+class FilesToRestore(Struct, frozen=True, array_like=True):
+    """One worker's share of a checkpoint's files."""
+
+    files: list[StoredFile]
+    behind: dict[int, list[bytes]]  # by block, the paths of its files that are not among them
+    unowned: list[bytes]  # left behind by all its blocks
+
+
+class FilesLeft(Struct, frozen=True, array_like=True):
+    """The files that stayed with a worker whose last block left it at the boundary before `iteration`."""
+
+    task: int
+    iteration: int
+    files: list[StoredFile]
 
 
 # Coordinator to worker.
@@ -76,6 +91,7 @@ class Go(_Message, frozen=True):
     new_constants: bool = False  # with `restore`: the states come from another job, so call this job's `constant`
     priority: Priority | None = None  # for shared cores; None if each worker keeps a whole core
     share: float = 1.0  # with `priority`: the job's claim, divided among its workers
+    files: FilesToRestore | None = None  # with `restore`
 
 
 class Proceed(_Message, frozen=True):
@@ -161,13 +177,11 @@ class Blocked(_Message, frozen=True):
 
 
 class Cleared(_Message, frozen=True):
-    """Every block that the worker gave away at this boundary has been acknowledged.
-
-    A worker that is leaving the job has stored its files too.
-    """
+    """Every block that the worker gave away at this boundary has been acknowledged."""
 
     iteration: int
     seconds: float
+    files: list[StoredFile] | None = None  # those that stay with it, stored, if it has no block left and ever had any
 
 
 class Part(_Message, frozen=True):
@@ -177,8 +191,9 @@ class Part(_Message, frozen=True):
     extents: list[Extent]
     pieces: list[Piece]
     cpu_s: float  # to copy and store it
-    has_files: bool = False  # the job has written files in this worker's working directory
     unused_libraries: tuple[str, ...] = ()  # see `arithmetic.libraries`
+    files: list[StoredFile] = []  # all that the job has written in this worker's working directory, stored already
+    files_s: float = 0.0  # how long copying and storing those took
 
 
 class SaveDelayed(_Message, frozen=True):
@@ -304,12 +319,12 @@ class Prefetch(_Message, frozen=True):
 
 
 class Move(_Message, frozen=True):
-    """Heads a payload: a block's state and variables, to compute `iteration` from. Its unsaved output comes along."""
+    """Heads a payload: a block's state and variables, to compute `iteration` from, and then its belongings."""
 
     iteration: int
     block: int
-    outputs: list[Emitted]
-    variable_bytes: int = 0  # at the end of the payload
+    belongings_bytes: int  # its unsaved output and its files, at the end of the payload
+    variable_bytes: int = 0
     unused_libraries: tuple[str, ...] = ()  # by the sender, which may leave before the next checkpoint
 
 
@@ -363,6 +378,7 @@ class Succeed(_Message, frozen=True):
     save_in_s: float
     bandwidth: tuple[float, bool]  # how slow moves have been, and whether any was timed
     eligible_s: float = 0.0  # until the job is within its claim again
+    files_left: list[FilesLeft] = []  # which no checkpoint lists yet
 
 
 PeerMessage = (

@@ -4,14 +4,16 @@ A shell carries actions out in order. In particular a `Note` is written before a
 """
 
 from collections import deque
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.control import JobReport
 from ebbtide.protocol.peer import Fragment, Move, PeerMessage, Place, Prefetch, WarmUp
+from ebbtide.runtime.worker.file_copies import FileCopy
 from ebbtide.store.blobs import Buffer
-from ebbtide.store.checkpoint import Draft, Extent, Kind, Piece
+from ebbtide.store.checkpoint import Draft, Extent, Kind, Manifest, Piece
+from ebbtide.store.files import StoredFile
 
 
 @dataclass(slots=True)
@@ -78,10 +80,18 @@ class Store:
 
 @dataclass(slots=True)
 class StoreFiles:
-    """Store the files that the job has written in the working directory. Then pass `then` to `on_files_stored`."""
+    """Upload a copy of the job's files. Answered by calling `then`, after any number of `on_store_delayed`."""
 
-    then: Send | Copy | Store
-    close: bool  # the job's code will not run again, so files that it has left open may be closed
+    iteration: int
+    copy: FileCopy
+    then: Callable[[list[StoredFile], float], None]  # takes the entries, and the seconds that storing them took
+
+
+@dataclass(slots=True)
+class FetchFiles:
+    """Read files from a checkpoint. Answered by `on_files_fetched`."""
+
+    files: list[StoredFile]
 
 
 @dataclass(slots=True)
@@ -133,9 +143,10 @@ class Sweep:
     """Delete the checkpoints of iterations before `keep_from`."""
 
     keep_from: int
+    oldest: Manifest | None = None  # of that iteration, if files' contents that it does not list are to go too
 
 
-WorkerAction = Send | Stream | Connect | Note | SendPayload | Copy | Store | StoreFiles | Fetch
+WorkerAction = Send | Stream | Connect | Note | SendPayload | Copy | Store | StoreFiles | Fetch | FetchFiles
 CoordinatorAction = (
     Send | Connect | Note | SendReport | FetchManifest | Commit | WriteMarker | DiscardRolledBack | Sweep
 )

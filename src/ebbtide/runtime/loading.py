@@ -22,8 +22,6 @@ from ebbtide.store.chunks import ChunkReader
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.transport.network import Network
 
-CODE_FOLDER = "code"  # within a process's own folder: its copy of the shipped files
-
 
 def build_job(launch: LaunchSpec, network: Network, folder: Path) -> ProgramRanks:
     """Imports and builds the job from this process's own copy of its files. Raises JobError."""

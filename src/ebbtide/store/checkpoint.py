@@ -3,6 +3,7 @@
     jobs/<id>/state/<iteration>-<attempt>-<nonce>  blocks' states and variables, or the result, or a manifest
     jobs/<id>/constant/...                         constant data: written once, and named by every later manifest
     jobs/<id>/output/...                           emitted output, and the chain of indexes that lists it
+    jobs/<id>/written/...                          the contents of the job's files; see `files.py`
 
 The field `term` holds the number of the job's attempt. A *piece* is one block's data of one kind, an *extent*
 says where a piece is stored, and a *manifest* lists the extents of one checkpoint. The manifest is indexed by block, so
@@ -13,7 +14,8 @@ states can be recomputed from an earlier checkpoint, so they are stored once. Ev
 
 Format 2 added the second copies, the `spares` in the chain of indexes, parts of arrays, and values stored in chunks.
 Format 3 added each block's variables, which are stored beside its state; a block without saved variables keeps those
-that it was constructed with. A checkpoint of an older format reads as one that lacks these additions.
+that it was constructed with. Format 4 added the job's files. A checkpoint of an older format reads as one that lacks
+these additions.
 """
 
 import secrets
@@ -34,6 +36,7 @@ from ebbtide.job.spec import CheckpointRef
 from ebbtide.job.tiles import ReadBytes, bytes_reader
 from ebbtide.store.blobs import Blobs, Buffer, MissingBlobError, Objects, StoreFullError
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, Span, in_background
+from ebbtide.store.files import StoredFile, streams_of
 from ebbtide.store.redundancy import (
     DamagedError,
     from_either_copy,
@@ -44,7 +47,7 @@ from ebbtide.store.redundancy import (
     verify,
 )
 
-FORMAT = 3
+FORMAT = 4
 READ_BYTES = 32 << 20  # adjacent pieces are fetched in one request, up to about this size
 SPARE_LINKS = 3  # this many consecutive output indexes can be lost without breaking the chain
 _ENTRY_BYTES = 64  # about what an extent adds to the two compressed copies of a manifest
@@ -57,6 +60,7 @@ _FOLDERS: dict[Kind, str] = {
     "constant": "constant",
     "output": "output",
 }
+_WRITTEN = "written"
 
 
 class Piece(Struct, frozen=True, array_like=True):
@@ -102,6 +106,7 @@ class Manifest(Struct, frozen=True):
     gauge: bytes  # the performance model's state, so that after a rollback no work is counted twice
     spares: list[Extent] = []  # the few indexes before `output`, newest first, in case that one is lost
     unused_libraries: tuple[str, ...] = ()  # optional libraries that had no part in this state or any earlier one
+    files: list[StoredFile] = []  # all that the job had written in its workers' working directories
 
     @property
     def states(self) -> list[Extent]:
@@ -146,8 +151,8 @@ class Draft(Struct, frozen=True):
     gauge: bytes
     final: bool
     stopped: bool = False  # every block has voted to stop, and only the result is still to be computed
-    unsaved_files: bool = False  # as in `CheckpointRef`
     unused_libraries: tuple[str, ...] = ()  # by the workers of this attempt
+    files: list[StoredFile] = []
 
 
 class OutputBatch(Struct, frozen=True):
@@ -273,9 +278,10 @@ class CheckpointStore(CheckpointReader):
                 spares = [output, *spares][:SPARE_LINKS] if output else []
                 # What the job's `result` wrote counts as the output of one more iteration.
                 output = self._put_index(blobs, draft.iteration + draft.final, draft.term, "output", index)
-            manifest = Manifest(FORMAT, draft.iteration, draft.term, extents, output, draft.gauge, spares, unused)
+            contents = extents, output, draft.gauge, spares, unused, draft.files
+            manifest = Manifest(FORMAT, draft.iteration, draft.term, *contents)
             where = self._put_index(blobs, draft.iteration, draft.term, "state", manifest)
-        facts = draft.final, draft.stopped, draft.unsaved_files, manifest.size_bytes, unused
+        facts = draft.final, draft.stopped, False, manifest.size_bytes, unused
         return CheckpointRef(draft.iteration, draft.term, where.key, where.checksum, *facts), manifest
 
     def obsolete(self, keep_from: int) -> list[str]:
@@ -284,6 +290,15 @@ class CheckpointStore(CheckpointReader):
 
     def sweep(self, keep_from: int) -> None:
         self._delete(self.obsolete(keep_from))
+
+    def new_files_key(self, iteration: int, attempt: int) -> str:
+        return f"{self._root}{_WRITTEN}/{_new_name(iteration, attempt)}"
+
+    def sweep_files(self, oldest: Manifest) -> None:
+        """Deletes earlier contents of files that the oldest kept checkpoint does not list. No later one lists them."""
+        listed, keys = streams_of(oldest.files), self.blobs.keys(f"{self._root}{_WRITTEN}/")
+        earlier = [key for key in keys if _name_of(key)[0] < oldest.iteration and _name_of(key)[1] <= oldest.term]
+        self._delete([key for key in earlier if key.rpartition(".")[0] not in listed])
 
     def discard(self, iteration: int, attempt: int) -> None:
         """Deletes the states and manifests of one checkpoint. Its constant data and output stay."""
@@ -296,6 +311,7 @@ class CheckpointStore(CheckpointReader):
         """
         kept = restored.iteration + restored.final if restored else -1
         keys = [*self._keys("state"), *self._keys("output"), *([] if restored else self._keys("constant"))]
+        keys += self.blobs.keys(f"{self._root}{_WRITTEN}/")
         self._delete([key for key in keys if _name_of(key)[0] > kept and _name_of(key)[1] < attempt])
 
     def erase(self) -> None:
@@ -342,7 +358,11 @@ def output_key(job: str, iteration: int, attempt: int) -> str:
 
 
 def _new_key(root: str, kind: Kind, iteration: int, attempt: int) -> str:
-    return f"{root}{_FOLDERS[kind]}/{iteration:012d}-{attempt}-{secrets.token_hex(8)}"
+    return f"{root}{_FOLDERS[kind]}/{_new_name(iteration, attempt)}"
+
+
+def _new_name(iteration: int, attempt: int) -> str:
+    return f"{iteration:012d}-{attempt}-{secrets.token_hex(8)}"
 
 
 def _name_of(key: str) -> tuple[int, int]:

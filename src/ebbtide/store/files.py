@@ -1,14 +1,19 @@
 """The files that a job's workers wrote in their working directories, as they are kept in the checkpoint store.
 
+    jobs/<id>/written/<iteration>-<attempt>-<nonce>    what one worker had changed, in chunks with parity
+
+Each checkpoint's manifest lists all the files as they were at its boundary, so a rollback undoes later writes. A file
+is cut into segments, and a segment that has not changed stays where an earlier checkpoint stored it.
+
+Before format 4 of manifests, a worker stored its files as it ended, and no checkpoint named them. Those are still read:
+
     jobs/<id>/files/<task>/<number>-<nonce>          the contents of files, end to end, in chunks with parity
     jobs/<id>/files/<task>/<number>-<nonce>.index    a document that lists all of that worker's files at that time
-
-A worker may store its files more than once. Only its newest index is read, which may point into contents that it stored
-earlier. No checkpoint refers to these objects, so a rollback does not undo them.
 """
 
-import secrets
+import stat
 from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from pathlib import PurePosixPath
 
 from msgspec import Struct, structs
@@ -21,9 +26,40 @@ INDEX_SUFFIX = ".index"
 
 
 class StoredFile(Struct, frozen=True):
-    """One version of one file. `seat` and `term` are the stored names of the task and the attempt that wrote it."""
+    """One worker's version of a file or folder. `seat` and `term` are the stored names of its task and attempt."""
 
-    name: str  # relative to the working directory
+    name: str  # relative to the working directory, as it is fetched
+    seat: int
+    term: int
+    modified_ns: int
+    checksum: str
+    spans: list[Span]  # of its segments, in order
+    path: bytes = b""  # as the job knows it, relative to the working directory
+    mode: int = stat.S_IFREG | 0o644
+    blocks: list[int] = []  # those that have used it, and get it back at a restore
+    in_use: bool = False  # it is open, or has been opened more than once
+    stray: bool = False  # only a build that never ran as a block has used it
+
+    @property
+    def size(self) -> int:
+        return sum(span.length for span in self.spans)
+
+    def chunks(self) -> Iterator[Span]:
+        """Its contents, in spans that each take one read."""
+        return (part for span in self.spans for part in span.by_chunk())
+
+
+class StoredFiles(Struct, frozen=True):
+    """The files of all of a job's workers."""
+
+    files: list[StoredFile]
+    losses: list[str]  # lists of files that are damaged in both copies
+
+
+class _IndexedFile(Struct, frozen=True):
+    """An entry of an older release's index."""
+
+    name: str
     seat: int
     term: int
     modified_ns: int
@@ -31,24 +67,19 @@ class StoredFile(Struct, frozen=True):
     span: Span
 
 
-class StoredFiles(Struct, frozen=True):
-    """The files of all of a job's workers."""
-
-    files: list[StoredFile]
-    losses: list[str]  # indexes that are damaged in both copies
+def streams_of(files: Iterable[StoredFile]) -> set[str]:
+    """The keys of the streams that hold the files' contents."""
+    return {span.key for file in files for span in file.spans}
 
 
-def files_key(job: str, task: int, number: int) -> str:
-    return f"jobs/{job}/files/{task}/{number:09d}-{secrets.token_hex(8)}"
-
-
-def list_files(blobs: Blobs, job: str) -> StoredFiles:
-    """The files of all the job's workers, each under a name of its own."""
+def list_files(blobs: Blobs, job: str, saved: StoredFiles) -> StoredFiles:
+    """The files of a checkpoint, and any that an older release stored for the job, each under a name of its own."""
     indexes = sorted(key for key in map(original, blobs.keys(f"jobs/{job}/files/")) if key.endswith(INDEX_SUFFIX))
-    files, losses = [], []
+    files, losses = [file for file in saved.files if stat.S_ISREG(file.mode)], [*saved.losses]
     for key in {key.rpartition("/")[0]: key for key in indexes}.values():
         try:
-            files += read_document(blobs, key, list[StoredFile])
+            for old in read_document(blobs, key, list[_IndexedFile]):
+                files.append(StoredFile(old.name, old.seat, old.term, old.modified_ns, old.checksum, [old.span]))
         except DamagedError as error:
             losses.append(f"the list of one worker's files: {error}")
     return StoredFiles(with_distinct_names(files), losses)
@@ -58,17 +89,19 @@ def with_distinct_names(files: list[StoredFile]) -> list[StoredFile]:
     """Resolves clashes of name: the file written last keeps the name, and the others get their task's number added.
 
     Files with the same name and contents are listed once. An empty file is dropped if another of that name is not
-    empty.
+    empty, and so is a stray if another of that name is no stray. A folder of other files always keeps its name.
     """
     versions: defaultdict[str, dict[str, StoredFile]] = defaultdict(dict)
-    for file in sorted(files, key=lambda file: (file.term, file.modified_ns), reverse=True):
+    for file in sorted(files, key=lambda file: (not file.stray, file.term, file.modified_ns), reverse=True):
         versions[file.name].setdefault(file.checksum, file)
-    taken = {*versions}
+    folders = {str(folder) for name in versions for folder in PurePosixPath(name).parents}
+    taken = {*versions, *folders}
     named = []
     for name, distinct in sorted(versions.items()):
-        newest, *others = [file for file in distinct.values() if file.span.length] or distinct.values()
-        named.append(newest)
-        for file in others:
+        filled = [file for file in distinct.values() if file.size] or [*distinct.values()]
+        newest, *others = [file for file in filled if not file.stray] or filled
+        named += [] if name in folders else [newest]
+        for file in [newest, *others] if name in folders else others:
             path = PurePosixPath(name)
             while str(path) in taken:
                 path = path.with_stem(f"{path.stem}.seat-{file.seat}")

@@ -28,7 +28,7 @@ MUTANTS = [
         "variables-unmoved",
         "A block's variables move with it",
         MOVED + "[Counters]",
-        ("runtime/worker/migration.py", "variables = held.save_variables()", "variables = []"),
+        ("runtime/worker/migration.py", "{block: held.save_variables() for", "{block: [] for"),
     ),
     mutant(
         "variables-unsaved",
@@ -101,7 +101,7 @@ MUTANTS = [
         "files-left-open",
         "A block that leaves closes its files first",
         LIKE_A_RANK + "files_that_the_build_opens_are_written_whole",
-        ("runtime/worker/migration.py", "held.rank.close()", "pass"),
+        ("runtime/worker/workdir.py", "super().take(leaving, staying)", "pass"),
     ),
     mutant(
         "build-pauses",

@@ -29,7 +29,7 @@ MUTANTS = [
         "output-dropped",
         "Output that is not yet saved moves with its block",
         SEEDS,
-        ("runtime/worker/migration.py", "Move(iteration, block, held.outputs,", "Move(iteration, block, [],"),
+        ("runtime/worker/migration.py", "encode((kept[block].outputs,", "encode(([],"),
     ),
     mutant(
         "lost-wake-up",

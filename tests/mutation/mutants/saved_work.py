@@ -84,7 +84,7 @@ MUTANTS = [
         "leaver-loses-files",
         "A leaver is released only after it has stored the job's files",
         FILES + "the_job_ends_only_after_leavers_and_members_have_stored_their_files",
-        (WORKER, "after_files=not self._mine", "after_files=False"),
+        (WORKER, "if leaving and not self._mine and (", "if False and ("),
     ),
     mutant(
         "ends-before-leaver",
@@ -94,9 +94,9 @@ MUTANTS = [
     ),
     mutant(
         "suspends-before-leaver",
-        "A checkpoint counts the files of leavers as unsaved",
-        FILES + "a_checkpoint_says_whether_files_are_unsaved",
-        (COORDINATOR, "leavers=leavers", "leavers=False"),
+        "A checkpoint waits for the files of leavers",
+        FILES + "each_checkpoint_has_the_files_of_its_boundary_from_members_and_leavers",
+        (COORDINATOR, "leavers=leavers", "leavers=()"),
     ),
     mutant(
         "suspension-loses-files",

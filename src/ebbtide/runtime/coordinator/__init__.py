@@ -28,6 +28,7 @@ If the assignment names another coordinator, that one takes over at a later boun
 The other modules
     rounds.py        the iterations in progress, and which workers have finished them
     checkpointer.py  when to take a checkpoint, and the one in progress; unrecorded.py holds it until it is recorded
+    file_list.py     the job's files in each checkpoint, and who gets them back at a restore
     meter.py         turns the workers' timings into input for the performance model
     claim.py         the job's priority for shared cores
     watchdog.py      detects deadlocks and stalls

@@ -1,10 +1,12 @@
 """Decides when to take a checkpoint, and collects the workers' parts of the one in progress.
 
 The coordinator orders a checkpoint in a `Go`. Each member copies its blocks at that boundary and sends a `Part`. When
-all parts are in, the coordinator stores a manifest, and offers the checkpoint to the controller to record.
+all parts are in, and the files of any workers that left before that boundary, the coordinator stores a manifest, and
+offers the checkpoint to the controller to record.
 """
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -12,12 +14,14 @@ from msgspec.structs import replace
 from ebbtide.arithmetic.libraries import OPTIONAL, unused_by_both
 from ebbtide.job.spec import ORIGIN_TERM, CheckpointRef
 from ebbtide.protocol.control import SAVE_EVERY_S, Directive
-from ebbtide.protocol.peer import Go, PaceUpload, Part, SaveOrder
+from ebbtide.protocol.peer import Cleared, FilesLeft, Go, PaceUpload, Part, SaveOrder
 from ebbtide.runtime.actions import DiscardRolledBack, FetchManifest, Send, Sweep, WriteMarker
+from ebbtide.runtime.coordinator.file_list import FileList
 from ebbtide.runtime.coordinator.rounds import EpochLayout
 from ebbtide.runtime.coordinator.unrecorded import Unrecorded
 from ebbtide.store.blobs import means_full
 from ebbtide.store.checkpoint import Draft, Extent, Manifest, Piece
+from ebbtide.store.files import StoredFile, streams_of
 from ebbtide.transport.pacing import UploadPriority
 
 COPY_SHARE = 0.005  # the share of a worker's core that copying and storing may take
@@ -38,8 +42,7 @@ class _Save:
     final: bool
     stopped: bool
     unstored: set[int]
-    stores_files: bool
-    unsaved_files: bool
+    leavers: set[tuple[int, int]]  # the workers whose files it waits for, each with the boundary at which it left
     unused_libraries: tuple[str, ...] = tuple(OPTIONAL)
     model: bytes = b""
     began: float = 0.0
@@ -47,6 +50,8 @@ class _Save:
     priority: UploadPriority | None = None  # as the workers were last told
     priority_since: float = 0.0
     crawled_s: float = 0.0
+    files_s: float = 0.0
+    files: dict[int, list[StoredFile]] = field(default_factory=dict)  # by member
     pieces: list[Piece] = field(default_factory=list)
     extents: list[Extent] = field(default_factory=list)
 
@@ -58,6 +63,7 @@ class Checkpointer:
         self.base: Manifest | None = None  # the checkpoint that this attempt began from, or the last that it took
         self.due_at = 0.0
         self.unrecorded = Unrecorded()
+        self.files = FileList()
         self.has_final_states = False  # `base` holds the states after the job's last iteration
         self.result_ordered = False  # the checkpoint with the result has been ordered
         self.trouble: str | None = None  # why the store is delaying a call
@@ -68,6 +74,8 @@ class Checkpointer:
         self._to_restore: list[Piece] = []  # the pieces of a small checkpoint, until the workers are sent them
         self._room_made_at: int | None = None  # the directive's `keep_from` when the store was last found full
         self._save: _Save | None = None
+        self._kept: dict[int, Manifest] = {}  # by iteration, the checkpoints that it knows and that may still be needed
+        self._swept_streams: set[str] | None = None  # the files' contents that the last sweep spared
 
     @property
     def idle(self) -> bool:
@@ -89,7 +97,16 @@ class Checkpointer:
     def follow(self, directive: Directive) -> list[Sweep]:
         """Once the controller has recorded a checkpoint, older ones can be deleted."""
         self.interval_s = directive.save_every_s / self._speed
-        return [Sweep(directive.keep_from)] if self.unrecorded.recorded(directive.saved) else []
+        return [self._sweep(directive.keep_from)] if self.unrecorded.recorded(directive.saved) else []
+
+    def _sweep(self, keep_from: int) -> Sweep:
+        """Looks for contents of files to delete only if some may have been replaced, since that lists them all."""
+        self._kept = {iteration: manifest for iteration, manifest in self._kept.items() if iteration >= keep_from}
+        if (oldest := self._kept.get(keep_from)) is None:
+            return Sweep(keep_from)
+        before, self._swept_streams = self._swept_streams, streams_of(oldest.files)
+        replaced = bool(self._swept_streams) if before is None else not before <= self._swept_streams
+        return Sweep(keep_from, oldest if replaced else None)
 
     def delayed(self, cause: str) -> None:
         self.trouble = cause
@@ -98,12 +115,13 @@ class Checkpointer:
         """Deletes what it may if the store is full. The controller then gives up the older checkpoint too."""
         if not means_full(self.trouble) or directive.keep_from == self._room_made_at:
             return []
-        self._room_made_at, sweep = directive.keep_from, Sweep(directive.keep_from)
+        self._room_made_at, sweep = directive.keep_from, self._sweep(directive.keep_from)
         return [sweep] if directive.keeps_output else [DiscardRolledBack(directive.restore), sweep]
 
-    def inherit(self, base: Manifest | None, due_at: float) -> None:
+    def inherit(self, base: Manifest | None, due_at: float, files_left: list[FilesLeft]) -> None:
         """Continues the previous coordinator's schedule."""
         self.base, self.due_at = base, due_at
+        self.files = FileList(base.files if base else (), files_left)
 
     def fetch(self, ref: CheckpointRef) -> FetchManifest:
         self.has_final_states = ref.stopped
@@ -111,6 +129,7 @@ class Checkpointer:
 
     def fetched(self, manifest: Manifest, pieces: list[Piece]) -> None:
         self.base, self._to_restore, self.trouble = manifest, pieces, None
+        self.files = FileList(manifest.files)
 
     def start(self, now: float, go: Go, layout: EpochLayout) -> list[Send]:
         """Sends the attempt's first `Go`. After a restore it says where each member's blocks are stored."""
@@ -124,7 +143,11 @@ class Checkpointer:
             shares[layout.epoch.owners[piece.block]][1].append(piece)
         self._to_restore = []
         go = replace(go, stopped=self.has_final_states, new_constants=self.base.term == ORIGIN_TERM)
-        return [Send([task], replace(go, restore=where, pieces=pieces)) for task, (where, pieces) in shares.items()]
+        files = self.files.share_out(layout.epoch.owners)
+        return [
+            Send([task], replace(go, restore=where, pieces=pieces, files=files.get(task)))
+            for task, (where, pieces) in shares.items()
+        ]
 
     def due(self, now: float, resizing: bool, worker_bytes: float, lengthy: bool = False) -> bool:
         """Whether a periodic checkpoint is due.
@@ -154,17 +177,16 @@ class Checkpointer:
         return min(wanted_at, self.due_at + max(self.interval_s, self._gap_s, for_move_s))
 
     def order(
-        self, iteration: int, members: list[int], stopped: bool = False, files: bool = False, leavers: bool = False
+        self, iteration: int, members: list[int], stopped: bool = False, leavers: Iterable[tuple[int, int]] = ()
     ) -> SaveOrder:
         """Begins a checkpoint. `stopped` says that the iterations are over.
 
-        With `files`, the members also store the files that the job has written. `leavers` says that former members may
-        still be storing theirs.
+        `leavers` are former members that have yet to send `Cleared`, each with the boundary that it is for.
         """
         final = self.result_ordered = self.has_final_states
-        self._save = _Save(iteration, final, stopped, set(members), files, leavers)
+        self._save = _Save(iteration, final, stopped, set(members), set(leavers))
         constants = not final and (self.base is None or self.base.term == ORIGIN_TERM)
-        return SaveOrder(constants, INLINE_BYTES // len(members), files)
+        return SaveOrder(constants, INLINE_BYTES // len(members))
 
     def pace_upload(self, now: float, awaited: bool, moving: bool, leaving: bool, job_bytes: float) -> list[Send]:
         """Tells the workers, on any change, how much of the network a large upload may take.
@@ -202,15 +224,29 @@ class Checkpointer:
         save.pieces += part.pieces
         save.extents += part.extents
         save.cpu_s = max(save.cpu_s, part.cpu_s)
-        save.unsaved_files |= part.has_files and not save.stores_files
+        save.files[task], save.files_s = part.files, max(save.files_s, part.files_s)
         save.unused_libraries = unused_by_both(save.unused_libraries, part.unused_libraries)
-        if save.unstored:
+        return self._draft(save)
+
+    def cleared(self, task: int, message: Cleared) -> Draft | None:
+        """Takes the files of a worker that has left. Returns the draft of a checkpoint that waited only for them."""
+        if message.files is not None:
+            self.files.left.append(FilesLeft(task, message.iteration, message.files))
+        if (save := self._save) is None:
+            self.trouble = None if message.files is not None else self.trouble  # they were what the store had delayed
+        elif (task, message.iteration) in save.leavers:
+            save.leavers.remove((task, message.iteration))
+            return self._draft(save)
+        return None
+
+    def _draft(self, save: _Save) -> Draft | None:
+        if save.unstored or save.leavers:
             return None
         pieces, save.pieces = save.pieces, []
         if save.final:
             assert self.base
             save.extents += self.base.blocks
-        facts = save.final, save.stopped, save.unsaved_files, save.unused_libraries
+        facts = save.final, save.stopped, save.unused_libraries, self.files.at_boundary(save.iteration, save.files)
         return Draft(save.iteration, self._attempt, pieces, save.extents, self.base, save.model, *facts)
 
     def marker_written(self, closed: bool) -> None:
@@ -223,8 +259,12 @@ class Checkpointer:
         save = self._save
         assert save
         # After an outage the time taken says nothing about the store's load, and much work is unsaved.
-        store_s = 0.0 if self.trouble else now - save.began - save.crawled_s
+        # Nor does the time for new files count: a longer gap would only bring more of them.
+        store_s = 0.0 if self.trouble else now - save.began - save.crawled_s - save.files_s
         self._gap_s = max(self.interval_s, save.cpu_s / COPY_SHARE, store_s / STORE_SHARE)
         self.due_at = save.began + self._gap_s
         self._save, self.base, self.trouble, self.has_final_states = None, manifest, None, ref.stopped
+        if (replaced := self.unrecorded.newest) and not ref.final:
+            self._kept.pop(replaced.iteration, None)
+        self._kept.setdefault(ref.iteration, manifest)
         return self.unrecorded.add(ref)

@@ -104,6 +104,8 @@ class Coordinator:
             case peer.Cleared():
                 self._out.append(Note("cleared", {"iteration": message.iteration, "seat": sender}))
                 self.reconfig.cleared(sender, message, self._meter)
+                if draft := self.checkpointer.cleared(sender, message):
+                    self._out.append(Commit(draft))
             case peer.Part():
                 self._out.append(Note("part", {"iteration": message.iteration, "seat": sender}))
                 if draft := self.checkpointer.add(sender, message):
@@ -271,8 +273,8 @@ class Coordinator:
         asked = directive is not None and directive.save_now and checkpointer.all_recorded
         if not (directive and iteration > 0 and checkpointer.may_begin and (due or asked)):
             return None
-        leavers = any(tasks.difference(members) for tasks in reconfig.unacknowledged.values())
-        return checkpointer.order(iteration, members, files=asked, leavers=leavers)
+        leavers = [(task, at) for at, tasks in reconfig.unacknowledged.items() for task in tasks.difference(members)]
+        return checkpointer.order(iteration, members, leavers=leavers)
 
     def _on_done(self, now: float, sender: int, done: peer.Done) -> bool:
         """Returns whether the message ended a round."""
@@ -336,7 +338,7 @@ class Coordinator:
         if self.reconfig.unacknowledged:
             return  # wait, so that the job cannot end while a departing worker is storing its files
         layout, iteration = self.reconfig.layout, self.rounds.iteration
-        save = self.checkpointer.order(iteration, layout.members, stopped=True, files=True)
+        save = self.checkpointer.order(iteration, layout.members, stopped=True)
         self.checkpointer.reach(now, self._meter.model.snapshot())
         if self.checkpointer.result_ordered:
             self.rounds.open(iteration, Round(layout, final=True))

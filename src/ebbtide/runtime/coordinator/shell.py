@@ -97,6 +97,8 @@ class CoordinatorShell(Shell):
             case Sweep():
                 self._history.note("sweep", keep_from=action.keep_from)
                 self._delete(lambda store: store.sweep(action.keep_from))
+                if oldest := action.oldest:
+                    self._delete(lambda store: store.sweep_files(oldest))
             case DiscardRolledBack():
                 self._delete(lambda store: store.discard_rolled_back(order.term, action.restored))
 

@@ -54,6 +54,7 @@ class Succession:
             save_in_s=self._checkpointer.due_at - now,
             bandwidth=astuple(reconfig.bandwidth),
             eligible_s=eligible_s,
+            files_left=self._checkpointer.files.left,
         )
         self._out.append(Note("succeeded", {"by": state.epoch.coordinator, "iteration": state.epoch.first}))
         self._out.append(Send([state.epoch.coordinator], state))
@@ -62,7 +63,7 @@ class Succession:
         """Adopts the predecessor's state. Returns the messages that came early, with their senders."""
         self.predecessor = predecessor
         self._reconfig.inherit(predecessor, state)
-        self._checkpointer.inherit(state.base, now + state.save_in_s)
+        self._checkpointer.inherit(state.base, now + state.save_in_s, state.files_left)
         early, self._early = self._early, []
         return early
 

@@ -14,7 +14,7 @@ The clock only times work. No decision depends on it.
 
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum, auto
 from functools import partial
 
@@ -24,15 +24,19 @@ from ebbtide.arithmetic.libraries import imports
 from ebbtide.job import values
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.engine.collectives import CollectiveResult, Contribution
-from ebbtide.job.engine.core import SLICE_S, Engine, Stage
+from ebbtide.job.engine.core import SLICE_S, Engine, HeldBlock, Stage
 from ebbtide.job.ranks.rank import Ranks
 from ebbtide.job.spec import Variables
 from ebbtide.protocol import peer
-from ebbtide.runtime.actions import Copy, Fetch, Note, Send, Store, StoreFiles, WorkerAction
+from ebbtide.protocol.files import BlockFiles, CarriedFile, LeftBehind
+from ebbtide.runtime.actions import Fetch, FetchFiles, Note, Send, Store, StoreFiles, WorkerAction
 from ebbtide.runtime.worker import copies
+from ebbtide.runtime.worker.file_copies import FileCopy
 from ebbtide.runtime.worker.migration import Migration
 from ebbtide.runtime.worker.traffic import Traffic, TrafficMessage
+from ebbtide.runtime.worker.workdir import Files
 from ebbtide.store.checkpoint import Extent, Piece
+from ebbtide.store.files import StoredFile
 
 DESCRIBE_EVERY = 32  # iterations between reports of the blocks' partners and sizes
 
@@ -54,7 +58,7 @@ class Host:
     load_s: float = 0.0  # how long the job took to import and construct, as it would have under MPI
     round_began: Callable[[], None] = lambda: None
     round_ended: Callable[[], None] = lambda: None
-    has_files: Callable[[], bool] = lambda: False  # whether the job has written in the working directory
+    files: Files = field(default_factory=Files)  # its working directory
     # Fills in what the worker has used of its machine, and also returns the spans in which it had a core.
     add_usage: Callable[[peer.Done], tuple[peer.Done, Sequence[object]]] = lambda done: (done, ())
     schedule_build: Callable[[Callable[[], None]], None] = lambda build: build()  # for a block that is to move here
@@ -79,7 +83,7 @@ class Worker:
         self._host, self._inherits = host, inherits
         self._out: list[WorkerAction] = []
         self.engine = Engine(ranks, clock)
-        self._migration = Migration(self.engine, self._out, clock, self.fail, host.schedule_build)
+        self._migration = Migration(self.engine, self._out, clock, self.fail, host.schedule_build, host.files)
         self._coordinator = -1
         self._owners: list[int] = []
         self._places: dict[int, peer.Place] = {}
@@ -88,8 +92,13 @@ class Worker:
         self._scheduled: dict[int, peer.Go] = {}  # by iteration, until it enters them
         self._early: defaultdict[int, list[tuple[int, TrafficMessage]]] = defaultdict(list)
         self._describe_at = 0
-        self._restoring: dict[tuple[str, int], memoryview] = {}  # constants and variables that wait for their state
+        self._restoring: dict[tuple[str, int], memoryview] = {}  # pieces of blocks that are not restored yet
+        self._files_to_restore: peer.FilesToRestore | None = None
+        self._restored_files: BlockFiles | None = None  # once they are fetched
         self._snapshot: copies.Snapshot | None = None
+        self._file_copy: FileCopy | None = None  # for the checkpoint in progress
+        self._stored_files: tuple[list[StoredFile], float] = [], 0.0  # and their entries, with the seconds they took
+        self._left_files: dict[int, FileCopy] = {}  # by the boundary at which its last block left
         self._new_constants = False  # the states that it restores come from another job
         self._final = False
         self._copy_s = 0.0
@@ -183,7 +192,7 @@ class Worker:
                     self._migration.prefetch(head, message.body)
                 case peer.Acknowledge():
                     if cleared := self._migration.acknowledged(sender, message):
-                        self._do(Send([self._coordinator], cleared), after_files=not self._mine)
+                        self._report_cleared(cleared)
                 case peer.Prepare():
                     if self.epoch is None:
                         self._coordinator = sender
@@ -223,25 +232,54 @@ class Worker:
         self._tell_coordinator(self._part(iteration, extents, [], cpu_s))
 
     def _part(self, iteration: int, extents: list[Extent], pieces: list[Piece], store_s: float = 0.0) -> peer.Part:
-        return peer.Part(iteration, extents, pieces, self._copy_s + store_s, self._host.has_files(), imports.unused())
-
-    def on_files_stored(self, then: WorkerAction) -> None:
-        self._out.append(then)
+        return peer.Part(iteration, extents, pieces, self._copy_s + store_s, imports.unused(), *self._stored_files)
 
     def on_store_delayed(self, cause: str) -> None:
         self._tell_coordinator(peer.SaveDelayed(cause))
 
     def on_fetched(self, piece: Piece) -> None:
+        self._restoring[piece.kind, piece.block] = piece.data
+        if piece.kind == "state" and not self._files_to_restore:
+            self._restore([piece.block], BlockFiles())
+        else:
+            self._restore_with_files()
+
+    def on_files_fetched(self, contents: list[memoryview | None]) -> None:
+        """Takes the contents of the files that `FetchFiles` named. A damaged one counts as left behind."""
+        order, carried = self._files_to_restore, []
+        assert order
+        behind = {block: LeftBehind([*order.behind.get(block, ())], order.unowned) for block in self._mine}
+        for file, data in zip(order.files, contents, strict=True):
+            if data is None:
+                behind[file.blocks[0]].own.append(file.path)
+            else:
+                carried.append(CarriedFile(file.path, file.mode, file.modified_ns, file.in_use, file.blocks, data))
+        self._restored_files = BlockFiles(carried, behind)
+        self._restore_with_files()
+
+    def _restore_with_files(self) -> None:
+        """Blocks may share files, so with any to restore, none runs until all are built."""
+        if (files := self._restored_files) and all(("state", block) in self._restoring for block in self._mine):
+            self._files_to_restore = self._restored_files = None
+            self._restore(self._mine, files)
+
+    def _restore(self, blocks: list[int], files: BlockFiles) -> None:
+        if self.state is State.ENDED:
+            return
+        engine, pieces = self.engine, self._restoring
+        constants = {block: pieces.pop(("constant", block), None) for block in blocks}
+
+        def build(block: int) -> HeldBlock:
+            constant = constants[block]
+            return engine.build(block, constant and values.loads_apart(constant), self._new_constants)
+
         try:
-            if piece.kind != "state":
-                self._restoring[piece.kind, piece.block] = piece.data
-            elif self.state is not State.ENDED:
-                constant, variables = (
-                    self._restoring.pop((kind, piece.block), None) for kind in ("constant", "variables")
+            for block, held in self._host.files.receive(files, dict.fromkeys(blocks), build, engine.held).items():
+                state, variables = (
+                    values.loads_apart(pieces.pop(("state", block))),
+                    pieces.pop(("variables", block), None),
                 )
-                held = self.engine.build(piece.block, constant and values.loads_apart(constant), self._new_constants)
-                inherits = self._inherits if self._new_constants else None
-                self.engine.adopt(held, values.loads_apart(piece.data), variables, inherits=inherits)
+                engine.adopt(held, state, variables, inherits=self._inherits if self._new_constants else None)
         except JobError as error:
             self.fail(error)
 
@@ -273,6 +311,9 @@ class Worker:
             self._new_constants = go.new_constants
             keys = sorted({extent.key for extent in go.restore if extent.kind == "state"})
             self._out.append(Note("restoring", {"iteration": go.iteration, "blocks": self._mine, "keys": keys}))
+            self._files_to_restore = go.files
+            if go.files:
+                self._out.append(FetchFiles(go.files.files))
             if not go.pieces:
                 self._out.append(Fetch(go.restore))
         if self._mine:
@@ -299,6 +340,8 @@ class Worker:
             Note("enter", {"epoch": epoch.number, "first": epoch.first, "map": view, "blocks": self._mine})
         )
         self._migration.give(epoch.first, leaving)
+        if leaving and not self._mine and (files := self._host.files.copy({})):
+            self._left_files[epoch.first] = files
 
     def _begin(self, stage: Stage, iteration: int, copying: bool) -> None:
         self.state, self.iteration = State.COMPUTING, iteration
@@ -329,6 +372,7 @@ class Worker:
             self.state = State.ENDED
             self._tell_coordinator(done(True, b""))
             result = [] if engine.result is None else [Piece("result", 0, memoryview(engine.result))]
+            self._copy_files(closing=True)
             self._collect([*copies.take_outputs(engine.held), *result])
             return
         partners, sizes, edge_bytes = None, None, 0
@@ -358,8 +402,12 @@ class Worker:
         copy = copies.order_copy(held, blocks, order.constants, sum(self.state_sizes()))
         self._snapshot = copies.Snapshot(iteration, order, copies.take_outputs(held), len(copy.originals))
         self._copy_s = copy.cpu_s
-        self._out.append(Note("copied", {"iteration": iteration, "blocks": self._mine}))
-        self._do(copy, after_files=order.files)  # the blocks wait for their copies, so no file changes meanwhile
+        self._copy_files(closing=False)
+        self._out += [Note("copied", {"iteration": iteration, "blocks": self._mine}), copy]
+
+    def _copy_files(self, closing: bool) -> None:
+        self._file_copy = self._host.files.copy(self.engine.held, closing)
+        self._copy_s += self._file_copy.cpu_s if self._file_copy else 0.0
 
     def _collect(self, pieces: list[Piece]) -> None:
         snapshot = self._snapshot
@@ -368,16 +416,29 @@ class Worker:
         snapshot.awaited -= 1
         if snapshot.awaited:
             return
-        self._snapshot = None
-        if sum(piece.data.nbytes for piece in snapshot.pieces) <= snapshot.order.inline_bytes:
-            part = self._part(snapshot.iteration, [], snapshot.pieces)
-            self._do(Send([self._coordinator], part), after_files=self._final)
+        self._snapshot, file_copy, self._file_copy = None, self._file_copy, None
+        if file_copy:
+            self._out.append(StoreFiles(snapshot.iteration, file_copy, partial(self._store_part, snapshot)))
         else:
-            self._do(Store(snapshot.iteration, snapshot.pieces), after_files=self._final)
+            self._store_part(snapshot, [], 0.0)
 
-    def _do(self, action: Send | Copy | Store, after_files: bool) -> None:
-        """With `after_files`, first stores the job's files, since the action may lead to this worker's release."""
-        self._out.append(StoreFiles(action, close=self._final) if after_files and self._host.has_files() else action)
+    def _store_part(self, snapshot: copies.Snapshot, files: list[StoredFile], files_s: float) -> None:
+        self._stored_files = files, files_s
+        if sum(piece.data.nbytes for piece in snapshot.pieces) <= snapshot.order.inline_bytes:
+            self._tell_coordinator(self._part(snapshot.iteration, [], snapshot.pieces))
+        else:
+            self._out.append(Store(snapshot.iteration, snapshot.pieces))
+
+    def _report_cleared(self, cleared: peer.Cleared) -> None:
+        """A worker with no block left first stores the files that stay with it, since it may then be released."""
+
+        def report(files: list[StoredFile], _: float) -> None:
+            self._tell_coordinator(msgspec.structs.replace(cleared, files=files))
+
+        if file_copy := self._left_files.pop(cleared.iteration, None):
+            self._out.append(StoreFiles(cleared.iteration, file_copy, report))
+        else:
+            self._tell_coordinator(cleared)
 
     def _on_probe(self, sender: int, probe: peer.Probe) -> None:
         here = self.state is State.COMPUTING and self.iteration == probe.iteration

@@ -1,25 +1,32 @@
 """The worker's side of a handoff: it moves blocks to and from other workers.
 
 On `Prepare`, an old owner sends each departing block's constant (`Prefetch`), and the new owner builds the block while
-the job iterates. At the boundary the state and variables follow (`Move`). The old owner keeps each block until the new
-one sends `Acknowledge`, and reports `Cleared` to the coordinator after the last.
+the job iterates. At the boundary the state, variables and files follow (`Move`). The old owner keeps each block
+until the new one sends `Acknowledge`, and reports `Cleared` to the coordinator after the last.
 """
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import partial
 
+import msgspec
+
 from ebbtide.arithmetic.libraries import imports
 from ebbtide.job import values
 from ebbtide.job.api import JobError
 from ebbtide.job.engine.core import Engine, HeldBlock
+from ebbtide.job.output import Emitted
+from ebbtide.protocol.files import BlockFiles
 from ebbtide.protocol.peer import Acknowledge, Cleared, Delayed, Move, Prefetch, Prepare, Ready
 from ebbtide.runtime.actions import Connect, Note, Send, SendPayload, WorkerAction
 from ebbtide.runtime.worker.copies import dump_block, size_of
+from ebbtide.runtime.worker.workdir import Files
 
 BULK_BYTES = 64 << 10  # a larger payload takes the bulk channel
 DEADLINE_FACTOR = 3  # the coordinator is asked to allow this many times what building or warming up should take
 SLOW_BUILD_S = 0.5  # a quicker build needs no extension of the deadline
+
+_decode_belongings = msgspec.msgpack.Decoder(tuple[list[Emitted], BlockFiles]).decode
 
 
 class Migration:
@@ -32,7 +39,9 @@ class Migration:
         clock: Callable[[], float],
         fail: Callable[[JobError], None],
         schedule_build: Callable[[Callable[[], None]], None],
+        files: Files,
     ) -> None:
+        self._files = files
         self._engine, self._fail, self._schedule_build = engine, fail, schedule_build
         self._out = out
         self._clock = clock
@@ -117,13 +126,13 @@ class Migration:
             return
         self._out.append(Note("gave", {"iteration": iteration, "blocks": list(owners), "to": list(owners.values())}))
         self._given_at[iteration] = self._clock()
-        kept = self._unacknowledged[iteration] = {}
+        kept = self._unacknowledged[iteration] = {block: self._engine.remove(block) for block in owners}
+        variables = {block: held.save_variables() for block, held in kept.items()}
+        files = self._files.take(kept, self._engine.held)
         for block, task in owners.items():
-            held = kept[block] = self._engine.remove(block)
-            variables = held.save_variables()
-            held.rank.close()
-            head = Move(iteration, block, held.outputs, size_of(variables), imports.unused())
-            parts = [*dump_block(block, held.state), *variables]
+            belongings = msgspec.msgpack.encode((kept[block].outputs, files.pop(block, BlockFiles())))
+            head = Move(iteration, block, len(belongings), size_of(variables[block]), imports.unused())
+            parts = [*dump_block(block, kept[block].state), *variables[block], belongings]
             self._out.append(SendPayload(task, head, parts, size_of(parts) > BULK_BYTES))
 
     def acknowledged(self, sender: int, ack: Acknowledge) -> Cleared | None:
@@ -139,7 +148,7 @@ class Migration:
     def receive(self, sender: int, head: Move, body: memoryview) -> None:
         self._arrived[head.iteration].append((head, body))
         imports.narrow(head.unused_libraries)
-        self._sizes[head.block] = len(body) - head.variable_bytes
+        self._sizes[head.block] = len(body) - head.variable_bytes - head.belongings_bytes
         self._out.append(Note("took", {"iteration": head.iteration, "block": head.block, "from": sender}))
         self._out.append(Send([sender], Acknowledge(head.iteration, head.block)))
 
@@ -149,9 +158,15 @@ class Migration:
         Call it only once the boundary's checkpoint copies are made, since the old owners have copied these blocks.
         """
         for head, body in self._arrived.pop(iteration, ()):
-            built, end = self._built.pop(head.block), len(body) - head.variable_bytes
-            held = built if isinstance(built, HeldBlock) else self._engine.build(head.block, values.loads_apart(built))
-            self._engine.adopt(held, values.loads_apart(body[:end]), body[end:], head.outputs)
+            built, end = self._built.pop(head.block), len(body) - head.belongings_bytes
+            outputs, files = _decode_belongings(body[end:])
+            early, constant = (
+                (built, built.constant) if isinstance(built, HeldBlock) else (None, values.loads_apart(built))
+            )
+            build = partial(self._engine.build, constant=constant)
+            (held,) = self._files.receive(files, {head.block: early}, build, self._engine.held).values()
+            state, variables = body[: end - head.variable_bytes], body[end - head.variable_bytes : end]
+            self._engine.adopt(held, values.loads_apart(state), variables, outputs)
 
     def measure(self, blocks: Iterable[int]) -> dict[int, int]:
         """Returns the blocks' sizes. It serialises their states, so one that could not be sent fails early."""

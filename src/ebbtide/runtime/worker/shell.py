@@ -8,7 +8,7 @@ from ebbtide.job.api import JobError
 from ebbtide.job.process.position import tracker
 from ebbtide.job.ranks.rank import Ranks
 from ebbtide.protocol import peer
-from ebbtide.runtime.actions import Action, Copy, Fetch, Note, Send, SendPayload, Store, StoreFiles, Stream
+from ebbtide.runtime.actions import Action, Copy, Fetch, FetchFiles, Note, Send, SendPayload, Store, StoreFiles, Stream
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.core_table import CoreTable
 from ebbtide.runtime.shell import Shell
@@ -24,6 +24,7 @@ from ebbtide.runtime.worker.shared_memory import SharedMemoryTransport
 from ebbtide.runtime.worker.spool import OutputSpool
 from ebbtide.runtime.worker.turns import Turns
 from ebbtide.runtime.worker.usage import Queueing, Usage
+from ebbtide.runtime.worker.workdir import Files
 from ebbtide.store.checkpoint import CheckpointStore, Extent
 
 
@@ -42,7 +43,7 @@ class WorkerShell(Shell):
             load_s=context.load_s,
             round_began=lambda: self._warm_up.round_began(),
             round_ended=lambda: self._warm_up.round_ended(),
-            has_files=lambda: workdir is not None and workdir.has_files(),
+            files=workdir or Files(),
             add_usage=Usage(turns, queueing, cores.count).complete,
             schedule_build=builder.run,
         )
@@ -127,6 +128,8 @@ class WorkerShell(Shell):
                 self._store_files(action)
             case Fetch():
                 self._fetch(action.extents)
+            case FetchFiles():
+                self._fetch_files(action)
 
     def _wake(self) -> None:
         self._driver.schedule()
@@ -151,15 +154,22 @@ class WorkerShell(Shell):
         self._store_io.upload(store, sum(piece.data.nbytes for piece in action.pieces))
 
     def _store_files(self, action: StoreFiles) -> None:
-        workdir = self._context.workdir
+        workdir, order, io, began = self._context.workdir, self._context.order, self._store_io, time.monotonic()
         assert workdir
 
-        def store(_: CheckpointStore) -> None:
-            workdir.store(self._store_io.retrying_store(), self._context.order)
-            self._store_io.answer(self._core.on_files_stored, action.then)
+        def store(checkpoints: CheckpointStore) -> None:
+            key = checkpoints.new_files_key(action.iteration, order.term)
+            files = workdir.copier.store(action.copy, io.retrying_store(), key, order.task, order.term)
+            io.answer(action.then, files, time.monotonic() - began + action.copy.copy_s)
 
-        workdir.flush(action.close)
-        self._store_io.start(store)
+        io.start(store)
+
+    def _fetch_files(self, action: FetchFiles) -> None:
+        workdir, io = self._context.workdir, self._store_io
+        assert workdir
+        io.start(
+            lambda _: io.answer(self._core.on_files_fetched, workdir.copier.fetch(io.retrying_store(), action.files))
+        )
 
     def _fetch(self, extents: list[Extent]) -> None:
         unread = {(extent.kind, extent.block): extent for extent in extents}

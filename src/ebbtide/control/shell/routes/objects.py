@@ -21,13 +21,13 @@ from ebbtide.protocol.data import MISSING_STATUS, SavedCheckpoint
 from ebbtide.store.blobs import Buffer, DirectorySpec, MissingBlobError, check_key
 from ebbtide.store.checkpoint import CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES
-from ebbtide.store.files import list_files
+from ebbtide.store.files import StoredFiles, list_files
 from ebbtide.store.redundancy import DamagedError
 
 CHUNKS_AT_ONCE = 8  # for all clients together
 CHUNK_S = 120.0  # a client that takes longer over one chunk is dropped, so that it holds up no other
 _MOST_OFFSET = 1 << 50
-_READABLE = re.compile(r"jobs/[^/]+/(state|constant|output|origin|files)/.+")
+_READABLE = re.compile(r"jobs/[^/]+/(state|constant|output|origin|files|written)/.+")
 _chunk_slots: WeakKeyDictionary[asyncio.AbstractEventLoop, asyncio.Semaphore] = WeakKeyDictionary()
 
 
@@ -52,14 +52,25 @@ async def checkpoint(call: Call) -> web.Response:
             manifest, damage = CheckpointReader(call.leader.resources.blobs).manifest(ref) if ref else None, None
         except DamagedError as error:
             manifest, damage = None, str(error)
+        manifest = manifest and msgspec.structs.replace(manifest, files=[])  # they have a route of their own
         return msgspec.json.encode(SavedCheckpoint(job.id, state, ref, manifest, damage, store_folder(call), kept))
 
     return web.Response(body=await call.stored(describe), content_type="application/json")
 
 
 async def files(call: Call) -> web.Response:
-    job, blobs = call.job.id, call.leader.resources.blobs
-    body = await call.stored(lambda: msgspec.json.encode(list_files(blobs, job)))
+    job, refs, blobs = call.job.id, call.job.restorable, call.leader.resources.blobs
+
+    def newest() -> StoredFiles:
+        losses: list[str] = []
+        for ref in refs:
+            try:
+                return StoredFiles(CheckpointReader(blobs).manifest(ref).files, losses)
+            except DamagedError as error:
+                losses.append(f"the list of files as of iteration {ref.iteration}: {error}")
+        return StoredFiles([], losses)
+
+    body = await call.stored(lambda: msgspec.json.encode(list_files(blobs, job, newest())))
     return web.Response(body=body, content_type="application/json")
 
 

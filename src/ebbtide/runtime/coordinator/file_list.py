@@ -1,0 +1,63 @@
+"""The list of the job's files in each checkpoint, and who gets which of them back at a restore."""
+
+import stat
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+
+from msgspec import structs
+
+from ebbtide.protocol.files import choose_carried, newest_unowned
+from ebbtide.protocol.peer import FilesLeft, FilesToRestore
+from ebbtide.store.files import StoredFile
+
+
+class FileList:
+    """Each worker's files, as of the last checkpoint. Those of workers that are gone stay listed for good."""
+
+    def __init__(self, files: Sequence[StoredFile] = (), left: Sequence[FilesLeft] = ()) -> None:
+        self.files = list(files)
+        self.left = list(left)  # by departed workers, and in no checkpoint yet
+
+    def at_boundary(self, iteration: int, members: Mapping[int, list[StoredFile]]) -> list[StoredFile]:
+        """The files of a checkpoint, given its members'. Blocks leave a worker only after that boundary's copy."""
+        due = sorted((one for one in self.left if one.iteration < iteration), key=lambda one: one.iteration)
+        self.left = [one for one in self.left if one.iteration >= iteration]
+        newer = {one.task: one.files for one in due} | dict(members)
+        self.files = [file for file in self.files if file.seat not in newer]
+        self.files += (file for files in newer.values() for file in files)
+        return self.files[:]
+
+    def share_out(self, owners: Sequence[int]) -> dict[int, FilesToRestore]:
+        """Gives each file to the worker that now has the first of its blocks, which lists it from then on.
+
+        A worker gets only one version of a path. A folder goes to the workers of all its blocks.
+        """
+        by_block: defaultdict[int, list[StoredFile]] = defaultdict(list)
+        for file in self.files:
+            for block in file.blocks if stat.S_ISDIR(file.mode) else file.blocks[:1]:
+                by_block[block].append(file)
+        chosen = [(file, owners[block]) for block, files in by_block.items() for file in choose_carried(files)[0]]
+        carried: defaultdict[int, dict[bytes, StoredFile]] = defaultdict(dict)
+        given = set()
+        for file, task in sorted(chosen, key=lambda pair: (pair[0].term, pair[0].modified_ns), reverse=True):
+            if stat.S_ISDIR(file.mode) or file.path not in carried[task]:
+                known = carried[task].get(file.path, file).blocks
+                blocks = sorted(block for block in {*known, *file.blocks} if owners[block] == task)
+                carried[task][file.path] = structs.replace(file, seat=task, blocks=blocks)
+                given.add(id(file))
+        own: defaultdict[int, list[bytes]] = defaultdict(list)
+        for file in self.files:
+            for block in file.blocks:
+                if file.path not in carried[owners[block]]:
+                    own[block].append(file.path)
+        unowned = [file.path for file in newest_unowned(file for file in self.files if not (file.blocks or file.stray))]
+        self.files = [file for file in self.files if id(file) not in given]
+        self.files += (file for files in carried.values() for file in files.values())
+        behind: defaultdict[int, dict[int, list[bytes]]] = defaultdict(dict)
+        for block, paths in own.items():
+            behind[owners[block]][block] = paths
+        return {
+            task: FilesToRestore([*carried[task].values()], behind[task], unowned)
+            for task in set(owners)
+            if carried[task] or behind[task] or unowned
+        }
