@@ -39,7 +39,7 @@ def a_line_lacks_a_fact(h):
 
 @caught_by("readable")
 def a_file_has_an_unknown_format(h):
-    h.first("reaper", "open")["format"] = 2
+    h.first("reaper", "open")["format"] = 3
 
 
 @caught_by("complete")

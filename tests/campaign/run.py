@@ -136,7 +136,8 @@ def undeleted_objects(cluster: Cluster, deleted: set[str]) -> list[str]:
     """Once the cluster is at rest, the store must hold nothing of a deleted job."""
     settings = (cluster.services("controller")[0].folder / SETTINGS).read_bytes()
     blobs = open_blobs(msgspec.json.decode(settings, type=StoredSettings).blobs)
-    left = {job: blobs.keys(f"jobs/{job}/") for job in deleted}
+    stored = blobs.keys("jobs/")
+    left = {job: [key for key in stored if key.startswith(f"jobs/{job}")] for job in deleted}
     return [f"the deleted job {job} still stores {len(keys)} objects: {keys[:3]}" for job, keys in left.items() if keys]
 
 

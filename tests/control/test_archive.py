@@ -7,6 +7,7 @@ import weakref
 import pytest
 from msgspec import structs
 
+from ebbtide.base.job_ids import full_id
 from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.core import records, store_requests
 from ebbtide.control.core.archiver import READERS_S
@@ -51,7 +52,7 @@ def resume(world, job):
 
 
 def objects(world, job):
-    return [key for key in world.blobs.objects if key.startswith(f"jobs/{job}/")]
+    return [key for key in world.blobs.objects if key.startswith((f"jobs/{job}/", f"jobs/{job}."))]
 
 
 def saved_and_cancelled(world):
@@ -193,12 +194,14 @@ def test_an_upload_that_a_deletion_has_erased_makes_no_job(world, failover):
     """Two submissions share a key. The quicker one's job is made, cancelled and deleted while the other uploads."""
     job = job_id("key-0")
     upload = world.core.uploads.begin(world.now, job)
-    world.blobs.put(f"{records.code_key(job, upload)}{FILES_SUFFIX}input-0.0", [b"input"])
+    world.blobs.put(f"{records.code_key(full_id(job, upload), upload)}{FILES_SUFFIX}input-0.0", [b"input"])
     assert ended(world) == job
     spec, world.hold = world.core.jobs[job].spec, Discard
     delete(world, job)
     world.until(lambda: not world.core.retention.erasing, 60)
     world.run(1)
+    for request in world.held:  # carried out, though the core has not heard so
+        perform(world.blobs, request)
     assert not objects(world, job)
     if failover:
         world.take_over()

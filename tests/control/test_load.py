@@ -105,7 +105,7 @@ def test_only_an_abandoned_bundle_is_deleted_even_after_a_takeover(
     world.blobs.down = False
     world.run(30)
     assert [request for request in world.store_requests if not isinstance(request, Measure | Adopt)] == [
-        Discard(job, abandoned, records.code_key(job, abandoned))
+        Discard(f"{job}.{abandoned}", abandoned, records.code_key(f"{job}.{abandoned}", abandoned))
     ] * 2
     assert not [key for key in world.store if key.startswith("uploads/")]
 

@@ -8,6 +8,7 @@ from itertools import count
 import msgspec
 
 from ebbtide.autoscale.policy import LEAST_SHARE
+from ebbtide.base.job_ids import plain_id
 from ebbtide.cloud.provider import CloudError
 from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.core import records, views
@@ -79,6 +80,12 @@ class World:
         spec = JobSpec(name, "job.py:Job", {}, 64, Limits(workers, least, most), policy)
         return self.commands.submit(self.now, key or self.key(), spec, "sum").id
 
+    def submit_uploaded(self, key: str, workers: int = 4) -> str:
+        """As the API does it, which gives the job an incarnation."""
+        upload = self.core.uploads.begin(self.now, api.job_id(key))
+        spec = JobSpec("job", "job.py:Job", {}, 64, Limits(workers, 1, 16), "fixed")
+        return self.commands.submit(self.now, key, spec, "sum", upload).id
+
     def start(self, workers: int = 4, least: int = 1, **more: object) -> str:
         job = self.submit(workers, least, **more)  # type: ignore[arg-type]
         self.until(lambda: self.status(job).state == "running")
@@ -111,14 +118,14 @@ class World:
         return [task for task in views.tasks(self.core, self.core.jobs[job]) if task.role == role]
 
     def coordinator(self, job: str) -> StandInCoordinator:
-        return self.coordinators[job, self.core.jobs[job].tasks.record.in_charge]
+        return self.coordinators[self.core.jobs[job].full_id, self.core.jobs[job].tasks.record.in_charge]
 
     def noted(self, event: str) -> list[dict[str, object]]:
         return [facts for name, facts in self.notes if name == event]
 
     def kill_task(self, job: str, task: api.TaskView, blame: Blame = "kill") -> None:
         if agent := self.agents.get(task.machine):
-            agent.ended[job, task.seat], agent.changed = ("killed by signal 9", blame), True
+            agent.ended[self.core.jobs[job].full_id, task.seat], agent.changed = ("killed by signal 9", blame), True
 
     def kill_machine(self, machine: str, closing: bool = True, listed: bool = False) -> None:
         if self.agents.pop(machine, None) and closing and self.running:
@@ -207,7 +214,8 @@ class World:
                 self._saved[key] = saved
 
     def _stored(self, key: str, kind: type[records.R]) -> records.R:
-        return records.decode(key, self.store[key], kind)
+        """A job in `key` may be named by its full id."""
+        return records.decode(key, self.store[plain_id(key)], kind)
 
     def _release(self, batch: Batch) -> None:
         self.notes += batch.notes
@@ -289,7 +297,7 @@ class World:
 
     def _check_not_needed(self, order: TaskOrder) -> None:
         """Promise 3: a live member's process is ended only once its attempt is over."""
-        if f"jobs/{order.job}" not in self.store:
+        if f"jobs/{plain_id(order.job)}" not in self.store:
             return
         job, tasks = (
             self._stored(f"jobs/{order.job}", records.JobRecord),

@@ -57,7 +57,7 @@ def test_files_are_named_fetched_counted_and_deleted(cluster, client, tmp_path, 
 
     monkeypatch.setattr(relay, "own_folder", lambda path, key: None)
     store = cluster.directory / "checkpoints"
-    (second_chunk,) = store.glob(f"jobs/{job}/files/*/*.1")
+    (second_chunk,) = store.glob(f"jobs/{job}.*/files/*/*.1")
     second_chunk.unlink()
     (large,) = (path for path in client.save_files(job, tmp_path / "again") if path.suffix == ".bin")
     assert large.read_bytes() == writers.noise()
@@ -71,7 +71,7 @@ def test_files_are_named_fetched_counted_and_deleted(cluster, client, tmp_path, 
     with pytest.raises(ClientError, match="outside"):
         client.save_files(job, got)
     client.delete(job)
-    eventually(lambda: not any(path.is_file() for path in store.glob(f"jobs/{job}/**/*")))
+    eventually(lambda: not any(path.is_file() for path in store.glob(f"jobs/{job}.*/**/*")))
 
 
 def test_no_line_is_lost_to_a_shrink_a_suspension_down_a_cancellation_or_a_typo(start_cluster, tmp_path):

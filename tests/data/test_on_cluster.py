@@ -56,7 +56,7 @@ def site(tmp_path_factory, request):
                 return response.read()
 
         def objects(self, job, pattern="**/*"):
-            return sorted(path for path in (self.store / "jobs" / job).glob(pattern) if path.is_file())
+            return sorted(path for path in self.store.glob(f"jobs/{job}.*/{pattern}") if path.is_file())
 
     site = Site()
     np.save(site.field, np.random.default_rng(1).random((300, 401)))
@@ -185,12 +185,12 @@ def test_simultaneous_copies_of_a_submission_store_its_input_and_its_origin_once
         config = JobConfig(as_target(jobs.Smooth), params={"path": site.field, "iterations": 2}, workers=2, **options)
         with ThreadPoolExecutor(4) as threads:
             (job,) = {job.id for job in threads.map(site.client.send, [prepare(config)] * 4, [key] * 4)}
-        assert len(list(site.store.glob(f"jobs/{job}/code*.files"))) == 1
+        assert len(list(site.store.glob(f"jobs/{job}.*/code*.files"))) == 1
         assert site.client.wait(job, 120).state == "completed"
         return job
 
     heir = submit_four("copies-from", from_job=submit_four("copies"))
-    assert len(list(site.store.glob(f"jobs/{heir}/origin/*/*"))) == 1
+    assert len(list(site.store.glob(f"jobs/{heir}.*/origin/*/*"))) == 1
 
 
 def test_a_stalled_upload_shows_in_storage_is_overtaken_and_is_then_deleted(site, monkeypatch):
@@ -206,7 +206,7 @@ def test_a_stalled_upload_shows_in_storage_is_overtaken_and_is_then_deleted(site
 
     monkeypatch.setattr(upload, "_store", store_and_stall)
     job = site.complete(jobs.Smooth, params, submission_id="stalled")
-    eventually(lambda: len(list(site.store.glob(f"jobs/{job}/code*.files"))) == 1)
+    eventually(lambda: len(list(site.store.glob(f"jobs/{job}.*/code*.files"))) == 1)
     os.utime(draft, (0, 0))
     eventually(lambda: client.storage().unfinished_bytes == 0)
     assert not draft.exists()

@@ -2,6 +2,7 @@
 
 One file a process, one JSON object a line: `e` names the event and `t` is its Unix time. The first line says who
 writes. Each line is handed to the kernel before the process acts on it, so a killed process leaves a true record.
+A job that is named by its full id is written as `job` and `job_incarnation`, which format 1 lacks.
 
 A history must never stop the work that it records. While its disk is full, lines wait in memory, and they are written
 in order once there is room. Lines beyond `MAX_WAITING_BYTES` are dropped, and a `gap` event says how many.
@@ -17,8 +18,9 @@ from pathlib import Path
 import msgspec
 
 from ebbtide.base.diskspace import is_full
+from ebbtide.base.job_ids import incarnation_of, plain_id
 
-FORMAT = 1
+FORMAT = 2
 DIRECTORY_VARIABLE = "EBBTIDE_HISTORY"
 MAX_WAITING_BYTES = 16 << 20
 
@@ -79,4 +81,6 @@ class History:
 
 
 def _line(event: str, /, **facts: object) -> bytes:
+    if isinstance(job := facts.get("job"), str) and (incarnation := incarnation_of(job)):
+        facts |= {"job": plain_id(job), "job_incarnation": incarnation}
     return msgspec.json.encode({"e": event, "t": round(time.time(), 5), **facts}) + b"\n"

@@ -13,6 +13,7 @@ from collections.abc import Iterable, Iterator, Sequence
 import msgspec
 from msgspec import structs
 
+from ebbtide.base.job_ids import plain_id
 from ebbtide.control.archive.formats import ArchiveRecord, Entry, Query, Spending, StoredJob, View
 from ebbtide.control.core import records
 from ebbtide.control.core.job_log import LogSnapshot
@@ -100,7 +101,7 @@ class Catalogue:
     def rebuild(self, damaged: View) -> ArchiveRecord:
         """A new catalogue from the jobs' own objects, for when both copies of a page are lost."""
         copies = (key for key in self._blobs.keys("jobs/") if is_stored_job(key))
-        originals = {original(key) for key in copies if key.split("/")[1] not in damaged.hidden}
+        originals = {original(key) for key in copies if plain_id(key.split("/")[1]) not in damaged.hidden}
         keys = sorted(originals, key=_write_order)
         record = ArchiveRecord(Root(damaged.root.folder, damaged.root.generation))
         for start in range(0, len(keys), _REBUILT_AT_ONCE):

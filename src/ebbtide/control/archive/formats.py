@@ -2,8 +2,8 @@
 
 In the checkpoint store, where each object is stored twice:
 
-    jobs/<job>/ended-<leader>-<serial>   `StoredJob`: the job's records and its log
-    archive/<name>/...                   the pages of the catalogue, a tree that holds an `Entry` for each job
+    jobs/<full id>/ended-<leader>-<serial>   `StoredJob`: the job's records and its log
+    archive/<name>/...                       the pages of the catalogue, a tree that holds an `Entry` for each job
 
 In the record store, whose size does not grow with the archive:
 
@@ -79,6 +79,10 @@ class Entry(Struct, frozen=True):
         return self.summary.id
 
     @property
+    def full_id(self) -> str:
+        return self.key.split("/")[1]
+
+    @property
     def spending(self) -> Spending:
         fixed = self.fixed_by_period or apportion(self.fixed_minutes, self.slot_s)
         return Spending(self.id, self.summary.name, self.slot_s, self.summary.limits.workers, fixed, self.fixed_minutes)
@@ -124,6 +128,7 @@ class ErasingRecord(Record):
     """Marks a deleted job whose objects have yet to be removed. Its id cannot be used again meanwhile."""
 
     quiet_at: float  # before this time, the job's processes may still be writing
+    incarnation: str = ""
 
 
 class View(Struct, frozen=True):

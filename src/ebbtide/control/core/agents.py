@@ -8,7 +8,7 @@ from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import AgentRecord
 from ebbtide.protocol.control import LaunchSpec, MachineReport, Orders, TaskOrder, TaskStatus
 
-TaskKey = tuple[str, int]  # a job, and the number of one of its tasks
+TaskKey = tuple[str, int]  # a job's full id, and the number of one of its tasks
 _RETIRED_KEPT = 16
 
 
@@ -146,7 +146,7 @@ class Agents:
 class LingeringTasks:
     """Whether any machine may still hold a job's code or run its processes, though the job has ended.
 
-    A deleted job's id is not used again while any may, or the old tasks would pass for the new job's.
+    While any may, a deleted job's objects must be erased again later. Jobs are named by their full ids.
     """
 
     def __init__(self, agents: Agents, releasing: Mapping[str, object]) -> None:

@@ -19,6 +19,7 @@ from itertools import islice
 
 from msgspec import structs
 
+from ebbtide.base.job_ids import plain_id
 from ebbtide.control.archive.formats import (
     ArchiveRecord,
     Entry,
@@ -128,11 +129,12 @@ class Archiver:
         """Queues an ended job for archiving."""
         self.release(job.id)
         self.ended[job.id] = job
-        self.sweeps.add(job.id, job.record.keep_from, since + LINGER_S)
+        self.sweeps.add(job.full_id, job.record.keep_from, since + LINGER_S)
 
     def release(self, job: str) -> None:
         """Stops archiving a job that runs again or is deleted."""
-        self.sweeps.drop(job)
+        if ended := self.ended.get(job):
+            self.sweeps.drop(ended.full_id)
         for stage in (self.ended, self._ready, self._leaving):
             stage.pop(job, None)
 
@@ -218,13 +220,14 @@ class Archiver:
             return
         self._outbox.request(self._in_flight)
 
-    def _swept(self, now: float, id: str, kept_bytes: int) -> None:
+    def _swept(self, now: float, full_id: str, kept_bytes: int) -> None:
+        id = plain_id(full_id)
         job = self._ready[id] = self.ended[id]
         self._storage.set_bytes(job, kept_bytes)
 
     def _to_archive(self, now: float, job: Job) -> JobToArchive:
         summary, spent = self._describe(now, job)
-        key = f"jobs/{job.id}/ended-{self._outbox.leader}-{self._outbox.serial()}"
+        key = f"jobs/{job.full_id}/ended-{self._outbox.leader}-{self._outbox.serial()}"
         entry = Entry(summary, key, job.record.ended_at or now, spent.slot_s, spent.fixed_bill, spent.fixed_minutes)
         return JobToArchive(StoredJob(entry, _encoded(job), job.log.snapshot()), job.record.archive)
 

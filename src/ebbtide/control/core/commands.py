@@ -101,7 +101,7 @@ class Commands:
         source: Job | None = None,
         origin: CheckpointRef | None = None,
     ) -> Job:
-        """The code must already lie under `code_key(job_id(key), upload or code_checksum)`.
+        """The code must already be stored. The job takes its incarnation from `upload`.
 
         `origin` is the new job's own copy of the saved state of `source`.
         """
@@ -109,13 +109,14 @@ class Commands:
         from_job = source.id if source else None
         if job := self.vet(key, spec, code_checksum, from_job):
             return job
-        if upload is not None and not core.uploads.claim(upload):
+        if upload is not None and not core.uploads.is_open(upload):
             raise BusyError("the upload of the job's code was given up")
-        submitted = SpecRecord(key, spec, code_checksum, now, upload, from_job, origin)
         with core.outbox.all_or_nothing():
+            incarnation = "" if upload is None else core.uploads.claim(upload)
+            submitted = SpecRecord(key, spec, code_checksum, now, upload, from_job, origin, incarnation=incarnation)
             core.machines.reopen()
             job = core.add_job(job_id(key), submitted, source.record.arithmetic if source else "")
-            core.outbox.note("request", key=key, action=f"submit {spec.name}", job=job.id, origin=origin)
+            core.outbox.note("request", key=key, action=f"submit {spec.name}", job=job.full_id, origin=origin)
         return job
 
     def scale(self, now: float, key: str, name: str, workers: int) -> ScaleStatus:

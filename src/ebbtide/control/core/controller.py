@@ -22,6 +22,7 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 
+from ebbtide.base.job_ids import plain_id
 from ebbtide.base.work import Work, finish
 from ebbtide.control.archive.formats import ErasingRecord, Spending
 from ebbtide.control.core import records as stored
@@ -71,7 +72,7 @@ class Controller:
     """Routes each event to the part that owns the state concerned, and gathers their decisions into batches."""
 
     def __init__(self, setup: Setup, leader: int, stem: str, records: Mapping[str, bytes], now: float) -> None:
-        """`stem` begins this leader term's launch tokens, and must never have been used in this deployment."""
+        """`stem` begins this leader term's launch tokens and jobs' incarnations. It must be random, so as to be new."""
         self.setup = setup
         self.tick_s = min(TICK_S, max(_FASTEST_TICK_S, 1 / setup.speed))
         loaded, tuning, speed = stored.Loaded(records), setup.tuning, setup.speed
@@ -83,7 +84,9 @@ class Controller:
         self.machines = Machines(now, setup.pool, speed, stem, records, cluster, outbox, self.detector, self.agents)
         self.ledger = ledger = self.machines.ledger
         self.keys = Keys(outbox, tuning, loaded.folder("keys", stored.KeyRecord))
-        self.uploads = Uploads(outbox, loaded.folder("uploads", stored.UploadRecord))
+        specs = loaded.folder("specs", stored.SpecRecord)
+        claimed = {submitted.upload for submitted in specs.values()}
+        self.uploads = Uploads(outbox, stem, loaded.folder("uploads", stored.UploadRecord), claimed)
         self.accounts = Accounts(
             outbox,
             tuning,
@@ -123,7 +126,7 @@ class Controller:
         self._store_request_ended = self._logs_saved = False
         self._launch_specs: dict[str, LaunchSpec] = {}  # kept, since issuing credentials is slow
         self._ticked_at = now
-        self._take_over(now, loaded)
+        self._take_over(now, specs, loaded)
 
     @property
     def pending(self) -> bool:
@@ -150,7 +153,7 @@ class Controller:
 
     def job_report(self, now: float, name: str, report: JobReport) -> bool:
         """`name` is what the link proved. False if the sender has no say in the job's current attempt."""
-        job = self.active.get(report.job)
+        job = _by_full_id(self.active, report.job)
         if job is None or name != f"job-{report.job}":
             return False
         accepted = True
@@ -168,7 +171,7 @@ class Controller:
         self._store_request_ended = True
         with self.outbox.all_or_nothing():
             match request:
-                case Adopt() if job := self.active.get(request.job):
+                case Adopt() if job := _by_full_id(self.active, request.job):
                     job.search_done(now, request, outcome if isinstance(outcome, CheckpointRef) else None, error)
                     self.follow_up(now, job)
                 case Discard():
@@ -218,7 +221,7 @@ class Controller:
             self._roll_calls.cancel(job.id)
         if job.ended and job.id in self.active:
             del self.active[job.id], self._runtimes[job.id]
-            self._launch_specs.pop(job.id, None)
+            self._launch_specs.pop(job.full_id, None)
             self.archiver.keep(job, now)
             self.storage.measure_soon(job)
         elif not job.ended and job.id not in self.active:
@@ -315,8 +318,7 @@ class Controller:
         job = self.jobs[id] = Job(id, submitted, record, tasks, JobLog(id, self.outbox, loaded), self._context)
         return job
 
-    def _take_over(self, now: float, loaded: stored.Loaded) -> None:
-        specs = loaded.folder("specs", stored.SpecRecord)
+    def _take_over(self, now: float, specs: Mapping[str, stored.SpecRecord], loaded: stored.Loaded) -> None:
         for id, submitted in sorted(specs.items(), key=lambda item: item[1].submitted_at):
             job = self._load(id, submitted, loaded)
             if not job.ended:
@@ -332,7 +334,7 @@ class Controller:
             record, assignment = job.record, job.tasks.record.assignment
             self.outbox.note(
                 "inherited",
-                job=job.id,
+                job=job.full_id,
                 state=record.state,
                 term=record.term,
                 saved=record.saved,
@@ -387,7 +389,7 @@ class Controller:
             self._lose_tasks(now, machine, "its agent was restarted")
         ran_tasks = self.agents.runs_tasks(machine)
         for status in self.agents.apply_report(report):
-            job = self.active.get(status.job)
+            job = _by_full_id(self.active, status.job)
             task = job.tasks.by_number.get(status.task) if job else None
             if job and task and task.machine == machine:
                 self.outbox.resend_directives([job.id])
@@ -398,7 +400,7 @@ class Controller:
         if ran_tasks and not report.tasks:
             self.planner.request_pass()
         for chunk in () if self._logs_saved else report.logs:
-            if job := self.jobs.get(chunk.job):
+            if job := _by_full_id(self.jobs, chunk.job):
                 job.log.printed(now, machine, report.incarnation, chunk)
         return True
 
@@ -418,7 +420,7 @@ class Controller:
 
     def _lose_tasks(self, now: float, machine: str, why: str) -> None:
         for order in self.agents.ordered(machine):
-            self._lose_task(now, self.active[order.job], order.task, why, "machine")
+            self._lose_task(now, self.active[plain_id(order.job)], order.task, why, "machine")
 
     def _lose_task(self, now: float, job: Job, number: int, why: str, blame: Blame) -> None:
         if job.lose_task(number, why, blame):
@@ -450,10 +452,17 @@ class Controller:
         for id in filter(self.active.__contains__, jobs):
             with outbox.containing(f"job {id}"):
                 for task, directive in self._runtimes[id].directives().items():
-                    outbox.send((id, task), directive)
+                    outbox.send((self.active[id].full_id, task), directive)
             yield
 
-    def _launch_spec(self, id: str) -> LaunchSpec:
-        if id not in self._launch_specs:
-            self._launch_specs[id] = self._runtimes[id].launch_spec(self.setup.identify(f"job-{id}"), self.setup.blobs)
-        return self._launch_specs[id]
+    def _launch_spec(self, full_id: str) -> LaunchSpec:
+        if full_id not in self._launch_specs:
+            identity = self.setup.identify(f"job-{full_id}")
+            self._launch_specs[full_id] = self._runtimes[plain_id(full_id)].launch_spec(identity, self.setup.blobs)
+        return self._launch_specs[full_id]
+
+
+def _by_full_id(jobs: Mapping[str, Job], full_id: str) -> Job | None:
+    """None also for a deleted job whose id has passed to another."""
+    job = jobs.get(plain_id(full_id))
+    return job if job and job.full_id == full_id else None

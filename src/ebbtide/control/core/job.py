@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from msgspec import structs
 
 from ebbtide.autoscale.policy import Situation
+from ebbtide.base.job_ids import full_id
 from ebbtide.control.core import backoff, lifecycle
 from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.checkpoint_search import CheckpointSearch
@@ -75,15 +76,18 @@ class Job:
         self, id: str, submitted: SpecRecord, record: JobRecord, tasks: TasksRecord, log: JobLog, context: JobContext
     ) -> None:
         self.id = id
+        self.full_id = full_id(id, submitted.incarnation)
         self.submitted = submitted
         self.spec = submitted.spec
         self.record = record
         self.log = log
         self.context = context
         self._outbox = context.outbox
-        self.tasks = TaskSet(id, record.term, tasks, context.outbox, context.agents, context.tuning.cost_period_s)
+        self.tasks = TaskSet(
+            self.full_id, record.term, tasks, context.outbox, context.agents, context.tuning.cost_period_s
+        )
         self.sizing = Sizing(self.spec)
-        self.search = CheckpointSearch(id, context.outbox)
+        self.search = CheckpointSearch(self.full_id, context.outbox)
         self.former_slots: dict[str, int] = {}  # where the last attempt's workers were, by machine
         self._suspects = backoff.Suspects()
         self._retry_at = 0.0  # the restart back-off: the job asks for no machines until then
@@ -404,7 +408,7 @@ class Job:
         """
         record, newest = self.record, self.resume_point
         # The runtime runs its user's code, so it may neither point at another job's data nor swell the record.
-        own = ref.key.startswith(f"jobs/{self.id}/") and len(ref.key + ref.checksum) <= _REF_CHARS
+        own = ref.key.startswith(f"jobs/{self.full_id}/") and len(ref.key + ref.checksum) <= _REF_CHARS
         if ref.term != record.term or not own or ref.size_bytes < 0 or (newest and ref.rank <= newest.rank):
             return
         self.context.save_budget.count_deleted(now, record.checkpoints[:-1])

@@ -12,14 +12,17 @@ from ebbtide.protocol.control import Directive, Orders
 from ebbtide.scheduler.ledger_records import Actions, Launch
 from ebbtide.store.records import MAX_STEP_BYTES, MAX_STEP_WRITES
 
-Peer = str | tuple[str, int]  # a machine's agent, or a job and the number of one of its tasks
+Peer = str | tuple[str, int]  # a machine's agent, or a job's full id and the number of one of its tasks
 Writes = dict[str, bytes | None]  # None deletes the key
 
 PULSE = "pulse"  # a record with no content, which is written to prove leadership; also its write group
 
 
 class StoreRequest(Struct, frozen=True):
-    """Work on the checkpoint store, which the driver does in the background. Most kinds are in `store_requests`."""
+    """Work on the checkpoint store, which the driver does in the background. Most kinds are in `store_requests`.
+
+    A field `job` holds a full id (see `base.job_ids`).
+    """
 
 
 class Discard(StoreRequest, frozen=True):
@@ -99,6 +102,7 @@ class Outbox:
     def write(self, group: str, key: str, record: Record | None) -> None:
         """The record is encoded later, as it stands when the group is sealed or the batch is taken."""
         self._groups.setdefault(group, {})[key] = record
+        self._last.pop(key, None)  # or that earlier write would be committed over this one
 
     def write_last(self, key: str, record: Record | None) -> None:
         """The record is committed only after every group of the batch."""

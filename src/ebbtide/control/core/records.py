@@ -29,6 +29,7 @@ from typing import Self, TypeVar
 import msgspec
 from msgspec import Struct
 
+from ebbtide.base.job_ids import full_id
 from ebbtide.control.core.time_series import TimeSeries
 from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
 from ebbtide.protocol.api import Decision, FleetSample, JobState, LogLine, Resize, Sample, ScaleStatus, StopCause
@@ -60,6 +61,7 @@ class SpecRecord(Record):
     upload: str | None = None  # names its code in the checkpoint store; without one, the checksum does
     from_job: str | None = None  # the job whose saved state this one starts from
     origin: CheckpointRef | None = None  # this job's own copy of that state, which is kept as long as the job
+    incarnation: str = ""  # see `base.job_ids`
 
 
 class UploadRecord(Record):
@@ -68,6 +70,11 @@ class UploadRecord(Record):
     job: str
     at: float
     given_up: bool = False  # some of its objects may have been deleted, so no job may be made from it
+    incarnation: str = ""  # that the job will have
+
+    @property
+    def full_id(self) -> str:
+        return full_id(self.job, self.incarnation)
 
 
 class JobRecord(Record):
@@ -272,5 +279,5 @@ class Loaded:
 
 
 def code_key(job: str, name: str) -> str:
-    """In the checkpoint store. Two submissions that race with one idempotency key cannot spoil each other's code."""
+    """Where the code of the job with this full id lies in the checkpoint store."""
     return f"jobs/{job}/code-{name}.zip"

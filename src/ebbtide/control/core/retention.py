@@ -11,6 +11,7 @@ import heapq
 import math
 from collections.abc import Sequence
 
+from ebbtide.base.job_ids import full_id, incarnation_of, plain_id
 from ebbtide.control.archive.formats import Entry, ErasingRecord
 from ebbtide.control.core.accounts import Accounts
 from ebbtide.control.core.agents import LingeringTasks
@@ -52,7 +53,7 @@ class Retention:
         self._last_pass: set[str] = set()  # being erased after nothing can write any more
         self._check_at = self._recheck_at = -math.inf
         for job in erasing:
-            self.erasures.add(job, None, -math.inf)
+            self.erasures.add(self._full_id(job), None, -math.inf)
 
     def has_objects(self, job: str) -> bool:
         """Whether a deleted job still takes up its space."""
@@ -67,7 +68,7 @@ class Retention:
         else:
             self._accounts.forget(job.spending)
             self._archiver.add_tombstone(job.id, job.totals)
-        self.erasing[job.id] = ErasingRecord(_ended_at(job) + LINGER_S)
+        self.erasing[job.id] = ErasingRecord(_ended_at(job) + LINGER_S, incarnation_of(job.full_id))
         self._outbox.write(job.id, f"erasing/{job.id}", self.erasing[job.id])
         self._outbox.note("forgotten", job=job.id)
         self._erase(now, job.id)
@@ -117,15 +118,19 @@ class Retention:
         return (
             age_s >= 0
             and not self._archiver.is_storing(job)
-            and (age_s > _LINGERING_S or not self._lingering.remain(job))
+            and (age_s > _LINGERING_S or not self._lingering.remain(self._full_id(job)))
         )
 
     def _erase(self, now: float, job: str) -> None:
         if self._is_quiet(now, job):
             self._last_pass.add(job)
-        self.erasures.add(job, None, now)
+        self.erasures.add(self._full_id(job), None, now)
 
-    def _erased(self, now: float, job: str, kept_bytes: int) -> None:
+    def _full_id(self, job: str) -> str:
+        return full_id(job, self.erasing[job].incarnation)
+
+    def _erased(self, now: float, erased: str, kept_bytes: int) -> None:
+        job = plain_id(erased)
         self._emptied[job] = None
         self._outbox.mark_changed(job)
         if job in self._last_pass:

@@ -51,7 +51,7 @@ class BlockRuntime:
 
     def launch_spec(self, identity: Identity, blobs: BlobsSpec) -> LaunchSpec:
         job, checksum = self._job, self._job.submitted.code_checksum
-        code = code_key(job.id, job.submitted.upload or checksum)
+        code = code_key(job.full_id, job.submitted.upload or checksum)
         return LaunchSpec(job.spec, identity, blobs, code, checksum, job.context.speed)
 
     def directives(self) -> dict[int, Directive]:

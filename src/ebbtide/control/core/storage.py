@@ -58,7 +58,7 @@ class Storage:
             del self._queue[id := next(iter(self._queue))]
             if job := self._jobs.get(id):
                 self._in_flight, self._measured[job] = (job, now), _progress(job)
-                self._outbox.request(Measure(id))
+                self._outbox.request(Measure(job.full_id))
 
     def done(self, now: float, outcome: Outcome) -> None:
         assert self._in_flight is not None

@@ -12,6 +12,7 @@ from typing import Self
 
 from msgspec import Struct, structs
 
+from ebbtide.base.job_ids import plain_id
 from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import TaskRecord, TasksRecord
@@ -36,13 +37,13 @@ class TaskSet:
     """Owns a job's `TasksRecord`, and keeps the agents' orders in step with it."""
 
     def __init__(
-        self, job: str, attempt: int, record: TasksRecord, outbox: Outbox, agents: Agents, period_s: int
+        self, full_id: str, attempt: int, record: TasksRecord, outbox: Outbox, agents: Agents, period_s: int
     ) -> None:
         self.record = record
         self.by_number = record.seats
         self.members: list[int] = []  # as the runtime last said
         self.addresses: dict[int, str] = {}  # of the tasks that listen
-        self._job = job
+        self._job, self._full_id = plain_id(full_id), full_id
         self._outbox = outbox
         self._agents = agents
         self._period_s = period_s
@@ -191,12 +192,12 @@ class TaskSet:
     def _order_all(self, attempt: int) -> None:
         for number, task in self.by_number.items():
             if task.lost is None:
-                self._agents.order(task.machine, TaskOrder(self._job, attempt, number, task.role))
+                self._agents.order(task.machine, TaskOrder(self._full_id, attempt, number, task.role))
 
     def _add(self, attempt: int, number: int, machine: str, role: Role, assignment: int) -> None:
         if number not in self.by_number:
             self.by_number[number] = TaskRecord(machine, role, assignment)
-            self._agents.order(machine, TaskOrder(self._job, attempt, number, role))
+            self._agents.order(machine, TaskOrder(self._full_id, attempt, number, role))
 
     def _free(self, now: float, numbers: Iterable[int]) -> None:
         self._meter(now)
@@ -206,9 +207,9 @@ class TaskSet:
         self._changed()
 
     def _withdraw(self, number: int, task: TaskRecord) -> None:
-        self._agents.withdraw(task.machine, self._job, number)
+        self._agents.withdraw(task.machine, self._full_id, number)
         if task.role == "coordinator":
-            self._outbox.send((self._job, number), None)
+            self._outbox.send((self._full_id, number), None)
 
     def _changed(self) -> None:
         self._recount()

@@ -9,6 +9,7 @@ from typing import Literal
 from msgspec import structs
 
 from ebbtide.arithmetic.fingerprint import parts, without
+from ebbtide.base.job_ids import plain_id
 from ebbtide.base.work import Work, each
 from ebbtide.control.core import summaries
 from ebbtide.control.core.archiver import LINGER_S
@@ -63,7 +64,7 @@ def tasks(core: Controller, job: Job) -> list[api.TaskView]:
     named = {*newest.workers, newest.coordinator} if newest and job.tasks.in_flight else present
     for number, task in job.tasks.by_number.items():
         state: TaskState = "leaving" if number not in named else "member" if number in present else "joining"
-        found = core.agents.status(task.machine, job.id, number)
+        found = core.agents.status(task.machine, job.full_id, number)
         host, pid = core.agents.host(task.machine), found.pid if found else 0
         views.append(api.TaskView(number, task.role, task.machine, host, pid, state if task.lost is None else "lost"))
     return views
@@ -85,7 +86,7 @@ def log_ended(core: Controller, now: float, job: Job) -> bool:
     if job.record.ended_at is None:
         return False
     agents = filter(None, map(core.agents.known.get, job.former_slots))
-    return now - job.record.ended_at > LINGER_S or not any(task.job == job.id for a in agents for task in a.tasks)
+    return now - job.record.ended_at > LINGER_S or not any(task.job == job.full_id for a in agents for task in a.tasks)
 
 
 def stored_bytes(core: Controller) -> int:
@@ -95,7 +96,7 @@ def stored_bytes(core: Controller) -> int:
 def machine(core: Controller, known: Machine) -> api.MachineView:
     jobs: Counter[str] = Counter()
     for order in core.agents.ordered(known.id):
-        jobs[order.job] += order.role == "worker"
+        jobs[plain_id(order.job)] += order.role == "worker"
     return api.MachineView(
         id=known.id,
         state=known.state.value,

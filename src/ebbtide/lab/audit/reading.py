@@ -16,7 +16,7 @@ import msgspec
 
 from .checks import Check
 
-FORMAT = 1
+FORMATS = (1, 2)
 SKEW_S = 0.25  # the most by which two hosts' clocks are taken to differ
 
 Event = dict[str, Any]
@@ -84,8 +84,8 @@ class HistoryFiles:
         if not line.endswith(b"\n"):
             return  # the process was killed before it wrote anything
         head = next(iter(self._decode_intact_lines(path, line)), {})
-        known = head.get("e") == "open" and head.get("format") == FORMAT and isinstance(head.get("role"), str)
-        if self._readable.expect(known, "%s does not begin as a history of format %d", path, FORMAT):
+        known = head.get("e") == "open" and head.get("format") in FORMATS and isinstance(head.get("role"), str)
+        if self._readable.expect(known, "%s does not begin as a history of format %d or %d", path, *FORMATS):
             self.files += 1
             self.by_role[head["role"]].append(File(path, opener, head))
 

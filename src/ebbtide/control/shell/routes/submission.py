@@ -8,6 +8,7 @@ from contextlib import suppress
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
+from ebbtide.base.job_ids import full_id, plain_id
 from ebbtide.base.text import size_text
 from ebbtide.control.core import records
 from ebbtide.control.core.commands import ConflictError, InvalidError, UnknownError
@@ -56,10 +57,11 @@ async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobSta
     if source:
         commands.vet_source(spec, source)
     await _check_room(call, 2 * len(submission.code) + (await _origin_bytes(call, source) if source else 0))
-    upload = await _upload_for(call, submission)
+    upload, owner = await _upload_for(call, submission)
     await call.leader.committed()
-    await call.stored(lambda: put_twice(call.leader.resources.blobs, records.code_key(id, upload), [submission.code]))
-    origin, damage = await _copy_origin(call, submission, source, id, upload) if source else (None, None)
+    code_key = records.code_key(owner, upload)
+    await call.stored(lambda: put_twice(call.leader.resources.blobs, code_key, [submission.code]))
+    origin, damage = await _copy_origin(call, submission, source, owner, upload) if source else (None, None)
 
     def add(now: float) -> api.JobStatus:
         job = commands.submit(now, key, spec, checksum, upload, source, origin)
@@ -97,7 +99,7 @@ async def begin_upload(call: Call) -> Upload:
                 break
         await asyncio.sleep(_TURN_POLL_S)
     await call.leader.committed()
-    marker = f"{records.code_key(job, name)}{FILES_SUFFIX}begun-{secrets.token_hex(8)}"
+    marker = f"{records.code_key(full_id(job, name), name)}{FILES_SUFFIX}begun-{secrets.token_hex(8)}"
     await call.stored(lambda: call.leader.resources.blobs.put(marker, []))
     return Upload(name, store_folder(call), marker)
 
@@ -135,18 +137,19 @@ async def _receive(request: web.Request, buffer: mmap.mmap) -> int:
     return size
 
 
-async def _upload_for(call: Call, submission: api.Submission) -> str:
-    """The upload under which to store the submission's code: the one that holds its large files, or else a new one."""
+async def _upload_for(call: Call, submission: api.Submission) -> tuple[str, str]:
+    """The upload that holds the submission's large files, or else a new one; and the full id that its job will have."""
     job = job_id(call.key)
     if submission.upload is None:
-        return await call.leader.apply(lambda now: call.core.uploads.begin(now, job))
-    if await _keep_open(call, submission.upload) != job:
+        upload = await call.leader.apply(lambda now: call.core.uploads.begin(now, job))
+        return upload, full_id(job, upload)
+    if plain_id(owner := await _keep_open(call, submission.upload)) != job:
         raise InvalidError(f"upload {submission.upload} was begun with another {api.KEY_HEADER}")
-    return submission.upload
+    return submission.upload, owner
 
 
 async def _keep_open(call: Call, upload: str) -> str:
-    """Renews the upload, and returns the id of the job that it is for."""
+    """Renews the upload, and returns the full id of the job that it is for."""
     job = await call.leader.apply(lambda now: call.core.uploads.renew(now, upload))
     if job is None:
         raise UnknownError(
