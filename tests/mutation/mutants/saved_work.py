@@ -136,7 +136,7 @@ MUTANTS = [
         "id-reused-early",
         "A deleted job's id is not used again while a machine may hold the old job",
         ARCHIVE + "a_deleted_jobs_id_is_not_reused_while_a_machine_that_was_cut_off_may_run_it",
-        ("control/core/retention.py", "not self._lingering.remain(job)", "True"),
+        ("control/core/retention.py", "not self._lingering.remain(self._full_id(job))", "True"),
     ),
     mutant(
         "erased-upload-claimed",

@@ -59,7 +59,7 @@ async def checkpoint(call: Call) -> web.Response:
 
 
 async def files(call: Call) -> web.Response:
-    job, refs, blobs = call.job.id, call.job.restorable, call.leader.resources.blobs
+    job, refs, blobs = call.job.full_id, call.job.restorable, call.leader.resources.blobs
 
     def newest() -> StoredFiles:
         losses: list[str] = []
