@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from ebbtide.client import ClientError
-from ebbtide.client.submission import as_file, as_sent, load_job_config
+from ebbtide.client.submission import as_file, check_params, load_job_config
 from ebbtide.cluster import ConfigError
 from ebbtide.examples.heat import Heat
 from tests.conftest import eventually, run_command
@@ -55,7 +55,7 @@ def test_python_submits_a_class_with_numpy_numbers(client):
     with pytest.raises(ConfigError, match="not an instance"):
         client.submit(Heat())
     with pytest.raises(ConfigError, match="not a float32"):
-        as_sent({"dt": np.float32(0.1)})
+        check_params({"dt": np.float32(0.1)})
 
 
 def test_the_list_gives_a_failures_cause_and_its_traceback_the_authors_file(client):

@@ -21,6 +21,7 @@ from ebbtide.cloud.simulated.client import SimulatedProvider
 from ebbtide.cloud.simulated.runner import divide_cpus
 from ebbtide.cloud.simulated.settings import HostSettings, Settings, host_token
 from ebbtide.cloud.spec import SimulatedSpec
+from ebbtide.cluster import deployment
 from ebbtide.lab.replay.collect import collect_history
 from ebbtide.protocol.agent_settings import Bootstrap
 from ebbtide.transport.authority import Authority
@@ -59,14 +60,13 @@ class Bench:
         self._stack.callback(process.terminate)
         return process
 
-    def client(self, deployment="ours", **changes):
-        provider = SimulatedProvider(msgspec.structs.replace(self.spec, **changes), deployment)
+    def client(self, owner="ours", **changes):
+        provider = SimulatedProvider(msgspec.structs.replace(self.spec, **changes), owner)
         self._stack.push_async_callback(provider.close)
         return provider
 
     async def start(self, tls=False, **terms):
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            self.port = free.getsockname()[1]
+        (self.port,) = deployment._free_ports(1)  # the system would give one of its own choice to others meanwhile
         identity = AUTHORITY.issue("cloud") if tls else None
         terms = {"boot_s": (0, 0), "history": str(self.folder / "history"), **terms}
         settings = Settings(

@@ -14,7 +14,7 @@ _RESTARTED = "EBBTIDE_AGENT_RESTARTED"
 
 def _wanted_environment() -> dict[str, str]:
     try:
-        kernels = json.loads(Path(sys.argv[1]).read_bytes())["bootstrap"].get("kernels")
+        kernels = json.loads(Path(sys.argv[1]).read_bytes())["enlistment"].get("kernels")
     except (OSError, ValueError, LookupError, TypeError, AttributeError):  # `run_service` will say what is wrong
         kernels = None
     return (dict(os.environ) if kernels is None else with_kernels(os.environ, kernels)) | ENVIRONMENT

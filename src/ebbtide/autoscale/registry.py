@@ -21,8 +21,11 @@ POLICIES: dict[str, Callable[..., Policy]] = {
 }
 
 
-def make_policy(name: str, options: Mapping[str, float] | None = None) -> Policy:
-    """A policy for one job. Raises ValueError, naming what is wrong."""
+def make_policy(name: str, options: Mapping[str, float] | None = None, *, stored: bool = False) -> Policy:
+    """A policy for one job. Raises ValueError, naming what is wrong.
+
+    The options of a `stored` job are not held to the range for new ones, since an earlier release had none.
+    """
     if name not in POLICIES:
         raise ValueError(f"unknown policy {name!r}; choose from {', '.join(POLICIES)}")
     kind: Any = POLICIES[name]
@@ -36,7 +39,7 @@ def make_policy(name: str, options: Mapping[str, float] | None = None) -> Policy
         if not isinstance(value, int | float) or not math.isfinite(value) or types[key](value) != value:
             wanted = {float: "a finite number", int: "a whole number", bool: "0 or 1"}[types[key]]
             raise ValueError(f"policy {name}: {key} must be {wanted}, not {value!r}")
-        if value and not 1e-9 <= abs(value) <= 1e9:  # or a product or quotient of options could overflow
+        if value and not stored and not 1e-9 <= abs(value) <= 1e9:  # or a product of options could overflow
             raise ValueError(f"policy {name}: {key} must be 0, or from 1e-9 to 1e9 in size, not {value!r}")
         values[key] = types[key](value)
     try:

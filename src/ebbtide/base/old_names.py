@@ -12,6 +12,10 @@ MOVED = {
     "ebbtide.job.calls": "ebbtide.job.engine.collective_calls",
     "ebbtide.job.fiber": "ebbtide.job.engine.fiber",
     "ebbtide.job.messages": "ebbtide.job.engine.point_to_point",
+    # A replayed job is stored with its own file, which imports these. They come before the entry of their package.
+    "ebbtide.job.position": "ebbtide.job.process.position",
+    "ebbtide.workload.pacer": "ebbtide.lab.workload.compute",
+    "ebbtide.workload.spending": "ebbtide.lab.workload.compute",
     "ebbtide.replay": "ebbtide.lab.replay",
     "ebbtide.simulate": "ebbtide.lab.simulate",
     "ebbtide.workload": "ebbtide.lab.workload",

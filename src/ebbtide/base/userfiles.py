@@ -6,32 +6,49 @@ import os
 import shutil
 import signal
 import struct
+import subprocess
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+from ebbtide.base.other_writers import OtherWriters
+
 _TERMINATIONS = (signal.SIGTERM, signal.SIGHUP)
 _WHOLE_FILE = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)  # C's `struct flock`
+# Copies the file whose path is its argument into its standard output, and then removes it.
+_COPY = """
+import os, shutil, sys
+with open(sys.argv[1], "rb") as source, open(1, "wb") as file:
+    shutil.copyfileobj(source, file)
+    file.truncate()
+    os.fsync(1)
+os.unlink(sys.argv[1])
+"""
 
 
 @contextmanager
-def replacing(path: Path | str) -> Iterator[Path]:
+def replacing(path: Path | str, merging: bool = False) -> Iterator[Path]:
     """Yields an empty draft to write in place. It becomes the file at `path` if the block ends without an exception.
 
-    Writers of one path take turns, so the block may read the old file and build on it. A draft outlives its writer
-    only after SIGKILL or a power cut, and the next writer of that path removes it.
+    Writers of one path take turns. With `merging` the block may read the old file and build on it, so the draft is
+    refused if any other program writes to the file. A draft outlives its writer only after SIGKILL or a power cut, and
+    the next writer of that path removes it.
     """
     if os.path.exists(path) and not os.path.isfile(path):  # a pipe or a device, which has no contents to keep
         yield Path(path)
         return
     target = Path(os.path.realpath(path))
-    draft = target.with_name(f".{target.name[:60]}.partial")
+    draft = target.with_name(f".{target.name[:58]}.partial")
+    whole = draft.with_name(f"{draft.name}.whole")
     if target.exists() and not os.access(target, os.W_OK):
         raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), str(path))
-    with exiting_on_termination(), _locked_draft(draft, target) as descriptor:
+    with exiting_on_termination(), _locked_draft(draft, target) as descriptor, ExitStack() as watch:
+        _check_finished(target, whole)
+        if others := watch.enter_context(closing(OtherWriters(target))) if merging else None:
+            others.lock()
         if target.exists():
             with suppress(PermissionError):  # any member can keep the group, but only root another user's ownership
                 os.fchown(descriptor, -1, target.stat().st_gid)
@@ -41,7 +58,11 @@ def replacing(path: Path | str) -> Iterator[Path]:
         yield draft
         os.fsync(descriptor)
         if target.exists() and target.stat().st_nlink > 1:
-            _copy_into(target, draft)
+            if others:
+                others.check()
+            _copy_into(target, draft, whole, descriptor)
+        elif others:
+            others.replace_with(draft)
         else:
             draft.rename(target)
 
@@ -87,20 +108,34 @@ def _is_named(descriptor: int, path: Path) -> bool:
     return False
 
 
-def _copy_into(target: Path, draft: Path) -> None:
-    """A rename would part the file from its other hard links. So this reserves room, and puts off signals, to copy."""
+def _check_finished(target: Path, whole: Path) -> None:
+    """Waits for a copy that has outlived its command, and refuses a file that a crash has left half copied."""
+    with suppress(FileNotFoundError), open(whole, "r+b") as file:
+        fcntl.fcntl(file, fcntl.F_OFD_SETLKW, _WHOLE_FILE)
+        if whole.exists():
+            advice = f"a crash cut the last save short. Its whole contents are in {whole}: copy that here and delete it"
+            raise OSError(errno.EUCLEAN, advice, str(target))
+
+
+def _copy_into(target: Path, draft: Path, whole: Path, lock: int) -> None:
+    """A rename would part the file from its other hard links, so this reserves room and copies.
+
+    The copy is made by a process of its own, which goes on if this one is killed. Until it ends, the new contents are
+    kept in `whole`.
+    """
     deferred: list[int] = []
     deferring = _handling([signal.SIGINT, *_TERMINATIONS], lambda number, _: deferred.append(number))
-    with deferring, open(draft, "rb") as source, open(target, "r+b") as file:
+    with deferring, open(target, "r+b") as file:
         old_size = target.stat().st_size
         try:
             os.posix_fallocate(file.fileno(), 0, draft.stat().st_size or 1)
         except OSError:
             file.truncate(old_size)
             raise
-        shutil.copyfileobj(source, file)
-        file.truncate()
-        os.fsync(file.fileno())
+        draft.rename(whole)
+        command = [sys.executable, "-ISc", _COPY, str(whole)]
+        if subprocess.run(command, stdout=file, pass_fds=[lock], start_new_session=True).returncode:
+            raise OSError(errno.EIO, f"it is half written, and its whole contents are in {whole}", str(target))
     for number in deferred:
         signal.raise_signal(number)
 

@@ -3,10 +3,12 @@
 import importlib
 import os
 import sys
+from typing import Any
 
 import click
 
 from ebbtide.base.tomlfile import ConfigError
+from ebbtide.cli import output
 from ebbtide.client import ClientError, RefusedError
 from ebbtide.cluster import ClusterError
 
@@ -90,6 +92,12 @@ class LazyGroup(click.Group):
         command: click.Command = getattr(importlib.import_module(f"ebbtide.cli.{module}"), function)
         return command
 
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except KeyboardInterrupt:  # for which Click would exit with 1, as if the command had failed
+            sys.exit(output.INTERRUPTED)
+
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
         width = max(map(len, _FUNCTIONS))
         for title, section in COMMANDS.items():
@@ -106,12 +114,13 @@ def cli() -> None:
 
 
 def main() -> None:
+    sys.set_int_max_str_digits(0)  # a job's result may be an integer of any length
     try:
         cli(prog_name="ebbtide")
     except Exception as error:
         if os.environ.get(DEBUG_VARIABLE):
             raise
-        click.echo(f"Error: {_describe(error)}", err=True)
+        output.remark(f"Error: {_describe(error)}")
         mistake = isinstance(error, ConfigError) or (isinstance(error, RefusedError) and error.status == 400)
         sys.exit(2 if mistake else 1)
 

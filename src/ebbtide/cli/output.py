@@ -10,6 +10,7 @@ import click
 import msgspec
 
 NONE = "-"
+INTERRUPTED = 130  # the exit status after Ctrl-C
 LOG_EVERY_S = 15.0  # between two lines of progress, when there is no terminal to draw a bar on
 
 _COLOURS = {
@@ -32,7 +33,7 @@ def one_line(text: str) -> str:
 
 def remark(text: str) -> None:
     """Prints a message for the user on standard error."""
-    click.echo(text, err=True)
+    click.echo(plain(text), err=True)
 
 
 def print_json(value: object) -> None:

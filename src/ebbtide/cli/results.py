@@ -101,8 +101,10 @@ def _iterations(ctx: click.Context, param: click.Parameter, text: str | None) ->
 
 def _fetch_arrays(client: Client, job: str, name: str, iterations: Iterations) -> Any:
     if isinstance(iterations, range | slice):
-        info = client.arrays(job, iterations).get(name)
-        return {number: client.array(job, name, number) for number in (info.iterations if info else [])}
+        if name not in (found := client.arrays(job, iterations)):
+            there = ", ".join(found) or "none"
+            raise ClientError(f"job {job} has saved no array called {name} in those iterations. They have: {there}")
+        return {number: client.array(job, name, number) for number in found[name].iterations}
     return client.array(job, name, iterations)
 
 

@@ -10,6 +10,7 @@ from ebbtide.base.text import size_text
 from ebbtide.cli import output
 from ebbtide.cli.options import job_argument, json_option, with_client
 from ebbtide.client import Client, ClientError, UnreachableError
+from ebbtide.job.spec import JobSpec
 from ebbtide.protocol import api
 
 ENDED_IN_A_TABLE = 1000
@@ -107,6 +108,15 @@ def _cores(job: api.JobSummary) -> str | None:
     return f"{job.workers}, one for each worker" if job.workers else None
 
 
+def _parameters(spec: JobSpec) -> str:
+    params = spec.params
+    if spec.exact_params:
+        from ebbtide.job.params import unpack  # here, since it imports NumPy
+
+        params = unpack(spec)
+    return ", ".join(f"{key}={value!r}" for key, value in params.items())
+
+
 def _print_status(job: api.JobStatus) -> None:
     limits, request = job.limits, job.request
     thresholds = f"lower threshold {output.number(job.lower)}, upper {output.number(job.upper)}"
@@ -122,7 +132,7 @@ def _print_status(job: api.JobStatus) -> None:
             ("Reason", job.reason),
             ("To resume", job.how_to_resume),
             ("Code", f"{job.spec.entry}, {output.count(job.spec.blocks, 'block')}"),
-            ("Parameters", ", ".join(f"{key}={value!r}" for key, value in job.spec.params.items())[:300]),
+            ("Parameters", _parameters(job.spec)[:300]),
             ("From", f"{job.from_job}, iteration {job.origin.iteration}" if job.origin else None),
             ("Policy", f"{job.policy}, allowed stretch {limits.stretch:.2f}"),
             (

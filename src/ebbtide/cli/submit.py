@@ -28,7 +28,6 @@ from ebbtide.cli.status import size
 from ebbtide.client import Client, ClientError
 from ebbtide.protocol import api
 
-INTERRUPTED = 130
 LAST_LOGS_S = 2.0
 RESULT_LINES = 20
 
@@ -135,14 +134,14 @@ def check(target: str, params: dict[str, Any], include: tuple[str, ...], iterati
     With no cluster, runs the job twice: once undisturbed, and once with its blocks repeatedly moved and restored.
     Names the first block and iteration that differ, and then exits with 1.
     """
-    from ebbtide.client.submission import as_file, as_sent, load_job_config
+    from ebbtide.client.submission import as_file, check_params, load_job_config
     from ebbtide.job.check import check as run_check
 
     config = load_job_config(target)
     with _running_user_code(), Bar("Checking") as bar:
         report = run_check(
             as_file(config.target),
-            as_sent(config.params | params),
+            check_params(config.params | params),
             [*config.include, *include],
             iterations,
             lambda done: bar.show(
@@ -172,14 +171,14 @@ def _finish(client: Client, job: api.JobStatus, *, as_json: bool, show_result: b
         output.remark(
             f"{job.id} runs on. Follow it with `ebbtide wait {job.id}`, or end it with `ebbtide cancel {job.id}`."
         )
-        sys.exit(INTERRUPTED)
+        sys.exit(output.INTERRUPTED)
     if as_json:
         output.print_json(job)
     remark_on_files(client, job.id)
     if job.late:
         output.remark(f"{job.id} was {job.late}")
     if job.state != "completed":
-        cause = output.plain((job.error or job.reason).rstrip())
+        cause = (job.error or job.reason).rstrip()
         output.remark(f"{job.id} {job.state} after {output.duration(job.time_s)}" + (f": {cause}" if cause else "."))
         output.remark(f"{job.id}: {job.how_to_resume}")
         sys.exit(1)
@@ -188,7 +187,10 @@ def _finish(client: Client, job: api.JobStatus, *, as_json: bool, show_result: b
         f"{output.count(job.resizes, 'change')} of workers or blocks and {output.count(job.rollbacks, 'rollback')}."
     )
     if show_result and not as_json:
-        show_short_result(client, job.id, RESULT_LINES)
+        try:
+            show_short_result(client, job.id, RESULT_LINES)
+        except ClientError as error:  # the exit status says how the job ended
+            output.remark(f"Its result could not be fetched: {error}. Try `ebbtide result {job.id}`.")
 
 
 def _follow(client: Client, job: api.JobStatus) -> api.JobStatus:

@@ -113,6 +113,7 @@ class Client(DataCalls):
     def submit_config(self, config: "JobConfig", submission_id: str | None = None) -> api.JobStatus:
         """With `from_job`, the job keeps the parameters that `config` leaves out, and a warning lists any changes."""
         from ebbtide.client.submission import compare_params, prepare
+        from ebbtide.job.params import unpack
 
         if config.from_job is None:
             return self.send(prepare(config), submission_id)
@@ -122,8 +123,8 @@ class Client(DataCalls):
             repeated = self.job(api.job_id(submission_id)) if submission_id else None
         source = repeated or self.job(config.from_job)
         config = structs.replace(config, from_job=source.id)
-        job = self.send(prepare(config, source.spec.params), submission_id)
-        if not repeated and (comparison := compare_params(source.spec.params, job.spec.params)):
+        job = self.send(prepare(config, unpack(source.spec)), submission_id)
+        if not repeated and (comparison := compare_params(unpack(source.spec), unpack(job.spec))):
             log.warning("%s", comparison)
         return job
 
@@ -279,6 +280,8 @@ class Client(DataCalls):
         return self._post(f"/v1/teardown?wait={wait_s}&save={save:d}", api.Teardown, wait_s=wait_s)
 
     def metrics(self) -> str:
+        """Those of the leading controller. A standby answers too, but with no figures of jobs or machines."""
+        self.pool()
         return self._transport.request("GET", "/metrics", None, None).decode()
 
     def health(self, address: str, timeout_s: float = 1.0) -> api.Health | None:

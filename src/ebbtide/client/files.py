@@ -3,14 +3,14 @@
 A value here may hold a `TiledArray` wherever it could hold a NumPy array.
 """
 
-import fcntl
+import math
 import os
 import shutil
 import threading
 import zipfile
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
-from functools import partial
+from contextlib import contextmanager, suppress
+from functools import lru_cache, partial
 from itertools import accumulate
 from pathlib import Path
 from types import SimpleNamespace
@@ -21,14 +21,17 @@ from numpy.typing import NDArray
 
 from ebbtide.base.userfiles import replacing
 from ebbtide.client.errors import ClientError
+from ebbtide.job.api import JobError
+from ebbtide.job.casting import fits
 from ebbtide.job.inputs import HDF5_SUFFIXES, import_h5py
+from ebbtide.job.numerics import array_bytes
 from ebbtide.job.tiles import Box, TiledArray, as_slices, slabs, view, whole
 from ebbtide.store.chunks import in_background
 
 SUFFIXES = (".npy", ".npz", *HDF5_SUFFIXES)
 FLUSH_EVERY_S = 0.05
 _LIST_MARK = "ebbtide_list_length"  # the attribute of an HDF5 group that stands for a list
-_EXACT_INTS = 1 << 53  # a float64 holds every integer up to this
+_HELD_BYTES = 1024  # a larger part of an emitted value is read again when it is written
 
 
 class _Column(NamedTuple):
@@ -59,9 +62,9 @@ def drafting(path: Path) -> Iterator[Callable[[Any], Path]]:
         return path
 
     try:
-        with replacing(path) as draft, _flushing(draft):
+        with replacing(path, merging=path.suffix in HDF5_SUFFIXES) as draft, _flushing(draft):
             yield write
-    except (OSError, RuntimeError) as error:  # h5py raises either
+    except (OSError, RuntimeError, JobError) as error:  # h5py raises either of the first two
         raise ClientError(f"cannot write {path}: {error}") from None
 
 
@@ -82,6 +85,35 @@ def _flushing(path: Path) -> Iterator[None]:
         finally:
             done.set()
             thread.join()
+
+
+class Rereader:
+    """Drops the large parts of values that are to be saved together, so that they are never all in memory."""
+
+    def __init__(self) -> None:
+        self._bytes_of = lru_cache(2)(self._read)
+
+    def lightened(self, value: Any, load: Callable[[], Any], path: tuple[Any, ...] = ()) -> Any:
+        """The value, with a `TiledArray` for each large part that one array can hold. `load` gives the value again."""
+        value = vars(value) if isinstance(value, SimpleNamespace) else value
+        if isinstance(value, dict):
+            return {key: self.lightened(item, load, (*path, key)) for key, item in value.items()}
+        if not _holds_tiles(value) and (column := _column(value)):
+            if math.prod(column.shape) * column.dtype.itemsize <= _HELD_BYTES:
+                return value
+            return TiledArray.stored_whole(
+                column.shape, column.dtype, lambda offset, length: self._bytes_of(load, path)[offset : offset + length]
+            )
+        if isinstance(value, list | tuple):
+            return type(value)(self.lightened(item, load, (*path, at)) for at, item in enumerate(value))
+        return value
+
+    @staticmethod
+    def _read(load: Callable[[], Any], path: tuple[Any, ...]) -> memoryview:
+        value = load()
+        for key in path:
+            value = (vars(value) if isinstance(value, SimpleNamespace) else value)[key]
+        return array_bytes(np.asarray(value), False)
 
 
 def _leaves(names: tuple[str, ...], value: Any) -> Iterator[tuple[tuple[str, ...], Any]]:
@@ -139,11 +171,11 @@ def _is_exact(value: Any, dtype: np.dtype[Any]) -> bool:
         return all(_is_exact(item, dtype) for item in value)
     if isinstance(value, str | bytes) and value and not ord(value[-1:]):
         return False  # NumPy takes zeros at the end for padding
-    array = value if isinstance(value, TiledArray) else np.asarray(value)
-    kinds = array.dtype.kind + dtype.kind
-    if kinds in ("if", "uf", "ic", "uc") and array.dtype.itemsize == 8:
-        return isinstance(array, np.ndarray) and bool(((array >= -_EXACT_INTS) & (array <= _EXACT_INTS)).all())
-    return set(kinds) <= set("biufc") or kinds in ("SS", "UU") or np.can_cast(array.dtype, dtype, "equiv")
+    if not isinstance(value, TiledArray):
+        return fits(np.asarray(value), dtype)
+    if value.dtype.kind == dtype.kind and dtype.kind in "SU":  # promotion only lengthens text
+        return True
+    return value.dtype == dtype or all(fits(array, dtype) for _, array in _promoted(value).slabs())
 
 
 def _holds_tiles(value: Any) -> bool:
@@ -183,19 +215,14 @@ def _write_npy(file: IO[bytes], name: str, leaf: Any) -> None:
 def _write_hdf5(path: Path, draft: Path, value: Any) -> None:
     """Adds the value to a copy of the old file, if that is an HDF5 file."""
     h5py = import_h5py()
-    with ExitStack() as files:
-        if merges := path.is_file() and h5py.is_hdf5(path):
-            try:  # the lock that HDF5 takes to read a file
-                fcntl.flock(files.enter_context(open(path, "rb")), fcntl.LOCK_SH | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise ClientError(f"cannot write {path}: a program has it open for writing") from None
-            shutil.copyfile(path, draft)
-        access = h5py.h5p.create(h5py.h5p.FILE_ACCESS)
-        access.set_libver_bounds(h5py.h5f.LIBVER_EARLIEST, h5py.h5f.LIBVER_LATEST)  # as `h5py.File` does
-        access.set_file_locking(False, True)  # the draft is locked already
-        access.set_sieve_buf_size(0)  # or small writes wait for a destructor, which ignores a full disk or crashes
-        start, flags = (h5py.h5f.open, h5py.h5f.ACC_RDWR) if merges else (h5py.h5f.create, h5py.h5f.ACC_TRUNC)
-        file = files.enter_context(h5py.File(start(bytes(draft), flags, fapl=access)))
+    if merges := path.is_file() and h5py.is_hdf5(path):
+        shutil.copyfile(path, draft)
+    access = h5py.h5p.create(h5py.h5p.FILE_ACCESS)
+    access.set_libver_bounds(h5py.h5f.LIBVER_EARLIEST, h5py.h5f.LIBVER_LATEST)  # as `h5py.File` does
+    access.set_file_locking(False, True)  # the draft is locked already
+    access.set_sieve_buf_size(0)  # or small writes wait for a destructor, which ignores a full disk or crashes
+    start, flags = (h5py.h5f.open, h5py.h5f.ACC_RDWR) if merges else (h5py.h5f.create, h5py.h5f.ACC_TRUNC)
+    with h5py.File(start(bytes(draft), flags, fapl=access)) as file:
         leaves = _named_leaves((), value, "/")
         for name in leaves:
             _make_room(file, name, path)

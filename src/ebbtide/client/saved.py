@@ -220,7 +220,13 @@ def _result_to_save(path: Path, published: Published) -> Any:
 
 
 def _outputs_to_save(path: Path, iterations: Iterations, published: Published) -> Any:
-    outlines = _each(published, iterations, lambda record: record.value.outline(published.tolerant_reader(record)))
+    rereader = files.Rereader()
+
+    def outline(record: Record) -> Any:
+        load = partial(record.value.outline, published.tolerant_reader(record))
+        return rereader.lightened(load(), load)
+
+    outlines = _each(published, iterations, outline)
     columns = {
         "iteration": [record.iteration for record, _ in outlines],
         "block": [record.block for record, _ in outlines],

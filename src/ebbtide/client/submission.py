@@ -7,16 +7,15 @@ import sys
 from pathlib import Path
 from typing import Annotated, Any
 
-import msgspec
-import numpy as np
 from msgspec import Meta, Struct, structs
 
 from ebbtide.autoscale.registry import DEFAULT_POLICY
 from ebbtide.base.tomlfile import ConfigError, check_finite, from_table, read_toml
 from ebbtide.client.upload import with_files
-from ebbtide.job.api import Job
+from ebbtide.job.api import Job, JobError
 from ebbtide.job.loading import first_build
 from ebbtide.job.loading.program import PACKAGE_MARK, split_target
+from ebbtide.job.params import pack, same
 from ebbtide.job.spec import MAX_WORKERS, JobSpec, Limits, Variables
 from ebbtide.protocol import api
 
@@ -68,20 +67,14 @@ def as_target(job: str | type[Job]) -> str:
         raise ConfigError(f"{job.__name__} is not defined in a file, so it cannot be shipped; move it to one") from None
 
 
-def _plain(value: object) -> object:
-    """A float32 or an array would arrive as something that computes differently, so they are not converted."""
-    if isinstance(value, np.integer | np.bool_ | np.float64):
-        return value.item()
-    raise TypeError(f"not a {type(value).__name__}")
-
-
-def as_sent(params: dict[str, Any]) -> dict[str, Any]:
-    """The parameters as the cluster will see them, so that a job built here is the job that runs there."""
+def check_params(params: dict[str, Any]) -> dict[str, Any]:
+    """Returns the parameters, once it is known that they would reach the job as they are."""
     check_finite(params, "params")
     try:
-        return msgspec.json.decode(msgspec.json.encode(params, enc_hook=_plain), type=dict[str, Any])
-    except (TypeError, msgspec.MsgspecError) as error:
-        raise ConfigError(f"`params` may hold numbers, text, booleans, lists and tables: {error}") from None
+        pack(params)
+    except JobError as error:
+        raise ConfigError(str(error)) from None
+    return params
 
 
 def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> api.Submission:
@@ -92,15 +85,17 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
     config = from_table(structs.asdict(config), JobConfig)
     if config.keep_iterating is not None and config.from_job is None:
         raise ConfigError("--keep-iterating and --result-only (`keep_iterating`) need --from (`from_job`)")
-    params = (saved_params or {}) | as_sent(config.params)
+    params = (saved_params or {}) | check_params(config.params)
     chosen, built = first_build.build(
         as_file(config.target), config.include, params, params.keys() - config.params.keys()
     )
     entry, blocks = chosen.entry, built.blocks
+    shown, exact = pack({key: params[key] for key in built.params})
     spec = JobSpec(
         name=entry.rpartition(":")[2].lower() if config.name is None else config.name,
         entry=entry,
-        params={key: params[key] for key in built.params},
+        params=shown,
+        exact_params=exact,
         blocks=blocks,
         limits=_limits(config, blocks),
         policy=config.policy or DEFAULT_POLICY,
@@ -112,10 +107,10 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
 
 def compare_params(old: dict[str, Any], new: dict[str, Any]) -> str:
     """Says which parameters a job keeps from the job that it starts from, and which differ."""
-    same = [key for key in new if key in old and old[key] == new[key]]
-    before = {key: f"{old[key]!r:.60}" if key in old else "not set" for key in new if key not in same}
+    kept = [key for key in new if key in old and same(old[key], new[key])]
+    before = {key: f"{old[key]!r:.60}" if key in old else "not set" for key in new if key not in kept}
     lists = {
-        "kept": [f"{key}={new[key]!r:.60}" for key in same],
+        "kept": [f"{key}={new[key]!r:.60}" for key in kept],
         "changed": [f"{key}={new[key]!r:.60} (was {text})" for key, text in before.items()],
         "dropped, as the new code does not take them": [f"{key}={old[key]!r:.60}" for key in old if key not in new],
     }

@@ -6,7 +6,7 @@ the job was built, and on a machine an `Input` reads from the store instead. `So
 
 import os
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
@@ -15,11 +15,12 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from ebbtide.job import input_relay
 from ebbtide.job.api import JobError
 from ebbtide.job.tiles import Box, as_slices, read_index, shape_of
 
 HDF5_SUFFIXES = (".h5", ".hdf5")
-_IN_JOB = "<job>/"  # stands for the top of the job's files, which is at another path on each machine
+_HERE = "<here>/"  # stands for the folder of the job's own file, which is at another path on each machine
 
 
 class Opened(NamedTuple):
@@ -51,7 +52,7 @@ class Input:
     """
 
     def __init__(self, path: str | os.PathLike[str], dataset: str | None = None) -> None:
-        self.shape, self.dtype, self._read = _source.open(os.fspath(path), dataset)
+        self.shape, self.dtype, self._read = _open(os.fspath(path), dataset)
 
     def __len__(self) -> int:
         return self.shape[0]
@@ -63,38 +64,46 @@ class Input:
         return np.asarray(self[...], dtype)
 
 
-def portable_name(path: str, tops: Sequence[Path]) -> str:
-    """A name for the path that is the same wherever the job runs. `tops` are folders that hold the job's files."""
-    for top in tops:
-        if os.path.isabs(path) and Path(os.path.abspath(path)).is_relative_to(top):
-            return _IN_JOB + os.path.relpath(path, top)
-    return os.path.normpath(path)
+def portable_names(path: str, home: Path, mark: str = _HERE) -> list[str]:
+    """Names for the path, of which one is the same wherever the job runs. `home` is the folder of the job's file.
+
+    An absolute path may be written out in the job, or may start from `__file__`.
+    """
+    homes = (home, home.resolve()) if os.path.isabs(path) else ()
+    return [*dict.fromkeys([os.path.normpath(path), *(mark + os.path.relpath(path, one) for one in homes)])]
 
 
 class LocalFiles:
     """Opens inputs on the user's computer, and notes in `opened` which they were.
 
-    A relative path is looked for in each of `folders`. `tops` holds the top folder of the job's files, and then those
-    of any copies of them that the job may be loaded from.
+    A relative path is looked for in each of `folders`. The first of them is that of the job's own file.
     """
 
-    def __init__(self, folders: Sequence[Path] = (Path(),), tops: Sequence[Path] = ()) -> None:
-        self._folders, self._tops = folders, tops
+    def __init__(self, folders: Sequence[Path] = (Path(),)) -> None:
+        self._folders = folders
         self.opened: dict[InputFile, None] = {}
 
     def open(self, path: str, dataset: str | None) -> Opened:
-        name = portable_name(path, self._tops)
-        if name.startswith(_IN_JOB):
-            places = [self._tops[0] / name.removeprefix(_IN_JOB)]
-        else:
-            places = [folder / path for folder in self._folders]
+        places = [folder / path for folder in self._folders]
         file = next((place.absolute() for place in places if place.is_file()), None)
         if file is None:
             raise JobError(f"there is no input file {' or '.join(dict.fromkeys(map(os.path.abspath, places)))}")
         with open_array(file, dataset) as array:
             shape, dtype = tuple(array.shape), array.dtype
-        self.opened[InputFile(str(file), dataset, tuple({name: None, os.path.normpath(path): None}))] = None
+        self.opened[InputFile(str(file), dataset, tuple(portable_names(path, self._folders[0])))] = None
         return Opened(shape, dtype, partial(_read_file, file, dataset))
+
+
+class FilesBesideOriginal(LocalFiles):
+    """Opens inputs for a job that runs from a copy of its folder, `home`. `known` are those that its original made."""
+
+    def __init__(self, folders: Sequence[Path], home: Path, known: Sequence[InputFile]) -> None:
+        super().__init__(folders)
+        self._home, self._paths = home, {name: one.path for one in known for name in one.names}
+
+    def open(self, path: str, dataset: str | None) -> Opened:
+        names = portable_names(path, self._home)
+        return super().open(next((self._paths[name] for name in names if name in self._paths), path), dataset)
 
 
 @contextmanager
@@ -147,10 +156,44 @@ def read_box(array: Any, box: Box) -> NDArray[Any]:
     return elements
 
 
-_source: Source = LocalFiles()
+class _Reader:
+    """Reads an input. A copy of it in another process, made by a fork or by pickling, asks the job's own process."""
+
+    def __init__(self, path: str, dataset: str | None, read: Callable[[Box], NDArray[Any]] | None = None) -> None:
+        self._input, self._read, self._pid = (path, dataset), read, os.getpid()
+
+    def __call__(self, box: Box) -> NDArray[Any]:
+        if self._read and self._pid == os.getpid():
+            return self._read(box)
+        array: NDArray[Any] = input_relay.ask(*self._input, box)
+        return array
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _Reader, self._input
 
 
-def use_source(source: Source) -> None:
-    """Makes this process open its inputs from `source`."""
+_source: tuple[Source, int] | None = None  # with the process that uses it
+
+
+def use_source(source: Source, relayed: bool = True) -> None:
+    """Makes this process open its inputs from `source`. If `relayed`, so do the processes that it starts."""
     global _source
-    _source = source
+    _source = source, os.getpid()
+
+    def answer(path: str, dataset: str | None, box: Box | None) -> Any:
+        opened = source.open(path, dataset)
+        return opened[:2] if box is None else opened.read(box)
+
+    if relayed:
+        input_relay.serve(answer)
+
+
+def _open(path: str, dataset: str | None) -> Opened:
+    if _source and _source[1] == os.getpid():
+        shape, dtype, read = _source[0].open(path, dataset)
+        return Opened(shape, dtype, _Reader(path, dataset, read))
+    if input_relay.is_served():
+        with suppress(JobError):  # it is no input of the job's, but may be a file that the job has written
+            shape, dtype = input_relay.ask(path, dataset, None)
+            return Opened(shape, dtype, _Reader(path, dataset))
+    return LocalFiles().open(path, dataset)

@@ -29,13 +29,14 @@ class JobSpec(Struct, frozen=True):
 
     name: str
     entry: str  # "file.py:Class", inside the job's code bundle
-    params: dict[str, Any]  # keyword arguments of the class
+    params: dict[str, Any]  # keyword arguments of the class, as JSON shows them
     blocks: int
     limits: Limits
     policy: str
     policy_options: dict[str, float] = {}
     stall_s: float = 600.0  # an iteration that takes longer than this counts as hung
     variables: Variables = "changed"  # if it starts from another job
+    exact_params: dict[str, bytes] = {}  # those of `params` that JSON changes: see `job/params.py`
 
 
 class CheckpointRef(Struct, frozen=True):

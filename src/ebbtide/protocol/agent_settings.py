@@ -5,7 +5,7 @@ The file holds the machine's credentials.
 
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from ebbtide.protocol.control import ABANDONED_S
 from ebbtide.transport.identity import Identity
@@ -43,7 +43,7 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     host: str  # tasks listen here, and other machines dial it
     slots: Annotated[int, Meta(ge=1)]
     directory: str  # the machine's own scratch space
-    bootstrap: Bootstrap
+    bootstrap: Bootstrap = field(name="enlistment")
     memory_bytes: int | None = None  # for all slots together; by default, the host's
     # The CPUs that are this machine's alone. The agent and all that it starts are confined to them. None: shared CPUs.
     cpus: Annotated[list[int], Meta(min_length=1)] | None = None

@@ -8,8 +8,9 @@ from typing import Any
 from numpy.typing import NDArray
 
 from ebbtide.arithmetic.libraries import imports
+from ebbtide.job import params
 from ebbtide.job.api import JobError
-from ebbtide.job.inputs import Opened, portable_name, use_source
+from ebbtide.job.inputs import Opened, portable_names, use_source
 from ebbtide.job.loading.program import Program
 from ebbtide.job.mpi_guard import refuse_mpi
 from ebbtide.job.numerics import build_dtype
@@ -22,27 +23,35 @@ from ebbtide.store.chunks import ChunkReader
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.transport.network import Network
 
+_TOP = "<job>/"  # up to 0.4.0, a job's inputs were named from the top of its files
+
 
 def build_job(launch: LaunchSpec, network: Network, folder: Path) -> ProgramRanks:
     """Imports and builds the job from this process's own copy of its files. Raises JobError."""
     spec = launch.spec
     refuse_mpi()
-    use_source(StoredInputs(launch, network, folder))
+    program = Program(folder, spec.entry)
+    inputs = StoredInputs(launch, network, folder, program.file.parent)
+    use_source(inputs, relayed=bool(inputs.by_name))
     imports.start()
-    return ProgramRanks(Program(folder, spec.entry).__enter__(), spec.params, spec.blocks)
+    return ProgramRanks(program.__enter__(), params.unpack(spec), spec.blocks)
 
 
 class StoredInputs:
-    """The `Source` that reads a job's inputs from the store. `folder` is this process's copy of the job's files."""
+    """The `Source` that reads a job's inputs from the store.
 
-    def __init__(self, launch: LaunchSpec, network: Network, folder: Path) -> None:
-        self._code_key, self._folder = launch.code_key, folder
+    `folder` is this process's copy of the job's files, and `home` is the folder within it that has the job's own file.
+    """
+
+    def __init__(self, launch: LaunchSpec, network: Network, folder: Path, home: Path) -> None:
+        self._code_key, self._folder, self._home = launch.code_key, folder, home
         self._reader = ChunkReader(RetryingStore(launch.blobs, network, self._note_trouble))
-        self._inputs = {(name, one.dataset): one for one in read_bundle_index(folder).inputs for name in one.names}
+        self.by_name = {(name, one.dataset): one for one in read_bundle_index(folder).inputs for name in one.names}
         self._trouble: str | None = None
 
     def open(self, path: str, dataset: str | None) -> Opened:
-        stored = self._inputs.get((portable_name(path, [self._folder, self._folder.resolve()]), dataset))
+        names = [*portable_names(path, self._home), *portable_names(path, self._folder, _TOP)]
+        stored = next((self.by_name[name, dataset] for name in names if (name, dataset) in self.by_name), None)
         if stored is None:
             raise JobError(
                 f"the input {path} was not uploaded. Make every ebbtide.Input in the job's constructor, "

@@ -19,7 +19,7 @@ AFTER_REBOOT = "/var/lib/cloud/scripts/per-boot/ebbtide-power-off"
 class GuestSettings(msgspec.Struct, frozen=True, kw_only=True):
     """For `python -m ebbtide.cloud.ec2.guest`. It travels as user data, so it holds no key to the cloud."""
 
-    bootstrap: Bootstrap
+    bootstrap: Bootstrap = msgspec.field(name="enlistment")
     slots: int
     directory: str
     metadata_url: str

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import msgspec
 from aiohttp import ClientWebSocketResponse, web
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from ebbtide.cloud.simulated.inventory import CloudMachine
 from ebbtide.protocol.agent_settings import Bootstrap
@@ -24,7 +24,7 @@ class Launch(Struct):
 
     token: Annotated[str, Meta(min_length=1, max_length=64)]
     count: Count
-    bootstrap: Bootstrap
+    bootstrap: Bootstrap = field(name="enlistment")
 
 
 class Terminate(Struct):
@@ -160,7 +160,7 @@ class Boot(Struct, frozen=True):
     id: Name
     slots: Count
     launched_at: float  # Unix time
-    bootstrap: Bootstrap
+    bootstrap: Bootstrap = field(name="enlistment")
 
 
 class Wanted(Struct, tag=True):

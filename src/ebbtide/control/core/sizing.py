@@ -16,7 +16,7 @@ class Sizing:
     """Runs one job's policy, and keeps its last input and output. Nothing here is recorded."""
 
     def __init__(self, spec: JobSpec) -> None:
-        self.policy = make_policy(spec.policy, spec.policy_options)
+        self.policy = make_policy(spec.policy, spec.policy_options, stored=True)
         self.load: Load | None = None
         self.recommendation: Recommendation | None = None
         self.resize_reason: str | None = None  # the policy's, from when it first asked for a size that is yet to come

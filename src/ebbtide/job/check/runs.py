@@ -24,7 +24,7 @@ from ebbtide.job.api import JobError
 from ebbtide.job.check.advice import advise
 from ebbtide.job.engine.collectives import when
 from ebbtide.job.engine.core import Engine, HeldBlock, Stage
-from ebbtide.job.inputs import LocalFiles, use_source
+from ebbtide.job.inputs import FilesBesideOriginal, InputFile, use_source
 from ebbtide.job.loading import first_build, project, shipping
 from ebbtide.job.loading.program import Program
 from ebbtide.job.mpi_guard import refuse_mpi
@@ -67,6 +67,7 @@ class _Segment:
     shipped: Path
     chosen: project.Plan
     params: dict[str, Any]
+    inputs: list[InputFile]
     blocks: int
     end: float  # sooner, if the job stops
     for_s: float = float("inf")  # or if this time has passed
@@ -95,8 +96,9 @@ class _Run:
         refuse_mpi()
         chosen, folder = segment.chosen, Path(tempfile.mkdtemp(dir=segment.shipped.parent))
         shipping.copy_for_one_process(segment.shipped, folder)
-        use_source(LocalFiles([chosen.file.parent, Path.cwd()], [chosen.root, folder]))
-        ranks = ProgramRanks(Program(folder, chosen.entry).__enter__(), segment.params, segment.blocks)
+        program = Program(folder, chosen.entry)
+        use_source(FilesBesideOriginal([chosen.file.parent, Path.cwd()], program.file.parent, segment.inputs))
+        ranks = ProgramRanks(program.__enter__(), segment.params, segment.blocks)
         self.advice, blocks = advise(ranks.job), range(segment.blocks)
         workers = range(min(WORKERS, segment.blocks))
         shares = [blocks] if segment.expected is None else [blocks[one :: len(workers)][::-1] for one in workers][::-1]
@@ -223,9 +225,8 @@ def check(
         def in_fresh_process(run: Callable[[_Segment, fresh.Progress], _Outcome], segment: _Segment) -> _Outcome:
             return fresh.call(partial(run, segment), rf"{re.escape(scratch)}/[^/]+", progress)
 
-        whole = _Segment(
-            shipped, chosen, values.loads(values.dumps(dict(params or {}))), built.blocks, iterations or float("inf")
-        )
+        as_sent = values.loads(values.dumps(dict(params or {})))
+        whole = _Segment(shipped, chosen, as_sent, built.inputs, built.blocks, iterations or float("inf"))
         plain = in_fresh_process(
             _run, replace(whole, end=DEFAULT_ITERATIONS, for_s=DEFAULT_S) if iterations is None else whole
         )

@@ -47,7 +47,7 @@ def _build_here(
     refuse_mpi()
     users_folder = Path.cwd()
     program = Program(root, entry, unshipped).__enter__()
-    files = LocalFiles([Path.cwd(), users_folder], [root])
+    files = LocalFiles([program.file.parent, users_folder])
     use_source(files)
     path_before, modules_before = set(sys.path), set(sys.modules)
     blocks = program.build(params, optional).blocks

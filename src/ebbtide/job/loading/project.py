@@ -11,6 +11,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from ebbtide.base.cluster_files import ClusterFiles
 from ebbtide.job.api import JobError
 from ebbtide.job.loading.program import PACKAGE_MARK, find_installed, split_target
 
@@ -139,7 +140,8 @@ def _holds(found: Path, module: str) -> bool:
 def _gather(main: Path, package_root: Path | None, patterns: list[str], seen: SeenImports) -> set[Path]:
     home = package_root or main.parent
     folders = [home, main.parent, *map(Path, seen.folders)]
-    wanted = [main, *(path for pattern in patterns for path in _match(pattern, [main.parent], home))]
+    private = ClusterFiles(home)
+    wanted = [main, *(path for pattern in patterns for path in _match(pattern, [main.parent], home, private))]
     if package_root and ((own := home / main.relative_to(home).parts[0]) / "__init__.py").is_file():
         wanted.append(own)
     modules, searched = list(seen.modules), {"ebbtide"}
@@ -148,7 +150,7 @@ def _gather(main: Path, package_root: Path | None, patterns: list[str], seen: Se
         for top in {module.partition(".")[0] for module in modules} - searched:
             searched.add(top)
             wanted += [found for folder in folders if (found := _find_module(top, [folder]))]
-        files, wanted, modules = {file for path in wanted for file in _files(path)} - chosen, [], []
+        files, wanted, modules = {file for path in wanted for file in _files(path, private)} - chosen, [], []
         chosen |= files
         for file in files:
             try:
@@ -156,18 +158,21 @@ def _gather(main: Path, package_root: Path | None, patterns: list[str], seen: Se
             except (SyntaxError, ValueError):  # if the job imports this file, Python reports the mistake
                 continue
             modules += needs.modules
-            wanted += [path for item in needs.patterns for path in _match(item, [main.parent, file.parent], home)]
+            for pattern in needs.patterns:
+                wanted += _match(pattern, [main.parent, file.parent], home, private)
             if package_root and needs.levels and file.is_relative_to(home):
                 modules.append(file.relative_to(home).parts[0])
     return chosen
 
 
-def _match(pattern: str, folders: Sequence[Path], home: Path) -> list[Path]:
+def _match(pattern: str, folders: Sequence[Path], home: Path, private: ClusterFiles) -> list[Path]:
     """What the pattern matches in the first of the folders where it matches anything."""
     if not Path(os.path.abspath(folders[0] / pattern)).is_relative_to(home):
         raise JobError(f"cannot ship {pattern}: it is outside the job's folder, {home}")
     for folder in folders:
         path = Path(os.path.abspath(folder / pattern))
+        if path.exists() and path in private:
+            raise JobError(f"cannot ship {pattern}: it belongs to a cluster, whose files hold its secrets")
         if path.is_relative_to(home) and (
             found := [path] if path.exists() else [*home.glob(str(path.relative_to(home)))]
         ):
@@ -175,11 +180,13 @@ def _match(pattern: str, folders: Sequence[Path], home: Path) -> list[Path]:
     raise JobError(f"cannot ship {pattern}: nothing in {folders[0]} matches it")
 
 
-def _files(path: Path) -> Iterator[Path]:
-    """The file itself, or the files in a folder, less caches and hidden ones."""
+def _files(path: Path, private: ClusterFiles) -> Iterator[Path]:
+    """The file itself, or the files in a folder, less caches and hidden ones. A cluster's files are always left out."""
+    if path in private:
+        return
     if path.is_file():
         yield path
     elif path.is_dir():
         for child in path.iterdir():
             if not child.name.startswith(".") and child.name != "__pycache__":
-                yield from _files(child)
+                yield from _files(child, private)

@@ -68,3 +68,6 @@ class ComputeSpender:
     def spend(self, cost_s: float, since: float) -> None:
         for _ in range(round(cost_s * self._slowdown[0] / self._speed * UNITS_A_SECOND)):
             self._unit()
+
+
+Pacer, Computer = SleepSpender, ComputeSpender  # as the files of stored jobs import them

@@ -1,0 +1,55 @@
+"""Carries a job's parameters to its workers exactly.
+
+`JobSpec.params` is JSON, which has no tuples, bytes, NumPy numbers or keys other than text. A parameter that JSON would
+change is also encoded as a job's value, in `JobSpec.exact_params`.
+"""
+
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from ebbtide.job import values
+from ebbtide.job.api import JobError
+from ebbtide.job.spec import JobSpec
+
+
+def pack(params: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, bytes]]:
+    """The `params` and `exact_params` of a spec. Raises JobError, naming a parameter that would arrive changed."""
+    shown, exact = {}, {}
+    for key, value in params.items():
+        if type(key) is not str:
+            raise JobError(f"the name of a parameter must be text, not {key!r}")
+        encoded = values.dumps(value, f"the parameter {key}")
+        try:
+            shown[key] = _as_json(value)
+        except (TypeError, msgspec.MsgspecError) as error:
+            raise JobError(f"the parameter {key} may hold numbers, text, booleans, lists and tables: {error}") from None
+        if values.dumps(shown[key]) != encoded:
+            exact[key] = encoded
+    return shown, exact
+
+
+def unpack(spec: JobSpec) -> dict[str, Any]:
+    """The keyword arguments of the job's class. `params` decides, if a caller of the API has edited only that."""
+    exact = {key: values.loads(encoded) for key, encoded in spec.exact_params.items()}
+    return {
+        key: exact[key] if key in exact and same(_as_json(exact[key]), shown) else shown
+        for key, shown in spec.params.items()
+    }
+
+
+def same(one: Any, other: Any) -> bool:
+    """Unlike `==`, this tells 1 from 1.0."""
+    return values.dumps(one) == values.dumps(other)
+
+
+def _as_json(value: Any) -> Any:
+    return msgspec.json.decode(msgspec.json.encode(value, enc_hook=_plain))
+
+
+def _plain(value: object) -> object:
+    if isinstance(value, np.integer | np.bool_ | np.float64):
+        return value.item()
+    raise TypeError(f"not a {type(value).__name__}")

@@ -1,0 +1,60 @@
+"""An `Input` works in the processes that a job starts, and by a path that starts from `__file__`."""
+
+import numpy as np
+import pytest
+
+from ebbtide.job.check import check
+from tests.job.test_shipping import write
+
+JOB = """
+import multiprocessing, sys
+from pathlib import Path
+import ebbtide
+
+HERE = Path(__file__).parent
+sys.path.append(str(HERE.parent / "lib"))
+import squares
+
+AT_IMPORT = ebbtide.Input(HERE / "field.npy")
+
+def from_global(at):
+    return squares.of(AT_IMPORT, at)
+
+class Squares(ebbtide.Job):
+    blocks = 1
+
+    def __init__(self):
+        self.above = ebbtide.Input(HERE.parent / "field.npy")
+
+    def setup(self, block):
+        return []
+
+    def step(self, block, state):
+        for method in ("spawn", "fork"):
+            with multiprocessing.get_context(method).Pool(1) as pool:
+                state += [pool.apply(from_global, [2]), pool.apply(squares.of, [self.above, 2])]
+        return True
+
+    def result(self, block, state):
+        return state
+"""
+
+
+@pytest.fixture
+def target(tmp_path):
+    write(tmp_path, {"src/job.py": JOB, "lib/squares.py": "def of(field, at): return float(field[at]) ** 2"})
+    np.save(tmp_path / "src/field.npy", np.arange(4.0))
+    np.save(tmp_path / "field.npy", 10 * np.arange(4.0))
+    return f"{tmp_path}/src/job.py:Squares"
+
+
+def test_on_a_cluster(target, client, tmp_path):
+    job = client.submit(target, stall_s=60)
+    for file in ("src/field.npy", "field.npy"):
+        (tmp_path / file).unlink()
+    assert client.wait(job.id, 100).state == "completed", client.job(job.id).error
+    assert client.result(job.id) == [4, 400, 4, 400]
+
+
+def test_in_check(target):
+    assert check(target).ok
