@@ -10,6 +10,8 @@ it. A block that moves is built again on its new worker, and its saved variables
     context     what the blocks of a process take turns with: modules, global generators, environment, loggers
     settings    the streams, loggers and warning filters that a hook has changed
     temporary   the block's temporary folder
+    background  waits for the job's threads and pools; `writers` flushes its files, and `hdf5_flags` mends their copies
+    rewriting   what happens to the files that a build writes again
     native      the static variables of the job's own compiled libraries
     objects     sorts Python objects by how they can be saved; `resources` deals with files, pools and the like
     inventory   notes what a build has made; `saving` and `restoring` carry the variables from one build to another

@@ -15,7 +15,7 @@ import pickle
 import signal
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 from types import CellType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
@@ -24,7 +24,18 @@ import numpy as np
 
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.loading.user_code import is_own_installation, is_users_file
-from ebbtide.job.ranks import construction, effects, inventory, memos, native, objects, resources, sets, sharing
+from ebbtide.job.ranks import (
+    construction,
+    effects,
+    inventory,
+    memos,
+    native,
+    objects,
+    resources,
+    rewriting,
+    sets,
+    sharing,
+)
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.objects import Kind
 from ebbtide.job.ranks.rank import Rank, Ranks, adapt_libraries
@@ -294,7 +305,7 @@ class ClonedRanks(Ranks):
         patches = [
             one for one in patches if self._per_rank is not None and (one[0] is not one[1] or id(one[0]) in swapped)
         ]
-        with rank.entered(), resources.keeping_files([]):
+        with rank.entered(), closing(rewriting.Rewrites()) as rewrites, rewrites.in_force():
             for obj, _, undo, _ in patches:
                 effects.write(obj, undo)
             for name, code in self.copier.reimport.code.items():

@@ -23,6 +23,7 @@ from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.program import Program, lies_in
 from ebbtide.job.loading.user_code import is_own_installation, is_users_file
 from ebbtide.job.ranks import (
+    background,
     construction,
     losses,
     memos,
@@ -30,6 +31,7 @@ from ebbtide.job.ranks import (
     objects,
     older_releases,
     resources,
+    rewriting,
     saving,
     sharing,
     temporary,
@@ -119,7 +121,7 @@ class MovableRank(Rank):
 
     def __init__(self, ranks: "ProgramRanks", index: int, again: bool) -> None:
         context = self.context = Context(ranks.first_context, ranks.owns, index, ranks.blocks)
-        self.kept_files: list[str] = []
+        self.rewrites = rewriting.Rewrites(ranks.folder)
         self.again, self._ranks = again, ranks
         context.temporary = temporary.new_folder()
         self._built = Inventory(context.modules, str(ranks.program.folder), context.temporary)
@@ -141,7 +143,7 @@ class MovableRank(Rank):
         @contextmanager
         def while_current() -> Iterator[None]:
             before = resources.open_descriptors()
-            with resources.reproducible_memory(), resources.keeping_files(self.kept_files if self.again else None):
+            with resources.reproducible_memory(), self.rewrites.in_force() if self.again else nullcontext():
                 yield
             self._built.descriptors |= resources.open_descriptors() - before
 
@@ -151,6 +153,9 @@ class MovableRank(Rank):
                 yield
                 native.find_libraries(self._ranks.owns_library)
                 self.context.capture()
+        except BaseException:
+            self.rewrites.close()
+            raise
         finally:
             self.context.set_while_current(nullcontext)
 
@@ -168,6 +173,7 @@ class MovableRank(Rank):
                 built.add_modules()
                 built.add_changes(before)
                 built.add([(CACHE, cache)], reproducible=drawn == (self._generators(), process.entropy_draws))
+            self.rewrites.close()
             context.capture()
             arrays = {array.ctypes.data for array in built.arrays()}
             self._native = native.NativeVariables(context, built.pointers, arrays)
@@ -186,6 +192,7 @@ class MovableRank(Rank):
     def save(self, state: Any, cache: Any) -> Parts:
         context, built = self.context, self._built
         with self.entered():
+            background.wait()
             context.capture()
             for item in built.add_modules():  # a hook has imported them, and may have changed them since
                 item.checksum = item.members = None
@@ -235,7 +242,8 @@ class MovableRank(Rank):
         except (Exception, losses.LostError) as error:
             self._ranks.warn(f"{(why := f'{saver.where} cannot be saved ({error!r})')}. {_WILL_START_AGAIN} moves")
             return saving.unsaved(why), False
-        self._resources, self._saved_files, self.saved_bytes = saver.resources, list(files), sum(map(len, parts))
+        self._resources, self.saved_bytes = saver.resources, sum(map(len, parts))
+        self._saved_files = temporary.changed_paths(files)
         for loss in saver.lost:
             self._ranks.warn(f"{losses.explain_loss(loss)}. {_WILL_START_AGAIN} uses it after that")
         for patch in settings["native"].values():
@@ -310,10 +318,12 @@ class MovableRank(Rank):
     def close(self) -> None:
         self._ranks.left_bytes += sum(array.nbytes for array in self._built.arrays())
         with self.entered():
+            self.rewrites.close()
+            background.wait()
             for resource in (*self._resources, *self.context.own_handlers(self._ranks.first_context)):
                 if id(resource) not in objects.shared:  # the blocks that stay may still use it
                     resources.close(resource)
-        temporary.write(dict.fromkeys(self._saved_files))
+        temporary.remove(self._saved_files)
 
 
 class ProgramRanks(Ranks):
@@ -324,12 +334,13 @@ class ProgramRanks(Ranks):
 
     def __init__(self, program: Program, params: Mapping[str, Any], blocks: int | None = None) -> None:
         self.program, self._params, self.blocks = program, params, blocks or 1
-        self._folder = f"{program.folder.resolve()}/"
+        self.folder = f"{program.folder.resolve()}/"
         self.left_bytes = 0  # in the arrays of blocks that have left since the last garbage collection
         self._warned: set[str] = set()
         self.first_context = process.start(swap_all=False)
         adapt_libraries()
         resources.wrap_open()
+        rewriting.note_shipped(self.folder)
         self._spare: MovableRank | None = MovableRank(self, 0, again=True)
         self.job, self.blocks = self._spare.job, count_blocks(self._spare.job)
         if blocks not in (None, self.blocks):
@@ -337,7 +348,7 @@ class ProgramRanks(Ranks):
 
     def build(self, index: int, again: bool) -> MovableRank:
         spare, self._spare = self._spare, None
-        if spare and not spare.context.asked_rank and (again or not spare.kept_files):
+        if spare and not spare.context.asked_rank and (again or not spare.rewrites.paths):
             spare.again, spare.block = again, LiveBlock(None, index, self.blocks)  # type: ignore[arg-type]
             spare.context.index, spare.context.count = index, self.blocks
             return spare
@@ -368,7 +379,7 @@ class ProgramRanks(Ranks):
         return lies_in(module, self.program.folder) or (bool(file) and is_users_file(file))
 
     def owns_library(self, path: str) -> bool:
-        return path.startswith(self._folder) or is_own_installation(path)
+        return path.startswith(self.folder) or is_own_installation(path)
 
     def warn(self, text: str) -> None:
         if text not in self._warned:

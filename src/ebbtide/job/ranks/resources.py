@@ -5,6 +5,7 @@ made is made again here if its kind allows that.
 """
 
 import builtins
+import bz2
 import ctypes
 import io
 import logging
@@ -13,22 +14,24 @@ import os
 import pickle
 import sqlite3
 import sys
+import tarfile
 import tempfile
 import threading
 import weakref
-from collections.abc import Callable, Container, Iterator, MutableMapping, MutableSequence
+from collections.abc import Container, Iterator, MutableMapping, MutableSequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import cache, partial, update_wrapper
 from multiprocessing.pool import Pool
 from multiprocessing.sharedctypes import SynchronizedBase
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 
 from ebbtide.job.api import Request
 from ebbtide.job.loading.import_hooks import after_import
-from ebbtide.job.ranks import objects
+from ebbtide.job.ranks import background, objects, rewriting, writers
 from ebbtide.job.ranks.temporary import is_temporary
 
 _M_PERTURB, _M_MMAP_THRESHOLD = -6, -3
@@ -37,7 +40,6 @@ _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threa
 _FILES = (io.TextIOWrapper, io.BufferedReader, io.BufferedWriter, io.BufferedRandom, io.FileIO)
 _WEAK_DICTS = (weakref.WeakKeyDictionary, weakref.WeakValueDictionary)
 _HOLDERS = (threading.Event, threading.local, SynchronizedBase, *_WEAK_DICTS)
-_keeping = threading.local()
 _readable: set[str] = set()  # the types of Numba's lists and dicts that have been read
 
 
@@ -57,66 +59,28 @@ def reproducible_memory() -> Iterator[None]:
         _mallopt(_M_MMAP_THRESHOLD, 32 << 20)  # as in ENVIRONMENT
 
 
-@contextmanager
-def keeping_files(kept: list[str] | None) -> Iterator[None]:
-    """For a block that is built again: opening a file to write does not empty it. Such files are added to `kept`."""
-    _keeping.kept = kept
-    try:
-        yield
-    finally:
-        _keeping.kept = None
-
-
-def _keeps(path: Any) -> bool:
-    if (kept := getattr(_keeping, "kept", None)) is not None and isinstance(path, str | os.PathLike):
-        with suppress(OSError):
-            if os.path.getsize(path) and not is_temporary(os.path.abspath(path)):
-                kept.append(os.fspath(path))
-                return True
-    return False
-
-
 @cache
 def wrap_open() -> None:
     """Called before the job's code in a process whose blocks may move."""
     real_open, real_os_open = io.open, os.open
 
     def os_open(path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None = None) -> int:
-        flags &= ~os.O_TRUNC if flags & os.O_TRUNC and _keeps(path) else -1
+        if dir_fd is None and (rewrites := rewriting.current()) and rewrites.concerns(path, bool(flags & os.O_TRUNC)):
+            return Descriptor(rewrites.open(path, flags, mode))
         return Descriptor(real_os_open(path, flags, mode, dir_fd=dir_fd))
 
     def open(file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
-        if "w" in mode and _keeps(file):
-            # A compressed stream cannot be written over, but another may follow it.
-            mode = mode.replace("w", "a") if os.fspath(file).endswith((".gz", ".bz2", ".xz")) else mode
-            options.setdefault("opener", _open_without_emptying)
+        if (rewrites := rewriting.current()) and rewrites.concerns(file, "w" in mode):
+            options.setdefault("opener", rewrites.open)
         return real_open(file, mode, *args, **options)
 
     # A partial, like a built-in function, does not become a method when a class keeps it.
     vars(io)["open"] = vars(builtins)["open"] = update_wrapper(partial(open), real_open)
+    vars(bz2)["_builtin_open"] = vars(tarfile)["bltn_open"] = io.open
     vars(os)["open"] = update_wrapper(partial(os_open), real_os_open)
     os.supports_dir_fd.add(os.open)
-    after_import("h5py", _wrap_hdf5)
-
-
-def _wrap_hdf5(h5py: Any) -> None:
-    """A file that is kept is opened to append, and the build finds the datasets and groups that it would create."""
-    initialize = h5py.File.__init__
-
-    def open_file(file: Any, name: Any, mode: str = "r", *args: Any, **options: Any) -> None:
-        initialize(file, name, "a" if mode == "w" and _keeps(name) else mode, *args, **options)
-
-    def unless_present(create: Callable[..., Any]) -> Callable[..., Any]:
-        def create_once(group: Any, name: Any, *args: Any, **options: Any) -> Any:
-            kept = getattr(_keeping, "kept", None)
-            present = kept and name and group.file.filename in kept and name in group
-            return group[name] if present else create(group, name, *args, **options)
-
-        return create_once
-
-    h5py.File.__init__ = open_file
-    for method in ("create_dataset", "create_group", "__setitem__"):
-        setattr(h5py.Group, method, unless_present(getattr(h5py.Group, method)))
+    after_import("h5py", rewriting.wrap_hdf5)
+    background.watch()
 
 
 def _open_without_emptying(path: str, flags: int) -> int:
@@ -140,6 +104,15 @@ def is_external(root: Any) -> bool:
     if isinstance(root, np.memmap) and root.filename:
         return root.mode == "r" or (root.mode != "c" and not is_temporary(os.fspath(root.filename)))
     return False
+
+
+def maps_own_file(root: Any, folder: str) -> bool:
+    """Whether an array's memory is a file in the block's temporary folder, which is restored before the array is."""
+    if not (folder and isinstance(root, np.memmap) and root.mode != "c" and str(root.filename).startswith(folder)):
+        return False
+    mapped = (line.split(maxsplit=5) for line in Path("/proc/self/maps").read_text().splitlines())
+    address = root.ctypes.data - root.ctypes.data % mmap.PAGESIZE
+    return any(int(one[0].partition("-")[0], 16) == address and one[-1] == str(root.filename) for one in mapped)
 
 
 def _is_typed(resource: Any) -> bool:
@@ -233,6 +206,14 @@ def _file_in(resource: Any) -> Any:
     return file if isinstance(file, io.IOBase | mmap.mmap) and not file.closed else None
 
 
+def _compressor_in(file: Any) -> Any:
+    """The compressor that the stream is or writes to, if that writes straight to a file."""
+    inner = getattr(file, "buffer", file)
+    if isinstance(inner, writers.COMPRESSORS) and not inner.closed and inner.writable():
+        return inner if type(under := writers.underlying(inner)) in _FILES and under.seekable() else None
+    return None
+
+
 def _writes_hdf5(resource: Any) -> bool:
     h5py = sys.modules.get("h5py")
     return h5py is not None and isinstance(resource, h5py.HLObject) and resource.id.valid and resource.file.mode != "r"
@@ -269,7 +250,9 @@ def position_of(resource: Any) -> Any:
         return file.tell(), None
     elif file is not None:
         if file.writable():
-            file.flush()
+            writers.flush_stream(file)
+        if _compressor_in(file):
+            return None, None
         compresses = file.writable() and type(getattr(file, "buffer", file)) not in _FILES
         if file.seekable() and "a" not in str(getattr(file, "mode", "")) and not compresses:
             name = f"/proc/self/fd/{file.fileno()}" if file.writable() else ""
@@ -283,6 +266,8 @@ def set_position(resource: Any, position: int | None, contents: bytes | None) ->
         resource.deserialize(contents or b"")
     elif type(resource) is Descriptor:
         os.lseek(resource, position or 0, os.SEEK_SET)
+    elif compressor := _compressor_in(_file_in(resource)):
+        writers.underlying(compressor).seek(0, os.SEEK_END)
     elif (file := _file_in(resource)) is not None:
         if contents is not None:
             file.flush()
@@ -294,7 +279,12 @@ def set_position(resource: Any, position: int | None, contents: bytes | None) ->
 def recipe(resource: Any) -> tuple[Any, ...] | None:
     """A call that makes again a resource that a hook has made, if its kind allows that."""
     cls, package = type(resource), type(resource).__module__.partition(".")[0]
-    if cls in _FILES and (resource.closed or isinstance(resource.name, str)):
+    if cls in (io.TextIOWrapper, *writers.COMPRESSORS) and (compressor := _compressor_in(_file_in(resource))):
+        writers.flush_stream(resource)
+        how = {"mode": "at", "encoding": resource.encoding, "errors": resource.errors} if cls in _FILES else {}
+        path = os.readlink(f"/proc/self/fd/{resource.fileno()}")
+        return _call, (sys.modules[type(compressor).__module__].open, {"filename": path, "mode": "ab"} | how)
+    if cls in _FILES and (resource.closed or isinstance(getattr(resource, "name", None), str)):
         if resource.closed:
             return _closed_file, ()
         with suppress(OSError):

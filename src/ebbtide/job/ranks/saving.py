@@ -286,7 +286,7 @@ class Saver(pickle.Pickler):
         return id(objects.root_of(obj) if type(obj) is np.ndarray else obj) in self._items
 
     def _is_stale_address(self, value: int) -> bool:
-        if value < LEAST_ADDRESS or value % 16 or id(value) in self._items or value in self.by_id:
+        if value < LEAST_ADDRESS or id(value) in self._items or value in self.by_id:
             return False
         self._large_ints.add(value)
         return native.is_address(value)
@@ -307,7 +307,7 @@ class Saver(pickle.Pickler):
                 if self.persistent_id(value) is None:
                     self.dump(("ignore", value))  # on its own, so that `where` names whatever is lost
                     same &= not (inner and inner.kind in (Kind.OTHER, Kind.TUPLE) and inner.checksum is None)
-            elif cls is int and type(obj) is not list and self._is_stale_address(value):
+            elif cls is int and self._is_stale_address(value):
                 self.where = inventory.path_of(item.path, label, place)
                 entries[label] = Lost(*self._lose("an address in the worker's memory")[1])
             if not same:
@@ -428,7 +428,9 @@ class Saver(pickle.Pickler):
                 return call, (RESTORER, "same", path, item.checksum)
         if not item and (owner := objects.owner_of(root)):
             return objects.view_into, owner
-        if isinstance(root, np.memmap) and resources.is_external(root):
+        own_folder = "" if item else self._built.folders.get("<own>", "")
+        is_mapped = resources.is_external(root) or resources.maps_own_file(root, own_folder)
+        if isinstance(root, np.memmap) and is_mapped:
             return resources.map_again, (root.filename, root.mode, root.offset, root.shape, root.dtype, root.flags.fnc)
         source: Any = None
         if key in self._whole_in_state:

@@ -3,16 +3,20 @@
 import os
 import posix
 import secrets
+import shutil
+import stat
 import tempfile
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
+from typing import Any
 
+from ebbtide.job.ranks import writers
 from ebbtide.job.ranks.context import process
 
-Entry = (
-    tuple[int, bytes] | str | None
-)  # a file's mode and contents, or where a link points; None if it has been removed
+# A mode, contents and a time; or where a symbolic link points; or None for what has been removed. The contents are
+# None if they are the build's, and a path for a hard link. Formats 1 and 2 had no time.
+Entry = tuple[Any, ...] | str | None
 
 _workers_folder = tempfile._gettempdir  # type: ignore[attr-defined]
 
@@ -45,39 +49,81 @@ def new_folder() -> str:
 
 
 def read(folder: str) -> dict[str, Entry]:
-    """A folder within it is listed with no contents."""
     found: dict[str, Entry] = {}
     with suppress(OSError):  # the folder is nearly always empty, and this is ten times quicker than a search
-        if folder and not os.listdir(folder):
+        if not folder or not os.listdir(folder):
             return found
-    for path in Path(folder).rglob("*") if folder else ():
-        with suppress(FileNotFoundError):  # a program that the job has started may still be at work
-            if path.is_symlink():
-                found[str(path)] = os.readlink(path)
-            elif path.is_file() or path.is_dir():
-                found[str(path)] = path.stat().st_mode, path.read_bytes() if path.is_file() else b""
+    writers.flush(writers.open_descriptors(folder).keys())
+    first_names: dict[int, str] = {}
+    for parent, folders, files in os.walk(folder):
+        for path in (os.path.join(parent, name) for name in sorted(folders + files)):
+            with suppress(FileNotFoundError):  # a program that the job has started may still be at work
+                status = os.lstat(path)
+                if stat.S_ISLNK(mode := status.st_mode):
+                    found[path] = os.readlink(path)
+                elif stat.S_ISDIR(mode):
+                    found[path] = mode, b"", status.st_mtime_ns
+                elif stat.S_ISREG(mode):
+                    first = first_names.setdefault(status.st_ino, path)
+                    found[path] = mode, Path(path).read_bytes() if first == path else first, status.st_mtime_ns
     return found
 
 
 def checksums(folder: str) -> dict[str, int]:
-    return {path: hash(entry) for path, entry in read(folder).items()}
+    return {path: hash(_without_time(entry)) for path, entry in read(folder).items()}
+
+
+def _without_time(entry: Entry) -> Entry:
+    return entry[:2] if type(entry) is tuple else entry
 
 
 def changes(folder: str, first: dict[str, int]) -> dict[str, Entry]:
-    now = dict.fromkeys(first) | read(folder)
-    return {path: entry for path, entry in now.items() if hash(entry) != first.get(path)}
+    """Of a file that is as it was built, only the time is listed."""
+    found: dict[str, Entry] = {}
+    for path, entry in (dict.fromkeys(first) | read(folder)).items():
+        if hash(_without_time(entry)) != first.get(path):
+            found[path] = entry
+        elif type(entry) is tuple and stat.S_ISREG(entry[0]):
+            found[path] = entry[0], None, entry[2]
+    return found
 
 
 def write(entries: dict[str, Entry]) -> None:
     """Files are written in place, since the new build may have opened or mapped them."""
     for path, entry in entries.items():
-        if type(entry) is not tuple:
-            with suppress(OSError):  # it is absent, or is a folder
-                os.unlink(path)
+        kind = stat.S_IFMT(entry[0]) if type(entry) is tuple and type(entry[1]) is not str else None
+        with suppress(OSError):  # it is absent
+            if (now := stat.S_IFMT(os.lstat(path).st_mode)) != kind:
+                shutil.rmtree(path) if now == stat.S_IFDIR else os.unlink(path)
+    for path, entry in sorted(entries.items(), key=lambda item: type(item[1]) is tuple and type(item[1][1]) is str):
         if type(entry) is str:
-            os.symlink(entry, path)
-        elif type(entry) is tuple and not os.path.isdir(path):
             os.makedirs(os.path.dirname(path), exist_ok=True)
-            with open(os.open(path, os.O_WRONLY | os.O_CREAT), "wb") as file:
-                file.truncate(file.write(entry[1]))
+            os.symlink(entry, path)
+        elif type(entry) is tuple and entry[1] is not None:
+            _write_one(path, entry[0], entry[1])
+    for path, entry in reversed(entries.items()):
+        if type(entry) is tuple and os.path.exists(path):  # the build may have drawn its name at random
             os.chmod(path, entry[0])
+            if len(entry) > 2:
+                os.utime(path, ns=(entry[2], entry[2]))
+
+
+def _write_one(path: str, mode: int, contents: bytes | str) -> None:
+    os.makedirs(path if stat.S_ISDIR(mode) else os.path.dirname(path), exist_ok=True)
+    if isinstance(contents, str):
+        os.link(contents, path)
+    elif stat.S_ISREG(mode):
+        if os.path.exists(path):
+            os.chmod(path, mode | stat.S_IWUSR)
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT), "wb") as file:
+            file.truncate(file.write(contents))
+
+
+def changed_paths(entries: dict[str, Entry]) -> list[str]:
+    return [path for path, entry in entries.items() if type(entry) is not tuple or entry[1] is not None]
+
+
+def remove(paths: list[str]) -> None:
+    for path in paths:
+        with suppress(OSError):  # it is absent, or is a folder
+            os.unlink(path)

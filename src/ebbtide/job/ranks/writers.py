@@ -1,0 +1,136 @@
+"""Brings files that the job still has open to a state in which a copy of them is whole."""
+
+import bz2
+import ctypes
+import gc
+import gzip
+import io
+import lzma
+import os
+import re
+import stat
+import struct
+import sys
+import tarfile
+import weakref
+import zipfile
+import zlib
+from collections.abc import Callable, Collection
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from ebbtide.job.ranks import background
+
+COMPRESSORS = (gzip.GzipFile, bz2.BZ2File, lzma.LZMAFile)
+_ARCHIVES = (zipfile.ZipFile, tarfile.TarFile)
+# Outer layers go first. Any other class counts as 1, since it may be a compressor between text and a buffer.
+_FLUSH_ORDER: dict[type, int] = {io.TextIOWrapper: 0, io.BufferedWriter: 2, io.BufferedRandom: 2, io.FileIO: 3}
+_GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"
+_libc = ctypes.CDLL(None)
+_found: dict[tuple[int, int], list[weakref.ref[Any]]] = {}  # the streams over each descriptor, by it and its inode
+
+
+def settle(folder: str | os.PathLike[str], final: bool) -> None:
+    """Waits for the job's background work, and writes out its buffers. If `final`, it closes the folder's files."""
+    background.wait(final)
+    if final:
+        flush(open_descriptors("").keys())
+    flush(open_descriptors(folder).keys(), final)
+
+
+def open_descriptors(folder: str | os.PathLike[str]) -> dict[int, str]:
+    """The regular files under the folder that are open for writing."""
+    found, prefix = {}, f"{folder}/"
+    for name in os.listdir("/proc/self/fd"):
+        with suppress(OSError):  # it has just been closed
+            path = os.readlink(link := f"/proc/self/fd/{name}")
+            if path.startswith(prefix) and os.lstat(link).st_mode & stat.S_IWUSR and os.path.isfile(link):
+                found[int(name)] = path
+    return found
+
+
+def flush(descriptors: Collection[int], close: bool = False) -> None:
+    """Writes out what Python, h5py, C and GNU Fortran hold in buffers for these descriptors."""
+    if not descriptors:
+        return
+    if close:
+        _found.clear()
+        for archive in _instances(_ARCHIVES):
+            if _descriptor_of(archive.fp if isinstance(archive, zipfile.ZipFile) else archive.fileobj) in descriptors:
+                with suppress(Exception):  # a member of it is still being written
+                    archive.close()
+    for stream in sorted(_streams(descriptors), key=lambda one: _FLUSH_ORDER.get(type(one), 1)):
+        with suppress(Exception):  # it is closed, or is of a class of the job's own
+            stream.close() if close else flush_stream(stream)
+    if h5py := sys.modules.get("h5py"):
+        for file in h5py.h5f.get_obj_ids(types=h5py.h5f.OBJ_FILE):
+            if file.valid:
+                h5py.File(file).close() if close else h5py.h5f.flush(file)
+    for library in set(re.findall(rb"(/.*/libgfortran[^/ \n]*)\n", Path("/proc/self/maps").read_bytes())):
+        ctypes.CDLL(os.fsdecode(library))._gfortran_flush_i4(None)
+    _libc.fflush(None)
+
+
+def _instances(bases: Any) -> list[Any]:
+    objects = gc.get_objects()
+    kinds = {kind for kind in set(map(type, objects)) if issubclass(kind, bases)}
+    return [one for one in objects if type(one) in kinds]
+
+
+def _descriptor_of(stream: Any) -> int | None:
+    with suppress(Exception):  # it is closed, has no descriptor, or is of a class of the job's own
+        return int(stream.fileno())
+    return None
+
+
+def _streams(descriptors: Collection[int]) -> list[Any]:
+    """Searching all objects takes milliseconds, so it is repeated only when other files are open than last time."""
+    keys = []
+    for descriptor in descriptors:
+        with suppress(OSError):
+            keys.append((descriptor, os.fstat(descriptor).st_ino))
+    if not all(key in _found and all(_descriptor_of(one()) == key[0] for one in _found[key]) for key in keys):
+        streams = [(_descriptor_of(one), one) for one in _instances(io.IOBase)]
+        for key in [key for key in _found if key[0] in descriptors]:
+            del _found[key]
+        for key in keys:
+            _found[key] = [weakref.ref(one) for descriptor, one in streams if descriptor == key[0]]
+    return [stream for key in keys for one in _found[key] if (stream := one()) is not None]
+
+
+def flush_stream(stream: Any) -> None:
+    """A compressed file is left whole: its member is ended, and the next write begins another, which readers join."""
+    inner = getattr(stream, "buffer", stream)
+    stream.flush()
+    if not isinstance(inner, COMPRESSORS) or not inner.writable():
+        return
+    file: Any = inner
+    if isinstance(inner, gzip.GzipFile):
+        if getattr(file.compress, "has_begun", True):
+            file.fileobj.write(file.compress.flush() + struct.pack("<II", file.crc, file.size & 0xFFFFFFFF))
+            file.crc = file.size = 0
+            file.compress = _NextMember(partial(zlib.compressobj, 9, wbits=-zlib.MAX_WBITS), _GZIP_HEADER)
+    elif getattr(file._compressor, "has_begun", True) and not str(file._fp.name).endswith(".lzma"):
+        file._fp.write(file._compressor.flush())
+        file._compressor = _NextMember(bz2.BZ2Compressor if isinstance(inner, bz2.BZ2File) else lzma.LZMACompressor)
+    underlying(inner).flush()
+
+
+def underlying(compressor: Any) -> Any:
+    return compressor.fileobj if isinstance(compressor, gzip.GzipFile) else compressor._fp
+
+
+class _NextMember:
+    """A compressor that puts nothing in its file until it is given data, or is finished."""
+
+    def __init__(self, new: Callable[[], Any], header: bytes = b"") -> None:
+        self._compressor, self._header, self.has_begun = new(), header, False
+
+    def compress(self, data: Any) -> bytes:
+        header, self._header, self.has_begun = self._header, b"", True
+        return header + bytes(self._compressor.compress(data))
+
+    def flush(self, *mode: int) -> bytes:
+        return self.compress(b"") + bytes(self._compressor.flush(*mode)) if self.has_begun or not mode else b""

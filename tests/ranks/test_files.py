@@ -1,0 +1,262 @@
+"""A block's temporary files, the files that its build writes again, and those that are open or being written."""
+
+import io
+import random
+import subprocess
+import sys
+import textwrap
+
+import h5py
+import pytest
+
+from ebbtide.job.ranks.hdf5_flags import as_closed
+from tests.ranks import moves
+
+OPERATIONS = """
+import bz2, gzip, lzma, random, shutil
+from concurrent.futures import ThreadPoolExecutor
+
+OPENERS = {"a": open, "w": open, "w+": open, "gz": gzip.open, "bz2": bz2.open, "xz": lzma.open}
+
+def slowly(path, text):
+    time.sleep(0.02)
+    with open(path, "w") as file:
+        file.write(text)
+
+class Files:
+    def __init__(self):
+        self.folder, self.count = tempfile.mkdtemp(), 0
+        self.streams, self.maps, self.plain, self.folders, self.pool = {}, {}, [], ["."], ThreadPoolExecutor(1)
+
+    def path(self, name):
+        return os.path.join(self.folder, name)
+
+    def change(self, draw):
+        self.count += 1
+        name, kind = f"{draw.choice(self.folders)}/{self.count}", draw.randrange(11)
+        if kind < 3:
+            how = draw.choice(list(OPENERS))
+            self.streams[name] = how, OPENERS[how](self.path(name), how if OPENERS[how] is open else "wt")
+        elif kind == 3:
+            mapped = np.memmap(self.path(name), float, "w+", shape=(2, 3))
+            self.maps[name] = mapped.T if draw.random() < 0.5 else mapped
+        elif kind == 4:
+            os.mkdir(self.path(name))
+            self.folders.append(name)
+        elif kind == 5 and self.plain:
+            draw.choice([os.link, os.symlink])(self.path(draw.choice(self.plain)), self.path(name))
+        elif kind == 6 and self.plain:
+            with open(self.path(draw.choice(self.plain)), draw.choice("aw")) as file:
+                file.write(name)
+        elif kind == 7 and self.plain:
+            os.rename(self.path(self.plain.pop()), self.path(name))
+        elif kind == 8:
+            self.pool.submit(slowly, self.path(name), name)
+        else:
+            with open(self.path(name), "w") as file:
+                file.write(name)
+            os.chmod(self.path(name), draw.choice([0o600, 0o755]))
+            self.plain.append(name)
+        for name in self.plain:
+            os.utime(self.path(name), (0, 1000 + self.count + len(name)))
+        for _, stream in self.streams.values():
+            print(self.count, file=stream)
+        for mapped in self.maps.values():
+            mapped += self.count
+
+    def contents(self):
+        self.pool.shutdown()
+        found = {}
+        for name, (how, stream) in self.streams.items():
+            stream.close()
+            with OPENERS[how](self.path(name), "rt") as file:
+                found[os.path.normpath(name)] = file.read()
+        for parent, folders, files in os.walk(self.folder):
+            for path in (os.path.join(parent, name) for name in folders + files):
+                status = os.lstat(path)
+                data = open(path, "rb").read() if os.path.isfile(path) else None
+                facts = status.st_mode, data, data and status.st_nlink, min(status.st_mtime, 1e6)
+                found.setdefault(os.path.relpath(path, self.folder), facts)
+        return sorted(found.items())
+"""
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_operations_on_temporary_files_end_as_in_a_process_of_their_own(tmp_path, seed):
+    body = f"""
+        def build(self):
+            self.files, draw = Files(), random.Random({seed})
+            for _ in range({random.Random(seed).choice([8, 16])}):
+                self.files.change(draw)
+            self.files.pool.submit(int).result()
+        def see(self, block):
+            draw = random.Random(f"{seed} {{block.index}} {{block.iteration}}")
+            for _ in range(3):
+                self.files.change(draw)
+            return self.files.contents() if block.iteration == {moves.STEPS - 1} else None
+    """
+    moves.write_probe(tmp_path, body, OPERATIONS)
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
+READ_BACK = {
+    "python": """
+        with open(path, "w") as file:
+            file.write(str(0.5 if index else 0.123456))
+        return open(path).read()
+    """,
+    "program": """
+        with open(path, "w") as file:
+            file.write(str(0.5 if index else 0.123456))
+        return subprocess.check_output(["cat", path])
+    """,
+    "compressed": """
+        np.savetxt(f"{path}.gz", np.arange(4.0) + index)
+        return np.loadtxt(f"{path}.gz").tolist()
+    """,
+    "hdf5": """
+        import h5py
+        with h5py.File(path, "w") as file:
+            file["x"] = np.arange(4.0 + index)
+        with h5py.File(path) as file:
+            return file["x"][:].tolist()
+    """,
+}
+
+
+@pytest.mark.parametrize(
+    ("how", "place"), [*((how, "job") for how in READ_BACK), *((how, "other") for how in READ_BACK if how != "program")]
+)
+def test_a_build_reads_back_what_it_has_written(tmp_path, how, place):
+    (folder := tmp_path / "job").mkdir()
+    path = "deck" if place == "job" else str(tmp_path / "deck")
+    body = f"""
+        def cache(self, block):
+            assert read_back({path!r}, block.index) == read_back(tempfile.mktemp(), block.index)
+        def see(self, block):
+            return block.index
+    """
+    moves.write_probe(
+        folder, body, f"def read_back(path, index):{textwrap.indent(textwrap.dedent(READ_BACK[how]), '    ')}"
+    )
+    assert moves.moved(folder) == moves.plainly(folder)
+
+
+def test_a_run_leaves_a_compressed_table_as_its_constructor_wrote_it(tmp_path):
+    body = """
+        def build(self): np.savetxt("table.gz", np.arange(4.0))
+        def see(self, block): return len(np.loadtxt("table.gz"))
+    """
+    moves.write_probe(tmp_path, body)
+    assert moves.by_run(tmp_path) == [moves.plainly(tmp_path)] * 2
+
+
+@pytest.mark.parametrize("name", ["log", "log.gz"])
+@pytest.mark.parametrize("stays_open", [False, True])
+def test_a_log_keeps_its_lines_when_a_build_writes_its_header_again(tmp_path, name, stays_open):
+    (folder := tmp_path / "job").mkdir()
+    body = f"""
+        def cache(self, block):
+            self.path = f"{tmp_path}/{{block.index}}{name}"
+            self.log = opener(self.path, "wt")
+            print("header", file=self.log)
+            {stays_open} or self.log.close()
+        def see(self, block):
+            self.log = self.log if {stays_open} else opener(self.path, "at")
+            print(block.iteration, file=self.log)
+            if block.iteration == {moves.STEPS - 1} or not {stays_open}:
+                self.log.close()
+                return opener(self.path, "rt").read()
+    """
+    moves.write_probe(folder, body, "from gzip import open as opener" if name.endswith("gz") else "opener = open")
+    assert moves.moved(folder) == moves.plainly(folder)
+
+
+@pytest.mark.parametrize("user_block", [0, 512])
+def test_a_copy_of_an_open_hdf5_file_can_be_read(tmp_path, user_block):
+    with h5py.File(tmp_path / "open.h5", "w", libver="latest", userblock_size=user_block) as file:
+        file["x"] = [1, 2, 3]
+        file.flush()
+        copy = (tmp_path / "open.h5").read_bytes()
+    assert copy != (closed := (tmp_path / "open.h5").read_bytes()) == as_closed(closed)
+    assert as_closed(copy)[: user_block + 48] == closed[: user_block + 48]
+    with h5py.File(io.BytesIO(as_closed(copy))) as file:
+        assert list(file["x"]) == [1, 2, 3]
+
+
+WRITERS = """
+import gzip, logging.handlers, multiprocessing, queue, threading, time, zipfile
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from pathlib import Path
+import h5py, ebbtide
+
+def slowly(name):
+    time.sleep(0.3)
+    Path(name).write_text("whole")
+
+def consume(names):
+    while True:
+        slowly(names.get())
+
+def tick():
+    while True:
+        time.sleep(0.01)
+
+class Writes(ebbtide.Job):
+    blocks = 1
+    def __init__(self):
+        self.processes, self.pool = ProcessPoolExecutor(1), multiprocessing.Pool(1)
+        self.processes.submit(int).result()
+        self.threads, self.names = ThreadPoolExecutor(2), queue.Queue()
+        self.threads.submit(consume, queue.Queue())
+        threading.Thread(target=consume, args=[self.names], daemon=True).start()
+        threading.Thread(target=tick, daemon=True).start()
+        self.log = logging.getLogger("solver")
+        self.log.addHandler(logging.handlers.MemoryHandler(100, target=logging.FileHandler("log")))
+        self.text, self.archive = gzip.open("text.gz", "wt"), zipfile.ZipFile("archive.zip", "w")
+        self.hdf5 = h5py.File("open.h5", "w", libver="latest")
+    def setup(self, block): return {}
+    def step(self, block, state):
+        self.log.warning("whole")
+        self.text.write("whole")
+        self.archive.writestr("member", "whole")
+        exec(START)
+"""
+SETTLES = """
+import gzip, os, sys, time, zipfile
+from ebbtide.job.engine.core import Engine, Stage
+from ebbtide.job.loading.program import Program
+from ebbtide.job.local import perform
+from ebbtide.job.ranks import writers
+from ebbtide.job.ranks.rank import ProgramRanks
+engine = Engine(ProgramRanks(Program(".", "job.py:Writes").__enter__(), {}), time.time)
+for stage in (Stage.SETUP, Stage.STEP):
+    perform(stage, 0, {engine: [0]})
+try:
+    writers.settle(os.getcwd(), False)
+    print(open("out").read(), open("log").read(), gzip.open("text.gz", "rt").read())
+    writers.settle(os.getcwd(), True)
+    print(zipfile.ZipFile("archive.zip").read("member").decode(), open("open.h5", "rb").read()[11], flush=True)
+finally:
+    engine.held[0].rank.job.pool.terminate()
+    for child in sys.modules["multiprocessing"].active_children():
+        child.kill()
+    os._exit(0)
+"""
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        "self.threads.submit(slowly, 'first'), self.threads.submit(slowly, 'out')",
+        "self.names.put('first'), self.names.put('out')",
+        "threading.Thread(target=slowly, args=['out']).start()",
+        "self.processes.submit(slowly, 'out')",
+        "self.pool.apply_async(slowly, ['out'])",
+        "multiprocessing.Process(target=slowly, args=['out']).start()",
+    ],
+)
+def test_files_are_whole_once_their_writers_have_settled(tmp_path, start):
+    (tmp_path / "job.py").write_text(WRITERS.replace("exec(START)", start))
+    done = subprocess.run([sys.executable, "-c", SETTLES], cwd=tmp_path, capture_output=True, text=True)
+    assert (done.stdout.split(), done.stderr) == (["whole"] * 4 + ["0"], "")
