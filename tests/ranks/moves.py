@@ -67,7 +67,7 @@ def by_run(folder):
 
 
 def moved(folder, between=lambda: None, inherits=""):
-    """All blocks share a process. They are built again within it, and in later ones. Returns a text if the job stops."""
+    """All blocks share a process. They are built again in it, and in later ones. Returns a text if the job stops."""
     with tempfile.TemporaryDirectory() as temporary:
         for number in range(PROCESSES):
             if isinstance(seen := _call(folder, "moved", f"{temporary}/saved", number, inherits), str):
