@@ -1,6 +1,7 @@
 """Saved work on a real cluster: resuming ended jobs, starting from another job, limits, shutdown and adoption."""
 
 import os
+import re
 import shutil
 import signal
 import time
@@ -129,7 +130,7 @@ def objects(cluster, job, folder):
     """Largest first."""
     # Unlike `glob`, `os.walk` does not fail on a worker's folder that is deleted meanwhile.
     files = (Path(parent, name) for parent, _, names in os.walk(cluster.directory) for name in names)
-    found = (path for path in files if f"/jobs/{job}/{folder}/" in str(path))
+    found = (path for path in files if re.search(rf"/jobs/{job}\.[^/]+/{folder}/", str(path)))
     return sorted(found, key=lambda path: -path.stat().st_size)
 
 

@@ -7,7 +7,7 @@ MUTANTS = [
         "key-ignored",
         "A repeated key has no further effect",
         SEEDS,
-        (COMMANDS, "return record is not None", "return False"),
+        (COMMANDS, "record, job = core.keys.known.get(key),", "record, job = None,"),
     ),
     mutant(
         "key-unrecorded",
@@ -15,8 +15,8 @@ MUTANTS = [
         SEEDS,
         (
             "control/core/keys.py",
-            "        self.known[key] = record\n        self._save(key, record)\n",
-            "        self.known[key] = record\n",
+            'self._outbox.write(group or f"keys/{key}", f"keys/{key}", record)',
+            "pass",
         ),
     ),
     mutant(

@@ -154,7 +154,7 @@ MUTANTS = [
         "refusal-forgotten",
         "A request that the job's state forbade stays refused",
         ARCHIVE + "a_late_copy_of_a_refused_deletion_deletes_nothing",
-        (COMMANDS, "self._core.keys.add(key, KeyRecord(action, now, refusal=why))", "pass"),
+        (COMMANDS, "except (InvalidError, UnknownError, ConflictError) as refusal:", "except () as refusal:"),
     ),
     mutant(
         "body-unchecked",

@@ -1,52 +1,87 @@
 """The operator's requests.
 
 Each command checks everything before it changes anything. It carries an idempotency key, which is recorded in the same
-atomic write as its effect, so a repeated request takes effect at most once.
+atomic write as its effect, or with its refusal. So a request has one outcome, however often it is repeated.
 """
 
+import hashlib
 import math
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
-from typing import NoReturn
 
 import msgspec
 from msgspec import structs
 
 from ebbtide.autoscale.registry import make_policy
 from ebbtide.control.archive.formats import Entry
-from ebbtide.control.core import summaries
+from ebbtide.control.core import summaries, views
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.keys import SUBMIT
 from ebbtide.control.core.records import CLUSTER, KeyRecord, SpecRecord
 from ebbtide.job.spec import MAX_BLOCKS, MAX_WORKERS, CheckpointRef, JobSpec, Limits
-from ebbtide.protocol.api import DIFFERENT_JOB, MAX_SPEC_BYTES, LimitsChange, PoolChange, Resume, ScaleStatus, job_id
+from ebbtide.protocol.api import (
+    DIFFERENT_JOB,
+    MAX_SPEC_BYTES,
+    JobStatus,
+    LimitsChange,
+    MachineView,
+    PoolChange,
+    Resume,
+    ScaleStatus,
+    job_id,
+)
+from ebbtide.scheduler.ledger_records import State
 
 MAX_MACHINES = 1_000_000
 MAX_NAME_CHARS = 100
 _LIMITS_ON_USE = ("max_time_s", "max_cost")
 _NO_CHANGE = Resume()
+_DRAINED = "an operator asked for it"
+_RECORDED_CHARS = 500
 _MAX_UNCOMMITTED = 24  # writes for one job, so that they always fit one atomic step
 
 
 class Refusal(Exception):
     """The request was not carried out, and the message says why."""
 
+    status = 500  # in HTTP
+
 
 class InvalidError(Refusal):
     """The request is malformed, or asks for something impossible."""
+
+    status = 400
 
 
 class UnknownError(Refusal):
     """The request names something that does not exist."""
 
+    status = 404
+
 
 class ConflictError(Refusal):
     """The state of the job or the cluster forbids the request."""
 
+    status = 409
+
 
 class BusyError(Refusal):
     """Trying again shortly may work."""
+
+    status = 503
+
+
+class DeletedError(UnknownError):
+    """The request was carried out before, and its job has been deleted since."""
+
+    def __init__(self, answer: JobStatus) -> None:
+        super().__init__(f"job {answer.id} has been deleted")
+        self.answer = answer  # that the request had then
+
+
+_RECORDED = {kind.status: kind for kind in (InvalidError, UnknownError, ConflictError)}
 
 
 class Commands:
@@ -74,6 +109,8 @@ class Commands:
             if (known.key, known.spec, known.code_checksum) != (key, spec, code_checksum) or not same_start:
                 raise ConflictError(f"the key {key!r} {DIFFERENT_JOB}, {job.id}")
             return job
+        if (other := core.keys.known.get(key)) and other.action != SUBMIT:
+            raise _reused(key, other.action)
         if job_id(key) in core.retention.erasing:
             raise BusyError(f"the job that the key {key!r} made before is still being deleted")
         _check_spec(spec)
@@ -116,192 +153,246 @@ class Commands:
             submitted = SpecRecord(key, spec, code_checksum, now, upload, from_job, origin, incarnation=incarnation)
             core.machines.reopen()
             job = core.add_job(job_id(key), submitted, source.record.arithmetic if source else "")
+            core.keys.reserve(now, key, job)
             core.outbox.note("request", key=key, action=f"submit {spec.name}", job=job.full_id, origin=origin)
         return job
 
     def scale(self, now: float, key: str, name: str, workers: int) -> ScaleStatus:
-        """A request that cannot be met is recorded too, as refused, so that its key keeps one outcome."""
+        """A size that the job cannot have is an answer, with the state "refused", and not an error."""
         if abs(workers) >= 2**31:
             raise InvalidError(f"a job may have from 1 to {MAX_WORKERS} workers")
-        keys, action = self._core.keys, f"scale {name} {workers}"
-        if not self._is_repeat(key, action):
+
+        def carry_out(record: KeyRecord) -> None:
             job = self._writable(name)
-            limits = job.record.limits
-            if job.ended:
-                refusal: str | None = f"the job has ended ({job.record.state})"
-            elif job.is_immovable and workers != job.size:
-                refusal = summaries.fixed_size_reason(job)
-            elif not limits.min_workers <= workers <= limits.max_workers:
-                refusal = f"{workers} is outside the job's limits of {limits.min_workers} to {limits.max_workers}"
-            else:
-                refusal = self._misfit(workers)
-            status = ScaleStatus(key, workers, "refused" if refusal else "queued", refusal or "", now)
-            with self._carrying_out(now, key, action, job, status):
-                if refusal is None:
-                    keys.conclude(now, job, "refused", f"replaced by a later request, for {workers} workers")
-                    job.pin(now, workers, key)
-        scale = keys.known[key].scale
+            refusal = self._why_not_scale(job, workers)
+            record.scale = ScaleStatus(key, workers, "refused" if refusal else "queued", refusal or "", now)
+            if refusal:
+                return self._leave_unchanged(key, record, job)
+            with self._carrying_out(key, record, job):
+                self._core.keys.conclude(now, job, "refused", f"replaced by a later request, for {workers} workers")
+                job.pin(now, workers, key)
+
+        scale = self._once(now, key, f"scale {name} {workers}", carry_out).scale
         assert scale is not None
         return scale
 
     def unpin(self, now: float, key: str, name: str) -> Job:
-        if job := self._repeated(key, action := f"unpin {name}"):
-            return job
-        job = self._unfinished(now, key, action, name)
-        with self._carrying_out(now, key, action, job):
-            self._core.keys.conclude(now, job, "refused", "the job was unpinned first")
-            job.unpin(now)
-        return job
+        def carry_out(record: KeyRecord) -> None:
+            job = self._unfinished(name)
+            with self._carrying_out(key, record, job):
+                self._core.keys.conclude(now, job, "refused", "the job was unpinned first")
+                job.unpin(now)
+
+        return self._job_of(self._once(now, key, f"unpin {name}", carry_out))
 
     def change_limits(self, now: float, key: str, name: str, change: LimitsChange) -> Job:
-        if job := self._repeated(key, action := f"limits {name} {change}"):
-            return job
-        job = self._unfinished(now, key, action, name)
-        limits, pinned = _changed_limits(job, change), job.record.pinned
-        if pinned is not None and not limits.min_workers <= pinned <= limits.max_workers:
-            raise ConflictError(f"the job is pinned at {pinned} workers, outside these limits; unpin it first")
-        with self._carrying_out(now, key, action, job):
-            job.set_limits(now, limits)
-        return job
+        def carry_out(record: KeyRecord) -> None:
+            job = self._unfinished(name)
+            limits, pinned = _changed_limits(job, change), job.record.pinned
+            if pinned is not None and not limits.min_workers <= pinned <= limits.max_workers:
+                raise ConflictError(f"the job is pinned at {pinned} workers, outside these limits; unpin it first")
+            with self._carrying_out(key, record, job):
+                job.set_limits(now, limits)
+
+        return self._job_of(self._once(now, key, f"limits {name} {change}", carry_out))
 
     def suspend(self, now: float, key: str, name: str) -> Job:
-        if job := self._repeated(key, action := f"suspend {name}"):
-            return job
-        job = self._unfinished(now, key, action, name)
-        with self._carrying_out(now, key, action, job):
-            job.stop(now, "request")
-        return job
+        def carry_out(record: KeyRecord) -> None:
+            job = self._unfinished(name)
+            with self._carrying_out(key, record, job):
+                job.stop(now, "request")
+
+        return self._job_of(self._once(now, key, f"suspend {name}", carry_out))
 
     def resume(self, now: float, key: str, name: str, change: Resume = _NO_CHANGE) -> Job:
         """Lets a job go on that is suspended, has failed or was cancelled. Any other unfinished job runs on."""
-        if job := self._repeated(key, action := f"resume {name}" + ("" if change == _NO_CHANGE else f" {change}")):
-            return job
-        job = self._writable(name)
-        if job.record.state == "completed":
-            self._refuse(now, key, action, f"job {job.id} has ended (completed); `submit --from` can start from it")
-        if job.ended:
-            self._check_room_for_a_job()
-        if change.new_arithmetic and job.has_tasks:
-            self._refuse(now, key, action, f"job {job.id} has workers; suspend it before it moves to new arithmetic")
-        limits = _changed_limits(job, LimitsChange(max_time_s=change.max_time_s, max_cost=change.max_cost))
-        if limit := job.limit_reached(now, limits):
-            self._refuse(now, key, action, f"job {job.id} has reached {limit}; give a higher limit, or 0 for none")
-        with self._carrying_out(now, key, action, job):
-            job.resume(now, limits, change.new_arithmetic)
-            self._core.machines.reopen()
-        return job
+
+        def carry_out(record: KeyRecord) -> None:
+            job = self._writable(name)
+            if job.record.state == "completed":
+                raise ConflictError(f"job {job.id} has ended (completed); `submit --from` can start from it")
+            if job.ended:
+                self._check_room_for_a_job()
+            if change.new_arithmetic and job.has_tasks:
+                raise ConflictError(f"job {job.id} has workers; suspend it before it moves to new arithmetic")
+            limits = _changed_limits(job, LimitsChange(max_time_s=change.max_time_s, max_cost=change.max_cost))
+            if limit := job.limit_reached(now, limits):
+                raise ConflictError(f"job {job.id} has reached {limit}; give a higher limit, or 0 for none")
+            with self._carrying_out(key, record, job):
+                job.resume(now, limits, change.new_arithmetic)
+                self._core.machines.reopen()
+
+        action = f"resume {name}" + ("" if change == _NO_CHANGE else f" {change}")
+        return self._job_of(self._once(now, key, action, carry_out))
 
     def cancel(self, now: float, key: str, name: str) -> Job:
         """A running job saves first, for `CANCEL_S` at most. A job that has ended stays as it ended."""
-        if job := self._repeated(key, action := f"cancel {name}"):
-            return job
-        job = self._writable(name)
-        with self._carrying_out(now, key, action, job):
-            if not job.ended:
+
+        def carry_out(record: KeyRecord) -> None:
+            job = self._writable(name)
+            if job.ended:
+                return self._leave_unchanged(key, record, job)
+            with self._carrying_out(key, record, job):
                 job.stop(now, "cancel")
-        return job
+
+        return self._job_of(self._once(now, key, f"cancel {name}", carry_out))
 
     def delete(self, now: float, key: str, name: str, archived: Entry | None = None) -> str:
         """Deletes an ended job for good, and returns its id. If `name` means an archived job, pass its entry."""
-        keys = self._core.keys
-        if not self._is_repeat(key, action := f"delete {name}"):
+
+        def carry_out(record: KeyRecord) -> None:
             job = archived or self._writable(name)
             if isinstance(job, Job) and not job.ended:
-                self._refuse(now, key, action, f"job {job.id} has not ended: it is {job.record.state}. Cancel it first")
+                raise ConflictError(f"job {job.id} has not ended: it is {job.record.state}. Cancel it first")
+            record.job = job.id
             with self._core.outbox.all_or_nothing():
                 self._core.retention.delete(now, job)
-                keys.add(key, KeyRecord(action, now, job.id))
-        return keys.known[key].job or ""
+                self._core.keys.add(key, record, job.id)
 
-    def drain(self, now: float, key: str, machine: str) -> None:
-        """Needs no record of its key: nothing undoes a drain, so a repeat changes nothing."""
+        return self._once(now, key, f"delete {name}", carry_out).job or ""
+
+    def drain(self, now: float, key: str, machine: str) -> MachineView:
         core = self._core
+
+        def carry_out(record: KeyRecord) -> None:
+            if machine not in core.ledger.machines:
+                raise UnknownError(f"there is no machine {machine!r}")
+            view = views.machine(core, core.ledger.machines[machine])
+            gone = MachineView(
+                machine, State.GONE.value, view.host, view.slots, 0, {}, view.launched_at, False, _DRAINED
+            )
+            record.answer = msgspec.msgpack.encode(gone)
+            core.keys.add(key, record)
+
+        record = self._once(now, key, f"drain {machine}", carry_out)
         if machine not in core.ledger.machines:
-            raise UnknownError(f"there is no machine {machine!r}")
+            return msgspec.msgpack.decode(record.answer, type=MachineView)
+        # Also for a repeat, since a crash may record the key and not the ledger. A second drain changes nothing.
         with core.outbox.all_or_nothing():
-            core.machines.drain(now, machine, "an operator asked for it")
-            core.outbox.note("request", key=key, action=f"drain {machine}", job=None)
+            core.machines.drain(now, machine, _DRAINED)
+        return views.machine(core, core.ledger.machines[machine])
 
     def change_pool(self, now: float, key: str, change: PoolChange) -> None:
         core = self._core
-        if self._is_repeat(key, action := f"pool {change}"):
-            return
-        self._check_backlog(CLUSTER)
-        limits = core.machines.limits
-        cap = limits.max_machines if change.max_machines is None else change.max_machines
-        floor = limits.spare_machines if change.spare_machines is None else change.spare_machines
-        if not 0 <= cap <= MAX_MACHINES:
-            raise InvalidError(f"max_machines must be from 0 to {MAX_MACHINES}, not {cap}")
-        if floor < 0 or (change.spare_machines is not None and floor > cap):
-            raise InvalidError(f"spare_machines must be from 0 to max_machines ({cap}), not {floor}")
-        with core.outbox.all_or_nothing():
-            core.machines.reopen()
-            core.machines.set_limits(change.max_machines, change.spare_machines)
-            core.keys.add(key, KeyRecord(action, now))
 
-    def tear_down(self, now: float, key: str, save: bool = True) -> list[str]:
-        """Suspends every unfinished job, and then releases every machine. New work opens the pool again."""
+        def carry_out(record: KeyRecord) -> None:
+            self._check_backlog(CLUSTER)
+            limits = core.machines.limits
+            cap = limits.max_machines if change.max_machines is None else change.max_machines
+            floor = limits.spare_machines if change.spare_machines is None else change.spare_machines
+            if not 0 <= cap <= MAX_MACHINES:
+                raise InvalidError(f"max_machines must be from 0 to {MAX_MACHINES}, not {cap}")
+            if floor < 0 or (change.spare_machines is not None and floor > cap):
+                raise InvalidError(f"spare_machines must be from 0 to max_machines ({cap}), not {floor}")
+            with core.outbox.all_or_nothing():
+                core.machines.reopen()
+                core.machines.set_limits(change.max_machines, change.spare_machines)
+                core.keys.add(key, record, CLUSTER)
+
+        self._once(now, key, f"pool {change}", carry_out)
+
+    def tear_down(self, now: float, key: str, save: bool = True, unsaved: Collection[str] = ()) -> list[str]:
+        """Suspends every unfinished job, and then releases every machine. New work opens the pool again.
+
+        The jobs whose ids are in `unsaved` stop at once, as all do without `save`. Returns the jobs that it stops.
+        """
         core = self._core
-        if self._is_repeat(key, "teardown"):
-            return []
-        self._check_backlog(CLUSTER)
-        jobs = [job for job in core.active.values() if job.record.state != "suspended"]
-        with core.outbox.all_or_nothing():
-            for job in jobs:
-                job.stop(now, "shutdown", save)
-                core.follow_up(now, job)
-            core.machines.tear_down()
-            core.keys.add(key, KeyRecord("teardown", now))
-            core.outbox.defer(CLUSTER)  # a crash must not record the teardown as done while a job is still to stop
-        return [job.id for job in jobs]
 
-    def _is_repeat(self, key: str, action: str) -> bool:
-        """Whether this request has been carried out before. If it was refused before, it is refused again."""
-        record = self._core.keys.known.get(key)
-        if record and record.action != action:
-            raise ConflictError(f"the key {key!r} was used for a different request: {record.action}")
-        if record:
-            self._core.outbox.note("repeat", key=key)
+        def carry_out(record: KeyRecord) -> None:
+            self._check_backlog(CLUSTER)
+            jobs = [job for job in core.active.values() if job.record.state != "suspended"]
+            record.answer = msgspec.msgpack.encode([job.id for job in jobs])
+            with core.outbox.all_or_nothing():
+                for job in jobs:
+                    job.stop(now, "shutdown", save and job.id not in unsaved)
+                    core.follow_up(now, job)
+                core.machines.tear_down()
+                core.keys.add(key, record, CLUSTER)
+                core.outbox.defer(CLUSTER)  # a crash must not record the teardown as done while a job is still to stop
+
+        action = " ".join(["teardown", *sorted(unsaved)]) if save else "teardown without saving"
+        answer = self._once(now, key, action, carry_out).answer
+        return msgspec.msgpack.decode(answer, type=list[str]) if answer else []
+
+    def _once(self, now: float, key: str, action: str, carry_out: Callable[[KeyRecord], None]) -> KeyRecord:
+        """Gives a request its one outcome. `carry_out` either adds the record with its effect, or raises a refusal.
+
+        A refusal is recorded too, or a late copy of the request could take effect once things have changed.
+        """
+        core, action = self._core, _abridged(action)
+        record, job = core.keys.known.get(key), core.jobs.get(job_id(key))
+        if record is None and job and job.submitted.key == key:
+            raise _reused(key, SUBMIT)
+        if record is None:
+            try:
+                carry_out(record := KeyRecord(action, now))
+            except (InvalidError, UnknownError, ConflictError) as refusal:
+                core.keys.add(key, KeyRecord(action, now, refusal=_abridged(str(refusal)), status=refusal.status))
+                raise
+        elif record.action != action:
+            raise _reused(key, record.action)
+        else:
+            core.outbox.note("repeat", key=key)
             if record.refusal:
-                raise ConflictError(record.refusal)
-        return record is not None
+                raise _RECORDED[record.status](record.refusal)
+        return record
 
-    def _repeated(self, key: str, action: str) -> Job | None:
-        return self.find(self._core.keys.known[key].job or "") if self._is_repeat(key, action) else None
+    def _job_of(self, record: KeyRecord) -> Job:
+        job = self._core.jobs.get(record.job or "")
+        if job and job.submitted.incarnation == record.incarnation:
+            return job
+        if not record.answer:  # as in format 1
+            raise UnknownError(f"the request was carried out, and job {record.job} has been deleted since")
+        raise DeletedError(msgspec.msgpack.decode(record.answer, type=JobStatus))
 
     def _writable(self, name: str) -> Job:
         job = self.find(name)
         self._check_backlog(job.id)
         return job
 
-    def _unfinished(self, now: float, key: str, action: str, name: str) -> Job:
+    def _unfinished(self, name: str) -> Job:
         job = self._writable(name)
         if job.ended:
-            self._refuse(now, key, action, f"job {job.id} has ended ({job.record.state})")
+            raise ConflictError(f"job {job.id} has ended ({job.record.state})")
         return job
-
-    def _refuse(self, now: float, key: str, action: str, why: str) -> NoReturn:
-        """Records the refusal, or a late copy of the request could take effect once the job's state has changed."""
-        self._check_backlog(CLUSTER)
-        self._core.keys.add(key, KeyRecord(action, now, refusal=why))
-        raise ConflictError(why)
 
     def _check_backlog(self, group: str) -> None:
         if self._core.outbox.backlog(group) >= _MAX_UNCOMMITTED:
             raise BusyError("too many requests are waiting to be recorded")
 
     @contextmanager
-    def _carrying_out(
-        self, now: float, key: str, action: str, job: Job, scale: ScaleStatus | None = None
-    ) -> Iterator[None]:
+    def _carrying_out(self, key: str, record: KeyRecord, job: Job) -> Iterator[None]:
         """Surrounds a request's change to a job, and records the job and the key together."""
         core = self._core
         with core.outbox.all_or_nothing():
             yield
-            core.keys.add(key, KeyRecord(action, now, job.id, scale))
+            core.keys.add(key, record, job.id, job)
             job.save()
             core.planner.request_pass()
-            core.follow_up(now, job)
+            core.follow_up(record.at, job)
+            self._keep_answer(record, job)
+
+    def _leave_unchanged(self, key: str, record: KeyRecord, job: Job) -> None:
+        """Writes nothing of the job's, so that an archived job stays in the archive."""
+        self._keep_answer(record, job)
+        self._core.keys.add(key, record, about=job)
+
+    def _keep_answer(self, record: KeyRecord, job: Job) -> None:
+        """For a repeat that comes after the job has been deleted. The parts that can be large are left out."""
+        if record.scale is None:
+            status = views.status(self._core, record.at, job)
+            spec, error = structs.replace(status.spec, params={}), status.error and _abridged(status.error)
+            record.answer = msgspec.msgpack.encode(structs.replace(status, spec=spec, error=error, machines={}))
+
+    def _why_not_scale(self, job: Job, workers: int) -> str | None:
+        limits = job.record.limits
+        if job.ended:
+            return f"the job has ended ({job.record.state})"
+        if not limits.min_workers <= workers <= limits.max_workers:
+            return f"{workers} is outside the job's limits of {limits.min_workers} to {limits.max_workers}"
+        if job.is_immovable and workers != job.size:
+            return summaries.fixed_size_reason(job)
+        return self._misfit(workers)
 
     def _misfit(self, workers: int) -> str | None:
         cap, slots = self._core.machines.limits.max_machines, self._core.setup.pool.slots_per_machine
@@ -317,6 +408,18 @@ class Commands:
     def _check_fits(self, workers: int) -> None:
         if misfit := self._misfit(workers):
             raise InvalidError(misfit)
+
+
+def _reused(key: str, action: str) -> ConflictError:
+    return ConflictError(f"the key {key!r} was used for a different request: {action}")
+
+
+def _abridged(text: str) -> str:
+    """Bounds what a request can put in the records. Texts that differ stay different."""
+    data = text.encode(errors="backslashreplace")
+    if len(text) <= _RECORDED_CHARS:
+        return data.decode()
+    return f"{data.decode()[:_RECORDED_CHARS]}... ({hashlib.sha256(data).hexdigest()[:16]})"
 
 
 def _check_spec(spec: JobSpec) -> None:

@@ -4,6 +4,7 @@ Only `Job` changes a job's record. Events come from four sources, and the class 
 the job's runtime, failures, and the operator. Nothing here knows what messages the runtime speaks; see `runtime`.
 """
 
+import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from copy import copy
@@ -238,6 +239,7 @@ class Job:
         record, tasks = self.record, self.tasks
         if record.state == "suspended" or now < self._retry_at:
             return None
+        pinned = record.granted_pin if record.pin_waits and not self.has_tasks else record.pinned
         coordinator, others, members, busy = None, [], self.former_slots, False
         stage = Stage.NEW if record.state == "queued" else Stage.RECOVERING
         if self.has_tasks:
@@ -259,7 +261,7 @@ class Job:
             coordinator,
             other_coordinators=others,
             busy=busy,
-            size=self.size if self.is_immovable else record.pinned,
+            size=self.size if self.is_immovable else pinned,
             anchored=not self.rebalances,
             memory_floor=record.memory_floor,
             claim=tasks.record.claim,
@@ -288,7 +290,7 @@ class Job:
             workers=assignment.workers,
             coordinator=assignment.coordinator,
             coordinator_machine=grant.coordinator,
-            request=record.request if record.pinned else None,
+            request=record.request if record.pinned == grant.size else None,
             reason=grant.reason,
             before=before,
             wanted=self.wanted,
@@ -616,23 +618,40 @@ class Job:
 
     def pin(self, now: float, workers: int, request: str) -> None:
         """Overrides the policy. `request` is the idempotency key of the scaling request."""
-        self.record.pinned, self.record.request = workers, request
+        self.record.pinned, self.record.request, self.record.pin_waits = workers, request, False
         self.log.decision(now, "request", f"pinned at {workers} workers")
 
+    def settle_pin(self, granted: bool) -> None:
+        """The newest scaling request has its outcome. If that is a refusal, the pin from before it holds again."""
+        record = self.record
+        if record.pinned != record.granted_pin:
+            record.pinned = record.granted_pin = record.pinned if granted else record.granted_pin
+            self.save()
+
     def unpin(self, now: float) -> None:
-        self.record.pinned = None
+        self.record.pinned = self.record.granted_pin = None
         self.log.decision(now, "request", "unpinned: its policy chooses its size again")
 
     def set_limits(self, now: float, limits: Limits) -> None:
         self.record.limits = limits
+        if not limits.min_workers <= (self.record.granted_pin or 0) <= limits.max_workers:
+            self.record.granted_pin = None
         text = f"{limits.min_workers} to {limits.max_workers} workers, and a stretch of {limits.stretch:g}"
         text += "" if limits.max_time_s is None else f"; at most {limits.max_time_s:g} s"
         text += "" if limits.max_cost is None else f"; at most {limits.max_cost:g} machine-minutes"
         self.log.decision(now, "request", f"its limits are now {text}")
 
     def stop(self, now: float, cause: StopCause, save: bool = True) -> None:
-        """Suspends or cancels the job, once it has saved. A stop under way keeps its cause, unless this one cancels."""
+        """Suspends or cancels the job, once it has saved. A stop under way keeps its cause, unless this one cancels.
+
+        A request also replaces a shutdown as the cause, since `resume --all` is for the shutdown's jobs.
+        """
         record = self.record
+        if {cause, record.stop_cause} == {"request", "shutdown"}:
+            record.stop_cause = "request"
+            if record.suspending_at is not None and record.stop_by is None:  # so that it cannot be called off
+                record.stop_by = record.suspending_at + self.context.tuning.suspend_s
+            self.save()
         if record.state not in ("suspending", "suspended") or cause == "cancel":
             record.stop_cause = cause
         elif record.state == "suspended" or save:
@@ -645,8 +664,8 @@ class Job:
             record.suspending_at, record.suspend_from = now, record.iteration
         if not save:
             record.stop_by = now
-        elif cause == "cancel" and record.stop_by is None:
-            record.stop_by = now + CANCEL_S
+        elif cause == "cancel":
+            record.stop_by = min(record.stop_by or math.inf, now + CANCEL_S)
         self.save()
         self._check_stop(now)
         if is_new and record.state == "suspending":
@@ -740,6 +759,8 @@ class Job:
         """Makes every change of state. Raises `lifecycle.TransitionError` if the table does not allow it."""
         record = self.record
         record.state = lifecycle.next_state(record.state, event)
+        if record.state == "queued":  # it is admitted as a new job is, and not by what its policy last wished for
+            self.sizing.recommendation = self.sizing.resize_reason = None
         if record.state != "suspending":
             record.suspending_at = record.stop_by = None
             if record.state != "suspended":
@@ -749,6 +770,8 @@ class Job:
     def _next_attempt(self, now: float, event: Event, cause: str) -> None:
         """Takes all tasks away and raises the attempt number, which fences off any of them that still runs."""
         record = self.record
+        if self.has_tasks and record.pinned and (self.sizing.wait or event is Event.SUSPEND):
+            record.pin_waits = record.pinned > (record.granted_pin or record.limits.workers)
         self._release_tasks(now)
         self._move(event)
         record.term, record.term_began_at = record.term + 1, None

@@ -6,11 +6,12 @@ from msgspec import structs
 
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
-from ebbtide.control.core.records import CLUSTER, KeyRecord
+from ebbtide.control.core.records import KeyRecord
 from ebbtide.control.settings import Tuning
 from ebbtide.protocol.api import ScaleStatus
 
 KEPT_S = 7 * 86400.0  # or `retain_s`, if that is shorter. A submission's key counts for as long as its job exists
+SUBMIT = "submit"  # the action of every submission. Its job holds the rest of the request
 _EXPIRED_A_TICK = 100
 
 
@@ -22,23 +23,32 @@ class Keys:
         self._tuning = tuning
         self.known = dict(sorted(records.items(), key=lambda item: item[1].at))
 
-    def add(self, key: str, record: KeyRecord) -> None:
+    def add(self, key: str, record: KeyRecord, group: str | None = None, about: Job | None = None) -> None:
+        """`group` is the write group of the request's effect, if it has one."""
+        if about:
+            record.job, record.incarnation = about.id, about.submitted.incarnation
         self.known[key] = record
-        self._save(key, record)
+        self._outbox.write(group or f"keys/{key}", f"keys/{key}", record)
         self._outbox.note("request", key=key, action=record.action, job=record.job)
+
+    def reserve(self, now: float, key: str, job: Job) -> None:
+        """Keeps a submission's key from other requests, which do not look for its job in the archive."""
+        self.known.pop(key, None)  # so that the oldest stays first
+        self.known[key] = KeyRecord(SUBMIT, now)
+        self._outbox.write(job.id, f"keys/{key}", self.known[key])
 
     def request_of(self, job: Job) -> ScaleStatus | None:
         record = self.known.get(job.record.request or "")
-        return record.scale if record else None
+        return record.scale if record and record.job == job.id else None  # an expired key may have been used again
 
     def settle(self, now: float, job: Job) -> None:
-        """Concludes the job's queued scaling request, if the job has reached that size or has ended."""
-        request = self.request_of(job)
+        """Concludes the job's queued scaling request, if the job has that size on whole cores, or has ended."""
+        request, tasks = self.request_of(job), job.tasks
         if request is None or request.state != "queued":
-            return
-        if job.ended:
+            job.settle_pin(granted=request is None or request.state == "granted")  # format 1 left that undone
+        elif job.ended:
             self.conclude(now, job, "refused", f"the job ended first ({job.record.state})")
-        elif len(job.tasks.members) == request.workers and not job.tasks.in_flight:
+        elif len(tasks.members) == request.workers and tasks.record.claim is None and not tasks.in_flight:
             self.conclude(now, job, "granted", f"running on {request.workers} workers")
 
     def conclude(self, now: float, job: Job, state: Literal["granted", "refused"], reason: str) -> None:
@@ -48,7 +58,8 @@ class Keys:
             return
         record = self.known[request.key]
         record.scale = structs.replace(request, state=state, reason=reason)
-        self._save(request.key, record)
+        self._outbox.write(job.id, f"keys/{request.key}", record)
+        job.settle_pin(granted=state == "granted")
         self._outbox.note("concluded", key=request.key, job=job.id, state=state, reason=reason)
         self._outbox.mark_changed(job.id)
         job.log.decision(now, "request", f"the request for {request.workers} workers was {state}: {reason}")
@@ -64,6 +75,3 @@ class Keys:
                 record.at, self.known[key] = now, record
             else:
                 self._outbox.write_last(f"keys/{key}", None)
-
-    def _save(self, key: str, record: KeyRecord) -> None:
-        self._outbox.write(record.job or CLUSTER, f"keys/{key}", record)

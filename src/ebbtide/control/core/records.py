@@ -113,6 +113,8 @@ class JobRecord(Record):
     suspended_s: float = 0.0
     pinned: int | None = None  # the size that the operator has set, in place of the policy
     request: str | None = None  # the key of the newest scaling request
+    granted_pin: int | None = None  # differs from `pinned` while that request is queued, and returns if it is refused
+    pin_waits: bool = False  # an attempt ended while that request waited for cores, and the next starts without them
     resizes: int = 0
     last_change: tuple[int, int] = (0, -1)  # the attempt and epoch of the newest resize
     error: str | None = None
@@ -208,7 +210,10 @@ class KeyRecord(Record):
     at: float
     job: str | None = None
     scale: ScaleStatus | None = None
-    refusal: str | None = None  # why the job's state forbade the request
+    refusal: str | None = None  # why it was not carried out
+    status: int = 409  # of the refusal
+    incarnation: str = ""  # of `job`
+    answer: bytes = b""  # as MessagePack, for a repeat that comes once its job or machine is gone
 
 
 class BillRecord(Record):

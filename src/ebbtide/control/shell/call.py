@@ -28,7 +28,7 @@ from ebbtide.store.redundancy import DamagedError
 
 _SMALL_BODY_BYTES = 4096
 _LOOKUPS = 10  # how often a request rereads a catalogue that keeps changing, before the client must retry
-_KEY = re.compile(rf"[A-Za-z0-9][\w.:@+=-]{{0,{MAX_KEY_CHARS - 1}}}", re.ASCII)
+_KEY = re.compile(rf"[\w.:@+=-]{{1,{MAX_KEY_CHARS}}}", re.ASCII)
 
 T = TypeVar("T")
 U = TypeVar("U")
@@ -39,6 +39,8 @@ MAX_VALUES = 200_000  # far more than fit in a job's parameters, and few enough 
 
 class TooLargeError(Refusal):
     """The request, or the response that it asks for, is over a size limit."""
+
+    status = 413
 
 
 class LostError(Refusal):
@@ -79,9 +81,7 @@ class Call:
         """The request's idempotency key."""
         key = self.request.headers.get(KEY_HEADER, "")
         if not _KEY.fullmatch(key):
-            raise InvalidError(
-                f"{KEY_HEADER} must be 1 to {MAX_KEY_CHARS} letters, digits or _.:@+=-, the first a letter or digit"
-            )
+            raise InvalidError(f"{KEY_HEADER} must be 1 to {MAX_KEY_CHARS} letters, digits or _.:@+=-")
         return key
 
     @property

@@ -8,19 +8,16 @@ from ebbtide.control.shell.call import Call
 from ebbtide.control.shell.slicing import in_slices
 from ebbtide.protocol import api
 
+_JOB_LIST_BYTES = 1 << 20
+
 
 async def machines(call: Call) -> list[api.MachineView]:
     return await in_slices(views.machines(call.core))
 
 
 async def drain(call: Call) -> api.MachineView:
-    machine = call.request.match_info["machine"]
-
-    def change(now: float) -> api.MachineView:
-        call.leader.commands.drain(now, call.key, machine)
-        return views.machine(call.core, call.core.ledger.machines[machine])
-
-    return await call.leader.apply(change)
+    key, machine = call.key, call.request.match_info["machine"]
+    return await call.leader.apply(lambda now: call.leader.commands.drain(now, key, machine))
 
 
 async def pool(call: Call) -> api.PoolLimits:
@@ -56,7 +53,8 @@ async def handoff(call: Call) -> api.HandoffView | None:
 async def teardown(call: Call) -> api.Teardown:
     deadline = call.now + call.wait_s
     key, save = call.key, bool(call.number("save", 1))
-    suspended = await call.leader.apply(lambda now: call.leader.commands.tear_down(now, key, save))
+    unsaved = set(await call.body(list[str], _JOB_LIST_BYTES) if call.request.body_exists else ())
+    suspended = await call.leader.apply(lambda now: call.leader.commands.tear_down(now, key, save, unsaved))
     while views.machines_left(call.core) and call.now < deadline:
         await call.leader.committed()
         await asyncio.sleep(0.05)

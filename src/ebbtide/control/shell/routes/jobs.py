@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from ebbtide.control.core import views
-from ebbtide.control.core.commands import UnknownError
+from ebbtide.control.core.commands import DeletedError, UnknownError
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.job_log import LogSnapshot, lines_after
 from ebbtide.control.shell.call import Call
@@ -57,13 +57,13 @@ async def tasks(call: Call) -> list[api.TaskView]:
 
 
 async def scale(call: Call) -> api.ScaleStatus:
-    key, body = call.key, await call.body(api.Scale)
+    key, wait_s, body = call.key, call.wait_s, await call.body(api.Scale)
     await _apply(call, lambda now: call.leader.commands.scale(now, key, call.name, body.workers))
-    return await _scale_status(call, key)
+    return await _scale_status(call, key, wait_s)
 
 
 async def scale_status(call: Call) -> api.ScaleStatus:
-    return await _scale_status(call, call.request.match_info["key"])
+    return await _scale_status(call, call.request.match_info["key"], call.wait_s)
 
 
 async def limits(call: Call) -> api.JobStatus:
@@ -77,7 +77,10 @@ async def resume(call: Call) -> api.JobStatus:
 
 
 async def cancel(call: Call) -> api.JobStatus:
-    job = await _apply(call, lambda now: call.leader.commands.cancel(now, call.key, call.name))
+    try:
+        job = await _apply(call, lambda now: call.leader.commands.cancel(now, call.key, call.name))
+    except DeletedError as deleted:
+        return deleted.answer
     await call.leader.until(job.id, lambda: job.record.stop_cause != "cancel", api.CANCEL_S + _CANCEL_MARGIN_S)
     return call.status(job)
 
@@ -105,7 +108,10 @@ async def _apply(call: Call, change: Callable[[float], T]) -> T:
 
 
 async def _changed(call: Call, change: Callable[[float], Job]) -> api.JobStatus:
-    return await _apply(call, lambda now: call.status(change(now)))
+    try:
+        return await _apply(call, lambda now: call.status(change(now)))
+    except DeletedError as deleted:
+        return deleted.answer
 
 
 async def _whole_log(call: Call, job: Job) -> LogSnapshot:
@@ -113,10 +119,12 @@ async def _whole_log(call: Call, job: Job) -> LogSnapshot:
     return await call.stored(lambda: call.leader.catalogue.whole_log(old_key, log)) if old_key else log
 
 
-async def _scale_status(call: Call, key: str) -> api.ScaleStatus:
+async def _scale_status(call: Call, key: str, wait_s: float) -> api.ScaleStatus:
     record = call.core.keys.known.get(key)
     if record is None or record.scale is None:
         raise UnknownError(f"there is no scaling request with the key {key!r:.200}")
+    if record.scale.state != "queued":  # its job may have been deleted since
+        return record.scale
     job = await call.find(record.job or "")
-    await call.leader.until(job.id, lambda: record.scale is None or record.scale.state != "queued", call.wait_s)
+    await call.leader.until(job.id, lambda: record.scale is None or record.scale.state != "queued", wait_s)
     return views.scale_status(job, record.scale)
