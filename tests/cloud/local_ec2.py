@@ -22,6 +22,7 @@ from ebbtide.cloud.spec import Ec2Spec
 DUMMY = "testing"
 REGION = "us-east-1"
 STATUSES = {"RequestLimitExceeded": 503, "InternalError": 500, "UnauthorizedOperation": 403}
+REPLIES = {"empty": "", "page": "<html>Sign in</html>", "lagging": "<Response><reservationSet/></Response>"}
 
 
 def refusal(code):
@@ -35,7 +36,7 @@ class LocalEc2:
         self._lock = threading.Lock()
         self._tokens = {}
         self.room = 1000
-        self.errors = defaultdict(list)  # by action: codes to answer with, or "lost" to act and then fail
+        self.errors = defaultdict(list)  # by action: error codes, keys of REPLIES, or "lost" to act and then fail
         self.calls = []
         self.checks = {}  # by instance: the results of its "instance" and "system" reachability checks
 
@@ -46,6 +47,8 @@ class LocalEc2:
             self.calls.append(form)
             waiting = self.errors[form.get("Action")]
             error = waiting.pop(0) if waiting else None
+            if error in REPLIES:
+                return Response(REPLIES[error])(environ, start_response)
             response = refusal(error) if error not in (None, "lost") else self._answer(request, form)
         return (refusal("InternalError") if error == "lost" else response)(environ, start_response)
 

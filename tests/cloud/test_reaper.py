@@ -1,20 +1,26 @@
 """The reaper ends machines that never boot or that freeze, and no healthy ones."""
 
-import pytest
+import asyncio
+import time
+from types import SimpleNamespace
 
+import pytest
+from msgspec import structs
+
+from ebbtide.cloud import reaper as reaper_module
 from ebbtide.cloud.provider import Instance
-from ebbtide.cloud.reaper import BootTimer, FreezeTimer, Settings
+from ebbtide.cloud.reaper import BootTimer, FreezeTimer, Reaper, Settings
 from ebbtide.cloud.spec import SimulatedSpec
 
 DEFAULTS = Settings(SimulatedSpec("", ""), "ours")
 LAUNCHED_AT = 1_800_000_000.0
 
 
-def first_overdue(listing_at, skew_s=0.0, start=-30):
+def first_overdue(listing_at, start=-30):
     """The age at which the reaper first ends machine "m", given what each listing shows."""
     reaper = BootTimer(DEFAULTS.boot_s, DEFAULTS.lag_s)
     for age in range(start, 1000, int(DEFAULTS.every_s)):
-        if reaper.overdue(listing_at(age), 5000.0 + age, LAUNCHED_AT + age + skew_s):
+        if reaper.overdue(listing_at(age), 5000.0 + age, LAUNCHED_AT + age):
             return age
     return None
 
@@ -28,10 +34,52 @@ def test_a_machine_that_never_comes_up_ends_within_two_minutes_whenever_the_reap
     assert 105 <= first_overdue(lambda age: shown(False) if age >= 5 else [], start=start) <= 112
 
 
+@pytest.mark.parametrize("lag_s", [0, 45, 100])
+def test_a_machine_that_is_listed_late_is_aged_from_its_launch(lag_s):
+    assert 105 <= first_overdue(lambda age: shown(False) if age >= lag_s else []) <= 112
+
+
+class Cloud:
+    """One machine, launched at age 0 by a clock that is `skew_s` from this host's. Each listing takes 3 s."""
+
+    def __init__(self, listing_at, skew_s):
+        self.age, self._listing_at, self._origin = -30, listing_at, time.time() + skew_s
+        self.ended_at, self.done, self.errors = None, asyncio.Event(), [ValueError("not XML"), TimeoutError()]
+
+    async def instances(self):
+        self.age += int(DEFAULTS.every_s)
+        if self.age > 1000:
+            self.done.set()
+        if self.errors:
+            raise self.errors.pop()
+        return [Instance("m", "t", self._origin, one.enlisted) for one in self._listing_at(self.age)]
+
+    async def now(self):
+        return self._origin + self.age
+
+    async def frozen(self):
+        return []
+
+    async def terminate(self, ids):
+        self.ended_at = self.ended_at or self.age
+        self.done.set()
+
+
 @pytest.mark.parametrize("skew_s", [-3600, 3600])
-def test_a_wrong_clock_neither_ends_a_booting_machine_nor_spares_a_dead_one(skew_s):
-    assert first_overdue(lambda age: shown(age >= 85) if age >= 0 else [], skew_s) is None
-    assert first_overdue(lambda age: shown(False) if age >= 0 else [], skew_s) <= 112
+async def test_a_wrong_clock_neither_ends_a_booting_machine_nor_spares_a_dead_one(skew_s, monkeypatch):
+    """Errors of any kind come first, and stop nothing."""
+
+    async def ended_at(listing_at):
+        cloud = Cloud(listing_at, skew_s)
+        clock = SimpleNamespace(monotonic=lambda: 5000.0 + cloud.age + DEFAULTS.every_s)
+        monkeypatch.setattr(reaper_module, "time", clock)
+        running = asyncio.create_task(Reaper(structs.replace(DEFAULTS, every_s=1e-6), cloud).run())
+        await asyncio.wait([running, asyncio.create_task(cloud.done.wait())], return_when=asyncio.FIRST_COMPLETED)
+        assert running.cancel()
+        return cloud.ended_at
+
+    assert await ended_at(lambda age: shown(age >= 85) if age >= 0 else []) is None
+    assert 105 <= await ended_at(lambda age: shown(False) if age >= 0 else []) <= 112
 
 
 def test_a_lagging_listing_ends_no_healthy_machine():

@@ -32,7 +32,7 @@ def keys(struct):
 
 def test_the_api_page_has_every_route_and_no_other():
     def without_names(path):
-        return re.sub(r"\{[^/]*", "{}", path)
+        return re.sub(r"\{[^/]*", "{}", path.replace("[^/]", ""))
 
     listed = re.findall(r"^\| `(?:GET|PUT|POST)[^|]*", text("docs/api.md"), re.M)
     paths = {without_names(path) for cell in listed for path in re.findall(r"/v1(/[^`?]*)", cell)}

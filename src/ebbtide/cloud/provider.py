@@ -45,8 +45,11 @@ class Provider(Protocol):
     async def frozen(self) -> list[str]:
         """The ids of machines that the cloud itself sees not running. One that is merely cut off is not among them."""
 
-    async def terminate(self, ids: Sequence[str]) -> None:
-        """By identity. Ids that are unknown, gone or another deployment's are passed over."""
+    async def terminate(self, ids: Sequence[str]) -> list[str]:
+        """By identity. Ids that are unknown, gone or another deployment's are passed over.
+
+        Returns those of them that may instead be too new for the cloud to know. Only a later call can end those.
+        """
 
     async def now(self) -> float:
         """The Unix time by the cloud's own clock, to within a second."""

@@ -7,23 +7,27 @@ controller runs. So this process knows only what the cloud says, keeps nothing o
 import asyncio
 import logging
 import math
+import os
+import sys
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Annotated, TypeVar
+from pathlib import Path
+from typing import Annotated
 
 from msgspec import Meta, Struct
 
 from ebbtide.base.history import History
 from ebbtide.base.service import run_service
-from ebbtide.cloud.provider import CloudError, Instance
+from ebbtide.cloud.provider import Instance, Provider
 from ebbtide.cloud.spec import ProviderSpec, open_provider
+from ebbtide.cloud.understudy import run_with_understudy
 
-CALL_TIMEOUT_S = 10.0
+CALL_TIMEOUT_S = 10.0  # doubles while calls run out of time, since a large fleet is listed in many pages
+LONGEST_CALL_S = 160.0
 FORGET_AFTER_S = 600.0  # a machine may drop out of listings for a while, and come back
 LONGEST_GAP_S = 30.0  # between two reports that a machine is frozen; in a longer gap it may have run
 
 Seconds = Annotated[float, Meta(gt=0)]
-T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
@@ -52,28 +56,27 @@ class BootTimer:
     def __init__(self, boot_s: float, lag_s: float) -> None:
         self._boot_s, self._lag_s = boot_s, lag_s
         self._known: dict[str, _Known] = {}
-        self._last_asked_at = -math.inf
 
-    def overdue(self, listing: Sequence[Instance], asked_at: float, unix_time: float) -> list[str]:
+    def has_new(self, listing: Sequence[Instance]) -> bool:
+        return any(instance.id not in self._known and not instance.enlisted for instance in listing)
+
+    def overdue(self, listing: Sequence[Instance], asked_at: float, cloud_time: float) -> list[str]:
         """Returns the listed machines that should have marked themselves as booted by now, and have not.
 
-        `asked_at` (on a monotonic clock) and `unix_time` are both read before the cloud is asked for the listing, so
-        that a slow reply does not make a machine seem older.
+        `asked_at` is when the cloud was asked for the listing, on a monotonic clock. `cloud_time` is the cloud's own
+        Unix time then, or earlier, so that neither this host's clock nor a slow reply makes a machine seem older.
         """
         overdue = []
         for instance in listing:
             known = self._known.get(instance.id)
             if known is None:
-                # Our clock may disagree with the cloud's, but the launch lay between the last listing and this one.
-                stated = asked_at - (unix_time - instance.launched_at)
-                launched_at = min(max(stated, self._last_asked_at - self._lag_s), asked_at)
+                launched_at = asked_at - max(cloud_time - instance.launched_at, 0.0)
                 known = self._known[instance.id] = _Known(launched_at, asked_at)
             known.seen_at = asked_at
             known.enlisted |= instance.enlisted  # a later listing may be staler than an earlier one
             if not known.enlisted and asked_at - known.launched_at >= self._boot_s + self._lag_s:
                 overdue.append(instance.id)
         self._known = {id: known for id, known in self._known.items() if asked_at - known.seen_at < FORGET_AFTER_S}
-        self._last_asked_at = asked_at
         return overdue
 
 
@@ -94,43 +97,62 @@ class FreezeTimer:
 
 async def serve(settings: Settings) -> None:
     provider = open_provider(settings.provider, settings.deployment)
-    boots, freezes = BootTimer(settings.boot_s, settings.lag_s), FreezeTimer(settings.frozen_s)
-    history = History("reaper", settings.history, deployment=settings.deployment)
-
-    async def never_up() -> list[str]:
-        asked_at, unix_time = time.monotonic(), time.time()
-        return boots.overdue(await provider.instances(), asked_at, unix_time)
-
-    async def long_frozen() -> list[str]:
-        return freezes.overdue(await provider.frozen(), time.monotonic())
-
-    async def sweep(find: Callable[[], Awaitable[list[str]]], which: str, event: str) -> None:
-        logged = None  # a lasting error, such as a missing permission, is logged once
-        while True:
-            try:
-                if overdue := await _in_time(find()):
-                    log.info("ending machines that %s: %s", which, ", ".join(overdue))
-                    history.note(event, machines=overdue)
-                    await _in_time(provider.terminate(overdue))
-                logged = None
-            except (CloudError, TimeoutError) as error:
-                if logged is not type(error):
-                    log.warning("cannot end machines that %s, and will keep trying: %r", which, error)
-                logged = type(error)
-            await asyncio.sleep(settings.every_s)
-
     try:
-        async with asyncio.TaskGroup() as sweeps:
-            sweeps.create_task(sweep(never_up, "never came up", "reaping"))
-            sweeps.create_task(sweep(long_frozen, "are frozen", "reaping_frozen"))
+        await Reaper(settings, provider).run()
     finally:
         await provider.close()
 
 
-async def _in_time(call: Awaitable[T]) -> T:
-    async with asyncio.timeout(CALL_TIMEOUT_S):
-        return await call
+class Reaper:
+    """Asks the cloud at intervals for machines that are overdue, and ends them. No error stops it."""
+
+    def __init__(self, settings: Settings, provider: Provider) -> None:
+        self._provider, self._every_s = provider, settings.every_s
+        self._boots, self._freezes = BootTimer(settings.boot_s, settings.lag_s), FreezeTimer(settings.frozen_s)
+        self._history = History("reaper", settings.history, deployment=settings.deployment)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as sweeps:
+            sweeps.create_task(self._sweep(self._never_up, "never came up", "reaping"))
+            sweeps.create_task(self._sweep(self._long_frozen, "are frozen", "reaping_frozen"))
+
+    async def _never_up(self) -> list[str]:
+        asked_at, cloud_time = time.monotonic(), -math.inf
+        listing = await self._provider.instances()
+        if self._boots.has_new(listing):  # only the age of such a machine is taken from the cloud's clock
+            cloud_time = await self._provider.now() - (time.monotonic() - asked_at)
+        return self._boots.overdue(listing, asked_at, cloud_time)
+
+    async def _long_frozen(self) -> list[str]:
+        return self._freezes.overdue(await self._provider.frozen(), time.monotonic())
+
+    async def _sweep(self, find: Callable[[], Awaitable[list[str]]], which: str, event: str) -> None:
+        logged, timeout_s = None, CALL_TIMEOUT_S  # a lasting error, such as a missing permission, is logged once
+        while True:
+            try:
+                if overdue := await asyncio.wait_for(find(), timeout_s):
+                    log.info("ending machines that %s: %s", which, ", ".join(overdue))
+                    self._history.note(event, machines=overdue)
+                    await asyncio.wait_for(self._provider.terminate(overdue), timeout_s)
+                logged, timeout_s = None, CALL_TIMEOUT_S
+            except Exception as error:
+                if logged is not type(error):
+                    log.warning("cannot end machines that %s, and will keep trying: %r", which, error)
+                if isinstance(error, TimeoutError):
+                    timeout_s = min(2 * timeout_s, LONGEST_CALL_S)
+                logged = type(error)
+            await asyncio.sleep(self._every_s)
+
+
+def main() -> None:
+    def run() -> None:
+        run_service(Settings, serve)
+
+    if len(sys.argv) == 2 and os.access(sys.argv[1], os.R_OK):
+        run_with_understudy(run, Path(sys.argv[1]))
+    else:
+        run()  # which says what is wrong
 
 
 if __name__ == "__main__":
-    run_service(Settings, serve)
+    main()

@@ -28,7 +28,8 @@ Buffer = bytes | bytearray | memoryview
 Parts = list[bytes | memoryview]
 
 # Version 2 added dtypes' extras and generators with no seeds. A value without them keeps its bytes, and so its digest.
-VERSION, EXTENDED_VERSION = 1, 2
+VERSION = 2
+PLAIN_VERSION = 1
 ALIGNMENT = 64
 MAX_DEPTH = 100
 
@@ -53,7 +54,7 @@ class _Writer:
         self.path: list[Any] = []
         self.arrays: list[memoryview] = []
         self.size = 0
-        self.version = VERSION
+        self.version = PLAIN_VERSION
 
     def where(self, path: Iterable[Any]) -> str:
         return self.name + "".join(f"[{key!r}]" for key in path)
@@ -132,7 +133,7 @@ class _Writer:
             self.mutable(value.bit_generator)
             fields = numerics.generator_fields(value)
             if not isinstance(fields["seeds"], dict):
-                self.version = EXTENDED_VERSION
+                self.version = VERSION
             return [_GENERATOR, self.node(fields)]
         raise JobError(f"{self.where(self.path)} is a {kind.__qualname__}, which cannot be sent: {_advice(value)}")
 
@@ -149,7 +150,7 @@ class _Writer:
 
     def dtype(self, dtype: np.dtype[Any]) -> Any:
         if numerics.has_extras(dtype):
-            self.version = EXTENDED_VERSION
+            self.version = VERSION
         try:
             return numerics.describe_dtype(dtype)
         except JobError as error:
@@ -217,7 +218,7 @@ def _advice(value: object) -> str:
     return "use arrays, numbers, strings, lists, tuples, dicts or SimpleNamespace, or rebuild it in the cache hook"
 
 
-def _head(tree: Any, form: int, version: int = VERSION) -> bytes:
+def _head(tree: Any, form: int, version: int = PLAIN_VERSION) -> bytes:
     packed = _encode(tree)
     return _PREFIX.pack(version, form, len(packed)) + packed
 
@@ -342,8 +343,8 @@ def reloaded(parts: Parts) -> Any:
 def loads(buffer: Buffer) -> Any:
     """Decode a value. Its arrays are writable and aligned, and live in the buffer if that is writable."""
     version, form, length = _PREFIX.unpack_from(buffer)
-    if not VERSION <= version <= EXTENDED_VERSION:
-        raise ValueError(f"this value is in format {version}, and this Ebbtide reads formats up to {EXTENDED_VERSION}")
+    if not PLAIN_VERSION <= version <= VERSION:
+        raise ValueError(f"this value is in format {version}, and this Ebbtide reads formats up to {VERSION}")
     end = _PREFIX.size + length
     tree = (buffer if length < _VIEW_BYTES else memoryview(buffer))[_PREFIX.size : end]
     start = end + -end % ALIGNMENT
@@ -360,7 +361,7 @@ def loads_apart(buffer: Buffer) -> Any:
         return array if array.flags.owndata else array.copy("K")
 
     version, _, length = _PREFIX.unpack_from(buffer)
-    if not VERSION <= version <= EXTENDED_VERSION:
+    if not PLAIN_VERSION <= version <= VERSION:
         return loads(buffer)  # which says what is wrong
     return _build(_decode(buffer[_PREFIX.size : _PREFIX.size + length]), buffer, head_length(buffer), array_apart)
 

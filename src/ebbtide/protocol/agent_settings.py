@@ -13,6 +13,8 @@ from ebbtide.transport.identity import Identity
 # Files in the agent's directory, by which it and its cloud signal to each other.
 ENLISTED_FILE = "enlisted"  # the agent makes it once it is up. From then on it powers off if it is abandoned
 PREEMPTED_FILE = "preempted"  # the cloud makes it to give notice
+LEASE_FILE = "lease"  # the agent keeps in it the number of its last heartbeat, and the seconds then left of its lease
+LEASE_FORMAT = "<Qd"
 
 Seconds = Annotated[float, Meta(gt=0)]
 

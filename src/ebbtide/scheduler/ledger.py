@@ -38,7 +38,9 @@ OVERDUE_S = 5.0  # past the longest boot, a replacement is asked for
 GIVE_UP_FACTOR = 1.25  # times the longest boot, after which a machine ends with the period that it has paid for
 MOST_OPEN_LAUNCHES = 8
 FRESH_LAUNCH_S = 30.0  # a new leader repeats a launch this young at once, before it knows what jobs want
+HURRY_S = 10.0  # for this long, the successor of a short-lived leader releases what it does not need at once
 MERGE_S = 1.0  # needs that arise within this long of a launch call share the next one
+PURGED_AFTER_S = 600.0  # a cloud that does not know a machine this long after its launch has ended and forgotten it
 SERVING = (State.UP, State.DRAINING)
 
 
@@ -83,6 +85,10 @@ class Ledger:
                 self.launches[launch.token], self._in_doubt[launch.token] = launch, now
             elif key == TOTALS:
                 self.totals = decode(key, value, Totals)
+        # Leaders that keep crashing may all miss the end of a machine's paid period. So the successor of a short-lived
+        # one releases the empty machines that it inherits at once.
+        self._inherited = set(self.machines)
+        self._began_at, self._hurries = now, self.totals.leader_is_new
 
     def configure(self, settings: PoolSettings) -> None:
         """May be called at any time."""
@@ -137,6 +143,10 @@ class Ledger:
         """What is left of the period that the machine is billed for."""
         period = self.settings.billing_s
         return period - (now - machine.launched_at) % period
+
+    def is_due(self, now: float, machine: Machine, margin_s: float) -> bool:
+        """Whether this is the time to release the machine, if it is not needed."""
+        return self.paid_s(now, machine) <= margin_s or (self._hurries and machine.id in self._inherited)
 
     def billed_minutes(self, now: float) -> float:
         periods = self.totals.billed_periods + sum(self._periods(now, m) for m in self.machines.values())
@@ -259,6 +269,14 @@ class Ledger:
                 known.ended_at = now
                 self._move(now, known, State.GONE, known.reason)
 
+    def unknown_to_cloud(self, now: float, ids: Iterable[str]) -> None:
+        """A call to terminate these has passed them over. They are either gone, or too new for the cloud to know."""
+        for machine in filter(None, map(self.by_state[State.RELEASING].get, ids)):
+            if now - machine.launched_at > PURGED_AFTER_S:
+                self.terminated(now, [machine.id])
+            else:
+                self.terminate_failed(now, [machine.id])
+
     def terminate_failed(self, now: float, ids: Iterable[str]) -> None:
         for machine in ids:
             if machine in self._terminate_at:
@@ -286,6 +304,7 @@ class Ledger:
             self._listening_since = now  # this process was paused, so no machine is blamed for silence meanwhile
         self._stepped_at = now
         self.capacity.forget_if_stale(now)
+        self._note_own_age(now)
         if now - self._listening_since >= OVERDUE_S:
             self._check_boot_deadlines(now)
         self._call_launches(now)
@@ -306,6 +325,12 @@ class Ledger:
         self._dirty.clear()
         self._sighted.clear()
         return actions
+
+    def _note_own_age(self, now: float) -> None:
+        is_new = bool(self._inherited) and now - self._began_at < self.settings.billing_s
+        self._hurries &= now - self._began_at < HURRY_S
+        if is_new != self.totals.leader_is_new:
+            self._change_totals().leader_is_new = is_new
 
     def _call_launches(self, now: float) -> None:
         for token, launch in list(self.launches.items()):

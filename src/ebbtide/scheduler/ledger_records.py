@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from ebbtide.arithmetic.fingerprint import Fingerprint
 
-RECORD_VERSION = 1
+RECORD_VERSION = 2  # 1 is read too. It lacks `Totals.leader_is_new`
 PREFIX = "pool/"
 MACHINES, LAUNCHES, TOTALS = f"{PREFIX}machines/", f"{PREFIX}launches/", f"{PREFIX}totals"
 
@@ -70,6 +70,7 @@ class Totals(Struct):
     failures_in_a_row: int = 0  # rounds of failed boots since a machine last came up
     last_failure_at: float = 0.0
     last_boot_at: float = 0.0
+    leader_is_new: bool = False  # it has inherited machines, and not yet led for a whole billing period
     version: int = RECORD_VERSION
 
 
@@ -113,8 +114,8 @@ Record = TypeVar("Record", Machine, Launch, Totals)
 def decode(key: str, value: bytes, kind: type[Record]) -> Record:
     try:
         version = msgspec.json.decode(value, type=_Versioned).version
-        if version == RECORD_VERSION:
-            return msgspec.json.decode(value, type=kind)
+        if 1 <= version <= RECORD_VERSION:
+            return msgspec.structs.replace(msgspec.json.decode(value, type=kind), version=RECORD_VERSION)
     except msgspec.DecodeError as error:
         raise ValueError(f"record {key} is damaged: {error}") from None
-    raise ValueError(f"record {key} has version {version}, and this release reads version {RECORD_VERSION}")
+    raise ValueError(f"record {key} has version {version}, and this release reads versions up to {RECORD_VERSION}")

@@ -91,7 +91,8 @@ class Provisioner:
         for machine in sorted(empty.keys() & ledger.reachable):
             if machine in supply.draining:
                 plan.release[machine] = f"drained: {empty[machine]}"
-            elif (paid_s := ledger.paid_s(now, ledger.machines[machine])) <= margin_s:
+            elif ledger.is_due(now, ledger.machines[machine], margin_s):
+                paid_s = ledger.paid_s(now, ledger.machines[machine])
                 plan.release[machine] = f"empty, with {paid_s:.0f} s paid for: {empty[machine]}"
         surplus = -missing - slots * leaving
         # While a job waits, any of the machines on their way may be the first to come.

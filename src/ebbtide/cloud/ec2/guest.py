@@ -20,9 +20,11 @@ import botocore.session
 import msgspec
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
+from botocore.parsers import ResponseParserError
 
 from ebbtide.base.service import ServiceError, run_service
 from ebbtide.cloud.ec2.launch import ENLISTED_TAG, GuestSettings
+from ebbtide.cloud.watchdog import until_lease_expires
 from ebbtide.protocol.agent_settings import PREEMPTED_FILE, Settings
 
 T = TypeVar("T")
@@ -31,7 +33,7 @@ NOTICE_POLL_S = 2.0
 PATIENCE_S = 60.0  # for each step of the start
 RETRY_S = 2.0
 
-_TROUBLE = (aiohttp.ClientError, TimeoutError, BotoCoreError, ClientError)
+_TROUBLE = (aiohttp.ClientError, TimeoutError, BotoCoreError, ClientError, ResponseParserError)
 
 log = logging.getLogger(__name__)
 
@@ -63,15 +65,23 @@ async def serve(guest: GuestSettings) -> None:
         path.write_bytes(msgspec.json.encode(settings))
         agent = await asyncio.create_subprocess_exec(sys.executable, "-m", "ebbtide.agent", path)
         watching = asyncio.create_task(_await_notice(metadata, folder / PREEMPTED_FILE))
+        watchdog = asyncio.create_task(_kill_if_hung(agent, folder))
         try:
             await agent.wait()
         finally:
             watching.cancel()
+            watchdog.cancel()
             if agent.returncode is None:
                 agent.terminate()
                 await agent.wait()
     if agent.returncode:
         raise ServiceError(f"the agent ended with status {agent.returncode}")
+
+
+async def _kill_if_hung(agent: asyncio.subprocess.Process, folder: Path) -> None:
+    await until_lease_expires(folder)
+    log.error("the agent hangs, and the machine's lease has run out")
+    agent.kill()
 
 
 async def _ask(metadata: aiohttp.ClientSession, path: str) -> bytes:

@@ -10,7 +10,6 @@ from typing import TYPE_CHECKING, TypeVar
 import boto3
 from botocore.config import Config
 from botocore.exceptions import (
-    BotoCoreError,
     ClientError,
     CredentialRetrievalError,
     NoCredentialsError,
@@ -44,7 +43,8 @@ _REFUSALS: dict[str, type[CloudError]] = {
     "SpotMaxPriceTooLow": NoCapacityError,
 }
 _TOKEN_SPENT = ("IdempotentParameterMismatch", "IdempotentInstanceTerminated")
-_ONE_BAD_ID = ("InvalidInstanceID.NotFound", "OperationNotPermitted")
+_NOT_FOUND = "InvalidInstanceID.NotFound"
+_ONE_BAD_ID = (_NOT_FOUND, "OperationNotPermitted")
 _HELD_STATES = ["pending", "running", "stopping", "stopped"]  # a stopped machine's disk is still billed
 
 # Only the caller retries. If boto3 did, it might report a refusal after an earlier try had been carried out.
@@ -69,8 +69,8 @@ class Ec2Provider:
     async def frozen(self) -> list[str]:
         return await self._call(self._frozen)
 
-    async def terminate(self, ids: Sequence[str]) -> None:
-        await self._call(lambda: self._terminate(list(ids)))
+    async def terminate(self, ids: Sequence[str]) -> list[str]:
+        return await self._call(lambda: self._terminate(list(ids)))
 
     async def now(self) -> float:
         return await self._call(self._now)
@@ -86,7 +86,7 @@ class Ec2Provider:
             raise _kind(error)(str(error)) from error
         except (NoCredentialsError, CredentialRetrievalError, ParamValidationError) as error:
             raise RejectedError(f"no request could be made to EC2: {error}") from error
-        except BotoCoreError as error:
+        except Exception as error:  # botocore's error for a reply that is empty, or not XML, is a plain exception
             raise CloudError(f"no answer from EC2: {error}") from error
 
     def _launch(self, token: str, count: int, bootstrap: Bootstrap) -> list[Instance]:
@@ -152,15 +152,19 @@ class Ec2Provider:
             if found.id in batch
         ]
 
-    def _terminate(self, ids: list[str]) -> None:
-        """A machine too new to be listed is passed over. It is listed later, and the caller then asks again."""
-        errors: list[ClientError] = []
+    def _terminate(self, ids: list[str]) -> list[str]:
+        refused: dict[str, ClientError] = {}
+        unknown: list[str] = []
         for batch in _batches(ids):
-            errors += self._terminate_halving(self._ours(batch))
-        if errors:
-            raise errors[0]
+            ours = self._ours(batch)
+            unknown += [id for id in batch if id not in ours]
+            refused |= self._terminate_halving(ours)
+        for error in refused.values():
+            if _code(error) != _NOT_FOUND:
+                raise error
+        return [*unknown, *refused]
 
-    def _terminate_halving(self, ids: list[str]) -> list[ClientError]:
+    def _terminate_halving(self, ids: list[str]) -> dict[str, ClientError]:
         """One bad id fails a whole call, and must not keep the others running."""
         try:
             if ids:
@@ -170,10 +174,9 @@ class Ec2Provider:
                 raise
             if len(ids) > 1:
                 half = len(ids) // 2
-                return self._terminate_halving(ids[:half]) + self._terminate_halving(ids[half:])
-            if _code(error) != "InvalidInstanceID.NotFound":
-                return [error]
-        return []
+                return self._terminate_halving(ids[:half]) | self._terminate_halving(ids[half:])
+            return {ids[0]: error}
+        return {}
 
 
 def _reachability(checks: "InstanceStatusSummaryTypeDef") -> str | None:

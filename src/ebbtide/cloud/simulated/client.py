@@ -50,8 +50,9 @@ class SimulatedProvider:
     async def frozen(self) -> list[str]:
         return await self._call("GET", f"{self._account}/frozen", list[str])
 
-    async def terminate(self, ids: Sequence[str]) -> None:
+    async def terminate(self, ids: Sequence[str]) -> list[str]:
         await self._send("POST", f"{self._account}/terminate", Terminate(list(ids)))
+        return []
 
     async def now(self) -> float:
         status = await self.status()

@@ -17,6 +17,7 @@ from ebbtide.scheduler.settings import PoolSettings
 
 _TEARDOWN = "the cluster is being torn down"
 _CLOUD_SILENT_S = 15.0  # with the 90 s that a machine outlives its last renewal, this keeps a leak under 2 minutes
+_IDLE_S = 75.0  # with a takeover, and that silence, this too keeps a leak under 2 minutes
 _LAST_LINES_S = 3.0  # the longest that a release or a teardown waits for dismissed tasks to end
 _STAYS_SHUT_S = 60.0  # a successor that lives this long is not being stopped with the rest: the cluster was restarted
 
@@ -49,6 +50,7 @@ class Machines:
         self._awaited: dict[str, float] = {}  # since when each of these machines would have been released
         self._busy_at = now
         self._stranded_since = math.inf
+        self._idle_since: dict[str, float] = {}  # while the cloud is silent
         self._reopen_at = now + _STAYS_SHUT_S if cluster.torn_down else math.inf
 
     @property
@@ -116,6 +118,7 @@ class Machines:
             self._stranded_since = min(self._stranded_since, now)
         if now - self._stranded_since >= _CLOUD_SILENT_S:
             self._release_stranded(now)
+        self._release_long_idle(now)
 
     def reopen(self) -> None:
         if self._cluster.torn_down:
@@ -146,18 +149,33 @@ class Machines:
             unlisted = [m for m in self.serving() if m not in listed and ledger.machines[m].launched_at < old]
             self._detector.cloud_answered(now, unlisted)
 
-    def terminated(self, now: float, ids: Sequence[str], error: CloudError | None) -> None:
-        self.needs_step = True
+    def terminated(self, now: float, ids: Sequence[str], reply: Sequence[str] | CloudError | None) -> None:
+        """`reply` is the call's error, or the machines that the cloud did not know."""
+        self.needs_step, at = True, now * self._speed
+        error, unknown = (reply, ()) if isinstance(reply, CloudError) else (None, reply or ())
+        known = [machine for machine in ids if machine not in unknown]
         with self._outbox.all_or_nothing():
-            self._outbox.note("terminated", machines=list(ids), error=error and repr(error))
-            self.ledger.errors.record(now * self._speed, "terminate", error)
-            (self.ledger.terminate_failed if error else self.ledger.terminated)(now * self._speed, ids)
+            self._outbox.note("terminated", machines=known, error=error and repr(error))
+            self.ledger.errors.record(at, "terminate", error)
+            (self.ledger.terminate_failed if error else self.ledger.terminated)(at, known)
+            self.ledger.unknown_to_cloud(at, unknown)
 
     def _release_stranded(self, now: float) -> None:
         """With no job running and the cloud down, a waiting job would keep these machines idle until it is back."""
-        idle = [machine for machine in self.ledger.by_state[State.UP] if machine in self.ledger.reachable]
-        for machine in idle[self.limits.spare_machines :]:
+        for machine in self._idle()[self.limits.spare_machines :]:
             self.ledger.lost(now * self._speed, machine, "empty, while no job runs and the cloud does not answer")
+
+    def _release_long_idle(self, now: float) -> None:
+        """The same while other jobs run. Their cores may come free for the waiting job, so this waits for longer."""
+        idle = [] if self.hears_cloud(now) else self._idle()
+        self._idle_since = {machine: self._idle_since.get(machine, now) for machine in idle}
+        overdue = [machine for machine, since in self._idle_since.items() if now - since >= _IDLE_S]
+        for machine in overdue[self.limits.spare_machines :]:
+            self.ledger.lost(now * self._speed, machine, f"empty for {_IDLE_S:.0f} s, while the cloud does not answer")
+
+    def _idle(self) -> list[str]:
+        up = self.ledger.by_state[State.UP]
+        return [machine for machine in up if machine in self.ledger.reachable and not self._agents.is_busy(machine)]
 
     def _sightings(self, instances: Sequence[Instance]) -> list[Sighting]:
         return [Sighting(instance.id, instance.token, instance.launched_at * self._speed) for instance in instances]

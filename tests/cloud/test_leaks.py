@@ -1,0 +1,146 @@
+"""Whatever ends machines is itself watched, and takes no silence or gap in a listing for proof."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from ebbtide.cloud.provider import CloudError
+from ebbtide.cloud.watchdog import GRACE_S, POLL_S, Watchdog
+from ebbtide.scheduler.ledger import PURGED_AFTER_S, Ledger
+from ebbtide.scheduler.ledger_records import Sighting, State
+from ebbtide.scheduler.settings import PoolSettings
+from tests.cloud.test_ec2 import BOOTSTRAP, ec2, opened  # noqa: F401
+from tests.conftest import eventually
+from tests.scheduler.rig import SLOTS, Pool
+from tests.sim.test_scenarios import cut_off_from_the_cloud, record, start
+from tests.sim.world import World
+
+
+@pytest.mark.parametrize("reply", ["empty", "page"])
+async def test_a_reply_that_is_not_ec2s_is_an_outage(ec2, reply):  # noqa: F811
+    async with opened(ec2.spec()) as provider:
+        ec2.errors["DescribeInstances"].append(reply)
+        with pytest.raises(CloudError):
+            await provider.instances()
+
+
+async def test_terminate_names_the_machines_that_ec2_does_not_know_yet(ec2):  # noqa: F811
+    async with opened(ec2.spec()) as provider:
+        ids = [instance.id for instance in await provider.launch("t", 1, BOOTSTRAP)]
+        ec2.errors["DescribeInstances"].append("lagging")
+        ec2.errors["TerminateInstances"].append("InvalidInstanceID.NotFound")
+        assert [await provider.terminate(ids) for _ in range(3)] == [ids, ids, []]
+        assert await provider.instances() == []
+
+
+def test_a_machine_that_the_cloud_does_not_know_is_ended_again_until_it_must_be_gone():
+    ledger = Ledger(PoolSettings(SLOTS), 0, "s")
+    ledger.launched(0, "t", [Sighting("m", "t", 0)])
+    for now in range(1, int(PURGED_AFTER_S), 20):
+        ledger.listed(now, [])
+        assert ledger.step(now).terminate == ["m"]
+        ledger.unknown_to_cloud(now, ["m"])
+    ledger.unknown_to_cloud(PURGED_AFTER_S + 1, ["m"])
+    assert ledger.machines["m"].state is State.GONE
+
+
+def test_a_machine_is_not_aged_by_a_cloud_whose_clock_is_behind_the_controllers():
+    pool = Pool()
+    pool.answer = lambda *_: None
+    pool.submit("a", SLOTS)
+    pool.tick()
+    (token,) = pool.ledger.launches
+    pool.ledger.launched(pool.now, token, [Sighting("m", token, pool.now - 200)])
+    pool.run(80)
+    assert pool.ledger.machines["m"].state is State.BOOTING and not pool.ledger.machines["m"].overdue
+
+
+def test_leaders_that_keep_missing_the_end_of_a_paid_minute_still_release_an_empty_machine():
+    pool = Pool()
+    pool.start("a", SLOTS)
+    (machine,) = pool.ledger.machines.values()
+    pool.until(lambda: 54 < pool.ledger.paid_s(pool.now, machine) <= 55)
+    del pool.jobs["a"]
+    for _ in range(3):
+        pool.restart()
+        pool.run(6)
+        pool.now += 14
+    assert not pool.cloud.running
+
+
+def test_one_takeover_releases_no_machine_before_its_paid_minute_ends():
+    pool = Pool()
+    pool.start("a", SLOTS)
+    (machine,) = pool.ledger.machines.values()
+    pool.until(lambda: 54 < pool.ledger.paid_s(pool.now, machine) <= 55)
+    del pool.jobs["a"]
+    pool.restart()
+    pool.run(40)
+    assert pool.cloud.running
+
+
+def test_a_leader_without_the_cloud_keeps_no_empty_machine_beside_a_running_job():
+    with World(0, slots=2, speed=1).running() as world:
+        running, ended = start(world, 2, 2000), start(world, 2, 5)
+        cut_off_from_the_cloud(world)
+        waiting = world.client.submit(8, 5, 4)
+        world.run(120)
+        states = [record(world, job).state for job in (running, ended, waiting)]
+        assert (states, world.cloud.inventory.held) == (["running", "completed", "queued"], 1)
+
+
+def test_the_watchdog_ends_a_machine_once_its_silent_agents_lease_has_run_out():
+    watchdog = Watchdog()
+    assert not any(watchdog.has_expired((beat, 90.0), POLL_S) for beat in range(500))
+    silence = [watchdog.has_expired((499, 90.0), POLL_S) for _ in range(200)]
+    assert silence.index(True) * POLL_S == 90 + GRACE_S
+
+
+def test_the_watchdogs_own_pause_does_not_count_against_the_agent():
+    watchdog = Watchdog()
+    assert not any(watchdog.has_expired((1, 5.0), elapsed_s) for elapsed_s in (1, 3600, 1))
+
+
+SERVICE = """
+import os, pathlib, signal, sys
+from ebbtide.cloud.understudy import run_with_understudy
+
+def run():
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    print(os.getpid(), flush=True)
+    signal.sigwait([signal.SIGUSR1])
+
+run_with_understudy(run, pathlib.Path(sys.argv[1]))
+"""
+
+
+def test_an_understudy_takes_over_from_a_killed_service_until_that_is_started_again(tmp_path):
+    (lock := tmp_path / "settings.json").touch()
+    command = [sys.executable, "-c", SERVICE, lock]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as first:
+        for _ in range(2):
+            os.kill(int(first.stdout.readline()), signal.SIGKILL)
+        assert first.stdout.readline()
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as second:
+            second.stdout.readline()
+            assert first.stdout.read() == b""  # every process that held the pipe has ended
+            second.send_signal(signal.SIGUSR1)
+            assert second.stdout.read() == b""
+
+
+def test_a_killed_reaper_still_ends_a_machine_that_never_came_up(start_cluster):
+    cluster = start_cluster(cloud={"boot_s": [1000, 1000]}, speed=1)
+    reaper = cluster.service("reaper")
+    reaper.stop()
+    settings = reaper.folder / "settings.json"
+    settings.write_text(json.dumps(json.loads(settings.read_text()) | {"boot_s": 1, "lag_s": 1, "every_s": 0.2}))
+    reaper.start()
+    eventually(lambda: len(list(cluster.history.glob("reaper-*"))) == 2)
+    reaper.kill()
+    with cluster.client() as client:
+        client.set_pool(spare_machines=1)
+    eventually(lambda: any("reaping" in path.read_text() for path in cluster.history.glob("reaper-*")))
