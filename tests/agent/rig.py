@@ -137,11 +137,11 @@ class Rig:
         return result
 
     def family(self, name: str = "", parent: int | None = None) -> list[int]:
-        """The live processes of the agent's group whose names begin with `name`, and that `parent` has, if given."""
+        """The live processes of the agent's session whose names begin with `name`, and that `parent` has, if given."""
         found = []
         for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
             with contextlib.suppress(OSError):
-                if os.getpgid(pid) == self.agent.pid:
+                if os.getsid(pid) == self.agent.pid:
                     head, _, tail = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")
                     state, ppid = tail.split()[:2]
                     if state != "Z" and head.partition("(")[2].startswith(name) and parent in (None, int(ppid)):

@@ -118,9 +118,12 @@ async def test_a_stopped_worker_or_template_is_ended_but_a_frozen_machine_loses_
     first, second = await rig.running(1), await rig.running(2)
     os.kill(first.pid, signal.SIGSTOP)
     await asyncio.sleep(0.2)  # so that the agent sees one stop before it freezes too
-    os.killpg(rig.agent.pid, signal.SIGSTOP)
+    groups = [rig.agent.pid, first.pid, second.pid]
+    for group in groups:
+        os.killpg(group, signal.SIGSTOP)
     await asyncio.sleep(3.5)
-    os.killpg(rig.agent.pid, signal.SIGCONT)
+    for group in groups:
+        os.killpg(group, signal.SIGCONT)
 
     os.kill(second.pid, signal.SIGSTOP)
     os.kill(*rig.family("ebb-template"), signal.SIGSTOP)

@@ -5,6 +5,7 @@ import shutil
 
 import h5py
 import pytest
+from msgspec import structs
 
 from ebbtide.client import ClientError
 from ebbtide.client import objects as relay
@@ -12,20 +13,26 @@ from ebbtide.client.errors import DamagedDataError
 from ebbtide.cluster import up
 from ebbtide.store.chunks import Span
 from ebbtide.store.directory import DirectoryBlobs, DirectorySpec
-from ebbtide.store.files import INDEX_SUFFIX, StoredFile, files_key, with_distinct_names
+from ebbtide.store.files import INDEX_SUFFIX, StoredFile, with_distinct_names
 from ebbtide.store.redundancy import write_document
 from tests.conftest import eventually, run_command
 from tests.data import writers
 
 
 def stored(name, task, term=1, modified_ns=0, size=1):
-    return StoredFile(name, task, term, modified_ns, f"{task}-{size}", Span("key", size, 0, size, b""))
+    return StoredFile(name, task, term, modified_ns, f"{task}-{size}", [Span("key", size, 0, size, b"")])
 
 
 def test_the_last_written_keeps_a_name_and_no_other_is_overwritten():
     files = [stored("a.txt", 1, 1, 9), stored("a.txt", 2, 2, 5), stored("a.txt", 3, 2, 6), stored("a.seat-1.txt", 4)]
     named = {file.name: file.seat for file in with_distinct_names([*files, stored("a.txt", 5, 3, size=0)])}
     assert named == {"a.txt": 3, "a.seat-2.txt": 2, "a.seat-1.seat-1.txt": 1, "a.seat-1.txt": 4}
+
+
+def test_a_folder_keeps_its_name_and_what_only_a_spare_build_wrote_gives_way():
+    stray = structs.replace(stored("log", 3, modified_ns=9), stray=True)
+    files = [stored("out", 1), stored("out/part", 2), stored("log", 4), stray]
+    assert {file.name: file.seat for file in with_distinct_names(files)} == {"out.seat-1": 1, "out/part": 2, "log": 4}
 
 
 def test_files_are_named_fetched_counted_and_deleted(cluster, client, tmp_path, monkeypatch):
@@ -57,7 +64,7 @@ def test_files_are_named_fetched_counted_and_deleted(cluster, client, tmp_path, 
 
     monkeypatch.setattr(relay, "own_folder", lambda path, key: None)
     store = cluster.directory / "checkpoints"
-    (second_chunk,) = store.glob(f"jobs/{job}.*/files/*/*.1")
+    (second_chunk,) = store.glob(f"jobs/{job}.*/written/*.1")
     second_chunk.unlink()
     (large,) = (path for path in client.save_files(job, tmp_path / "again") if path.suffix == ".bin")
     assert large.read_bytes() == writers.noise()
@@ -67,7 +74,9 @@ def test_files_are_named_fetched_counted_and_deleted(cluster, client, tmp_path, 
         client.save_files(job, tmp_path / "again")
     assert (len(caught.value.intact), large.read_text()) == (9, "older")
 
-    write_document(DirectoryBlobs(DirectorySpec(str(store))), files_key(job, 9, 0) + INDEX_SUFFIX, [stored("../x", 9)])
+    (folder,) = store.glob(f"jobs/{job}.*")
+    older = {"name": "../x", "seat": 9, "term": 1, "modified_ns": 0, "checksum": "", "span": Span("key", 1, 0, 1, b"")}
+    write_document(DirectoryBlobs(DirectorySpec(str(store))), f"jobs/{folder.name}/files/9/0-0{INDEX_SUFFIX}", [older])
     with pytest.raises(ClientError, match="outside"):
         client.save_files(job, got)
     client.delete(job)

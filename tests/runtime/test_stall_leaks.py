@@ -1,7 +1,9 @@
 """How long a stalled job keeps its machines while no controller runs."""
 
+import pytest
+
 from ebbtide.protocol.control import ABANDONED_S
-from ebbtide.protocol.peer import Epoch
+from ebbtide.protocol.peer import Blocked, Epoch, Listening
 from ebbtide.runtime.coordinator.rounds import EpochLayout, Round
 from ebbtide.runtime.coordinator.watchdog import Watchdog
 
@@ -29,5 +31,16 @@ def test_a_pause_of_the_coordinator_does_not_lengthen_a_later_leak():
     assert machines_kept_s({1: True, 100: True}, iteration_s=100) < 120
 
 
-def test_a_job_that_computes_in_long_silences_keeps_its_machines_for_three_of_them():
-    assert 300 <= machines_kept_s({now: now == 100 for now in range(1, 101)}, iteration_s=100) <= 302
+def test_long_silences_in_earlier_iterations_do_not_lengthen_a_leak():
+    assert 110 <= machines_kept_s({now: now == 100 for now in range(1, 101)}, iteration_s=100) < 120
+
+
+@pytest.mark.parametrize("answer", [lambda now: Listening(0, working=True), lambda now: Blocked(0, now, now, [])])
+def test_a_long_iteration_keeps_its_machines_while_its_workers_get_further(answer):
+    current = Round(EpochLayout(Epoch(0, 0, [0, 1], 9)))
+    watchdog = Watchdog(0.0, stall_s=600)
+    for now in range(1, 301):
+        watchdog.tick(now, current, 300)
+        if now % 5 == 0:
+            watchdog.answered(0, answer(now))
+        assert not watchdog.overdue(300)

@@ -32,13 +32,13 @@ def main() -> None:
     from ebbtide.protocol.agent_settings import Settings
 
     raise_file_limit()
-    first_base = fork_first_base()
+    first_base, lifeline = fork_first_base()
 
     async def serve_on_own_cpus(settings: Settings) -> None:
         if settings.cpus:
             for pid in (0, first_base[0]):  # threads and processes that start later inherit it
                 os.sched_setaffinity(pid, settings.cpus)
-        await serve(settings, first_base)
+        await serve(settings, first_base, lifeline)
 
     run_service(Settings, serve_on_own_cpus)
 

@@ -36,6 +36,7 @@ class JobSettings(Struct, frozen=True):
     history: str | None
     cores: Cores
     network: str  # as in the agent's settings
+    lifeline: int = -1  # the inherited descriptor of `lifeline.create`
 
 
 class Announce(Struct, frozen=True, tag=True):
@@ -60,13 +61,26 @@ class Serving(Struct, frozen=True, tag=True):
     """The task's job is making progress, so the machine's lease should be renewed."""
 
 
+class Coordinated(Struct, frozen=True, tag=True):
+    """Where a worker's coordinator listens, from now on."""
+
+    address: str
+    task: int
+
+
+class StoreCalled(Struct, frozen=True, tag=True):
+    """A call to the checkpoint store has ended. A task reports only failures, and the first success after them."""
+
+    trouble: str | None
+
+
 class Crashed(Struct, frozen=True, tag=True):
     """The process is about to exit with an uncaught error."""
 
     error: str
 
 
-ChildMessage = Announce | Listening | Stopped | Ended | Ready | Serving | Crashed
+ChildMessage = Announce | Listening | Stopped | Ended | Ready | Serving | Coordinated | StoreCalled | Crashed
 
 child_decoder: msgspec.msgpack.Decoder[ChildMessage] = msgspec.msgpack.Decoder(ChildMessage)
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import fcntl
 import os
 import re
 import shutil
@@ -16,7 +15,7 @@ from typing import Protocol
 
 import msgspec
 
-from ebbtide.agent import channel, templates
+from ebbtide.agent import channel, lifeline, templates
 from ebbtide.agent.channel import Announce, ChildMessage, Crashed, Fork, JobSettings, Preload
 from ebbtide.agent.machine import Ending
 from ebbtide.base import linux
@@ -29,6 +28,8 @@ from ebbtide.runtime.worker.workdir import CODE_FOLDER
 _READ_BYTES = 1 << 20  # the most that a pipe can hold
 # The kernel counts a kill for memory at once, but the process is reported only when its gigabytes have been freed.
 DYING_HEARTBEATS = round(10 / HEARTBEAT_S)
+
+_MEMORY = ", out of memory"
 
 _FILES_A_PROCESS = 3  # its channel, its output and its crash record
 _SPARE_FILES = 14  # for the links to controllers, a fork under way, reading /proc and removing folders
@@ -49,32 +50,26 @@ class Watcher(Protocol):
         """The last call for a process. All its output has been passed on before."""
 
 
-def fork_first_base() -> Base:
+def fork_first_base() -> tuple[Base, int]:
     """Forks the first base, and arranges that the agent adopts its orphaned descendants and that none outlives it.
 
     Call it before reading any credentials and before starting a thread or an event loop. Forked this early, the base
-    shares the agent's pages and inherits no secret.
+    shares the agent's pages and inherits no secret. Also returns the lifeline that descendants inherit.
     """
     if os.getpgrp() != os.getpid():
         os.setpgid(0, 0)
     linux.adopt_orphans()
-    # Only the agent holds this pipe's writing end. However it dies, the kernel then sends the reading end's signal,
-    # SIGKILL, to the whole group. That reaches stopped processes too. Supervisors, outside the group, end what is left.
-    inherited, lifeline = os.pipe()
-    fcntl.fcntl(inherited, fcntl.F_SETOWN, -os.getpid())
-    fcntl.fcntl(inherited, fcntl.F_SETSIG, signal.SIGKILL)
-    fcntl.fcntl(inherited, fcntl.F_SETFL, os.O_ASYNC)
-    os.set_inheritable(inherited, True)
+    inherited, held = lifeline.create()
     with open(os.devnull) as nothing:
         os.dup2(nothing.fileno(), 0)
     ours, theirs = channel.pair()
     pid = os.fork()
     if pid == 0:
-        os.close(lifeline)
+        os.close(held)
         ours.close()
         templates.run_base(theirs)
     theirs.close()
-    return pid, ours
+    return (pid, ours), inherited
 
 
 def _spawn_base() -> Base:
@@ -111,6 +106,7 @@ class _Child:
     folders: list[str] = field(default_factory=list)
     kill_requested: bool = False
     error: str | None = None
+    peak_bytes: int = 0
 
 
 class Children:
@@ -268,7 +264,8 @@ class Children:
                     child.error = error
                 case Stopped(stopped):
                     self._watcher.on_stopped(number, stopped)
-                case Ended(status):
+                case Ended(status, peak_bytes):
+                    child.peak_bytes = peak_bytes
                     self._report_end(number, status)
                     return
                 case Announce(pid, supervisor_pid, folders):
@@ -296,7 +293,9 @@ class Children:
         place = child.record.describe() if child.record else ""
         self._read_output(number)
         self._unwatch(self._children.pop(number))
-        self._watcher.on_gone(number, Ending(f"{why}: {child.error}" if child.error else why, blame, place))
+        if child.error:  # Ebbtide's own code has raised it, though the job's may have given cause
+            why, blame = f"{why}: {child.error}", "kill"
+        self._watcher.on_gone(number, Ending(why, blame, place, child.peak_bytes if why.endswith(_MEMORY) else None))
 
     def _explain(self, child: _Child, status: int) -> tuple[str, Blame]:
         if not child.pid:
@@ -304,5 +303,5 @@ class Children:
         why = crashes.describe(status)
         killed = status == signal.SIGKILL and not child.kill_requested
         if killed and linux.out_of_memory_kills() > self._out_of_memory_kills[0]:
-            return f"{why}, out of memory", "job"
+            return f"{why}{_MEMORY}", "job"
         return why, "kill" if crashes.was_killed(status) else "job"

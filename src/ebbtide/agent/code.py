@@ -1,7 +1,9 @@
 """Brings a job's code bundle from the checkpoint store to the machine's disk."""
 
+import errno
 import io
 import os
+import shutil
 import sys
 import tempfile
 import time
@@ -21,10 +23,14 @@ from ebbtide.transport.network import Network
 # The pause before each try at a bundle that seems missing or damaged. Another replica may have it whole.
 PAUSES_S = 0, 0.05, 0.1, 0.2, 0.4, 0.8, 1.6
 READ_AHEAD_BYTES = 4 * CHUNK_BYTES
+_FAULTS_OF_A_BUNDLE = errno.ENAMETOOLONG, errno.ENOTDIR, errno.EISDIR, errno.EEXIST  # no machine would do better
 
 
 def fetch(launch: LaunchSpec, network: Network, folder: Path) -> None:
-    """Waits for as long as the store is down. `folder` appears whole or not at all. Raises JobError."""
+    """Waits for as long as the store is down. `folder` appears whole or not at all.
+
+    Raises JobError, or OSError for a fault of the machine.
+    """
     asker, warned = os.getppid(), False
 
     def on_trouble(cause: str) -> None:
@@ -43,6 +49,11 @@ def fetch(launch: LaunchSpec, network: Network, folder: Path) -> None:
             shipping.unpack(io.BufferedReader(archive, READ_AHEAD_BYTES), staging)
     except DamagedError as error:
         raise JobError(f"the job's files are damaged: {error}") from None
+    except OSError as error:
+        shutil.rmtree(staging, ignore_errors=True)  # or each try would take more of a disk that is nearly full
+        if error.errno in _FAULTS_OF_A_BUNDLE:
+            raise JobError(f"the job's files cannot be unpacked: {str(error).replace(f'{staging}/', '')}") from None
+        raise
     os.rename(staging, folder)
 
 

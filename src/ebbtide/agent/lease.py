@@ -17,11 +17,27 @@ class Lease:
         """`age_s` is how long ago the machine was launched. It is negative if the machine's clock is behind."""
         self._timeouts = timeouts
         self.ends_at = self._due_at = now + max(timeouts.unclaimed_s - max(age_s, 0.0), timeouts.first_contact_s)
+        self._has_thawed = False  # since it was last renewed
         self._leader: int | None = None
         self._heard_since = self._heard_at = now
 
     def renew(self, now: float) -> None:
         self.ends_at = self._due_at = now + self._timeouts.abandoned_s
+        self._has_thawed = False
+
+    def thawed(self, now: float) -> None:
+        """The machine was frozen. It gets time to find a controller, but only once, or it could stay on for ever."""
+        if not self._has_thawed:
+            self._has_thawed = True
+            self.hold(now)
+
+    def renew_as_of(self, then: float) -> None:
+        """For word of a job's progress that is no longer fresh."""
+        self._due_at = max(self._due_at, then + self._timeouts.abandoned_s)
+        self.ends_at = max(self.ends_at, self._due_at)
+
+    def runs_low(self, now: float) -> bool:
+        return self.ends_at - now < self._timeouts.abandoned_s / 2 and now - self._heard_at > STEADY_S
 
     def hold(self, now: float) -> None:
         """Extends the lease by just as long as it takes to find a controller."""
@@ -38,4 +54,5 @@ class Lease:
         elif renews:
             self.renew(now)
         else:
+            self._has_thawed = False
             self.hold(now)

@@ -24,6 +24,8 @@ MAX_TRIES = 3  # one death may be bad luck, but three in a row are a fault of th
 REMEMBERED_TASKS = 4096  # that have run and been dismissed, in case a late order names one again
 GATHER_S = 0.05  # ports are reported together, since each report makes the controller restate the job's whole directive
 SUSPECT_SHARE = 0.1  # of `stall_s`: a task that has spent this long on one hook leaves its stack in the log
+ASK_EVERY_S = 5.0  # while the lease runs low
+FETCH_SILENT_S = 300.0  # a template that has ended no call to the store for this long is not waiting for the store
 FROZEN_AFTER_S = 3 * HEARTBEAT_S  # a longer gap between ticks means that the agent itself was not running
 
 
@@ -34,6 +36,7 @@ class Ending:
     why: str
     blame: Blame = "kill"
     place: str = ""  # if the job's code was running: " in block 2, iteration 3", and then the lines of its stack
+    short_of_memory_at: int | None = None  # if the kernel killed it for memory: the most bytes that it had held
 
 
 @dataclass(frozen=True)
@@ -86,6 +89,16 @@ class ForgetJob:
 
 
 @dataclass(frozen=True)
+class AskCoordinator:
+    """Ask when a job last made progress, since its workers here may be too busy to hear. Answered by `served_at`."""
+
+    launch: LaunchSpec
+    address: str
+    term: int
+    task: int
+
+
+@dataclass(frozen=True)
 class Enlist:
     """The machine is able to run tasks: tell the cloud, and dial the controllers."""
 
@@ -109,7 +122,7 @@ class PowerOff:
 _NO_LIMIT = ProcessLimit()
 _RAN_BEFORE = Ending("it has run before", "machine")
 
-Action = StartBase | StartTemplate | StartTask | Kill | ForgetJob | Enlist | Note | PowerOff
+Action = StartBase | StartTemplate | StartTask | Kill | ForgetJob | AskCoordinator | Enlist | Note | PowerOff
 
 
 @dataclass(eq=False)
@@ -123,6 +136,10 @@ class _Process:
     killed: Ending | None = None  # why the agent has killed it
     hook: tuple[str, int] | None = None  # the hook and iteration in which a task was last seen running the job's code
     hook_s: float = 0.0  # how long it has been seen running that hook
+    store_failures: int = 0  # in a row
+    store_trouble: str = ""
+    store_called_at: float = -math.inf
+    awaits_store: bool = False  # as of the last tick: to fetch the job's files, or within the job's code
 
 
 @dataclass(eq=False)
@@ -131,6 +148,7 @@ class _Job:
     wanted_at: float
     template: _Process | None = None
     retry_at: float = 0.0
+    failed_templates: int = 0  # in a row
 
 
 @dataclass(eq=False)
@@ -142,6 +160,7 @@ class _Task:
     pid: int = 0
     port: int = 0
     ended: Ending | None = None
+    coordinator: tuple[str, int] | None = None  # a worker's: its address and number
 
 
 class TaskManager:
@@ -155,9 +174,12 @@ class TaskManager:
         now: float,
         age_s: float = 0.0,
         limit: ProcessLimit = _NO_LIMIT,
+        memory_bytes: int = 0,
     ) -> None:
         """`age_s` is how long ago the machine was launched."""
         self._incarnation, self._slots, self._timeouts, self._limit = incarnation, slots, timeouts, limit
+        self._slot_bytes = memory_bytes // slots
+        self._asked_at = -math.inf
         self._newest = (-1, -1)  # (leader, serial)
         self._processes: dict[int, _Process] = {}
         self._started = 0
@@ -174,10 +196,16 @@ class TaskManager:
         self.changed = False  # a report to the controller is due
 
     def tasks(self) -> list[TaskStatus]:
-        return [
-            TaskStatus(*key, task.port, task.pid, *((task.ended.why, task.ended.blame) if task.ended else ()))
-            for key, task in self._tasks.items()
-        ]
+        return [self._status(task) for task in self._tasks.values()]
+
+    def _status(self, task: _Task) -> TaskStatus:
+        known, job = (task.order.job, task.order.task, task.port, task.pid), self._jobs.get(task.order.job)
+        if task.ended:
+            return TaskStatus(*known, task.ended.why, task.ended.blame)
+        if (process := task.process or (job.template if job and not _usable(job.template) else None)) is None:
+            return TaskStatus(*known)
+        loading = process.awaits_store and not task.port
+        return TaskStatus(*known, None, "machine", loading, process.store_failures, process.store_trouble)
 
     def reported(self) -> None:
         self.changed = False
@@ -216,10 +244,24 @@ class TaskManager:
         """A task's job is making progress."""
         self._lease.renew(now)
 
+    def served_at(self, then: float) -> None:
+        self._lease.renew_as_of(then)
+
+    def coordinated(self, number: int, address: str, coordinator: int) -> None:
+        if isinstance(task := self._processes[number].owner, _Task):
+            task.coordinator = address, coordinator
+
+    def store_called(self, number: int, trouble: str | None, now: float) -> None:
+        process = self._processes[number]
+        process.store_failures = process.store_failures + 1 if trouble else 0
+        process.store_trouble, process.store_called_at = trouble or "", now
+
     def announced(self, number: int, pid: int, port: int, now: float) -> list[Action]:
         """`port` is 0 for a process that does not listen yet."""
         process = self._processes[number]
         process.pid = pid
+        if isinstance(process.owner, _Job):
+            process.store_called_at = now  # its first call begins now
         if isinstance(task := process.owner, _Task):
             task.pid, order = pid, task.order
             self._note("seat_started", job=order.job, term=order.term, seat=order.task, role=order.role, pid=pid)
@@ -239,6 +281,8 @@ class TaskManager:
     def ready(self, number: int, now: float) -> list[Action]:
         process = self._processes[number]
         process.ready = True
+        if isinstance(job := process.owner, _Job):
+            job.failed_templates = 0
         if process is self._base:
             self._base_deaths = 0
             if not self._enlisted:
@@ -260,6 +304,7 @@ class TaskManager:
                 job.template = None
                 if not process.ready:
                     job.retry_at = now + HEARTBEAT_S / 2  # the fault is the machine's; wait, so as not to spin
+                    self._template_failed(job, ending.why)
             case None:
                 self._base_gone(ending.why)
         return self._advance(now)
@@ -286,7 +331,12 @@ class TaskManager:
         self._ticked_at, self._suspended_s = now, suspended_s
         if now >= self._lease.ends_at:
             return [PowerOff("no controller has been heard and no live job served")]
+        self._ask_coordinators(now)
         for process in self._processes.values():
+            if isinstance(process.owner, _Job):
+                process.awaits_store = now - process.store_called_at < FETCH_SILENT_S
+            else:
+                process.awaits_store = process.number in positions and positions[process.number].waits
             if process.pid in suspended:
                 process.stopped_since = process.stopped_since and now
             elif process.stopped_since is not None and now - process.stopped_since >= self._timeouts.stopped_s:
@@ -304,9 +354,26 @@ class TaskManager:
         for task in self._tasks.values():
             task.ended = task.ended or Ending(why, "machine")
 
+    def _ask_coordinators(self, now: float) -> None:
+        if not self._lease.runs_low(now) or now - self._asked_at < ASK_EVERY_S:
+            return
+        self._asked_at = now
+        running = (task for task in self._tasks.values() if task.process and task.ordered)
+        for job, term, place in {(task.order.job, task.order.term, task.coordinator): None for task in running}:
+            if place:
+                self._actions.append(AskCoordinator(self._jobs[job].launch, place[0], term, place[1]))
+
+    def _template_failed(self, job: _Job, why: str) -> None:
+        """Tasks that would wait for ever are ended, so that their job can go on elsewhere."""
+        job.failed_templates += 1
+        if job.failed_templates >= MAX_TRIES:
+            for (name, _), task in self._tasks.items():
+                if self._jobs.get(name) is job and task.process is None and task.ended is None:
+                    task.ended, self.changed = Ending(f"the machine cannot start the job: {why}", "machine"), True
+
     def _after_freeze(self, now: float) -> None:
         """The agent itself was not running, so that time counts against neither the lease nor any process."""
-        self._lease.hold(now)
+        self._lease.thawed(now)
         for process in self._processes.values():
             if process.stopped_since is not None:
                 process.stopped_since = now
@@ -368,6 +435,9 @@ class TaskManager:
 
     def _task_gone(self, task: _Task, process: _Process, ending: Ending) -> None:
         task.process, self.changed = None, True
+        has_neighbours = any(name != task.order.job and other.pid for (name, _), other in self._tasks.items())
+        if has_neighbours and ending.short_of_memory_at is not None and ending.short_of_memory_at < self._slot_bytes:
+            ending = Ending(f"{ending.why}, though it had kept within its share", "kill")
         if process.pid:
             # A crash keeps its own cause, even if its broken links have had the task dismissed meanwhile.
             cause = process.killed if process.killed and ending.blame != "job" else ending
@@ -387,7 +457,7 @@ class TaskManager:
     def _watch_for_stall(self, process: _Process, position: Position, passed_s: float) -> None:
         """Only time in the job's own code counts, so the worker that is ended is the one for which the others wait."""
         hook = (position.activity, position.block if position.activity == "cache" else position.iteration)
-        process.hook_s = process.hook_s + passed_s if hook == process.hook else 0.0
+        process.hook_s = process.hook_s + passed_s * (not position.waits) if hook == process.hook else 0.0
         process.hook = hook
         if process.hook_s >= (stall_s := self._stall_s(process)):
             self._kill(process, f"stalled for {stall_s:g} s (the job's stall_s)", "job")

@@ -21,16 +21,19 @@ from ebbtide.job.process import crashes
 from ebbtide.protocol.agent_settings import ENLISTED_FILE, PREEMPTED_FILE, Settings
 from ebbtide.protocol.control import HEARTBEAT_S, MachineReport, Orders
 from ebbtide.runtime.core_table import Cores, CoreTable
+from ebbtide.runtime.mesh import AGENT, target_name
 from ebbtide.transport import sockets
+from ebbtide.transport.link import DialledLink
 from ebbtide.transport.uplink import Uplink
 
 REPORT_GAP_S = 0.003  # a first change is reported at once, and the rest of its burst together
 
 log = logging.getLogger(__name__)
 _orders_decoder = msgspec.msgpack.Decoder(Orders)
+_decode_seconds = msgspec.msgpack.Decoder(float).decode
 
 
-async def serve(settings: Settings, first_base: Base) -> None:
+async def serve(settings: Settings, first_base: Base, lifeline: int) -> None:
     """Returns when the machine should power off."""
     try:
         sockets.listen(settings.host).close()
@@ -40,7 +43,7 @@ async def serve(settings: Settings, first_base: Base) -> None:
         raise SystemExit(f"host: tasks cannot listen on {settings.host!r}: {error}") from None
     except ValueError as error:
         raise SystemExit(f"bootstrap.controllers: {error}") from None
-    ending = await Agent(settings, first_base).run()
+    ending = await Agent(settings, first_base, lifeline).run()
     if ending.failed:
         raise SystemExit(ending.why)
 
@@ -48,8 +51,8 @@ async def serve(settings: Settings, first_base: Base) -> None:
 class Agent:
     """Runs one machine's `TaskManager` on real processes, sockets and time."""
 
-    def __init__(self, settings: Settings, first_base: Base) -> None:
-        self._settings = settings
+    def __init__(self, settings: Settings, first_base: Base, lifeline: int) -> None:
+        self._settings, self._lifeline = settings, lifeline
         self._loop = asyncio.get_running_loop()
         self._directory = Path(settings.directory).resolve()
         self._incarnation = secrets.token_hex(8)
@@ -57,7 +60,7 @@ class Agent:
         age_s = time.time() - settings.launched_at if settings.launched_at else 0.0
         limit = machine.ProcessLimit(room_for_processes(), f"its limit of {file_limit()} open files (ulimit -Hn)")
         self._machine = machine.TaskManager(
-            self._incarnation, settings.slots, settings.timeouts, time.monotonic(), age_s, limit
+            self._incarnation, settings.slots, settings.timeouts, time.monotonic(), age_s, limit, self._memory_bytes
         )
         self._history = History("agent", settings.history, machine=settings.machine, incarnation=self._incarnation)
         self._cores = Cores.create(settings.slots, settings.cpus)
@@ -105,6 +108,10 @@ class Agent:
                 self._act(self._machine.ready(number, now))
             case channel.Serving():
                 self._machine.serving(now)
+            case channel.Coordinated(address, task):
+                self._machine.coordinated(number, address, task)
+            case channel.StoreCalled(trouble):
+                self._machine.store_called(number, trouble, now)
 
     def on_output(self, number: int, data: bytes) -> None:
         if number in self._log_owners:
@@ -181,6 +188,7 @@ class Agent:
                     history=settings.history and os.path.abspath(settings.history),
                     cores=self._cores,
                     network=settings.network,
+                    lifeline=self._lifeline,
                 )
                 self._children.start_template(process, base, job_settings)
             case machine.StartTask(process, template, order):
@@ -193,6 +201,8 @@ class Agent:
             case machine.ForgetJob(job):
                 if job in self._folders:
                     remove_in_background(self._folders.pop(job))
+            case machine.AskCoordinator():
+                self._ask(action)
             case machine.Enlist():
                 (self._directory / ENLISTED_FILE).touch()
                 controllers, identity = settings.bootstrap.controllers, settings.bootstrap.identity
@@ -207,6 +217,22 @@ class Agent:
                         self._report()
                 finally:
                     self._off.set_result(action)
+
+    def _ask(self, question: machine.AskCoordinator) -> None:
+        """The answer counts from the asking, so one that a cut link has held up renews the lease no further."""
+        asked_at, identity = time.monotonic(), question.launch.identity
+        link = DialledLink(
+            question.address,
+            identity,
+            pkgutil.resolve_name(self._settings.network)(),
+            server=identity.name,
+            target=target_name(question.term, question.task),
+            label=target_name(question.term, AGENT),
+            on_frame=lambda age_s: self._machine.served_at(asked_at - max(_decode_seconds(age_s), 0.0)),
+            on_close=lambda _: None,
+            large_records=True,
+        )
+        self._loop.call_later(machine.ASK_EVERY_S, link.close)
 
     def _report_change(self) -> None:
         self._report_due = False

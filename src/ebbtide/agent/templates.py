@@ -16,16 +16,18 @@ import sys
 import time
 import traceback
 from collections.abc import Callable, Iterator
+from functools import partial
 from os import _exit as exit_at_once  # a task wraps `os._exit`, to record where the job calls it
 from pathlib import Path
 from typing import NoReturn
 
 import msgspec
 
-from ebbtide.agent import code
+from ebbtide.agent import code, lifeline
 from ebbtide.agent.channel import (
     MAX_MESSAGE_BYTES,
     Announce,
+    Coordinated,
     Crashed,
     Fork,
     JobSettings,
@@ -33,6 +35,7 @@ from ebbtide.agent.channel import (
     Preload,
     Ready,
     Serving,
+    StoreCalled,
     tell,
 )
 from ebbtide.base import history, linux
@@ -43,12 +46,14 @@ from ebbtide.job.ranks.rank import Ranks
 from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime import loading
 from ebbtide.runtime.context import TaskContext
+from ebbtide.runtime.store_io import store_waits
 from ebbtide.runtime.worker.workdir import CODE_FOLDER, WorkingDirectory
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.transport import identity, sockets
 from ebbtide.transport.network import Network
 
 OOM_SCORE = 500  # when memory runs out, the kernel should take a job's process before the agent
+_TROUBLE_CHARS = 300
 BASE_NAME, TEMPLATE_NAME = "ebb-base", "ebb-template"
 
 Entry = Callable[[TaskContext], None]
@@ -78,10 +83,11 @@ def _run_template(channel: socket.socket, settings_file: int, entry: Entry) -> N
         _preload(settings)
         network = pkgutil.resolve_name(settings.network)()
         Path(settings.folder).parent.mkdir(exist_ok=True)
-        failure = "" if Path(settings.folder).is_dir() else _fetch_in_child(settings, network)
+        failure = "" if Path(settings.folder).is_dir() else _fetch_in_child(channel, settings, network)
         request, channel, record = _fork_on_request(channel)
         with _process(channel, supervisor.NAME):
             supervisor_pid = supervisor.fork_supervised(channel, [request.folder])
+            lifeline.start_group(settings.lifeline)
             crashes.record_in(record)
             _run_task(channel, supervisor_pid, request, settings, network, failure, entry)
 
@@ -95,16 +101,25 @@ def _run_task(
     failure: str,
     entry: Entry,
 ) -> NoReturn:
-    order, told_at = request.order, -HEARTBEAT_S
+    order, told_at, had_trouble = request.order, -HEARTBEAT_S, False
     assert order is not None
 
     def serving() -> None:
         nonlocal told_at
         if (now := time.monotonic()) - told_at >= HEARTBEAT_S:
             told_at = now
-            with contextlib.suppress(OSError):
-                tell(channel, Serving(), socket.MSG_DONTWAIT)
+            _mention(channel, Serving())
 
+    def store_called(trouble: str | None) -> None:
+        nonlocal had_trouble
+        if trouble or had_trouble:
+            had_trouble = bool(trouble)
+            _mention_store(channel, trouble)
+
+    def coordinated_by(address: str, task: int) -> None:
+        _mention(channel, Coordinated(address, task))
+
+    store_waits.on_call = store_called
     linux.name_process(f"ebb-{order.role}")
     with contextlib.suppress(OSError):  # a container may forbid it
         Path("/proc/self/oom_score_adj").write_text(str(OOM_SCORE))
@@ -126,8 +141,18 @@ def _run_task(
     listener = sockets.listen(settings.host)
     tell(channel, Listening(listener.getsockname()[1]))
     known = (order, settings.launch, settings.machine, network, listener, settings.controllers, settings.cores)
-    entry(TaskContext(*known, ranks, serving, scratch, load_s, workdir))
+    entry(TaskContext(*known, ranks, serving, scratch, load_s, workdir, coordinated_by))
     _exit(0)
+
+
+def _mention(channel: socket.socket, message: msgspec.Struct) -> None:
+    """Never waits for the agent."""
+    with contextlib.suppress(OSError):
+        tell(channel, message, socket.MSG_DONTWAIT)
+
+
+def _mention_store(channel: socket.socket, trouble: str | None) -> None:
+    _mention(channel, StoreCalled(trouble and trouble[:_TROUBLE_CHARS]))
 
 
 def _preload(settings: JobSettings) -> None:
@@ -140,22 +165,26 @@ def _preload(settings: JobSettings) -> None:
     identity.client_context(launch.identity.ca_pem)
 
 
-def _fetch_in_child(settings: JobSettings, network: Network) -> str:
+def _fetch_in_child(channel: socket.socket, settings: JobSettings, network: Network) -> str:
     """Fetches in a process of its own, since an S3 client starts threads. Returns what is wrong with the bundle."""
     ours, theirs = os.pipe()
     pid = os.fork()
     if pid == 0:
         with _process(None, "ebb-fetch"):
+            store_waits.on_call = partial(_mention_store, channel)
             try:
                 code.fetch(settings.launch, network, Path(settings.folder))
             except JobError as error:
                 os.write(theirs, str(error).encode())
+            except OSError as error:
+                os.write(theirs, os.fsencode(str(error)))
+                _exit(1)
             _exit(0)
     os.close(theirs)
-    with open(ours) as pipe:
+    with open(ours, errors="replace") as pipe:
         failure = pipe.read()
-    if os.waitpid(pid, 0)[1]:
-        raise ChildProcessError("the process that fetches the job's code died")  # not the job's fault: it is retried
+    if os.waitpid(pid, 0)[1]:  # not the job's fault, so it is retried
+        raise ChildProcessError(f"the job's files could not be fetched: {failure or 'that process died'}")
     return failure
 
 

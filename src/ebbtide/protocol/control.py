@@ -78,6 +78,9 @@ class TaskStatus(Struct, frozen=True, array_like=True, gc=False):
     pid: int
     ended: str | None = None  # why the process is gone (or was stopped for so long that the agent ended it)
     blame: Blame = "machine"  # for `ended`
+    loading: bool = False  # it does not listen yet, because it waits for the checkpoint store
+    store_failures: int = 0  # how many of its calls to that store have failed in a row, though the store is not full
+    store_trouble: str = ""  # why the last one failed
 
 
 class LogChunk(Struct, frozen=True, array_like=True):
@@ -141,6 +144,7 @@ class Directive(Struct, frozen=True, tag=True):
     report_every: int = 1  # while nothing changes, report once in this many heartbeats
     claim: float | None = None  # the cores that the job is guaranteed; None if each worker keeps a whole core
     lag_s: float = 0.0  # policy seconds of the job's time that lie outside the iterations in its performance model
+    loading: bool = False  # some task does not listen yet, because it waits for the checkpoint store
 
 
 class Change(Struct, frozen=True):
@@ -202,6 +206,9 @@ class JobReport(Struct, frozen=True, tag=True):
     offer: CheckpointRef | None = None  # a checkpoint that is stored but not yet recorded; a final one ends the job
     has_newer: bool = False  # a checkpoint newer than `offer` is stored, and is offered once `offer` is recorded
     save_trouble: str | None = None  # why saving is delayed
+    # Tasks whose machines the network has parted, if that has broken the attempt or kept a new worker from joining.
+    # The last is the likeliest to be at fault.
+    unreachable: list[int] = []
     broken: Broken | None = None
     failed: str | None = None  # the traceback or cause, if the job's own code has failed. This ends the job
     loss: Loss | None = None  # with `failed`: the job may start again instead, and never move

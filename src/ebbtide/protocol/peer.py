@@ -128,6 +128,12 @@ class Probe(_Message, frozen=True):
     serving: bool  # the iteration is not yet overdue, so the worker's machine should stay on even without a controller
 
 
+class Introduce(_Message, frozen=True):
+    """Where the worker's agent can ask this coordinator about the job, while the worker is too busy to hear it."""
+
+    address: str
+
+
 # Worker to coordinator.
 
 
@@ -174,6 +180,18 @@ class Blocked(_Message, frozen=True):
     sent: int
     received: int
     waits: list[str]
+    received_bytes: int = 0  # rises while a long message is on its way to the worker
+
+
+class Listening(_Message, frozen=True):
+    """Answers a `Probe`, if the worker has finished that round or has a block ready to run."""
+
+    probe_id: int
+    working: bool  # it is between two stretches of computing, and so may not yet have sent all that it has queued
+
+
+class AwaitsStore(_Message, frozen=True):
+    """One of the worker's blocks waits for the checkpoint store. It is repeated with each heartbeat."""
 
 
 class Cleared(_Message, frozen=True):
@@ -395,6 +413,9 @@ PeerMessage = (
     | Contribute
     | Done
     | Blocked
+    | Listening
+    | AwaitsStore
+    | Introduce
     | Cleared
     | Part
     | SaveDelayed

@@ -28,3 +28,5 @@ class TaskContext:
     scratch: Path = Path()  # a worker's own folder, which is removed when it ends
     load_s: float = 0.0  # how long the job's import and constructor took in this process
     workdir: WorkingDirectory | None = None  # only a worker has one
+    # Tells the agent the address and number of the worker's coordinator, to ask when the lease runs low.
+    coordinated_by: Callable[[str, int], None] = lambda address, task: None

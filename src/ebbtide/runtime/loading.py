@@ -17,7 +17,7 @@ from ebbtide.job.numerics import build_dtype
 from ebbtide.job.ranks.rank import ProgramRanks
 from ebbtide.job.tiles import Box, TiledArray
 from ebbtide.protocol.control import LaunchSpec
-from ebbtide.runtime.store_io import RetryingStore
+from ebbtide.runtime.store_io import RetryingStore, store_waits
 from ebbtide.store.bundle import beside, read_bundle_index
 from ebbtide.store.chunks import ChunkReader
 from ebbtide.store.redundancy import DamagedError
@@ -63,7 +63,8 @@ class StoredInputs:
 
         def read(box: Box) -> NDArray[Any]:
             try:
-                return array.read(box[::-1]).T.copy() if stored.transposed else array.read(box)
+                part = store_waits.block_on(partial(array.read, box[::order]))
+                return part.T.copy() if stored.transposed else part
             except DamagedError as error:
                 raise JobError(f"the stored copy of the input {path} is damaged: {error}") from None
 

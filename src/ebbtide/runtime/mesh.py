@@ -3,8 +3,8 @@
 import asyncio
 import contextlib
 import select
-from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Mapping
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 
 import msgspec
@@ -14,25 +14,62 @@ from ebbtide.protocol.peer import PeerMessage, Place, Slice
 from ebbtide.runtime.context import TaskContext
 from ebbtide.transport.handshake import only
 from ebbtide.transport.link import DialledLink, Link, Server
+from ebbtide.transport.sockets import UNANSWERED_S
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(list[PeerMessage]).decode
 
 _MOST_EVENTS = 64
-SLICE_BYTES = 64 << 20  # a longer message is cut up, since a link limits its frames
+# A longer message is cut up, and a link is given no more while it holds this much that the kernel has not taken.
+SLICE_BYTES = 4 << 20
+CHECK_EVERY_S = 2.5  # whether the other end of each link can still be reached
+# A handshake or a transfer may have to wait while the other task computes, or waits for a core or the store. A task
+# that is gone or out of reach is found out much sooner, by its link.
+PATIENCE_S = 86_400.0
+AGENT = "agent"  # stands for a task's number in the label of a link from an agent
 
 _decode_one = msgspec.msgpack.Decoder(PeerMessage).decode
 
 
-def sliced(encoded: bytes, most_bytes: int) -> list[bytes]:
-    """The encoded message itself, or encoded slices of it that each hold `most_bytes`."""
-    if len(encoded) <= most_bytes:
-        return [encoded]
+def _sliced(encoded: bytes, most_bytes: int) -> Iterator[bytes]:
     view = memoryview(encoded)
-    return [
-        _encode(Slice(view[start : start + most_bytes], start + most_bytes >= len(view)))
-        for start in range(0, len(view), most_bytes)
-    ]
+    for start in range(0, len(view), most_bytes):
+        yield _encode(Slice(view[start : start + most_bytes], start + most_bytes >= len(view)))
+
+
+class Outgoing:
+    """Encoded messages that wait for one task. A long one is sliced as it leaves, so that all its readers share it."""
+
+    def __init__(self, slice_bytes: int) -> None:
+        self._slice_bytes = slice_bytes
+        self._messages: deque[bytes] = deque()
+        self._slices: Iterator[bytes] = iter(())
+        self._next: bytes | None = None
+
+    def __bool__(self) -> bool:
+        return self._next is not None
+
+    def add(self, encoded: bytes) -> None:
+        self._messages.append(encoded)
+        if self._next is None:
+            self._advance()
+
+    def peek(self) -> bytes:
+        assert self._next is not None
+        return self._next
+
+    def pop(self) -> bytes:
+        taken = self.peek()
+        self._advance()
+        return taken
+
+    def _advance(self) -> None:
+        self._next = next(self._slices, None)
+        if self._next is None and self._messages:
+            self._next = self._messages.popleft()
+            if len(self._next) > self._slice_bytes:
+                self._slices = _sliced(self._next, self._slice_bytes)
+                self._next = next(self._slices)
 
 
 class Joiner:
@@ -50,7 +87,7 @@ class Joiner:
         self._joined.pop(task, None)
 
 
-def target_name(attempt: int, task: int) -> str:
+def target_name(attempt: int, task: int | str) -> str:
     """The name that a dialler must ask for, so that a link never reaches another attempt or a reused port."""
     return f"{attempt}/{task}"
 
@@ -78,7 +115,8 @@ class Mesh:
         self._links: dict[int, Link] = {}
         self._open: set[int] = set()
         self._lost: set[int] = set()
-        self._outbox: defaultdict[int, list[bytes]] = defaultdict(list)
+        self._outbox: dict[int, Outgoing] = {}
+        self._checks_waited: Counter[int] = Counter()  # by each link that is not open yet
         self._joiner = Joiner()
         self._loop = asyncio.get_running_loop()
         self._poller, self._polled = select.epoll(), dict[int, tuple[int, Link]]()  # task and link, by descriptor
@@ -88,6 +126,7 @@ class Mesh:
         self._congested: set[int] = set()  # tasks whose link may hold bytes that the kernel has not taken
         self._unpulled = False  # a link has data that only the event loop can read
         self._on_room = on_room
+        self.on_agent: Callable[[Link], None] = Link.close  # takes a link on which an agent asks about the job
 
     async def listen(self) -> None:
         identity = self._context.launch.identity
@@ -98,8 +137,21 @@ class Mesh:
             target=self._name,
             secret_for=only(identity),
             on_link=self._accept,
+            handshake_s=PATIENCE_S,
             large_records=True,
         )
+        self._check_links()
+
+    def _check_links(self) -> None:
+        """Counts checks and not seconds, so that time for which this process was busy is not held against a link."""
+        self._loop.call_later(CHECK_EVERY_S, self._check_links)
+        self._checks_waited = Counter({task: self._checks_waited[task] + 1 for task in self._links.keys() - self._open})
+        for task, link in {*self._links.items(), *self._polled.values()}:
+            link.check_answered(had_to_connect=self._checks_waited[task] > UNANSWERED_S / CHECK_EVERY_S)
+
+    def received_bytes(self, but_from: int) -> int:
+        """All that has come from the other tasks, parts of messages included."""
+        return sum(link.received_bytes for task, link in self._polled.values() if task != but_from)
 
     def add_places(self, places: Mapping[int, Place]) -> None:
         self.places |= places
@@ -117,30 +169,25 @@ class Mesh:
             self.post_encoded(task, encoded)
 
     def post_encoded(self, task: int, encoded: bytes) -> None:
-        self._outbox[task] += sliced(encoded, SLICE_BYTES)
+        if task not in self._outbox:
+            self._outbox[task] = Outgoing(SLICE_BYTES)
+        self._outbox[task].add(encoded)
 
     def flush(self) -> None:
+        """Whatever a link has no room for stays queued here: the event loop breaks a link that holds 2 GiB unsent."""
         self._unpulled = False
-        if not self._outbox:
-            return
-        outbox, self._outbox = self._outbox, defaultdict(list)
-        for task, messages in outbox.items():
-            if not (link := self._link(task)):
-                continue
-            if len(messages) > 1 and sum(map(len, messages)) < SLICE_BYTES:
-                link.send(_encode([*map(msgspec.Raw, messages)]))
-            else:
-                self._send_singly(task, link, messages)
-            if not link.has_room:
+        for task, outgoing in list(self._outbox.items()):
+            link = self._link(task)
+            while link and outgoing and link.backlog < SLICE_BYTES:
+                batch = [outgoing.pop()]
+                size = len(batch[0])
+                while outgoing and (size := size + len(outgoing.peek())) < SLICE_BYTES:
+                    batch.append(outgoing.pop())
+                link.send(_encode([*map(msgspec.Raw, batch)]))
+            if not (link and outgoing):
+                del self._outbox[task]
+            if link and not link.has_room:
                 self._congested.add(task)
-
-    def _send_singly(self, task: int, link: Link, messages: list[bytes]) -> None:
-        for at, message in enumerate(messages):
-            # A full slice waits for the one before it, because the event loop breaks a link that holds 2 GiB unsent.
-            if len(message) > SLICE_BYTES and not link.has_room:
-                self._outbox[task] = messages[at:]
-                return
-            link.send(b"\x91" + message)  # 0x91 begins a msgpack array of one item
 
     def _found_room(self) -> None:
         if self._outbox:
@@ -149,11 +196,11 @@ class Mesh:
 
     def send_now(self, task: int, encoded: bytes) -> None:
         """Sends at once if nothing is queued for the task, and otherwise queues. It needs no running event loop."""
-        if task not in self._open or task in self._outbox or len(encoded) > SLICE_BYTES:
+        link = self._links[task] if task in self._open else None
+        if link is None or task in self._outbox or len(encoded) > SLICE_BYTES or link.backlog >= SLICE_BYTES:
             self.post_encoded(task, encoded)
             return
-        link = self._links[task]
-        link.send(b"\x91" + encoded)
+        link.send(b"\x91" + encoded)  # 0x91 begins a msgpack array of one item
         if not link.has_room:
             self._congested.add(task)
 
@@ -208,6 +255,9 @@ class Mesh:
 
     def _accept(self, link: Link) -> None:
         attempt, _, number = link.label.partition("/")
+        if link.label == target_name(self._context.order.term, AGENT):
+            self.on_agent(link)
+            return
         if attempt != str(self._context.order.term) or (task := int(number)) in self._lost:
             link.close()
             return
@@ -236,8 +286,9 @@ class Mesh:
 
     def _receive(self, task: int, frame: bytes) -> None:
         messages = _decode(frame)
-        if type(piece := messages[0]) is Slice:
-            messages = [whole] if (whole := self._joiner.add(task, piece)) else []
+        if Slice in map(type, messages):
+            joined = (self._joiner.add(task, one) if type(one) is Slice else one for one in messages)
+            messages = [message for message in joined if message is not None]
         if take := self._take:
             messages = [message for message in messages if not take(task, message)]
         if messages:

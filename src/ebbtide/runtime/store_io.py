@@ -3,13 +3,26 @@
 import asyncio
 import contextlib
 import functools
+import os
 import threading
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future
 from typing import ParamSpec, TypeVar
 
+from ebbtide.job.process.position import tracker
+from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime.context import TaskContext
-from ebbtide.store.blobs import UPLOADS_AT_ONCE, Blobs, BlobsError, BlobsSpec, Buffer, S3Spec, open_blobs
+from ebbtide.store.blobs import (
+    UPLOADS_AT_ONCE,
+    Blobs,
+    BlobsError,
+    BlobsSpec,
+    Buffer,
+    S3Spec,
+    StoreFullError,
+    open_blobs,
+)
 from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.transport.network import Network
@@ -25,14 +38,65 @@ FIRST_RETRY_S, LAST_RETRY_S = 0.2, 5.0
 T = TypeVar("T")
 
 
+class StoreWaits:
+    """Tells a process's agent and coordinator how it fares with the store, so that no wait counts as a stall."""
+
+    def __init__(self) -> None:
+        self.on_call: Callable[[str | None], None] = lambda trouble: None  # after each call, in its thread
+        self._on_waiting: Callable[[], None] = lambda: None
+        self._reporter = 0, 0  # the process and the thread that may call `_on_waiting`
+
+    def report_to(self, on_waiting: Callable[[], None]) -> None:
+        """It is called on this thread, with each heartbeat for which a block waits."""
+        self._on_waiting, self._reporter = on_waiting, (os.getpid(), threading.get_ident())
+
+    def block_until(self, done: threading.Event) -> None:
+        with tracker.waiting():
+            while not done.wait(HEARTBEAT_S):
+                if self._reporter == (os.getpid(), threading.get_ident()):
+                    self._on_waiting()
+
+    def block_on(self, call: Callable[[], T]) -> T:
+        """Makes a call that may wait for the store, on behalf of the job's code."""
+        result, done = Future[T](), threading.Event()
+
+        def run() -> None:
+            try:
+                result.set_result(call())
+            except BaseException as error:
+                result.set_exception(error)
+            done.set()
+
+        threading.Thread(target=run, name="store", daemon=True).start()
+        self.block_until(done)
+        return result.result()
+
+    def report_while(self, loop: asyncio.AbstractEventLoop, waits: Callable[[], bool]) -> None:
+        """For a wait during which the event loop goes on."""
+
+        def report() -> None:
+            if waits():
+                self._on_waiting()
+                loop.call_later(HEARTBEAT_S, report)
+
+        loop.call_later(HEARTBEAT_S, report)
+
+
+store_waits = StoreWaits()
+
+
 def retry_until_answered(network: Network, call: Callable[[], T], on_trouble: Callable[[str], None]) -> T:
     """Repeats a call to the store until it succeeds. `on_trouble` is called with the cause of each failure."""
     wait_s = FIRST_RETRY_S
     while True:
         try:
-            return network.call_store(call)
+            answer = network.call_store(call)
         except BlobsError as error:
+            store_waits.on_call(None if isinstance(error, StoreFullError) else str(error))
             on_trouble(str(error))
+        else:
+            store_waits.on_call(None)
+            return answer
         time.sleep(wait_s)
         wait_s = min(2 * wait_s, LAST_RETRY_S)
 
@@ -71,8 +135,10 @@ class BackgroundStore:
         self._loop = asyncio.get_running_loop()
         self.upload_rate = UploadRate()
 
-    def start(self, call: Callable[[CheckpointStore], None]) -> None:
-        threading.Thread(target=self._run, args=(call,), name="store", daemon=True).start()
+    def start(self, call: Callable[[CheckpointStore], None], blocks_wait: bool = False) -> None:
+        (thread := threading.Thread(target=self._run, args=(call,), name="store", daemon=True)).start()
+        if blocks_wait:
+            store_waits.report_while(self._loop, thread.is_alive)
 
     def upload(self, call: Callable[[CheckpointStore], None], size: int) -> None:
         """As `start`, but at `upload_rate` if the store is across a network."""

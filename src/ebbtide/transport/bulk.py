@@ -45,8 +45,9 @@ class BulkListener:
         target: str,
         on_payload: Callable[[bytes, memoryview], None],
         allocate: Allocate = fresh_bytes,
+        stall_s: float = STALL_S,
     ) -> None:
-        self._network, self._allocate = network, allocate
+        self._network, self._allocate, self._stall_s = network, allocate, stall_s
         self._identity, self._target, self._on_payload = identity, target, on_payload
         self._listener = listen(host)
         self.port: int = self._listener.getsockname()[1]
@@ -82,7 +83,7 @@ class BulkListener:
 
     def _serve(self, stream: Stream) -> None:
         try:
-            stream.admit(self._identity, self._target, STALL_S)
+            stream.admit(self._identity, self._target, self._stall_s)
             with self._lock:
                 self._unproven.pop(stream, None)
                 self._admitted.add(stream)

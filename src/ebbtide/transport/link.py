@@ -6,7 +6,10 @@ peer has proved itself, it may send `MAX_GREETING_BYTES` at a time.
 """
 
 import asyncio
+import contextlib
+import errno
 import logging
+import math
 import os
 import socket
 import ssl
@@ -20,12 +23,13 @@ from ebbtide.transport.framing import LENGTH, Framer, FramingError
 from ebbtide.transport.handshake import MAX_GREETING_BYTES, Answering, Dialling, RefusedError, SecretFor, VersionError
 from ebbtide.transport.identity import Identity, client_context, server_context, tls_name
 from ebbtide.transport.network import Network
-from ebbtide.transport.sockets import plain_route, split_address
+from ebbtide.transport.sockets import is_unanswered, keep_alive, plain_route, split_address
 
 MAX_FRAME_BYTES = 1 << 30
-HANDSHAKE_S = 60.0  # a worker may be deep in a solver when its turn to answer comes
+HANDSHAKE_S = 60.0
 MAX_HANDSHAKES = 4096  # under way at one listener; beyond that the oldest is dropped
-FLUSH_S = 30.0  # how long a closed link goes on trying to deliver what was sent
+FLUSH_S = 30.0  # a closed link goes on delivering what was sent, until none of it has left for this long
+UNANSWERED = "its machine does not answer"  # the reason for which a link closes when the network has parted its ends
 
 _JOIN_BELOW_BYTES = 1 << 19  # copying a smaller frame behind its length costs less than a second write
 _PULL_BYTES = 1 << 18
@@ -38,6 +42,11 @@ _pack = LENGTH.pack
 
 def _ignore(_: object) -> None:
     pass
+
+
+def _explained(event: str, error: Exception | None) -> str:
+    parted = isinstance(error, OSError) and error.errno in (errno.ETIMEDOUT, errno.EHOSTUNREACH, errno.ENETUNREACH)
+    return f"{UNANSWERED}: {error}" if parted else f"{event}: {error}"
 
 
 class Link(asyncio.Protocol):
@@ -60,6 +69,7 @@ class Link(asyncio.Protocol):
         self._tunnel: Tunnel | None = None
         self._open = self._closed = False
         self._queued: list[bytes] = []  # frames sent before the handshake ended
+        self._queued_bytes = self.received_bytes = 0
         self._framer = Framer(MAX_GREETING_BYTES)
         self._encrypter: Encrypter | None = None  # with large records, these two take the tunnel's place
         self._decrypter: Decrypter | None = None
@@ -67,7 +77,9 @@ class Link(asyncio.Protocol):
     @property
     def backlog(self) -> int:
         """Bytes that the kernel has not yet taken. `send` never refuses, so a sender that can skip should look."""
-        return self._transport.get_write_buffer_size() if self._transport and not self._closed else 0
+        if not self._open:
+            return 0 if self._closed else self._queued_bytes
+        return self._transport.get_write_buffer_size() if self._transport else 0
 
     @property
     def has_room(self) -> bool:
@@ -86,6 +98,7 @@ class Link(asyncio.Protocol):
         if not self._open:
             if not self._closed:
                 self._queued.append(frame)
+                self._queued_bytes += size
         elif size < _JOIN_BELOW_BYTES:
             self._write(_pack(size) + frame)
         else:
@@ -100,9 +113,23 @@ class Link(asyncio.Protocol):
         self._queued, self.on_room = [], None
         self.on_frame = self.on_close = _ignore  # they often refer to this link, and a cycle would keep its buffers
         if self._transport is not None:
-            if self._transport.get_write_buffer_size():
-                self._loop.call_later(FLUSH_S, self._transport.abort)
+            self._abort_once_stuck(math.inf)
             self._transport.close()
+
+    def check_answered(self, had_to_connect: bool) -> None:
+        """Closes the link if the other host has long been unreachable, or if it `had_to_connect` by now and has not."""
+        if self._transport is None:
+            if had_to_connect:
+                self._fail(UNANSWERED)
+        elif not self._transport.is_closing() and is_unanswered(self._transport.get_extra_info("socket")):
+            self._fail(UNANSWERED)
+
+    def _abort_once_stuck(self, unsent_before: float) -> None:
+        if self._transport is not None and (unsent := self._transport.get_write_buffer_size()):
+            if unsent < unsent_before:
+                self._loop.call_later(FLUSH_S, self._abort_once_stuck, unsent)
+            else:
+                self._transport.abort()
 
     def pull(self) -> bool:
         """Takes in what has arrived, with no turn of the event loop. Returns False if only the loop can handle it."""
@@ -110,7 +137,10 @@ class Link(asyncio.Protocol):
             return False
         try:
             data = os.read(self.descriptor, _PULL_BYTES)
-        except OSError:  # the loop finds a broken connection closed
+        except BlockingIOError:
+            return False
+        except OSError as error:  # the kernel tells the cause only once
+            self._fail(_explained("connection lost", error))
             return False
         self._receive(data)
         return bool(data)
@@ -124,7 +154,7 @@ class Link(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._transport = None
-        self._fail(f"connection lost: {exc}")
+        self._fail(_explained("connection lost", exc))
 
     def _greeted(self, frame: bytes) -> None:
         """Takes the next frame of the handshake, or raises RefusedError."""
@@ -136,6 +166,8 @@ class Link(asyncio.Protocol):
     def _attach(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self.descriptor = transport.get_extra_info("socket").fileno()
+        with contextlib.suppress(OSError):  # it has been reset already
+            keep_alive(transport.get_extra_info("socket"))
         self._transport.set_write_buffer_limits(0)  # or uvloop gathers small writes until the loop's next turn
 
     def _opened(self, max_frame: int, keys: tuple[bytes, bytes] | None) -> None:
@@ -165,6 +197,7 @@ class Link(asyncio.Protocol):
     def _receive(self, data: bytes) -> None:
         if self._closed:
             return
+        self.received_bytes += len(data)
         try:
             if self._tunnel is not None:
                 self._through_tunnel(self._tunnel, data)
@@ -268,7 +301,7 @@ class DialledLink(Link):
         try:
             await network.dial_link(self, host, port)
         except OSError as error:
-            self._fail(f"cannot connect: {error}")
+            self._fail(_explained("cannot connect", error))
 
     def _secured(self) -> None:
         self._greet(self._handshake.hello)

@@ -13,6 +13,7 @@ Extents = NDArray[np.uint64]  # a row for each stretch of memory: its address an
 
 _MOST_ROWS = 1024  # IOV_MAX
 _PR_SET_PTRACER = 0x59616D61
+_AGENT = os.getpgrp()  # this module is imported before any task is forked
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _readv = _libc.process_vm_readv
@@ -23,10 +24,10 @@ _readv.argtypes = ctypes.c_int, ctypes.c_char_p, ctypes.c_ulong, ctypes.c_char_p
 def allow_siblings() -> None:
     """Lets the other workers read this one's memory, where the kernel's Yama module would not.
 
-    They all descend from the agent, which leads their process group. A kernel without that module refuses the call,
-    and has no need of it.
+    They all descend from the agent, which led their process group until each got its own. A kernel without that module
+    refuses the call, and has no need of it.
     """
-    _libc.prctl(_PR_SET_PTRACER, *map(ctypes.c_ulong, (os.getpgrp(), 0, 0, 0)))
+    _libc.prctl(_PR_SET_PTRACER, *map(ctypes.c_ulong, (_AGENT, 0, 0, 0)))
 
 
 def _after(extents: Extents, nbytes: int) -> Extents:

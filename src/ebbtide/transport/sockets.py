@@ -1,10 +1,16 @@
-"""Addresses and listening sockets."""
+"""Addresses, listening sockets, and what the kernel knows of a connection."""
 
 import ipaddress
 import socket
+import struct
 from typing import Any
 
 BACKLOG = 4096  # a new leader is dialled by every machine and job at once
+UNANSWERED_S = 30.0  # a host whose kernel answers nothing for this long cannot be reached
+_KEEPALIVE_S, _KEEPALIVES = 5, 4
+_ANSWER_MS = 2000
+# Of Linux's tcp_info: retransmits, probes, last_data_sent, last_ack_recv, bytes_acked and bytes_received.
+_TCP_INFO = struct.Struct("=2xBB40xI8xI60xQQ")
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -56,3 +62,29 @@ def is_loopback(host: str) -> bool:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:
         return host == "localhost"
+
+
+def keep_alive(connection: socket.socket) -> None:
+    """Has the kernel end an idle connection whose other host has been unreachable for `UNANSWERED_S`."""
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, int(UNANSWERED_S) - _KEEPALIVES * _KEEPALIVE_S)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, _KEEPALIVE_S)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, _KEEPALIVES)
+
+
+def is_unanswered(connection: socket.socket) -> bool:
+    """Whether the other host has long ignored what is sent to it. Its kernel answers however busy the process is.
+
+    `TCP_USER_TIMEOUT` would also end a connection to a process that merely does not read.
+    """
+    resent, probes, sent_ms, acked_ms, _, _ = _tcp_info(connection)
+    return acked_ms > 1000 * UNANSWERED_S and (probes > 1 or (resent > 0 and _ANSWER_MS < sent_ms < acked_ms))
+
+
+def moved_bytes(connection: socket.socket) -> int:
+    """How many bytes have arrived, at either end. It shows progress that buffers hide from reads and writes."""
+    return sum(_tcp_info(connection)[-2:])
+
+
+def _tcp_info(connection: socket.socket) -> tuple[int, ...]:
+    return _TCP_INFO.unpack(connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))

@@ -140,8 +140,8 @@ MUTANTS = [
         "tests/runtime/test_recovery.py::test_a_job_that_gets_nowhere_does_not_keep_its_machines_on",
         (
             WATCHDOG,
-            "return any(waited_s > max(OVERDUE_S, 3 * before_s - ABANDONED_S) for waited_s, before_s in waits)",
-            "return False",
+            "return min(self._silent_s, round_s) > OVERDUE_S or ",
+            "return False and ",
         ),
     ),
     mutant(

@@ -150,7 +150,7 @@ MUTANTS = [
         "copy-deadlocks",
         "A block that waits for its copy is not blocked",
         "tests/runtime/test_copies.py::test_a_slow_copy_is_no_deadlock",
-        (WORKER, " and not self.engine.expecting:", " and len(self.engine.held) == len(self._mine):"),
+        (WORKER, "elif not self.engine.expecting:", "elif len(self.engine.held) == len(self._mine):"),
     ),
     mutant(
         "final-unsaved",

@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import shutil
 import signal
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -35,7 +36,7 @@ class Site:
 
 
 class SimulatedMachine:
-    """An agent in a process group of its own, with an empty folder for a disk."""
+    """An agent in a session of its own, with an empty folder for a disk."""
 
     def __init__(self, boot: m.Boot, site: Site, cpus: list[int] | None) -> None:
         self.cpus = cpus
@@ -141,7 +142,7 @@ class SimulatedMachine:
 
     def _kill(self, pid: int) -> bool:
         with contextlib.suppress(ProcessLookupError):
-            if os.getpgid(pid) == self._group:
+            if os.getsid(pid) == self._group:
                 os.kill(pid, signal.SIGKILL)
                 return True
         return False
@@ -164,19 +165,34 @@ class SimulatedMachine:
                 slowdown.set_factor(self._home / "slowdown", max(factors, default=1.0))
 
     def _signal(self, number: signal.Signals) -> None:
-        if self._group is not None:
+        """Each task has a process group of its own. The agent's goes first, so that it starts no more of them.
+
+        Once the agent is killed, its lifeline kills the other groups.
+        """
+        if self._group is None:
+            return
+        for group in itertools.chain([self._group], _groups(self._group) if number != signal.SIGKILL else ()):
             with contextlib.suppress(ProcessLookupError):
-                os.killpg(self._group, number)
+                os.killpg(group, number)
 
 
-def _is_stopped(pid: str, group: int) -> bool:
-    """False only for a process of this group that is able to run."""
+def _groups(session: int) -> Iterator[int]:
+    groups = set()
+    for pid in map(int, filter(str.isdecimal, os.listdir("/proc"))):
+        with contextlib.suppress(ProcessLookupError):
+            if os.getsid(pid) == session:
+                groups.add(os.getpgid(pid))
+    yield from groups
+
+
+def _is_stopped(pid: str, session: int) -> bool:
+    """False only for a process of this session that is able to run."""
     try:
-        state, _, its_group, *_ = linux.status_fields(int(pid))
+        state, _, _, its_session, *_ = linux.status_fields(int(pid))
     except (OSError, ValueError):  # it has ended
         return True
-    return state in (b"T", b"Z") or int(its_group) != group
+    return state in (b"T", b"Z") or int(its_session) != session
 
 
-def _all_stopped(group: int) -> bool:
-    return all(_is_stopped(pid, group) for pid in os.listdir("/proc") if pid.isdecimal())
+def _all_stopped(session: int) -> bool:
+    return all(_is_stopped(pid, session) for pid in os.listdir("/proc") if pid.isdecimal())

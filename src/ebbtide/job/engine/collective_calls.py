@@ -22,6 +22,7 @@ from ebbtide.job.values import dumps, encoded_if_under, loads, stays_put
 # carries it to each machine only once.
 FOR_ONE_BYTES, FOR_ALL_BYTES = 64 << 10, 1 << 30
 BULKY_ITEMS = 4096  # a reduction of so many takes longer to merge than to pass on
+PIECE_BYTES = 1 << 20  # a larger array takes several rounds, since a round copies its values for each worker
 FEW_FLOATS = 16  # Python adds so few faster than NumPy does
 _UNDEFINED = -32766  # `MPI.UNDEFINED`, in MPICH and in Open MPI
 _AS_MESSAGE = b""  # stands in the round for a value that goes as a message; no encoded value is empty
@@ -69,6 +70,10 @@ class CollectiveCalls(PointToPoint):
         given, dtype, size = given.reshape(-1), given.dtype, given.size
         if dtype.kind not in "biufc":
             raise JobError(f"Allreduce takes numeric arrays, not arrays of {dtype}")
+        if given.nbytes > PIECE_BYTES:
+            self._reduce_in_pieces(call_on(op, 0, name, size), given, filled)
+            fiber.leave()
+            return
         operand: Any
         if dtype == _FLOAT64 and 0 < size <= FEW_FLOATS and op in ("sum", "min", "max"):
             operand = given.item() if size == 1 else tuple(given.tolist())
@@ -79,6 +84,16 @@ class CollectiveCalls(PointToPoint):
         result = fiber.collect(self._local_group, call_on(op, 0, name, size), operand).reduced()
         filled[...] = result if type(result) is float else np.asarray(result).reshape(filled.shape)
         fiber.leave()
+
+    def _reduce_in_pieces(self, call: Call, given: Array, filled: Array) -> None:
+        is_shifted = np.may_share_memory(given, filled) and given.ctypes.data != filled.ctypes.data
+        in_place = filled.flags.c_contiguous and not is_shifted
+        reduced = filled.reshape(-1) if in_place else np.empty(given.size, given.dtype)
+        for piece in _pieces(given):
+            self._local_group.bulky = True
+            reduced[piece] = self._fiber.collect(self._local_group, call, given[piece].copy()).reduced()
+        if not in_place:
+            filled[...] = reduced.reshape(filled.shape)
 
     def _distribute(
         self, call: Call, value: Any, is_source: bool, sources: Sequence[int], receivers: Sequence[int]
@@ -121,14 +136,27 @@ class CollectiveCalls(PointToPoint):
         is_source = root == self.index
         array = buffers.checked(buf) if is_source else buffers.writable(buf)
         layout = buffers.layout_of(array)
-        value: Any = buffers.as_it_travels(array).reshape(-1) if is_source else None
-        if layout.order != "C":  # a lone array is quicker to send
-            value = value, layout.order, layout.shape
-        call = call_on("Bcast", root, layout.dtype, array.size)
-        (value,) = self._distribute(call, value, is_source, [root], range(self.count))
-        if not is_source:
-            elements, *details = value if type(value) is tuple else (value,)
-            buffers.place(buffers.Layout(layout.dtype, *details), elements, array)
+        call, pieces = call_on("Bcast", root, layout.dtype, array.size), _pieces(array)
+        if is_source:
+            elements = buffers.as_it_travels(array).reshape(-1)
+            for piece in pieces:  # a lone array is quicker to send
+                given = elements[piece] if layout.order == "C" else (elements[piece], layout.order, layout.shape)
+                self._distribute(call, given, True, [root], range(self.count))
+            return
+        in_place = len(pieces) > 1 and array.flags.forc
+        for piece in pieces:
+            (value,) = self._distribute(call, None, False, [root], range(self.count))
+            part, *details = value if type(value) is tuple else (value,)
+            sent = buffers.Layout(layout.dtype, *details)
+            if len(pieces) == 1:
+                elements = part
+                break
+            if not piece.start:
+                in_place &= buffers.in_memory_order(sent, array) or (array.flags.c_contiguous and sent.order != "F")
+                elements = buffers.as_it_travels(array).reshape(-1) if in_place else np.empty(array.size, array.dtype)
+            elements[piece] = part
+        if not in_place:
+            buffers.place(sent, elements, array)
 
     def gather(self, value: Any, root: int = 0) -> list[Any] | None:
         root = self._rank(root)
@@ -185,6 +213,11 @@ class CollectiveCalls(PointToPoint):
         group = None if color is None else fiber.group(fiber.contexts, groups[color])
         fiber.leave()
         return group
+
+
+def _pieces(array: Array) -> list[slice]:
+    count = max(PIECE_BYTES // max(array.itemsize, 1), 1)
+    return [slice(start, start + count) for start in range(0, max(array.size, 1), count)]
 
 
 def _groups(result: CollectiveResult, members: Sequence[int]) -> tuple[int, dict[int | None, tuple[int, ...]]]:

@@ -10,8 +10,8 @@ from contextlib import contextmanager
 from typing import NamedTuple
 
 ACTIVITIES = ("", "load", "setup", "step", "result", "cache")  # the empty one means that Ebbtide's own code runs
-RECORD_BYTES = 24
-BLOCK, _ITERATION, _ACTIVITY = range(3)
+RECORD_BYTES = 32
+BLOCK, _ITERATION, _ACTIVITY, _WAITS = range(4)
 _CODES = {activity: code for code, activity in enumerate(ACTIVITIES)}
 
 
@@ -21,12 +21,13 @@ class Position(NamedTuple):
     block: int
     iteration: int
     activity: str
+    waits: bool = False  # for the checkpoint store, which is no stall of the job's
 
     @classmethod
     def decode(cls, record: bytes) -> "Position | None":
         """Returns None if the job's code is not running, or if faulty native code has overwritten the record."""
-        block, iteration, code = memoryview(record).cast("q")
-        return cls(block, iteration, ACTIVITIES[code]) if 0 < code < len(ACTIVITIES) else None
+        block, iteration, code, waits = memoryview(record).cast("q")
+        return cls(block, iteration, ACTIVITIES[code], waits > 0) if 0 < code < len(ACTIVITIES) else None
 
     def __str__(self) -> str:
         if self.activity == "load":
@@ -66,9 +67,18 @@ class Tracker:
             self.on_leave()
 
     @contextmanager
+    def waiting(self) -> Iterator[None]:
+        """The job's code has asked for something that the checkpoint store must first give or take."""
+        self.words[_WAITS] += 1
+        try:
+            yield
+        finally:
+            self.words[_WAITS] -= 1
+
+    @contextmanager
     def paused(self) -> Iterator[None]:
         """The job's code is left where it stands, and other code of the job may run meanwhile."""
-        depth, (block, iteration, code), self._depth = self._depth, self.words, 1
+        depth, (block, iteration, code, _), self._depth = self._depth, self.words, 1
         self.leave()
         yield
         self.enter(ACTIVITIES[code], iteration, block)

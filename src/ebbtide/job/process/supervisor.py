@@ -2,7 +2,7 @@
 
 The supervisor is a subreaper: the kernel hands it every orphan among the job's descendants, so not even a daemon
 escapes. It reports to its owner (an agent, or the command line) over a channel. It stands outside the owner's process
-group, and so outlives a killed owner for long enough to clean up. The supervised process stays inside that group.
+group, and so outlives a killed owner for long enough to clean up. The supervised process starts inside that group.
 """
 
 import contextlib
@@ -45,6 +45,7 @@ class Ended(Struct, frozen=True, tag=True):
     """To the owner: the supervised process has ended."""
 
     status: int  # as `waitpid` gives it
+    peak_bytes: int = 0  # of its resident memory
 
 
 def fork_supervised(channel: socket.socket, folders: Sequence[str] = ()) -> int:
@@ -71,7 +72,7 @@ def fork_supervised(channel: socket.socket, folders: Sequence[str] = ()) -> int:
         return supervisor
     os.setsid()
     os.close(detaching)
-    _report(channel, Ended(_wait_for(supervised, channel)))
+    _report(channel, _wait_for(supervised, channel))
     channel.close()
     end_descendants()
     for folder in (temporary, *folders):
@@ -79,16 +80,16 @@ def fork_supervised(channel: socket.socket, folders: Sequence[str] = ()) -> int:
     os._exit(0)
 
 
-def _wait_for(supervised: int, channel: socket.socket) -> int:
-    """Returns the wait status. Meanwhile it reaps orphans, and kills the process if the owner asks or dies."""
+def _wait_for(supervised: int, channel: socket.socket) -> Ended:
+    """Meanwhile it reaps orphans, and kills the process if the owner asks or dies."""
     woken, waker = os.pipe2(os.O_NONBLOCK)
     signal.set_wakeup_fd(waker, warn_on_full_buffer=False)
     signal.signal(signal.SIGCHLD, lambda *_: None)
     watched, timeout_s = [woken, channel.fileno()], None
     while True:
-        pid, status = os.waitpid(-1, os.WNOHANG | os.WUNTRACED | os.WCONTINUED)
+        pid, status, usage = os.wait4(-1, os.WNOHANG | os.WUNTRACED | os.WCONTINUED)
         if pid == supervised and (os.WIFEXITED(status) or os.WIFSIGNALED(status)):
-            return status
+            return Ended(status, usage.ru_maxrss << 10)
         if pid == supervised:
             _report(channel, Stopped(os.WIFSTOPPED(status)))
         if pid:

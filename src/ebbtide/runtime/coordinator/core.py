@@ -25,6 +25,7 @@ from ebbtide.runtime.coordinator.rounds import EpochLayout, Round, Rounds
 from ebbtide.runtime.coordinator.succession import Succession
 from ebbtide.runtime.coordinator.watchdog import Deadlock, Stall, Watchdog
 from ebbtide.store.checkpoint import Manifest, Piece
+from ebbtide.transport.link import UNANSWERED
 
 CONTROLLER_AWAY_S = 5.0  # with no directive for this long, the controller is taken to be away
 
@@ -92,8 +93,11 @@ class Coordinator:
             case peer.Done():
                 if not self._on_done(now, sender, message):
                     return
-            case peer.Blocked():
+            case peer.Blocked() | peer.Listening():
                 self._watchdog.answered(sender, message)
+                return
+            case peer.AwaitsStore():
+                self._watchdog.awaits_store(now)
                 return
             case peer.Ready():
                 self.reconfig.ready(sender, message.handoff_id)
@@ -126,6 +130,7 @@ class Coordinator:
         self._review(now)
 
     def on_connected(self, task: int) -> None:
+        self.reconfig.connected.add(task)
         self._succession.connected(task)
 
     def on_link_lost(self, now: float, task: int, cause: str) -> None:
@@ -353,6 +358,8 @@ class Coordinator:
         controller_away = now - self._directive_heard_at > CONTROLLER_AWAY_S
         if current is None and (self.phase == "finishing" or self.checkpointer.trouble or controller_away):
             self._watchdog.next_round()  # a new attempt would not end a wait for the store or the controller
+        if self.phase == "starting" and self._directive and self._directive.loading:
+            self._watchdog.awaits_store(now)
         share = self._claim.share(len(current.layout.members)) if current else 1.0
         guaranteed = 0.0 if self._claim.eligible_s(now) else share
         finding = self._watchdog.tick(now, current, self._meter.iteration_s, guaranteed)
@@ -361,6 +368,8 @@ class Coordinator:
             self.failed = f"deadlock in {when(iteration)}: the blocks' calls do not match\n  {waits}"
         elif isinstance(finding, Stall):
             self.broken = Broken(finding.cause, blame=finding.blame)
+            if self.phase == "starting" and (assignment := self.reconfig.assignment):
+                self.reconfig.unreachable = sorted(assignment.workers.keys() - self.reconfig.places.keys())
         elif finding and current:
             self._out.append(Send(current.layout.members, peer.Probe(self._watchdog.probe_id, iteration, self.serving)))
 
@@ -385,6 +394,8 @@ class Coordinator:
         if not self.live:
             return
         needed = self._needed()
+        if UNANSWERED in cause and self.reconfig.gone.keys().isdisjoint((witness, task)):
+            self.reconfig.unreachable = [one for one in (witness, task) if one not in needed] or [witness, task]
         if task in needed and witness in needed:
             self.broken = Broken(cause)
         elif witness in needed or witness not in self.reconfig.gone:

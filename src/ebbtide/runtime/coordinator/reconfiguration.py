@@ -36,6 +36,8 @@ class Reconfiguration:
         self.declined: str | None = None  # why that one was declined
         self.handoff_id = 0
         self.gone: dict[int, str] = {}  # tasks that are never used again, and why
+        self.connected: set[int] = set()  # the tasks to which the coordinator has had a link
+        self.unreachable: list[int] = []  # as in `JobReport`
         self.changes: deque[Change] = deque(maxlen=CHANGES_KEPT)
         # By iteration, the workers whose sent blocks are not all acknowledged.
         self.unacknowledged: dict[int, set[int]] = {}
@@ -132,8 +134,12 @@ class Reconfiguration:
             self._prepare(iteration, self.layout.owners if same else meter.model.plan(handoff.workers), meter)
         elif handoff.step is not Step.READY and now > handoff.deadline:
             late = sorted(handoff.unready or handoff.tasks - self.places.keys() - {self._task})
-            self._prepare_s *= 2
-            self._decline(f"tasks {late} were not ready in time")
+            if unreached := sorted(handoff.unready - self.connected - {*self.layout.members}):
+                self.unreachable = unreached
+                self._decline(f"tasks {late} were not ready in time: the coordinator could not reach {unreached}")
+            else:
+                self._prepare_s *= 2
+                self._decline(f"tasks {late} were not ready in time")
 
     def rebalance(self, now: float, iteration: int, meter: Meter) -> None:
         """Starts a handoff among the present members, if the model has a better map for them."""

@@ -109,6 +109,7 @@ class Reporter:
             offer=offer,
             has_newer=has_newer,
             save_trouble=checkpointer.trouble,
+            unreachable=reconfig.unreachable,
             broken=status.broken,
             failed=failed,
             loss=self._loss(status.loss) if failed and status.loss else None,

@@ -1,8 +1,9 @@
 """Runs a coordinator's state machine on sockets."""
 
 import contextlib
+import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Concatenate, ParamSpec
 
 import msgspec
@@ -10,7 +11,16 @@ import msgspec
 from ebbtide.base.history import History
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import HEARTBEAT_S, Directive
-from ebbtide.runtime.actions import Action, Commit, DiscardRolledBack, FetchManifest, SendReport, Sweep, WriteMarker
+from ebbtide.runtime.actions import (
+    Action,
+    Commit,
+    DiscardRolledBack,
+    FetchManifest,
+    Send,
+    SendReport,
+    Sweep,
+    WriteMarker,
+)
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.coordinator.core import Coordinator
 from ebbtide.runtime.mesh import target_name
@@ -19,6 +29,8 @@ from ebbtide.runtime.store_io import BackgroundStore
 from ebbtide.store import markers
 from ebbtide.store.blobs import BlobsError
 from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.transport.link import Link
+from ebbtide.transport.sockets import address_of
 from ebbtide.transport.uplink import Uplink
 
 P = ParamSpec("P")
@@ -48,6 +60,9 @@ class CoordinatorShell(Shell):
         self._uplink = Uplink(
             context.controllers, launch.identity, context.network, label, self._on_directive, self._on_uplink
         )
+        self._served_at = -math.inf
+        self._introduced: set[int] = set()
+        self.mesh.on_agent = self._answer_agent
         self._loop.call_later(HEARTBEAT_S, self._tick)
         if isinstance(context.ranks, str):
             self._core.fail(_now(), context.ranks)
@@ -56,8 +71,28 @@ class CoordinatorShell(Shell):
         self._loop.call_later(HEARTBEAT_S, self._tick)
         self._core.tick(_now())
         if self._core.serving:
+            self._served_at = _now()
             self._context.serving()
         self._act()
+
+    def _answer_agent(self, link: Link) -> None:
+        """Says how long ago the job last renewed its machines' leases."""
+        link.send(msgspec.msgpack.encode(_now() - self._served_at))
+        link.close()
+
+    def _introduce(self, tasks: Iterable[int]) -> None:
+        if strangers := set(tasks) - self._introduced:
+            self._introduced |= strangers
+            self.mesh.post(strangers, peer.Introduce(address_of(self._context.listener)))
+
+    def _send(self, action: Send) -> None:
+        if type(action.message) is peer.Prepare:
+            self._introduce(action.tasks)
+        super()._send(action)
+
+    def _on_connected(self, task: int) -> None:
+        self._introduce([task])
+        super()._on_connected(task)
 
     def _on_uplink(self) -> None:
         self._core.on_uplink(_now())
@@ -72,7 +107,8 @@ class CoordinatorShell(Shell):
     def _on_messages(self, sender: int, messages: list[peer.PeerMessage]) -> None:
         now = _now()
         for message in messages:
-            self._core.on_message(now, sender, message)
+            if type(message) is not peer.Introduce:
+                self._core.on_message(now, sender, message)
         self._act()
 
     def _on_lost(self, task: int, cause: str) -> None:

@@ -3,13 +3,14 @@
 from dataclasses import dataclass
 
 from ebbtide.protocol.control import ABANDONED_S, LEASE_RENEWAL_S, Blame
-from ebbtide.protocol.peer import Blocked
+from ebbtide.protocol.peer import Blocked, Listening
 from ebbtide.runtime.coordinator.rounds import Round
 
 QUIET_S = 1.0, 10.0  # probing starts after two ordinary iterations with no `Done`, within these bounds
 UNDELIVERED_S = 30.0
 AGENTS_FIRST_S = 4.0  # extra time for a stuck worker's agent to end it first, since the agent can report its stack
 OVERDUE_S = 20.0  # with the 90 s that an abandoned machine then waits, this keeps a leak under 2 minutes
+AWAITS_STORE_S = 2.5  # for this long after a worker has said so, it is taken to be waiting for the store
 LONGEST_TICK_S = 3.0  # a longer gap means that the coordinator itself was paused, and could hear nothing
 
 
@@ -33,6 +34,7 @@ class Watchdog:
 
     A blocked worker answers with its counts of messages sent and received. If all are blocked at two probes with the
     same counts, nothing is moving: a deadlock if every message has arrived, and otherwise a network fault.
+    That takes an answer from every worker, since one that computes may still hold what it has sent.
     """
 
     def __init__(self, now: float, stall_s: float) -> None:
@@ -42,15 +44,19 @@ class Watchdog:
         self._quiet_s = self._round_s = self._still_s = 0.0
         self._stalled_s = 0.0  # the part of `_round_s` in which the workers were guaranteed cores
         self._excused_s = 0.0  # the part of this round that `excuse` has taken out of `_round_s`
-        self._longest_quiet_s = 0.0  # the longest silence that has ended in progress
+        self._silent_s = 0.0  # since any worker was last known to have got further
+        self._last_counts: dict[int, tuple[int, int, int]] = {}  # from each worker, since the last `Done`
         self._answers: dict[int, Blocked] = {}
+        self._listening: dict[int, int] = {}  # the last probe that each finished worker has answered
         self._before: dict[int, tuple[int, int]] | None = None
+        self._bytes_before = 0
+        self._awaits_store_until = now
 
     def progressed(self) -> None:
         """A worker has finished a round."""
         if self._quiet_s:
-            self._longest_quiet_s = max(self._longest_quiet_s, self._quiet_s)
-            self._quiet_s = self._still_s = 0.0
+            self._quiet_s = self._still_s = self._silent_s = 0.0
+            self._last_counts.clear()
             self._before = None
             self.probe_id += 1
 
@@ -61,20 +67,32 @@ class Watchdog:
         """The wait so far does not count towards a stall. It still counts towards being `overdue`."""
         self._round_s, self._stalled_s, self._excused_s = 0.0, 0.0, self._excused_s + self._round_s
 
+    def awaits_store(self, now: float) -> None:
+        """The stall clock stands still meanwhile. The round can still become `overdue`."""
+        self._awaits_store_until = now + AWAITS_STORE_S
+
     def overdue(self, iteration_s: float) -> bool:
-        """Whether this iteration, or the present silence within it, has lasted three times as long as earlier ones.
+        """Whether the job has fallen silent, or this iteration has lasted three times as long as earlier ones.
 
         An overdue job stops renewing its machines' leases. With no controller they power off `ABANDONED_S` later, and
-        that wait counts towards the three times.
+        that wait counts towards the three times. A long silence cannot be told from a hang, however usual it is.
         """
         round_s = self._round_s + self._excused_s
-        longest_quiet_s = self._longest_quiet_s or iteration_s  # with none seen, the whole iteration may be silent
-        waits = (round_s, iteration_s), (min(self._quiet_s, round_s), longest_quiet_s)
-        return any(waited_s > max(OVERDUE_S, 3 * before_s - ABANDONED_S) for waited_s, before_s in waits)
+        return min(self._silent_s, round_s) > OVERDUE_S or round_s > max(OVERDUE_S, 3 * iteration_s - ABANDONED_S)
 
-    def answered(self, task: int, blocked: Blocked) -> None:
-        if blocked.probe_id == self.probe_id:
-            self._answers[task] = blocked
+    def answered(self, task: int, answer: Blocked | Listening) -> None:
+        if isinstance(answer, Listening):
+            if answer.working:
+                self._silent_s = 0.0
+            else:
+                self._listening[task] = answer.probe_id
+            return
+        counts = answer.sent, answer.received, answer.received_bytes
+        if counts != self._last_counts.get(task, counts):
+            self._silent_s = 0.0
+        self._last_counts[task] = counts
+        if answer.probe_id == self.probe_id:
+            self._answers[task] = answer
 
     def tick(
         self, now: float, current: Round | None, iteration_s: float, share: float = 1.0
@@ -87,11 +105,14 @@ class Watchdog:
         passed_s, self._ticked = min(now - self._ticked, LONGEST_TICK_S), now
         young = not self._round_s  # the round began since the last tick, perhaps only just
         self._round_s += passed_s
-        self._stalled_s += passed_s * min(share, 1.0)
+        self._stalled_s += passed_s * min(share, 1.0) * (now >= self._awaits_store_until)
         self._quiet_s += passed_s
+        self._silent_s += passed_s
         answers, self._answers = self._answers, {}
         answers = {task: answer for task, answer in answers.items() if answer.probe_id == self.probe_id}
         if self._stalled_s > self._stall_s + AGENTS_FIRST_S:
+            if current is None:  # the agents end a worker that is stuck in the job's import or constructor
+                return Stall(f"its workers have not started in {self._stall_s:g} s (the job's stall_s)", "machine")
             return Stall(f"no iteration has ended for {self._stall_s:g} s (the job's stall_s)", "job")
         if current is None:
             return False
@@ -105,7 +126,11 @@ class Watchdog:
                 if current.dones:
                     waits.append(f"the blocks of {len(current.dones)} workers have finished the iteration")
                 return Deadlock(waits)
-            self._still_s += passed_s
+            received_bytes = sum(answer.received_bytes for answer in answers.values())
+            if received_bytes != self._bytes_before:
+                self._bytes_before, self._still_s = received_bytes, 0.0
+            elif all(self._listening.get(task) == self.probe_id for task in current.dones):
+                self._still_s += passed_s
             if self._still_s > UNDELIVERED_S:
                 return Stall(f"messages between workers have not arrived for {UNDELIVERED_S:g} s", "machine")
         elif counts:  # a probe with a late answer proves nothing either way

@@ -10,7 +10,7 @@ import msgspec
 from ebbtide.protocol.peer import BulkPort, Move, Payload, PeerMessage, Prefetch, WarmUp
 from ebbtide.runtime.actions import SendPayload
 from ebbtide.runtime.context import TaskContext
-from ebbtide.runtime.mesh import Mesh, target_name
+from ebbtide.runtime.mesh import PATIENCE_S, Mesh, target_name
 from ebbtide.transport.bulk import BulkListener, BulkSender
 from ebbtide.transport.sockets import join_address, split_address
 
@@ -48,7 +48,8 @@ class BulkChannel:
             if self._listener is None:
                 host = self._context.listener.getsockname()[0]
                 name = target_name(order.term, order.task)
-                self._listener = BulkListener(host, identity, self._context.network, name, self._arrived)
+                network = self._context.network
+                self._listener = BulkListener(host, identity, network, name, self._arrived, stall_s=PATIENCE_S)
             self._mesh.post([peer], BulkPort(self._listener.port))
             return
         place = self._mesh.places[peer]
@@ -59,6 +60,7 @@ class BulkChannel:
             target_name(order.term, peer),
             partial(self._broke, peer),
             machine_local=place.machine == self._context.machine,
+            stall_s=PATIENCE_S,
         )
         for payload in self._waiting.pop(peer):
             self.send(payload)

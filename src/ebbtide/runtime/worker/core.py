@@ -62,6 +62,7 @@ class Host:
     # Fills in what the worker has used of its machine, and also returns the spans in which it had a core.
     add_usage: Callable[[peer.Done], tuple[peer.Done, Sequence[object]]] = lambda done: (done, ())
     schedule_build: Callable[[Callable[[], None]], None] = lambda build: build()  # for a block that is to move here
+    received_bytes: Callable[[int], int] = lambda but_from: 0  # from all tasks but this one
 
 
 class Worker:
@@ -441,9 +442,12 @@ class Worker:
             self._tell_coordinator(cleared)
 
     def _on_probe(self, sender: int, probe: peer.Probe) -> None:
-        here = self.state is State.COMPUTING and self.iteration == probe.iteration
-        if here and not self.runnable and not self.traffic.table_is_full and not self.engine.expecting:
-            blocked = peer.Blocked(probe.probe_id, self.traffic.sent, self.traffic.received, self.engine.waiting()[:4])
+        working = self.runnable or self.traffic.table_is_full
+        if working or self.state is not State.COMPUTING or self.iteration != probe.iteration:
+            self._out.append(Send([sender], peer.Listening(probe.probe_id, working)))
+        elif not self.engine.expecting:
+            counts, waits = (self.traffic.sent, self.traffic.received), self.engine.waiting()[:4]
+            blocked = peer.Blocked(probe.probe_id, *counts, waits, self._host.received_bytes(sender))
             self._out.append(Send([sender], blocked))
 
     def _tell_coordinator(self, message: peer.PeerMessage) -> None:

@@ -13,7 +13,7 @@ reader that sleeps, and its breaking is what tells that the other worker has die
 
 import contextlib
 import os
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
@@ -22,7 +22,7 @@ import numpy as np
 
 from ebbtide.job.engine.rendezvous import Spans, address_of
 from ebbtide.protocol import peer
-from ebbtide.runtime.mesh import Joiner, Mesh, sliced
+from ebbtide.runtime.mesh import Joiner, Mesh, Outgoing
 from ebbtide.runtime.worker.core import Worker
 from ebbtide.runtime.worker.shared_allreduce import SharedAllreduce
 from ebbtide.runtime.worker.traffic import TrafficMessage
@@ -54,9 +54,10 @@ class SharedMemoryTransport:
         self.readers: dict[RingReader, int] = {}
         self._memories: dict[int, RemoteMemory] = {}
         self._read_by: set[int] = set()
-        self.backlogs: dict[int, deque[bytes]] = {}  # messages that wait for room in a ring
+        self.backlogs: dict[int, Outgoing] = {}  # messages that wait for room in a ring
         self.used_link = False  # a message has taken a link since `forget_link_use`
         self._joiner = Joiner()
+        self._sliced_bytes = 0  # that have come through rings
         self._sleeps, self._asleep = 0, False
         self.table = SharedAllreduce(self._has_rings, self._wake)
 
@@ -75,7 +76,7 @@ class SharedMemoryTransport:
             if task not in writers:
                 self._send_on_link(task, encoded)
             elif task in backlogs or not writers[task].put(encoded):
-                backlogs.setdefault(task, deque()).extend(sliced(encoded, ring.CAPACITY // 4))
+                backlogs.setdefault(task, Outgoing(ring.CAPACITY // 4)).add(encoded)
         self._wake(tasks)
 
     def _wake(self, tasks: Iterable[int]) -> None:
@@ -103,9 +104,15 @@ class SharedMemoryTransport:
                 for message in (_decode_one(data),) if count == 1 else _decode_many(b"\xdd" + count.to_bytes(4) + data):
                     if type(message) is not peer.Slice:
                         self._deliver(task, message)
-                    elif whole := self._joiner.add(task, message):
+                        continue
+                    self._sliced_bytes += len(message.data)
+                    if whole := self._joiner.add(task, message):
                         self._deliver(task, whole)
         return self._drain() or moved if self.backlogs else moved
+
+    def received_bytes(self, but_from: int) -> int:
+        """Rises while a long message is on its way here."""
+        return self._sliced_bytes + self._mesh.received_bytes(but_from)
 
     def pull(self) -> bool:
         """Delivers the traffic that the links hold. Returns whether there was any."""
@@ -125,8 +132,8 @@ class SharedMemoryTransport:
     def _drain(self) -> bool:
         written = set()
         for task, backlog in list(self.backlogs.items()):
-            while backlog and self.writers[task].put(backlog[0]):
-                backlog.popleft()
+            while backlog and self.writers[task].put(backlog.peek()):
+                backlog.pop()
                 written.add(task)
             if not backlog:
                 del self.backlogs[task]

@@ -3,6 +3,8 @@
 import threading
 import time
 
+import msgspec
+
 from ebbtide.base.history import History
 from ebbtide.job.api import JobError
 from ebbtide.job.process.position import tracker
@@ -12,7 +14,7 @@ from ebbtide.runtime.actions import Action, Copy, Fetch, FetchFiles, Note, Send,
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.core_table import CoreTable
 from ebbtide.runtime.shell import Shell
-from ebbtide.runtime.store_io import BackgroundStore
+from ebbtide.runtime.store_io import BackgroundStore, store_waits
 from ebbtide.runtime.warmup.barrier import WarmUpBarrier
 from ebbtide.runtime.worker import copies
 from ebbtide.runtime.worker.builder import Builder
@@ -46,6 +48,7 @@ class WorkerShell(Shell):
             files=workdir or Files(),
             add_usage=Usage(turns, queueing, cores.count).complete,
             schedule_build=builder.run,
+            received_bytes=lambda but_from: self._transport.received_bytes(but_from),
         )
         self._core = core = Worker(ranks, context.order.task, turns.clock, host, context.launch.spec.variables)
         self._warm_up: WarmUpBarrier = WarmUpBarrier(context, core.engine, builder, self._carry_out_for_warm_up)
@@ -54,9 +57,11 @@ class WorkerShell(Shell):
         core.engine.encode_output = OutputSpool(context, core.engine, self._store_io.delayed, self._act).encode
         self._buffers = copies.CopyBuffers()
         self._bulk = BulkChannel(context, self.mesh, self._on_messages, self._on_lost)
-        self._transport = SharedMemoryTransport(self.mesh, context.machine)
+        self._transport: SharedMemoryTransport = SharedMemoryTransport(self.mesh, context.machine)
         self._transport.attach(core)
         self._lease_renewal = LeaseRenewal(context.serving, time.perf_counter())
+        self._coordinators: dict[int, str] = {}  # their addresses
+        store_waits.report_to(self._report_store_wait)
         self._driver: Driver = Driver(
             core, self._transport, turns, queueing, super()._act, self._lease_renewal.computed
         )
@@ -65,6 +70,9 @@ class WorkerShell(Shell):
         for message in messages:
             if type(message) is peer.BulkPort:
                 self._bulk.on_port(sender, message.port)
+                continue
+            if type(message) is peer.Introduce:
+                self._coordinators[sender] = message.address
                 continue
             if self._transport.on_message(sender, message) or self._warm_up.on_message(sender, message):
                 continue
@@ -80,8 +88,15 @@ class WorkerShell(Shell):
     def _on_go(self, go: peer.Go) -> None:
         self._turns.prioritise(go.priority, go.share)
         self._lease_renewal.heard(time.perf_counter())
+        if go.new and (address := self._coordinators.get(go.new.coordinator)):
+            self._context.coordinated_by(address, go.new.coordinator)
         if go.save or go.save_soon:
             self._buffers.reserve(self._core.state_sizes())
+
+    def _report_store_wait(self) -> None:
+        """May be called within the job's code, where the event loop does not run."""
+        if self._core.epoch:
+            self.mesh.send_now(self._core.epoch.coordinator, msgspec.msgpack.encode(peer.AwaitsStore()))
 
     def _on_lost(self, task: int, cause: str) -> None:
         self._bulk.forget(task)
@@ -167,9 +182,11 @@ class WorkerShell(Shell):
     def _fetch_files(self, action: FetchFiles) -> None:
         workdir, io = self._context.workdir, self._store_io
         assert workdir
-        io.start(
-            lambda _: io.answer(self._core.on_files_fetched, workdir.copier.fetch(io.retrying_store(), action.files))
-        )
+
+        def fetch(_: CheckpointStore) -> None:
+            io.answer(self._core.on_files_fetched, workdir.copier.fetch(io.retrying_store(), action.files))
+
+        io.start(fetch, blocks_wait=True)
 
     def _fetch(self, extents: list[Extent]) -> None:
         unread = {(extent.kind, extent.block): extent for extent in extents}
@@ -180,4 +197,4 @@ class WorkerShell(Shell):
                     del unread[piece.kind, piece.block]
                     self._store_io.answer(self._core.on_fetched, piece)
 
-        self._store_io.start(fetch)
+        self._store_io.start(fetch, blocks_wait=True)

@@ -16,14 +16,13 @@ from ebbtide.job import values
 from ebbtide.job.engine.core import Engine
 from ebbtide.job.output import Emitted
 from ebbtide.runtime.context import TaskContext
-from ebbtide.runtime.store_io import RetryingStore
+from ebbtide.runtime.store_io import RetryingStore, store_waits
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import output_key
 from ebbtide.store.chunks import CHUNK_BYTES, INLINE_VALUE_BYTES, ChunkWriter, Span, as_reference, referenced
 
 DIRECT_BYTES = 32 << 20  # a value this large is not copied: its block waits while it is stored
-# A block waits before it emits more, while more than this is being stored. What a block holds must fit in the header
-# of a move, together with up to a chunk that is not being stored yet and one new value.
+# A block waits before it emits more, while more than this is being stored.
 BLOCK_BYTES, WORKER_BYTES = 16 << 20, 128 << 20
 
 
@@ -92,9 +91,10 @@ class OutputSpool:
 
         If the store is not answering, only this block is paused, so that the event loop can report the delay.
         """
-        write.ended_or_delayed.wait()
+        store_waits.block_until(write.ended_or_delayed)
         if not write.stored.done():
             write.paused.append(block)
+            store_waits.report_while(self._loop, lambda: not write.stored.done())
             self._engine.pause(block)
         return write.stored.result()
 
