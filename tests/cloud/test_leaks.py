@@ -12,7 +12,6 @@ from ebbtide.cloud.provider import CloudError
 from ebbtide.cloud.watchdog import GRACE_S, POLL_S, Watchdog
 from ebbtide.scheduler.ledger import PURGED_AFTER_S, Ledger
 from ebbtide.scheduler.ledger_records import Sighting, State
-from ebbtide.scheduler.settings import PoolSettings
 from tests.cloud.test_ec2 import BOOTSTRAP, ec2, opened  # noqa: F401
 from tests.conftest import eventually
 from tests.scheduler.rig import SLOTS, Pool
@@ -38,7 +37,7 @@ async def test_terminate_names_the_machines_that_ec2_does_not_know_yet(ec2):  # 
 
 
 def test_a_machine_that_the_cloud_does_not_know_is_ended_again_until_it_must_be_gone():
-    ledger = Ledger(PoolSettings(SLOTS), 0, "s")
+    ledger = Ledger(Pool().settings, 0, "s")
     ledger.launched(0, "t", [Sighting("m", "t", 0)])
     for now in range(1, int(PURGED_AFTER_S), 20):
         ledger.listed(now, [])

@@ -29,7 +29,7 @@ Parts = list[bytes | memoryview]
 
 # Version 2 added dtypes' extras and generators with no seeds. A value without them keeps its bytes, and so its digest.
 VERSION = 2
-PLAIN_VERSION = 1
+VERSION_IF_PLAIN = 1
 ALIGNMENT = 64
 MAX_DEPTH = 100
 
@@ -54,7 +54,7 @@ class _Writer:
         self.path: list[Any] = []
         self.arrays: list[memoryview] = []
         self.size = 0
-        self.version = PLAIN_VERSION
+        self.version = VERSION_IF_PLAIN
 
     def where(self, path: Iterable[Any]) -> str:
         return self.name + "".join(f"[{key!r}]" for key in path)
@@ -218,7 +218,7 @@ def _advice(value: object) -> str:
     return "use arrays, numbers, strings, lists, tuples, dicts or SimpleNamespace, or rebuild it in the cache hook"
 
 
-def _head(tree: Any, form: int, version: int = PLAIN_VERSION) -> bytes:
+def _head(tree: Any, form: int, version: int = VERSION_IF_PLAIN) -> bytes:
     packed = _encode(tree)
     return _PREFIX.pack(version, form, len(packed)) + packed
 
@@ -343,7 +343,7 @@ def reloaded(parts: Parts) -> Any:
 def loads(buffer: Buffer) -> Any:
     """Decode a value. Its arrays are writable and aligned, and live in the buffer if that is writable."""
     version, form, length = _PREFIX.unpack_from(buffer)
-    if not PLAIN_VERSION <= version <= VERSION:
+    if not VERSION_IF_PLAIN <= version <= VERSION:
         raise ValueError(f"this value is in format {version}, and this Ebbtide reads formats up to {VERSION}")
     end = _PREFIX.size + length
     tree = (buffer if length < _VIEW_BYTES else memoryview(buffer))[_PREFIX.size : end]
@@ -361,7 +361,7 @@ def loads_apart(buffer: Buffer) -> Any:
         return array if array.flags.owndata else array.copy("K")
 
     version, _, length = _PREFIX.unpack_from(buffer)
-    if not PLAIN_VERSION <= version <= VERSION:
+    if not VERSION_IF_PLAIN <= version <= VERSION:
         return loads(buffer)  # which says what is wrong
     return _build(_decode(buffer[_PREFIX.size : _PREFIX.size + length]), buffer, head_length(buffer), array_apart)
 
