@@ -126,6 +126,28 @@ def test_a_job_keeps_the_parameters_that_its_code_takes_and_says_which_changed(s
         assert run_command(*words, "--wait", "-C", cluster.directory, cwd=tmp_path).stdout == done.stdout
 
 
+def test_a_submission_id_is_refused_with_another_source_or_mode(start_cluster, tmp_path):
+    (tmp_path / "decay.py").write_text(DECAY.format(more=""))
+    with start_cluster(speed=20).client() as client:
+
+        def submit(key, params, **options):
+            return client.submit(f"{tmp_path}/decay.py:Decay", params, submission_id=key, **options).id
+
+        first, second = (
+            submit(name, {"rate": rate, "iterations": 2}, name=name) for name, rate in (("a", 2), ("b", 3))
+        )
+        assert (result(client, first), result(client, second)) == (4, 9)
+        request = {"params": {"rate": 5, "iterations": 3}, "from_job": first, "keep_iterating": False}
+        job = submit("once", **request)
+        assert submit("once", **request) == submit("once", **request | {"from_job": "a"}) == job
+        changes = [{"from_job": other} for other in (second, "b", "nobody", job, "decay")]
+        changes += [{"keep_iterating": True}, {"keep_iterating": None}]
+        changes += [{"params": {"iterations": 3}}, {"params": {"rate": 5.0, "iterations": 3}}]
+        for change in changes:
+            with pytest.raises(RefusedError, match="different job"):
+                submit("once", **request | change)
+
+
 def objects(cluster, job, folder):
     """Largest first."""
     # Unlike `glob`, `os.walk` does not fail on a worker's folder that is deleted meanwhile.

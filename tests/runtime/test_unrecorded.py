@@ -25,3 +25,14 @@ def test_a_final_checkpoint_that_follows_a_recorded_one_gives_the_controller_tim
     assert unrecorded.recorded(first)
     assert unrecorded.add(final) == []
     assert [unrecorded.tick() for _ in range(MARKER_AFTER_TICKS)][-1] == [WriteMarker(final, None)]
+
+
+@pytest.mark.parametrize(("adopted", "left"), [(20, None), (15, 20), (5, 10)])
+def test_saving_goes_on_after_a_controller_has_adopted_a_later_checkpoint_than_the_offer(adopted, left):
+    unrecorded = Unrecorded()
+    for iteration in 10, 15, 20:
+        for _ in unrecorded.add(CheckpointRef(iteration, 1, f"key-{iteration}", "")):
+            unrecorded.marker_written(closed=iteration == 20)
+    assert unrecorded.recorded(CheckpointRef(adopted, 1, f"key-{adopted}", "", size_bytes=1)) == (adopted > 10)
+    assert (unrecorded.offer and unrecorded.offer.iteration) == left
+    assert unrecorded.has_room == (left is None)

@@ -7,7 +7,6 @@ import re
 import secrets
 import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 from urllib.parse import quote, urlencode
@@ -117,13 +116,16 @@ class Client(DataCalls):
 
         if config.from_job is None:
             return self.send(prepare(config), submission_id)
-        # A repeat must make the same submission, even if the source has been deleted or its name has passed on.
-        repeated = None
-        with suppress(RefusedError):
-            repeated = self.job(api.job_id(submission_id)) if submission_id else None
-        source = repeated or self.job(config.from_job)
-        config = structs.replace(config, from_job=source.id)
-        job = self.send(prepare(config, unpack(source.spec)), submission_id)
+        if repeated := self._job_if_any(api.job_id(submission_id) if submission_id else None):
+            # A repeat must make the same submission, even if the source has been deleted or its name has passed on.
+            # It names the source only if `config` still means that job. If not, the controller compares the words.
+            source, named = self._job_if_any(repeated.from_job) or repeated, self._job_if_any(config.from_job)
+            from_job = source.id if named and named.id == source.id else repeated.id
+        else:
+            source = self.job(config.from_job)
+            from_job = source.id
+        submission = prepare(config, unpack(source.spec))
+        job = self.send(structs.replace(submission, from_job=from_job, from_as_given=config.from_job), submission_id)
         if not repeated and (comparison := compare_params(unpack(source.spec), unpack(job.spec))):
             log.warning("%s", comparison)
         return job
@@ -275,9 +277,13 @@ class Client(DataCalls):
         handoff: api.HandoffView | None = msgspec.json.decode(reply, type=api.HandoffView | None)
         return handoff
 
-    def teardown(self, wait_s: float, *, save: bool = True) -> api.Teardown:
-        """Suspends every unfinished job, and waits up to `wait_s` for the cloud to list no machine."""
-        return self._post(f"/v1/teardown?wait={wait_s}&save={save:d}", api.Teardown, wait_s=wait_s)
+    def teardown(self, wait_s: float, *, save: bool = True, unsaved: Sequence[str] = ()) -> api.Teardown:
+        """Suspends every unfinished job, and waits up to `wait_s` for the cloud to list no machine.
+
+        The jobs whose ids are in `unsaved` stop without saving, as all do without `save`.
+        """
+        path = f"/v1/teardown?wait={wait_s}&save={save:d}"
+        return self._post(path, api.Teardown, list(unsaved) or None, wait_s=wait_s)
 
     def metrics(self) -> str:
         """Those of the leading controller. A standby answers too, but with no figures of jobs or machines."""
@@ -304,6 +310,14 @@ class Client(DataCalls):
 
     def _get(self, path: str, kind: type[T], *, wait: float = 0.0, **query: float | str | None) -> T:
         return _parse(self._fetch(path, wait, **query), kind)
+
+    def _job_if_any(self, job: str | None) -> api.JobStatus | None:
+        try:
+            return self.job(job) if job else None
+        except RefusedError as error:
+            if error.status != 404:
+                raise
+            return None
 
     def _post(
         self,

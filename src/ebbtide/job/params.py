@@ -45,6 +45,12 @@ def same(one: Any, other: Any) -> bool:
     return values.dumps(one) == values.dumps(other)
 
 
+def same_params(one: JobSpec, other: JobSpec) -> bool:
+    if one.params.keys() != other.params.keys() or one.exact_params != other.exact_params:
+        return False
+    return all(same(value, other.params[key]) for key, value in one.params.items())
+
+
 def _as_json(value: Any) -> Any:
     return msgspec.json.decode(msgspec.json.encode(value, enc_hook=_plain))
 

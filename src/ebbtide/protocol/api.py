@@ -82,6 +82,7 @@ class Submission(Struct, frozen=True):
     from_job: str | None = None  # start from this job's saved state, instead of from `setup`
     keep_iterating: bool | None = None  # with `from_job`; False computes only the result. See `Origin`
     upload: str | None = None  # holds the job's large files; see `ebbtide.protocol.data`
+    from_as_given: str | None = None  # what the user wrote, if the client has looked that up to get `from_job`
 
 
 class JobSummary(Struct, frozen=True, kw_only=True):

@@ -25,8 +25,8 @@ MUTANTS = [
         SEEDS,
         (
             COMMANDS,
-            "if job := self.vet(key, spec, code_checksum, from_job):",
-            "if (job := self.vet(key, spec, code_checksum, from_job)) and False:",
+            "if job := self.vet(key, spec, code_checksum, start):",
+            "if (job := self.vet(key, spec, code_checksum, start)) and False:",
         ),
     ),
     mutant(

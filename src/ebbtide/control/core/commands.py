@@ -19,7 +19,8 @@ from ebbtide.control.core import summaries, views
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.keys import SUBMIT
-from ebbtide.control.core.records import CLUSTER, KeyRecord, SpecRecord
+from ebbtide.control.core.records import CLUSTER, KeyRecord, SpecRecord, Start
+from ebbtide.job.params import same_params
 from ebbtide.job.spec import MAX_BLOCKS, MAX_WORKERS, CheckpointRef, JobSpec, Limits
 from ebbtide.protocol.api import (
     DIFFERENT_JOB,
@@ -99,14 +100,13 @@ class Commands:
             raise UnknownError(f"there is no job with the id or name {name!r}")
         return job
 
-    def vet(self, key: str, spec: JobSpec, code_checksum: str, from_job: str | None = None) -> Job | None:
+    def vet(self, key: str, spec: JobSpec, code_checksum: str, start: Start | None = None) -> Job | None:
         """Checks a submission before its code is stored. Returns the job, if this key has already made one."""
         core = self._core
         if job := core.jobs.get(job_id(key)):
             known = job.submitted
-            # The name of the job that it started from may have passed to another job since, so that is not compared.
-            same_start = (known.from_job is None) == (from_job is None)
-            if (known.key, known.spec, known.code_checksum) != (key, spec, code_checksum) or not same_start:
+            same = (known.key, known.spec, known.code_checksum) == (key, spec, code_checksum)
+            if not (same and same_params(known.spec, spec) and _starts_alike(known, start)):
                 raise ConflictError(f"the key {key!r} {DIFFERENT_JOB}, {job.id}")
             return job
         if (other := core.keys.known.get(key)) and other.action != SUBMIT:
@@ -137,20 +137,22 @@ class Commands:
         upload: str | None = None,
         source: Job | None = None,
         origin: CheckpointRef | None = None,
+        start: Start | None = None,
     ) -> Job:
         """The code must already be stored. The job takes its incarnation from `upload`.
 
-        `origin` is the new job's own copy of the saved state of `source`.
+        `origin` is the new job's own copy of the saved state of `source`, and `start` is how it asked for that.
         """
         core = self._core
         from_job = source.id if source else None
-        if job := self.vet(key, spec, code_checksum, from_job):
+        start = start or (Start(source.id, source.id) if source else None)
+        if job := self.vet(key, spec, code_checksum, start):
             return job
         if upload is not None and not core.uploads.is_open(upload):
             raise BusyError("the upload of the job's code was given up")
         with core.outbox.all_or_nothing():
             incarnation = "" if upload is None else core.uploads.claim(upload)
-            submitted = SpecRecord(key, spec, code_checksum, now, upload, from_job, origin, incarnation=incarnation)
+            submitted = SpecRecord(key, spec, code_checksum, now, upload, from_job, origin, incarnation, start)
             core.machines.reopen()
             job = core.add_job(job_id(key), submitted, source.record.arithmetic if source else "")
             core.keys.reserve(now, key, job)
@@ -408,6 +410,15 @@ class Commands:
     def _check_fits(self, workers: int) -> None:
         if misfit := self._misfit(workers):
             raise InvalidError(misfit)
+
+
+def _starts_alike(known: SpecRecord, start: Start | None) -> bool:
+    """The source may be written as before, though that name has passed on since, or in any way that still means it."""
+    if start is None or known.from_job is None or known.origin is None:
+        return start is None and known.from_job is None
+    first = known.start or Start(known.from_job, known.spec.name)  # a job usually has the name of its source
+    same_mode = start.keep_iterating in (first.keep_iterating, not known.origin.stopped)
+    return same_mode and (start.job == known.from_job or start.as_given == first.as_given)
 
 
 def _reused(key: str, action: str) -> ConflictError:

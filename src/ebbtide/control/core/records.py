@@ -51,6 +51,14 @@ class Record(Struct, kw_only=True):
     format: int = FORMAT
 
 
+class Start(Struct, frozen=True):
+    """How a submission asks to start from another job's saved state."""
+
+    job: str  # an id or a name
+    as_given: str  # as the user wrote it
+    keep_iterating: bool | None = None
+
+
 class SpecRecord(Record):
     """What was submitted."""
 
@@ -62,6 +70,7 @@ class SpecRecord(Record):
     from_job: str | None = None  # the job whose saved state this one starts from
     origin: CheckpointRef | None = None  # this job's own copy of that state, which is kept as long as the job
     incarnation: str = ""  # see `base.job_ids`
+    start: Start | None = None  # with `from_job`, except in format 1
 
 
 class UploadRecord(Record):

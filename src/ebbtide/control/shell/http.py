@@ -17,15 +17,13 @@ from ebbtide.control.core import views
 from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError, Refusal, UnknownError
 from ebbtide.control.settings import Settings
 from ebbtide.control.shell import metrics
-from ebbtide.control.shell.call import Call, TooLargeError
+from ebbtide.control.shell.call import Call
 from ebbtide.control.shell.health import Health
 from ebbtide.control.shell.leader import LeaderTerm
 from ebbtide.control.shell.routes import ROUTES, Route
 from ebbtide.control.shell.slicing import in_slices
 from ebbtide.protocol import api
 from ebbtide.web import routes as page
-
-_STATUS = {InvalidError: 400, UnknownError: 404, ConflictError: 409, TooLargeError: 413, BusyError: 503}
 
 
 def application(
@@ -45,7 +43,7 @@ def application(
         except Refusal as refusal:
             if request.writer.output_size and request.transport:  # a partly streamed response must not look complete
                 request.transport.abort()
-            return _problem(_STATUS.get(type(refusal), 500), str(refusal))
+            return _problem(refusal.status, str(refusal))
         except web.HTTPException as error:
             return _problem(error.status, f"{error.reason}: {request.method} {request.path[:200]}")
 
@@ -73,8 +71,8 @@ def application(
                 if request.method != "POST" and "job" in request.match_info:
                     call = Call(request, leader, await call.find(call.name))
                 answer = await route(call)
-            except (UnknownError, ConflictError):
-                await leader.committed()  # these refusals also reveal state
+            except (InvalidError, UnknownError, ConflictError):
+                await leader.committed()  # these refusals reveal state, and are recorded with their keys
                 raise
             response = answer if isinstance(answer, web.StreamResponse) else _json(answer)
             if not response.prepared:  # a route that streams has waited for the commit itself

@@ -54,10 +54,14 @@ class Unrecorded:
         self._closed |= closed
 
     def recorded(self, saved: CheckpointRef | None) -> bool:
-        """Returns whether `saved` shows that the controller has just recorded the offer. If so, the newest is next."""
-        if self.offer is None or saved != self.offer:
+        """Returns whether `saved` shows that the offer is dealt with. If so, the newest is next.
+
+        A controller that has looked for markers may have recorded a later checkpoint than the one on offer.
+        """
+        if self.offer is None or saved is None or saved.term != self.offer.term or saved.rank < self.offer.rank:
             return False
-        self.offer, self.newest = self.newest, None
+        self.offer = self.newest if self.newest and self.newest.rank > saved.rank else None
+        self.newest = None
         self._ticks = MARKER_AFTER_TICKS  # it has its marker already
         return True
 

@@ -11,12 +11,13 @@ from aiohttp.http import HttpProcessingError
 from ebbtide.base.job_ids import full_id, plain_id
 from ebbtide.base.text import size_text
 from ebbtide.control.core import records
-from ebbtide.control.core.commands import ConflictError, InvalidError, UnknownError
+from ebbtide.control.core.commands import MAX_NAME_CHARS, ConflictError, InvalidError, UnknownError
 from ebbtide.control.core.job import Job
 from ebbtide.control.shell.call import Call, TooLargeError
 from ebbtide.control.shell.routes.listings import store_use
 from ebbtide.control.shell.routes.objects import checked_key, chunk_slot, store_folder
 from ebbtide.job import values
+from ebbtide.job.params import same_params
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol import api
 from ebbtide.protocol.api import job_id
@@ -43,10 +44,14 @@ async def submit(call: Call) -> api.JobStatus:
 
 async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobStatus:
     key, commands, spec = call.key, call.leader.commands, submission.spec
-    checksum = values.checksum([submission.code])
+    checksum, start = values.checksum([submission.code]), None
+    if (named := submission.from_job) is not None:
+        start = records.Start(named, submission.from_as_given or named, submission.keep_iterating)
+        if len(start.as_given) > MAX_NAME_CHARS:
+            raise UnknownError(f"there is no job with the id or name {start.as_given!r:.200}")
 
     def vet(now: float) -> api.JobStatus | None:
-        job = commands.vet(key, spec, checksum, submission.from_job)
+        job = commands.vet(key, spec, checksum, start)
         if job and submission.upload:
             call.core.uploads.abandon(submission.upload)  # which does nothing if it is the job's own
         return call.status(job) if job else None
@@ -64,7 +69,7 @@ async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobSta
     origin, damage = await _copy_origin(call, submission, source, owner, upload) if source else (None, None)
 
     def add(now: float) -> api.JobStatus:
-        job = commands.submit(now, key, spec, checksum, upload, source, origin)
+        job = commands.submit(now, key, spec, checksum, upload, source, origin, start)
         if damage:
             job.log.event(now, "start", f"it starts from an older checkpoint, since the newest is damaged: {damage}")
         return call.status(job)
@@ -224,5 +229,5 @@ def _goes_straight_to_result(submission: api.Submission, source: Job, ref: Check
     if submission.keep_iterating is not None:
         return not submission.keep_iterating
     if ref.final:
-        return submission.spec.params == source.spec.params
+        return same_params(submission.spec, source.spec)
     return ref.stopped
