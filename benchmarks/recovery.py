@@ -24,10 +24,10 @@ from msgspec import structs
 
 from benchmarks import common
 from benchmarks.common import add_parts, make_parser, temporary_cluster
+from ebbtide.base.cluster_files import AUTHORITY
 from ebbtide.base.history import History
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cluster import CloudConfig
-from ebbtide.cluster.deployment import AUTHORITY
 from ebbtide.protocol.agent_settings import Bootstrap
 from ebbtide.transport.authority import Authority
 from tests.campaign.clients import churn

@@ -11,9 +11,10 @@ from pathlib import Path
 import msgspec
 from msgspec import structs
 
+from ebbtide.base.cluster_files import SERVICE_MANIFEST
 from ebbtide.cluster import Cluster, ClusterConfig, configure, up
 from ebbtide.cluster.config import StoresConfig
-from ebbtide.cluster.services import MANIFEST, SETTINGS
+from ebbtide.cluster.services import SETTINGS
 from tests.campaign.clients import BLOCKS, SIZES, JobPlan
 from tests.campaign.injector import head
 from tests.campaign.jobs import Slabs
@@ -54,7 +55,9 @@ def up_on_several_addresses(config: ClusterConfig) -> Cluster:
         folder.mkdir()
         own = {"name": name, "address": address, "directory": str(folder / "data"), "history": config.history}
         (folder / SETTINGS).write_bytes(msgspec.json.encode(settings | own))
-        (folder / MANIFEST).write_bytes(msgspec.json.encode(structs.replace(pattern.manifest, name=name, host=address)))
+        (folder / SERVICE_MANIFEST).write_bytes(
+            msgspec.json.encode(structs.replace(pattern.manifest, name=name, host=address))
+        )
     return up(config)
 
 

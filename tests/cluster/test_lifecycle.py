@@ -55,7 +55,7 @@ def test_up_and_down_from_the_command_line(tmp_path):
         (tmp_path / "never").touch()
         assert ebbtide("resume", "--all").stdout.split()[::3] == [running]
         ebbtide("wait", running)
-        ebbtide("down", "--erase")
+        ebbtide("down", "--erase", "-C", "../.ebbtide")
         assert not cluster.directory.exists() and not marked(cluster.name)
 
 

@@ -9,7 +9,8 @@ from numpy.testing import assert_array_equal
 
 import ebbtide
 from ebbtide.client import objects as relay
-from ebbtide.store import directory
+from ebbtide.store import marks
+from ebbtide.store.blobs import DirectorySpec
 from tests.conftest import eventually, quick_cluster
 from tests.data import jobs
 from tests.small_disk import SmallDisk, may_mount
@@ -55,7 +56,9 @@ def test_snapshots_pile_up_in_no_process(start_cluster, tmp_path, monkeypatch):
 @may_mount
 def test_a_job_completes_in_a_store_with_room_for_two_checkpoints_but_not_three(tmp_path):
     with quick_cluster(tmp_path, tuning={"save_every_s": 0.3}) as cluster, cluster.client() as client:
-        directory.create(SmallDisk(cluster.directory / "checkpoints", 100).folder)
+        marks.mark_regardless(
+            DirectorySpec(str(SmallDisk(cluster.directory / "checkpoints", 100).folder)), cluster.name
+        )
         job, saves = client.submit(jobs.Heavy, {"until": str(tmp_path / "end")}, workers=2).id, set()
         eventually(lambda: saves.add(client.job(job).saved) or len(saves - {None}) >= 3, 120)
         (tmp_path / "end").touch()

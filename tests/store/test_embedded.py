@@ -86,8 +86,8 @@ def test_a_folder_that_is_gone_is_unreachable_and_hides_nothing(tmp_path):
     assert bytes(blobs.get("a/b")) == b"x"
 
 
-async def test_a_leader_stuck_inside_a_transaction_is_succeeded(tmp_path, monkeypatch):
-    spec, stuck, released = SqliteSpec(str(tmp_path), lease_s=0.3), threading.Event(), threading.Event()
+async def test_a_leader_stuck_inside_a_transaction_is_succeeded(tmp_path):
+    spec, stuck, released = SqliteSpec(sqlite.create(tmp_path).path, lease_s=0.3), threading.Event(), threading.Event()
     first, second = open_records(spec), open_records(spec)
     old = await first.lead("old")
     await old.commit({"key": b"confirmed"})
@@ -97,10 +97,8 @@ async def test_a_leader_stuck_inside_a_transaction_is_succeeded(tmp_path, monkey
         stuck.set()
         released.wait()
 
-    monkeypatch.setattr(sqlite, "split", lambda _: stall_after_writing())
-    late = asyncio.create_task(old.commit({}))
+    late = asyncio.create_task(old.write_steps(stall_after_writing()))
     await asyncio.to_thread(stuck.wait)
-    monkeypatch.undo()
     old._heartbeat.cancel()  # a paused process stops beating too
     try:
         new = await second.lead("new")
@@ -112,10 +110,11 @@ async def test_a_leader_stuck_inside_a_transaction_is_succeeded(tmp_path, monkey
     assert await new.load("") == {"key": b"confirmed", "other": b"new"}
     await first.close()
     await second.close()
-    assert sorted(os.listdir(tmp_path)) == ["2.claim", "2.sqlite", sqlite.RESERVE]
+    assert sorted(os.listdir(tmp_path)) == ["2.claim", "2.sqlite", "2.sqlite-wal", sqlite.RESERVE]
 
 
 async def test_a_lone_controller_does_not_wait_out_the_lease(tmp_path):
+    sqlite.create(tmp_path)
     script = f"""
 import asyncio, os
 from ebbtide.store.records import *

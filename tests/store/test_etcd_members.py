@@ -24,6 +24,12 @@ NO_ADMISSION = """
 from ebbtide.store.servers.etcd import admission
 admission.decide = lambda me, reports: admission.Start("plain etcd")
 """
+NO_COMPARISON = """
+from ebbtide.store.servers.etcd.member import EtcdMember
+async def never(self):
+    return False
+EtcdMember._differs_from_both_others = never
+"""
 
 
 @contextlib.asynccontextmanager
@@ -57,6 +63,49 @@ async def call(rig: Rig, number: int, method: str, request: dict, reply: type = 
 async def etcd_leader(rig: Rig) -> int:
     statuses = [await call(rig, number, "maintenance/status", {}, etcd_gateway.Status) for number in range(3)]
     return next(number for number, status in enumerate(statuses) if status.leads)
+
+
+@pytest.mark.parametrize("checked_by", ["the controller", "the launcher"])
+async def test_a_flipped_bit_in_one_members_file_changes_no_record(tmp_path, checked_by):
+    with running(tmp_path, "etcd") as rig:
+        async with leading(rig) as term:
+            await term.commit({"job": b"200 iterations"})
+        path = rig.members[0].data / "member/snap/db"
+        eventually(lambda: b"200 iterations" in path.read_bytes(), "the member has written its file")
+        rig.signal(0, signal.SIGTERM)
+        rig.processes[0].wait()
+        rig.kill(0)
+        path.write_bytes(path.read_bytes().replace(b"200 iterations", b"201 iterations"))
+        rig.start(0, without=NO_COMPARISON if checked_by == "the controller" else "")
+        rig.ready()
+        stored = await call(rig, 0, "kv/range", {"key": b"ebbtide/records/job"}, etcd_gateway.Range)
+        assert (b"201" in stored.kvs[0].value) == (checked_by == "the controller")
+        async with leading(rig) as term:
+            assert await term.load("") == {"job": b"200 iterations"}
+        stored = await call(rig, 0, "kv/range", {"key": b"ebbtide/records/job"}, etcd_gateway.Range)
+        assert b"200 iterations" in stored.kvs[0].value
+
+
+async def test_a_leader_whose_replies_come_late_stops_answering_before_a_standby_leads(etcd, monkeypatch):
+    spec = msgspec.structs.replace(etcd.stores.records, prefix="late/", lease_s=2.0)
+    first, second, send = open_records(spec), open_records(spec), etcd_gateway.call
+    old, replies = await first.lead("old"), []
+
+    async def slow_and_then_cut(session, *arguments):
+        if session is not first._members._session:
+            return await send(session, *arguments)
+        if replies:
+            await asyncio.Event().wait()
+        replies.append(await send(session, *arguments))
+        await asyncio.sleep(1.2)
+        return replies[0]
+
+    monkeypatch.setattr(etcd_gateway, "call", slow_and_then_cut)
+    await second.lead("new")
+    assert not old.is_certain
+    monkeypatch.undo()
+    await first.close()
+    await second.close()
 
 
 async def forget_a_write(rig: Rig, how: str) -> None:

@@ -2,12 +2,14 @@
 
 import os
 import signal
+import sqlite3
 import time
 
 import msgspec
 import pytest
 
 from ebbtide.store.blobs import Blobs, BlobsError, MissingBlobError, S3Spec, StoreFullError, open_blobs
+from ebbtide.store.servers.garage import disk_state
 from ebbtide.store.servers.ready import member_status
 from ebbtide.transport.authority import Authority
 from tests.small_disk import SmallDisk, may_mount
@@ -110,6 +112,10 @@ disk.sync = noting
             through(rig, 0).put(key, [data])
             notes = [member.data / "meta/synced" for member in rig.members]
             assert sum(note.exists() and key.encode() in note.read_bytes() for note in notes) >= 2
+        for note in notes:
+            note.unlink(missing_ok=True)
+        through(rig, 0).delete(list(OBJECTS))
+        assert sum(note.exists() for note in notes) >= 2, "a deletion is synced too"
 
 
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])
@@ -150,6 +156,74 @@ def test_a_damaged_database_is_set_aside_and_rebuilt(garage):
     garage.start(2)
     garage.ready()
     assert bytes(through(garage, 2).get("job/before-damage")) == b"kept"
+
+
+def test_a_database_with_one_damaged_page_is_set_aside_and_rebuilt(garage):
+    through(garage, 0).put("page/before-damage", [b"kept"])
+    garage.kill(1)
+    database = sqlite3.connect(path := garage.members[1].data / "meta/db.sqlite")
+    (page,) = database.execute("SELECT rootpage FROM sqlite_master WHERE name = 'tree_object_COLON_table'").fetchone()
+    database.close()
+    with path.open("r+b") as file:
+        file.seek((page - 1) * 4096)
+        file.write(bytes(4096))
+    garage.start(1)
+    garage.ready()
+    assert through(garage, 1).keys("page/") == ["page/before-damage"]
+
+
+def test_volumes_that_are_mounted_late_are_waited_for_and_a_loss_can_be_accepted(tmp_path):
+    with running(tmp_path, "garage") as rig:
+        through(rig, 0).put("job/kept", [b"kept"])
+        rig.kill(0, 1, 2)
+        for member in rig.members:
+            member.data.rename(member.data.with_name("old"))
+        rig.start(0, 1, 2)
+        for number in range(3):
+            rig.says(number, "garage-0 and garage-1 and garage-2 are empty")
+        rig.kill(0, 1, 2)
+        for number in range(3):
+            rig.spoil_disk(number, "old")
+        rig.start(0, 1, 2)
+        rig.ready()
+
+        rig.kill(0, 1, 2)
+        rig.empty_disk(0)
+        rig.empty_disk(1)
+        rig.start(0, 1, 2)
+        eventually(lambda: "garage-0 and garage-1 are empty" in rig.detail(0) + rig.detail(1), "one of them waits")
+        rig.kill(2)
+        rig.start(2, flags=("--accept-loss",))
+        rig.ready()
+        assert bytes(through(rig, 0).get("job/kept")) == b"kept"
+
+
+def test_a_disk_from_before_the_oldest_tombstone_brings_nothing_back(garage):
+    served = garage.members[1].data / "meta/served"
+    eventually(lambda: all((member.data / "meta/served").exists() for member in garage.members), "all note the time")
+    garage.kill(1)
+    served.write_text(str(time.time() - 25 * 3600))
+    garage.start(1)
+    garage.ready()
+    assert float(served.parent.with_suffix(".discarded").joinpath("served").read_text()) < time.time() - 24 * 3600
+
+
+def test_a_write_is_refused_if_one_of_the_two_nodes_that_synced_it_lacks_it(tmp_path):
+    """As when the write reached nodes 0 and 2, and node 2 died before it could sync."""
+    missed = """
+from ebbtide.store.servers.garage import disk_state
+has_object = disk_state.has_object
+missed = "garage-1", "job/missed"
+disk_state.has_object = lambda data, key: has_object(data, key) and (data.parent.name, key) != missed
+"""
+    with running(tmp_path, "garage", without=missed) as rig:
+        rig.kill(2)
+        blobs = through(rig, 0)
+        eventually(lambda: writes(blobs), "the two nodes form a quorum")
+        with pytest.raises(BlobsError, match="only one node has the write"):
+            blobs.put("job/missed", [b"x"])
+        assert disk_state.has_object(rig.members[0].data, "job/missed")
+        assert not disk_state.has_object(rig.members[0].data, "job/never")
 
 
 def test_wrong_credentials_and_strange_servers_are_errors_not_absences(garage):

@@ -13,20 +13,28 @@ import obstore
 import pytest
 from obstore.store import S3Store
 
+from ebbtide.job.values import checksum
 from ebbtide.store.blobs import open_blobs
+from ebbtide.store.redundancy import get_checked
 from tests.store.rig import Rig, eventually, running
+
+# Each node is told that the others have every block, so it is as if they had yet to send them.
+OTHERS_HAVE_THEM = """
+from ebbtide.store.servers.garage import disk_state
+disk_state.has_block = lambda data, block: True
+"""
 
 
 def block_files(rig: Rig) -> list[Path]:
     return [file for member in rig.members for file in member.data.glob("blocks/??/??/*")]
 
 
-def crash_without_blocks(rig: Rig) -> dict[Path, bytes]:
+def crash_without_blocks(rig: Rig, without: str = "") -> dict[Path, bytes]:
     rig.kill(0, 1, 2)
     taken = {file: file.read_bytes() for file in block_files(rig)}
     for file in taken:
         file.unlink()
-    rig.start(0, 1, 2)
+    rig.start(0, 1, 2, without=without)
     return taken
 
 
@@ -51,7 +59,7 @@ def test_no_node_calls_itself_repaired_while_it_lacks_a_block_of_a_stored_object
     with running(tmp_path, "garage") as rig:
         blobs, data = open_blobs(rig.stores.blobs), os.urandom(size)
         blobs.put("job/stored", [data])
-        taken = crash_without_blocks(rig)
+        taken = crash_without_blocks(rig, OTHERS_HAVE_THEM)
         for number in range(3):
             rig.says(number, "fetching")
         time.sleep(4)  # with nothing to fetch, that step takes under a second
@@ -60,3 +68,13 @@ def test_no_node_calls_itself_repaired_while_it_lacks_a_block_of_a_stored_object
             file.write_bytes(content)
         rig.ready()
         assert bytes(blobs.get("job/stored")) == data
+
+
+def test_a_block_that_no_node_has_costs_only_its_own_copy_of_one_object(tmp_path):
+    with running(tmp_path, "garage") as rig:
+        blobs, data = open_blobs(rig.stores.blobs), os.urandom(1 << 20)
+        blobs.put("job/stored", [data[::-1]])
+        crash_without_blocks(rig)
+        rig.ready()
+        blobs.put("job/stored.copy", [data])
+        assert bytes(get_checked(blobs, "job/stored", checksum([data]))) == data

@@ -13,7 +13,10 @@ ACCESS_FILE = "client.json"
 CA_FILE = "ca.pem"
 AUTHORITY = "authority.json"
 RECORD = "deployment.json"
-OURS = (SERVICES, RECORDS, CHECKPOINTS, ACCESS_FILE, CA_FILE, AUTHORITY, RECORD)
+# The record has this name while the directory is being made or erased. All the others may then be deleted.
+UNFINISHED = "deployment.unfinished"
+# The record goes last, so that an interrupted erasure can be repeated.
+OURS = (SERVICES, RECORDS, CHECKPOINTS, ACCESS_FILE, CA_FILE, AUTHORITY, RECORD, UNFINISHED)
 
 _ACCESS_BYTES = 64 << 10  # no client.json is larger
 

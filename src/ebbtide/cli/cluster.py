@@ -1,6 +1,7 @@
 """Commands about the services themselves: up, down, dashboard, services, restart, configure and serve."""
 
 import contextlib
+import os
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -11,8 +12,9 @@ from ebbtide.cli import output
 from ebbtide.cli.options import IN_FILE, Number, cluster_option, json_option, replicated_option, with_client
 from ebbtide.cli.output import Bar
 from ebbtide.client import Client, ClientError
-from ebbtide.client.access import CLUSTER_VARIABLE, find_cluster
-from ebbtide.cluster.services import Service, find_service
+from ebbtide.client.access import CLUSTER_VARIABLE, DEFAULT_DIRECTORY, find_cluster
+from ebbtide.cluster import ClusterError
+from ebbtide.cluster.services import Service, find_service, locked
 
 if TYPE_CHECKING:
     from ebbtide.cluster.cluster import Cluster
@@ -94,7 +96,11 @@ def up(file: Path | None, replicated: bool, speed: float | None, place: Path | N
 
 
 @click.command()
-@click.option("--erase", is_flag=True, help="Also delete its results, checkpoints, records and credentials.")
+@click.option(
+    "--erase",
+    is_flag=True,
+    help="Also delete its results, checkpoints, records and credentials. It must be named, or be in this folder.",
+)
 @click.option("--now", is_flag=True, help="Do not wait for running jobs to save. They keep their last checkpoints.")
 @cluster_option
 def down(erase: bool, now: bool, place: Path | None) -> None:
@@ -102,9 +108,20 @@ def down(erase: bool, now: bool, place: Path | None) -> None:
 
     Jobs and results are there again after `ebbtide up`, and `ebbtide resume --all` continues the jobs.
     """
+    from ebbtide.cluster import deployment
     from ebbtide.cluster.shutdown import LEADER_S
 
+    directory = find_cluster(place)
+    if erase and not (place or os.environ.get(CLUSTER_VARIABLE) or directory == Path.cwd() / DEFAULT_DIRECTORY):
+        raise ClusterError(
+            f"this folder has no cluster to erase. The nearest is {directory}; name it with -C to erase it"
+        )
+    if erase and deployment.is_unfinished(directory):
+        with locked(directory):
+            deployment.erase(directory)
+        return click.echo(f"Erased what was left in {directory}.")
     cluster = _attach(place)
+    outside = deployment.stored_elsewhere(cluster.deployment)
     was_up = any(service.running for service in cluster.services())
     stopped: list[str] = []
     with Bar("Stopping") as bar:
@@ -120,8 +137,14 @@ def down(erase: bool, now: bool, place: Path | None) -> None:
         click.echo("No controller answered, so unfinished jobs go on from their checkpoints at the next `ebbtide up`.")
     if outcome.terminated:
         click.echo(f"Terminated {output.count(len(outcome.terminated), 'machine')} that no controller had released.")
-    kept = "Its directory is erased." if erase else f"Its results stay in {cluster.directory}, for the next `up`."
-    click.echo(f"The cluster is down, with no process or machine left. {kept}")
+    kept = f"Erased {cluster.directory}." if erase else f"Its results stay in {cluster.directory}, for the next `up`."
+    if outcome.elsewhere:
+        click.echo(f"No machine is left, and no process on this host. {kept}")
+        click.echo(f"Stop these wherever they still run: {', '.join(outcome.elsewhere)}.")
+    else:
+        click.echo(f"The cluster is down, with no process or machine left. {kept}")
+    if erase and outside:
+        click.echo(f"What it stored in {' and '.join(outside)} is still there. No other cluster will read it.")
 
 
 @click.command()
@@ -214,12 +237,17 @@ def configure(file: Path, place: Path | None, as_json: bool) -> None:
 @click.option(
     "--accept-loss",
     is_flag=True,
-    help="For a store member: trust its own disk without checking the other members. Confirmed writes may be lost.",
+    help="Go on without data that is lost for good, once. A store member trusts its own disk, and a controller takes "
+    "both stores as they are, even empty. Confirmed writes may be lost.",
 )
 @cluster_option
 def serve(name: str, accept_loss: bool, place: Path | None) -> None:
     """Run one service in the foreground, for systemd or the like."""
+    from ebbtide.cluster.layout import finish_old_records
+
     service = find_service(find_cluster(place), name)
-    if accept_loss and service.kind not in ("etcd", "garage"):
-        raise click.UsageError(f"--accept-loss is for etcd and Garage members, and {name} is neither")
+    if accept_loss and service.kind not in ("etcd", "garage", "controller"):
+        raise click.UsageError(f"--accept-loss is for controllers and for etcd and Garage members, not for {name}")
+    if service.kind == "controller":
+        finish_old_records(find_cluster(place))
     service.run_in_foreground(*["--accept-loss"] * accept_loss)

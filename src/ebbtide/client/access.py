@@ -6,10 +6,10 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from ebbtide.base.cluster_files import ACCESS_FILE
 from ebbtide.base.tomlfile import read_folder_setting
 from ebbtide.client.errors import ClientError
 
-ACCESS_FILE = "client.json"
 CLUSTER_VARIABLE = "EBBTIDE_CLUSTER"
 DEFAULT_DIRECTORY = ".ebbtide"
 FORMAT = 1

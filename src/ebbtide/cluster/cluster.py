@@ -10,6 +10,7 @@ from typing import Self
 import msgspec
 from msgspec import Struct
 
+from ebbtide.base.cluster_files import RECORDS
 from ebbtide.client import Client
 from ebbtide.client.access import read_access
 from ebbtide.client.calls import PATIENCE_S
@@ -17,11 +18,19 @@ from ebbtide.client.transport import Transport
 from ebbtide.cloud.spec import ProviderSpec
 from ebbtide.cluster import ClusterError
 from ebbtide.cluster.config import ClusterConfig, anchored, check
-from ebbtide.cluster.deployment import Deployment, first_port, plan_deployment, read_deployment
+from ebbtide.cluster.deployment import (
+    Deployment,
+    erase_command,
+    first_port,
+    is_unfinished,
+    plan_deployment,
+    read_deployment,
+)
 from ebbtide.cluster.services import SETTINGS, Kind, Service, find_service, list_services, locked
 from ebbtide.cluster.shutdown import Shutdown, shut_down
 from ebbtide.protocol.api import Health
-from ebbtide.store import disk
+from ebbtide.store import disk, sqlite
+from ebbtide.store.records import RecordsError
 from ebbtide.store.servers.settings import MemberStatus
 from ebbtide.transport.sockets import listen
 
@@ -45,6 +54,7 @@ class Cluster:
 
     def __init__(self, deployment: Deployment, changed: Collection[str] = ()) -> None:
         """`changed` names the services whose settings have just been rewritten."""
+        self.deployment = deployment
         self.name = deployment.name
         self.config = deployment.config
         self.directory = deployment.directory
@@ -104,6 +114,11 @@ class Cluster:
                 f"{elsewhere[0].name} belongs on {elsewhere[0].manifest.host}. The settings are in {self.directory}: "
                 "copy each service's folder to its host, and run `ebbtide serve NAME` there"
             )
+        if not self.config.replicated:
+            try:
+                sqlite.check_folder(self.directory / RECORDS)
+            except RecordsError as error:
+                raise ClusterError(str(error)) from None
         for service in services:
             service.start()
         for service in sorted(services, key=lambda service: service.kind == "controller"):
@@ -224,7 +239,9 @@ def up(config: ClusterConfig, report: ShowProgress = _quiet) -> Cluster:
             # A port that was free when chosen may be taken before its service binds it. Nothing is stored yet.
             tries_left -= 1
             if not tries_left or "address already in use" not in str(error).lower():
-                raise ClusterError(f"{error}. To start afresh with other settings: ebbtide down --erase") from None
+                raise ClusterError(
+                    f"{error}. To start afresh with other settings: {erase_command(cluster.directory)}"
+                ) from None
             cluster.down(erase=True)
 
 
@@ -257,6 +274,8 @@ def attach(directory: Path | str) -> Cluster:
     if Path(directory).is_file():
         raise ClusterError(f"this needs the cluster's whole directory, and {directory} is a file")
     deployment = read_deployment(Path(directory))
+    if is_unfinished(Path(directory)):
+        raise ClusterError(f"the cluster at {directory} is half made or half erased; run `{erase_command(directory)}`")
     if deployment is None:
         raise ClusterError(f"no cluster at {directory}; start one with `ebbtide up`, or name one with --cluster")
     if deployment.directory != Path(directory).resolve():

@@ -1,9 +1,11 @@
 """A deployment's directory: what was decided when it was made, and must hold for as long as it has data."""
 
 import contextlib
+import errno
+import os
 import random
 import secrets
-import shutil
+import shlex
 import socket
 from pathlib import Path
 from typing import Literal
@@ -11,19 +13,11 @@ from typing import Literal
 import msgspec
 from msgspec import Struct, structs
 
+from ebbtide.base.cluster_files import OURS, RECORD, UNFINISHED
 from ebbtide.base.tomlfile import ConfigError
-from ebbtide.client.access import ACCESS_FILE
 from ebbtide.cluster import ClusterError
 from ebbtide.cluster.config import ClusterConfig
-from ebbtide.cluster.services import SERVICES
-
-RECORD = "deployment.json"
-AUTHORITY = "authority.json"
-CA_FILE = "ca.pem"
-RECORDS = "records"
-CHECKPOINTS = "checkpoints"
-# All that Ebbtide ever puts in the directory. The record goes last, so that an interrupted erasure can be repeated.
-OURS = (SERVICES, RECORDS, CHECKPOINTS, ACCESS_FILE, CA_FILE, AUTHORITY, RECORD)
+from ebbtide.store import disk
 
 SPREAD_FIRST_PORT = 7400
 STORE_PORT_OFFSET = 20  # past the cloud's port and those of nine controllers
@@ -64,8 +58,10 @@ def plan_deployment(config: ClusterConfig) -> Deployment:
     if old := read_deployment(directory):
         _check_same_shape(old.config, config)
         return Deployment(old.name, config, old.ports)
+    if is_unfinished(directory):
+        _remove_ours(directory)
     for name in OURS:
-        if (directory / name).exists():
+        if (directory / name).exists() and not _is_emptied_volume(directory / name):
             raise ConfigError(f"`directory` is {directory}, which already has a {name} of its own; name another")
     first = first_port(config)
     ports = list(range(first, first + wanted)) if first else _free_ports(wanted)
@@ -95,7 +91,7 @@ def _check_same_shape(old: ClusterConfig, new: ClusterConfig) -> None:
         if was != now:
             raise ConfigError(
                 f"`{key}` is {msgspec.json.encode(was).decode()} in the deployment at {old.directory}, and cannot "
-                "change; use another directory, or start afresh after `ebbtide down --erase`"
+                f"change; use another directory, or start afresh after `{erase_command(old.directory)}`"
             )
 
 
@@ -109,12 +105,58 @@ def _free_ports(count: int) -> list[int]:
     raise ClusterError("found no free ports on this host; set `first_port`")
 
 
+def erase_command(directory: Path | str) -> str:
+    return f"ebbtide down --erase -C {shlex.quote(str(directory))}"
+
+
+def is_unfinished(directory: Path) -> bool:
+    """Whether the making or the erasing of a deployment was cut short here."""
+    return (directory / UNFINISHED).exists() and not (directory / RECORD).exists()
+
+
+def stored_elsewhere(deployment: Deployment) -> list[str]:
+    """The places outside the directory that hold the deployment's data, which erasing it leaves alone."""
+    stores = deployment.config.stores
+    links = [str(path.resolve()) for name in OURS if (path := deployment.directory / name).is_symlink()]
+    place = f"the bucket {stores.s3.bucket}" if stores.s3 else stores.checkpoints
+    return [*links, place] if place else links
+
+
 def erase(directory: Path) -> None:
-    """Leaves whatever else the user keeps in the directory."""
-    for name in OURS:
-        if (path := directory / name).is_dir():
-            shutil.rmtree(path)
-        else:
-            path.unlink(missing_ok=True)
+    """Leaves whatever else the user keeps in the directory. It can be repeated if it is cut short."""
+    if not is_unfinished(directory):
+        (directory / RECORD).rename(directory / UNFINISHED)
+        disk.sync(directory)
+    _remove_ours(directory)
     with contextlib.suppress(OSError):
         directory.rmdir()
+
+
+def _remove_ours(directory: Path) -> None:
+    try:
+        for name in OURS:
+            _remove(directory / name)
+    except OSError as error:
+        raise ClusterError(
+            f"cannot erase {error.filename}: {error.strerror}. Then run `{erase_command(directory)}`"
+        ) from None
+
+
+def _remove(path: Path) -> None:
+    """Follows no link. A volume that is mounted here is emptied, and stays."""
+    if path.is_symlink() or not path.is_dir():
+        return path.unlink(missing_ok=True)
+    for child in path.iterdir():
+        if child.name != "lost+found":
+            _remove(child)
+    try:
+        path.rmdir()
+    except OSError as error:
+        if error.errno != errno.EBUSY and not _is_emptied_volume(path):
+            raise
+
+
+def _is_emptied_volume(path: Path) -> bool:
+    """Whether it holds no file, and is only there because a volume is mounted at it or below it."""
+    found = list(os.walk(path))
+    return any(os.path.ismount(folder) for folder, _, _ in found) and not any(names for _, _, names in found)

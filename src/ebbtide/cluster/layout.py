@@ -10,26 +10,28 @@ import msgspec
 from msgspec import structs
 
 from ebbtide.arithmetic.kernels import forced_kernels
-from ebbtide.client.access import ACCESS_FILE, Access
-from ebbtide.cloud import reaper
-from ebbtide.cloud.simulated import settings as simulated
-from ebbtide.cloud.spec import ProviderSpec, SimulatedSpec
-from ebbtide.cluster import ClusterError
-from ebbtide.cluster.config import ClusterConfig
-from ebbtide.cluster.deployment import (
+from ebbtide.base.cluster_files import (
+    ACCESS_FILE,
     AUTHORITY,
     CA_FILE,
     CHECKPOINTS,
     RECORD,
     RECORDS,
-    STORE_PORT_OFFSET,
-    Deployment,
-    first_port,
+    SERVICE_MANIFEST,
+    SERVICES,
+    UNFINISHED,
 )
-from ebbtide.cluster.services import MANIFEST, SERVICES, SETTINGS, Kind, Manifest
+from ebbtide.client.access import Access
+from ebbtide.cloud import reaper
+from ebbtide.cloud.simulated import settings as simulated
+from ebbtide.cloud.spec import ProviderSpec, SimulatedSpec
+from ebbtide.cluster import ClusterError
+from ebbtide.cluster.config import ClusterConfig
+from ebbtide.cluster.deployment import STORE_PORT_OFFSET, Deployment, first_port
+from ebbtide.cluster.services import SETTINGS, Kind, Manifest, list_services
 from ebbtide.control import settings as control
-from ebbtide.store import directory, disk, sqlite
-from ebbtide.store.blobs import BlobsSpec, DirectorySpec, S3Spec
+from ebbtide.store import disk, marks, sqlite
+from ebbtide.store.blobs import BlobsError, BlobsSpec, DirectorySpec, S3Spec
 from ebbtide.store.records import EtcdSpec, RecordsSpec, SqliteSpec
 from ebbtide.store.servers.launcher import write_certificates
 from ebbtide.store.servers.plan import Stores, plan_stores
@@ -74,11 +76,11 @@ class FolderWriter:
 
     def write(self) -> set[str]:
         """Safe to repeat. Returns the services whose settings it has changed."""
-        if not (self._config.replicated or (self._root / RECORD).exists()):
-            sqlite.create(self._root / RECORDS)
-            if not self._config.stores.s3:
-                directory.create(self._checkpoints)
-        self._put(self._root / RECORD, self._deployment)
+        is_new = not (self._root / RECORD).exists()
+        finish_old_records(self._root)
+        self._put(self._root / (UNFINISHED if is_new else RECORD), self._deployment)
+        if is_new and not self._config.replicated:
+            self._create_stores()
         if not (self._root / AUTHORITY).exists():
             self._put(self._root / AUTHORITY, Authority.create().dump())
         authority = Authority.load(self._root / AUTHORITY)
@@ -87,7 +89,19 @@ class FolderWriter:
         addresses = self._controllers(authority, provider)
         self._reaper(provider)
         self._put(self._root / ACCESS_FILE, Access(addresses, authority.secret_for("operator"), authority.ca_pem))
+        if is_new:
+            (self._root / UNFINISHED).rename(self._root / RECORD)
+            disk.sync(self._root)
         return self._changed
+
+    def _create_stores(self) -> None:
+        """A bucket is marked by the first leader, since this host may not reach it."""
+        sqlite.create(self._root / RECORDS)
+        try:
+            if not self._config.stores.s3:
+                marks.mark_regardless(DirectorySpec(str(self._checkpoints)), self._deployment.name)
+        except (OSError, BlobsError) as error:
+            raise ClusterError(f"cannot make the checkpoint store in {self._checkpoints}: {error}") from None
 
     def _reaper(self, provider: ProviderSpec) -> None:
         config = self._config
@@ -111,9 +125,10 @@ class FolderWriter:
         stores = plan_store_members(self._config)
         for member in stores.members:
             kind: Kind = "etcd" if member.name.startswith("etcd") else "garage"
-            self._describe(
-                Manifest(member.name, kind, self._deployment.name, member.host, f"ebbtide.store.servers.{kind}")
-            )
+            if kind == "etcd" or not self._config.stores.s3:
+                self._describe(
+                    Manifest(member.name, kind, self._deployment.name, member.host, f"ebbtide.store.servers.{kind}")
+                )
         return stores
 
     def _cloud(self, authority: Authority) -> ProviderSpec:
@@ -203,7 +218,7 @@ class FolderWriter:
         folder = self._folder(manifest.name)
         command = [sys.executable, "-m", "ebbtide", "serve", manifest.name, "--cluster", str(self._root)]
         self._put(folder / f"ebbtide-{manifest.name}.service", unit_file(manifest.name, command).encode())
-        self._put(folder / MANIFEST, manifest)
+        self._put(folder / SERVICE_MANIFEST, manifest)
 
     def _folder(self, name: str) -> Path:
         return self._root / SERVICES / name
@@ -221,6 +236,15 @@ class FolderWriter:
         except OSError as error:
             raise ClusterError(f"cannot write {path}: {error.strerror}") from None
         return True
+
+
+def finish_old_records(directory: Path) -> None:
+    """Before 0.5.0 the first leader made the first database. Makes it for such a cluster that was never started."""
+    controllers = list_services(directory, "controller")
+    if controllers and not any(service.has_run for service in controllers):
+        settings = msgspec.json.decode((controllers[0].folder / SETTINGS).read_bytes(), type=control.StoredSettings)
+        if settings.format < 3 and isinstance(settings.records, SqliteSpec):
+            sqlite.create(Path(settings.records.path))
 
 
 def plan_store_members(config: ClusterConfig) -> Stores:

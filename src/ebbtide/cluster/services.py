@@ -15,14 +15,13 @@ from typing import Literal, NoReturn
 import msgspec
 from msgspec import Struct
 
+from ebbtide.base.cluster_files import SERVICE_MANIFEST, SERVICES
 from ebbtide.base.diskspace import full_disk_warning
 from ebbtide.cluster import ClusterError
 from ebbtide.cluster.processes import MARK_VARIABLE, Process, identify, marked
 
 Kind = Literal["etcd", "garage", "cloud", "cloud-host", "controller", "reaper"]
 
-SERVICES = "services"
-MANIFEST = "service.json"
 SETTINGS = "settings.json"
 STOP_S = 10.0
 KILL_S = 10.0
@@ -57,9 +56,9 @@ class Service:
         self.log = self.folder / "log"
         self._record = self.folder / "process.json"
         try:
-            self.manifest = msgspec.json.decode((folder / MANIFEST).read_bytes(), type=Manifest)
+            self.manifest = msgspec.json.decode((folder / SERVICE_MANIFEST).read_bytes(), type=Manifest)
         except msgspec.DecodeError as error:
-            raise ClusterError(f"cannot read {folder / MANIFEST}: {error}") from None
+            raise ClusterError(f"cannot read {folder / SERVICE_MANIFEST}: {error}") from None
         self.name, self.kind, self.address = self.manifest.name, self.manifest.kind, self.manifest.address
 
     @property
@@ -78,6 +77,10 @@ class Service:
     @property
     def running(self) -> bool:
         return self.process is not None
+
+    @property
+    def has_run(self) -> bool:
+        return self._record.exists()
 
     @property
     def pid(self) -> int | None:
@@ -209,7 +212,7 @@ def locked(path: Path) -> Iterator[None]:
 
 
 def list_services(directory: Path, kind: Kind | None = None) -> list[Service]:
-    services = [Service(path.parent) for path in sorted(directory.glob(f"{SERVICES}/*/{MANIFEST}"))]
+    services = [Service(path.parent) for path in sorted(directory.glob(f"{SERVICES}/*/{SERVICE_MANIFEST}"))]
     return [service for service in services if kind in (None, service.kind)]
 
 

@@ -35,6 +35,7 @@ class Shutdown(Struct):
     unsaved: dict[str, str] = {}  # those that had to stop without saving again, and what each was waiting for
     terminated: list[str] = []  # machines that no controller was there to release
     controller_answered: bool = False  # if none did, unfinished jobs resume at the next `up`
+    elsewhere: list[str] = []  # the services that may run on other hosts, and must be stopped there
 
 
 def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) -> Shutdown:
@@ -68,7 +69,7 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
     # Controllers stop before the cloud is swept, or one would replace the machines as they went.
     report("stopping the controllers")
     stop_all(cluster.services("controller"))
-    if not confirmed and not own_cloud:
+    if not confirmed and not own_cloud and cluster.services("reaper"):  # without one, no service was ever written
         report("terminating machines")
         outcome.terminated, left = sweep_machines(cluster)
 
@@ -78,8 +79,11 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
     left += _kill_strays(cluster.name)
     if left:
         raise ClusterError(f"still there: {'; '.join(left)}. Run `ebbtide down` again once that can be mended")
+    outcome.elsewhere = [
+        f"{one.name} on {one.manifest.host or 'any host'}" for one in cluster.services() if one not in local
+    ]
     if answering := [service for service in elsewhere if service.kind == "controller" and cluster.health(service)]:
-        names = ", ".join(f"{service.name} on {service.manifest.host}" for service in elsewhere)
+        names = ", ".join(outcome.elsewhere)
         raise ClusterError(
             f"no job or machine is left, but {answering[0].name} still runs. Stop these on their hosts: {names}"
         )

@@ -86,13 +86,13 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     speed: float = 1.0  # policy seconds to a real second
     history: str | None = None  # a directory
     kernels: dict[str, str] | None = None  # variables that force numerical kernels on every machine
-    format: Literal[1, 2] = 2
+    format: Literal[1, 2, 3] = 3  # from 3 on, an SQLite store gets its first database when the cluster is made
 
 
 class StoredSettings(Settings, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Settings as read from a file. One that names no format is of format 1."""
 
-    format: Literal[1, 2] = 1
+    format: Literal[1, 2, 3] = 1
 
     def __post_init__(self) -> None:
         if self.format == 1:

@@ -1,27 +1,30 @@
 """Carries out the core's requests to the checkpoint store. Calls block, so a live controller makes them in threads."""
 
+from collections.abc import Callable
 from itertools import islice
+
+from msgspec import structs
 
 from ebbtide.control.archive.catalogue import Catalogue, is_stored_job
 from ebbtide.control.core import store_requests as requests
 from ebbtide.control.core.outbox import Adopt, Discard, StoreRequest
 from ebbtide.store import markers
-from ebbtide.store.blobs import Blobs
+from ebbtide.store.blobs import Blobs, BlobsError
 from ebbtide.store.bundle import delete_bundle
 from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.origin import origin_folder
 from ebbtide.store.redundancy import DamagedError, undoing_writes
 
 
-def perform(blobs: Blobs, request: StoreRequest) -> requests.Outcome:
+def perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool] = lambda: True) -> requests.Outcome:
     """Returns the outcome, or `Failed`. It never raises and never retries, because the core decides when to retry."""
     try:
-        return _perform(blobs, request)
+        return _perform(blobs, request, still_leads)
     except Exception as error:
         return requests.Failed(str(error) or repr(error), isinstance(error, DamagedError))
 
 
-def _perform(blobs: Blobs, request: StoreRequest) -> requests.Outcome:
+def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool]) -> requests.Outcome:
     match request:
         case Adopt(job, term, after):
             return markers.adopt(blobs, job, term, after)
@@ -42,11 +45,15 @@ def _perform(blobs: Blobs, request: StoreRequest) -> requests.Outcome:
         case requests.UpdateArchive(record, add, remove):
             with undoing_writes(blobs) as writing:
                 catalogue = Catalogue(writing)
-                added = [catalogue.store(archived.job, archived.old_log_key) for archived in add]
-                return requests.Updated(catalogue.update(record, added, remove), added)
-        case requests.RebuildArchive(view):
+                jobs = [catalogue.with_old_log(structs.replace(one.job, unread_log=one.old_log_key)) for one in add]
+                added = list(map(catalogue.store, jobs))
+                record = catalogue.update(record, added, remove)
+                if not still_leads():  # a successor may have erased these jobs, and would never see the new objects
+                    raise BlobsError("this controller may no longer lead")
+                return requests.Updated(record, added, frozenset(filter(None, (job.unread_log for job in jobs))))
+        case requests.RebuildArchive(record, hidden, owners):
             with undoing_writes(blobs) as writing:
-                return requests.Updated(Catalogue(writing).rebuild(view), [])
+                return requests.Updated(Catalogue(writing).rebuild(record, hidden, owners), [])
         case requests.CollectPages(root):
             Catalogue(blobs).collect(root)
         case requests.FindExpired(view, limit):

@@ -4,10 +4,11 @@ The record store holds the controller's small, changing records, and elects the 
 
     records       the interface, and what a commit guarantees
     sqlite, etcd  the backends; `etcd_gateway` is the HTTP client for etcd
+    record_checks checksums, and repair from another copy
 
 The checkpoint store holds large objects, which are never overwritten:
 
-    blobs               the interface
+    blobs               the interface; `marks` tells a deployment's own store from whatever takes its place
     directory, s3       the backends; `disk` writes files that survive a power loss
     redundancy, chunks  checksums and repair: by a second copy, or by parity
     checkpoint          a job's checkpoints; `markers` names those that no controller has recorded

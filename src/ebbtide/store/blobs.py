@@ -1,6 +1,10 @@
 """The interface of the checkpoint store: immutable objects, under keys that are never written twice.
 
 Both backends validate keys and ranges with the functions here, so that they behave alike.
+
+A folder that is not mounted, or another server at a bucket's address, looks like a store that has lost everything. So
+each deployment leaves its *mark* in the store, and a backend says that something is absent only where it can read that
+mark. Anywhere else it reports an outage. See journal/store-marks.md.
 """
 
 import re
@@ -15,6 +19,8 @@ from ebbtide.transport.sockets import is_loopback
 Buffer = bytes | bytearray | memoryview
 
 UPLOADS_AT_ONCE = 2  # requests, for one large object to S3
+MARKS = "owners/"  # sorts after every other folder of the store, which the S3 backend relies on
+COPY_SUFFIX = ".copy"
 _FULL = "the checkpoint store is full"
 
 _SEGMENT = r"[A-Za-z0-9_-][A-Za-z0-9_.=-]{0,199}"
@@ -32,6 +38,13 @@ class StoreFullError(BlobsError):
 
     def __init__(self, cause: str) -> None:
         super().__init__(f"{_FULL}: {cause}")
+
+
+class UnmarkedError(BlobsError):
+    """Whatever answers in the store's place lacks the deployment's mark."""
+
+    def __init__(self, place: object, owner: str) -> None:
+        super().__init__(f"{place} is not this cluster's checkpoint store, or not all of it: it lacks {MARKS}{owner}")
 
 
 def means_full(trouble: str | None) -> bool:
@@ -68,7 +81,10 @@ class Blobs(Objects, Protocol):
     """The whole store, as the cluster's own processes see it."""
 
     def keys(self, prefix: str) -> list[str]:
-        """Every key under a prefix that ends in a slash. One that was just deleted may linger for a moment."""
+        """Every key under a prefix that ends in a slash. One that was just deleted may linger for a moment.
+
+        Names that are no valid keys, such as a file system's hidden files, are left out.
+        """
 
     def sizes(self, prefix: str) -> dict[str, int]:
         """As `keys`, with the number of bytes in each object."""
@@ -77,13 +93,14 @@ class Blobs(Objects, Protocol):
         """None if the store cannot tell."""
 
     def delete(self, keys: Sequence[str]) -> None:
-        """Missing keys are no error."""
+        """Missing keys are no error. On return the deletion survives a power loss."""
 
 
 class DirectorySpec(Struct, frozen=True, tag="directory", tag_field="kind"):
     """Settings of a checkpoint store in a folder."""
 
     path: str
+    owner: str | None = None  # the deployment whose mark the store must have
 
 
 class S3Spec(Struct, frozen=True, tag="s3", tag_field="kind"):
@@ -96,6 +113,7 @@ class S3Spec(Struct, frozen=True, tag="s3", tag_field="kind"):
     region: str = "garage"
     ca_pem: str | None = None
     timeout_s: float = 30.0  # for one request, which carries 8 MiB at most
+    owner: str | None = None  # the deployment whose mark the store must have
 
     @property
     def ports(self) -> set[int]:
@@ -124,9 +142,18 @@ def open_blobs(spec: BlobsSpec) -> Blobs:
     return S3Blobs(spec)
 
 
-def check_key(key: str) -> str:
+def mark_keys(owner: str) -> tuple[str, str]:
+    """The two copies of a deployment's mark. Either will do."""
+    return f"{MARKS}{owner}", f"{MARKS}{owner}{COPY_SUFFIX}"
+
+
+def is_key(name: str) -> bool:
     """No part may start with a dot, which rules out `..` and keeps such names free for the store's own use."""
-    if len(key) > MAX_KEY_LENGTH or not _KEY.fullmatch(key):
+    return len(name) <= MAX_KEY_LENGTH and _KEY.fullmatch(name) is not None
+
+
+def check_key(key: str) -> str:
+    if not is_key(key):
         raise ValueError(
             f"bad key {key[:100]!r}: expected up to 16 parts of letters, digits and _.=- joined by slashes, "
             f"none starting with a dot, {MAX_KEY_LENGTH} characters at most"

@@ -11,9 +11,8 @@ from typing import Any
 import msgspec
 from msgspec import Struct, structs
 
-from ebbtide.store.blobs import Blobs
+from ebbtide.store.blobs import COPY_SUFFIX, Blobs
 from ebbtide.store.chunks import Span
-from ebbtide.store.redundancy import COPY_SUFFIX
 
 FORMAT = 1
 INDEX_MEMBER = ".ebbtide-catalog"

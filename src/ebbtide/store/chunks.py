@@ -27,7 +27,7 @@ import xxhash
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from ebbtide.store.blobs import Buffer, MissingBlobError, Objects
+from ebbtide.store.blobs import BlobsError, Buffer, MissingBlobError, Objects
 from ebbtide.store.redundancy import DamagedError
 
 PAGE_BYTES = 256 << 10
@@ -168,7 +168,7 @@ class ChunkWriter:
         def store() -> bytes:
             data = buffer.data[:length]
             self._objects.put(key, [data])
-            return b"".join(map(xxhash.xxh3_64_digest, _pages(data))) if summed else b""
+            return _checksums(data) if summed else b""
 
         self._storing.append((self._threads.submit(store), buffer))
 
@@ -218,10 +218,15 @@ class ChunkReader:
     def _checked_pages(self, pages: Span) -> memoryview:
         """`pages` is a run of whole pages within one chunk."""
         chunk, offset = divmod(pages.offset, CHUNK_BYTES)
-        with suppress(MissingBlobError):
-            data = memoryview(self._objects.get(f"{pages.key}.{chunk}", offset, pages.length)).toreadonly()
-            if b"".join(map(xxhash.xxh3_64_digest, _pages(data))) == pages.checksums:
-                return data
+        try:
+            with suppress(MissingBlobError):
+                data = memoryview(self._objects.get(f"{pages.key}.{chunk}", offset, pages.length)).toreadonly()
+                if _checksums(data) == pages.checksums:
+                    return data
+        except BlobsError:  # it may be this one object that cannot be read
+            with suppress(DamagedError):
+                return self._rebuild(pages)
+            raise
         if pages.length <= PAGE_BYTES:
             return self._rebuild(pages)
         starts = range(0, pages.length, PAGE_BYTES)
@@ -240,7 +245,7 @@ class ChunkReader:
             for name, length in lengths.items():
                 if length > 0:
                     rebuilt[:length] ^= np.frombuffer(self._objects.get(f"{page.key}.{name}", offset, length), np.uint8)
-            if xxhash.xxh3_64_digest(rebuilt.data) == page.checksums:
+            if _checksums(rebuilt.data) == page.checksums:
                 return rebuilt.data.toreadonly()
         raise DamagedError(f"{page.key}.{chunk} is damaged near byte {offset}, and its parity cannot rebuild it")
 
@@ -268,5 +273,6 @@ class SpanFile(io.RawIOBase):
         return count
 
 
-def _pages(data: memoryview) -> Iterator[memoryview]:
-    return (data[start : start + PAGE_BYTES] for start in range(0, len(data), PAGE_BYTES))
+def _checksums(data: memoryview) -> bytes:
+    """Of each page."""
+    return b"".join(xxhash.xxh3_64_digest(data[at : at + PAGE_BYTES]) for at in range(0, len(data), PAGE_BYTES))

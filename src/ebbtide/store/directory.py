@@ -3,8 +3,6 @@
 import contextlib
 import errno
 import os
-import shutil
-import time
 import uuid
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -19,14 +17,18 @@ from ebbtide.store.blobs import (
     MissingBlobError,
     Space,
     StoreFullError,
+    UnmarkedError,
     check_key,
     check_prefix,
     check_range,
+    is_key,
+    mark_keys,
 )
 
 # A writer that was only paused for this long finds its draft gone, and fails with an error that is safe to retry.
 ABANDONED_AFTER_S = 600.0
 _RENAME_ATTEMPTS = 20
+_BYTES_AN_INODE = 1 << 20  # with few inodes left, each counts as this much free space at most
 _DRAFTS = ".drafts"
 
 
@@ -40,29 +42,29 @@ class DirectoryBlobs:
     """Implements `Blobs`. An object is written as a draft file, synced, and then renamed into place."""
 
     def __init__(self, spec: DirectorySpec) -> None:
-        self._root = Path(spec.path).absolute()
-        self._drafts = self._root / _DRAFTS
+        self._path = Path(spec.path).absolute()
+        self._owner = spec.owner
 
     def put(self, key: str, parts: Sequence[Buffer]) -> None:
         check_key(key)
-        draft = self._drafts / uuid.uuid4().hex
-        with self._errors(f"write {key}"):
+        with self._opened(f"write {key}") as root:
+            draft = _drafts_in(root) / uuid.uuid4().hex
             try:
                 disk.write_new(draft, parts)
-                self._publish(draft, self._root / key)
+                _publish(draft, root / key)
             except BaseException:
                 draft.unlink(missing_ok=True)
                 raise
             # Every level, since the writer that made a folder may not have synced it yet.
             for folder in Path(key).parents:
-                disk.sync(self._root / folder)
+                disk.sync(root / folder)
 
     def get(self, key: str, offset: int = 0, length: int | None = None) -> Buffer:
         check_range(offset, length)
-        path = self._root / check_key(key)
-        with self._errors(f"read {key}"):
+        check_key(key)
+        with self._opened(f"read {key}") as root:
             try:
-                with path.open("rb") as file:
+                with (root / key).open("rb") as file:
                     size = os.fstat(file.fileno()).st_size
                     wanted = size - offset if length is None else length
                     if wanted < 0 or offset + wanted > size:
@@ -73,78 +75,102 @@ class DirectoryBlobs:
                         raise MissingBlobError(f"{key} was cut short")
                     return body
             except (FileNotFoundError, NotADirectoryError, IsADirectoryError):
-                self._check_present()
+                self._check_mark(root)
                 raise MissingBlobError(f"no object {key}") from None
 
     def keys(self, prefix: str) -> list[str]:
+        folder = check_prefix(prefix)
+        with self._opened(f"list {prefix}") as root:
+            return self._list(root, folder)
+
+    def sizes(self, prefix: str) -> dict[str, int]:
+        folder, found = check_prefix(prefix), {}
+        with self._opened(f"list {prefix}") as root:
+            for key in self._list(root, folder):
+                with contextlib.suppress(FileNotFoundError):  # deleted meanwhile
+                    found[key] = (root / key).stat().st_size
+        return found
+
+    def space(self) -> Space | None:
+        with self._opened("measure the free space") as root:
+            draft_bytes = _collect_drafts(root)
+            usage = os.statvfs(root)
+        free_bytes = usage.f_bavail * usage.f_frsize
+        if usage.f_files:  # some file systems have no limit on inodes
+            free_bytes = min(free_bytes, usage.f_favail * _BYTES_AN_INODE)
+        return Space(free_bytes, usage.f_blocks * usage.f_frsize, draft_bytes=draft_bytes)
+
+    def delete(self, keys: Sequence[str]) -> None:
+        paths = [Path(check_key(key)) for key in keys]
+        with self._opened("delete") as root:
+            for path in paths:
+                (root / path).unlink(missing_ok=True)
+            for folder in sorted({folder for path in paths for folder in path.parents}, reverse=True):
+                with contextlib.suppress(FileNotFoundError):  # another process has pruned it
+                    disk.sync(root / folder)
+                with contextlib.suppress(OSError):  # still in use, or the root
+                    (root / folder).rmdir()
+            _collect_drafts(root)
+
+    def _list(self, root: Path, folder: str) -> list[str]:
         def unless_gone(error: OSError) -> None:
             if not isinstance(error, FileNotFoundError | NotADirectoryError):
                 raise error
 
-        top = self._root / check_prefix(prefix)
-        with self._errors(f"list {prefix}"):
-            self._check_present()
-            return sorted(
-                str(Path(folder, name).relative_to(self._root))
-                for folder, _, names in os.walk(top, onerror=unless_gone)
-                for name in names
-            )
+        found = os.walk(root / folder, onerror=unless_gone)
+        names = [str(Path(parent, name).relative_to(root)) for parent, _, names in found for name in names]
+        self._check_mark(root)
+        return sorted(filter(is_key, names))
 
-    def sizes(self, prefix: str) -> dict[str, int]:
-        found = {}
-        with self._errors(f"list {prefix}"):
-            for key in self.keys(prefix):
-                with contextlib.suppress(FileNotFoundError):  # deleted meanwhile
-                    found[key] = (self._root / key).stat().st_size
-        return found
-
-    def space(self) -> Space | None:
-        with self._errors("measure the free space"):
-            draft_bytes = self._collect_drafts()
-            usage = shutil.disk_usage(self._drafts)
-        return Space(usage.free, usage.total, draft_bytes=draft_bytes)
-
-    def delete(self, keys: Sequence[str]) -> None:
-        paths = [Path(check_key(key)) for key in keys]
-        with self._errors("delete"):
-            self._check_present()
-            for path in paths:
-                (self._root / path).unlink(missing_ok=True)
-            folders = {folder for path in paths for folder in path.parents[:-1]}
-            for folder in sorted(folders, reverse=True):
-                with contextlib.suppress(OSError):  # still in use
-                    (self._root / folder).rmdir()
-            self._collect_drafts()
-
-    def _publish(self, draft: Path, path: Path) -> None:
-        for attempts_left in reversed(range(_RENAME_ATTEMPTS)):
-            try:
-                path.parent.mkdir(parents=True, exist_ok=True)
-                draft.rename(path)
-                return
-            except (FileNotFoundError, FileExistsError):  # a delete pruned the folder while it was still empty
-                if not attempts_left:
-                    raise
-
-    def _collect_drafts(self) -> int:
-        """Deletes the abandoned drafts, and returns the size of the others."""
-        kept_bytes = 0
-        for draft in self._drafts.iterdir():
-            with contextlib.suppress(FileNotFoundError):
-                if time.time() - (status := draft.stat()).st_mtime > ABANDONED_AFTER_S:
-                    draft.unlink()
-                else:
-                    kept_bytes += status.st_size
-        return kept_bytes
-
-    def _check_present(self) -> None:
-        """Raises if the folder is unmounted or moved. That is an outage: reporting missing objects would roll back."""
-        self._drafts.stat()
+    def _check_mark(self, root: Path) -> None:
+        if self._owner is None:
+            (root / _DRAFTS).stat()
+        elif not any((root / key).exists() for key in mark_keys(self._owner)):
+            raise UnmarkedError(self._path, self._owner)
 
     @contextlib.contextmanager
-    def _errors(self, action: str) -> Iterator[None]:
+    def _opened(self, action: str) -> Iterator[Path]:
+        """Yields a path that leads to the marked folder for the whole call, even if that is moved or unmounted."""
         try:
-            yield
+            descriptor = os.open(self._path, os.O_RDONLY | os.O_DIRECTORY)
+            try:
+                root = Path(f"/proc/self/fd/{descriptor}")
+                self._check_mark(root)
+                yield root
+            finally:
+                os.close(descriptor)
         except OSError as error:
             kind = StoreFullError if error.errno in (errno.ENOSPC, errno.EDQUOT) else BlobsError
-            raise kind(f"cannot {action} in {self._root}: {error}") from error
+            raise kind(f"cannot {action} in {self._path}: {error.strerror or error}") from error
+
+
+def _drafts_in(root: Path) -> Path:
+    """The folder is usually empty, so a backup may have left it out."""
+    (root / _DRAFTS).mkdir(mode=0o700, exist_ok=True)
+    return root / _DRAFTS
+
+
+def _publish(draft: Path, path: Path) -> None:
+    for attempts_left in reversed(range(_RENAME_ATTEMPTS)):
+        try:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            draft.rename(path)
+            return
+        except (FileNotFoundError, FileExistsError):  # a delete pruned the folder while it was still empty
+            if not attempts_left:
+                raise
+
+
+def _collect_drafts(root: Path) -> int:
+    """Deletes the abandoned drafts, and returns the size of the others."""
+    folder, kept_bytes = root / _DRAFTS, 0
+    if drafts := list(folder.glob("*")):
+        os.utime(folder)  # a file server stamps files by its own clock, so that clock must tell their age
+        now = folder.stat().st_mtime
+    for draft in drafts:
+        with contextlib.suppress(FileNotFoundError):
+            if now - (status := draft.stat()).st_mtime > ABANDONED_AFTER_S:
+                draft.unlink()
+            else:
+                kept_bytes += status.st_size
+    return kept_bytes

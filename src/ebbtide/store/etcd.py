@@ -2,11 +2,12 @@
 
     leader      the holder of the current leader term, who rewrites the same value as its heartbeat
     fence       the number of the leader term, and the number of its latest atomic step
-    records/    the records
+    records/    the records, with the checksums of `record_checks`
 
 Every write is a transaction with two conditions: `leader` names the writer, and `fence` is lower than the write's own
 step. So neither a deposed controller nor a delayed request can change anything. Clocks decide only when a standby tries
-to take over.
+to take over, and until when a leader answers from its memory. The standby counts the lease from when it first saw a
+heartbeat, and the leader from when it sent that heartbeat, so the leader falls silent first.
 
 etcd's leases are not used. etcd renews them all whenever it elects a leader of its own, which would delay the takeover
 from a dead controller.
@@ -18,7 +19,7 @@ import logging
 import ssl
 import time
 import uuid
-from collections.abc import Mapping
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import aiohttp
@@ -26,15 +27,16 @@ import msgspec
 from msgspec import Struct
 
 from ebbtide.store import etcd_gateway
-from ebbtide.store.etcd_gateway import Pair, TooLargeError, Transaction
-from ebbtide.store.records import DeposedError, EtcdSpec, Leadership, RecordsError, prefix_end, split
+from ebbtide.store.etcd_gateway import Pair, Range, TooLargeError, Transaction
+from ebbtide.store.record_checks import CheckedTerm
+from ebbtide.store.records import DeposedError, EtcdSpec, Leadership, RecordsError, Step, prefix_end
 
-FORMAT = 1
+FORMAT = 2  # 1 had no checksums
 POLL_S = 0.2
 HEARTBEAT_S = 0.5
 ATTEMPT_S = 1.0  # for the first round of the members; each further round allows this much more
 LONGEST_ATTEMPT_S = 5.0
-PAGE = 500
+CERTAIN_SHARE = 0.95  # of the lease; the rest allows for hosts' clocks that run at different rates
 
 log = logging.getLogger(__name__)
 Operation = dict[str, Any]
@@ -47,6 +49,11 @@ class _Holder(Struct, frozen=True):
     number: int
     name: str = ""
     token: str = ""  # empty once resigned
+
+
+def _now() -> float:
+    """Unlike `time.monotonic`, this goes on while the host is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 def _key(spec: EtcdSpec, name: str) -> bytes:
@@ -83,15 +90,25 @@ class _Members:
         self.trouble: str | None = None
 
     async def transact(
-        self, compare: list[Operation], success: list[Operation], failure: list[Operation]
+        self,
+        compare: list[Operation],
+        success: list[Operation],
+        failure: list[Operation],
+        only: int | None = None,
+        on_sending: Callable[[], object] = lambda: None,
     ) -> Transaction:
-        """Retries until answered or cancelled, so the transaction must be safe to repeat."""
+        """Retries until answered or cancelled, so it must be safe to repeat. The member `only` is asked just once."""
         self._session = session = self._session or etcd_gateway.open_session(self._context)
         request = {"compare": compare, "success": success, "failure": failure}
+        if only is not None:
+            return await etcd_gateway.call(
+                session, self._endpoints[only], "kv/txn", request, Transaction, LONGEST_ATTEMPT_S
+            )
         count = len(self._endpoints)
         for attempt in itertools.count():
             member = self._current
             seconds = min(ATTEMPT_S * (1 + attempt // count), LONGEST_ATTEMPT_S)
+            on_sending()
             try:
                 reply = await etcd_gateway.call(
                     session, self._endpoints[member], "kv/txn", request, Transaction, seconds
@@ -141,10 +158,11 @@ class EtcdRecords:
             claim = msgspec.json.encode(holder)
             unchanged = {"key": self._leader_key, "target": "MOD", "result": "EQUAL", "mod_revision": revision}
             writes = [_put(self._leader_key, claim), _put(_key(self._spec, "fence"), _fence(holder.number, 0))]
+            sent_at = _now()
             reply = await self._members.transact([unchanged], writes, [_get(self._leader_key)])
             # An earlier attempt may have won, and its reply been lost.
             if reply.succeeded or [pair.value for pair in reply.ranges[0].kvs] == [claim]:
-                self._term = _LeaderTerm(self._spec, self._members, holder)
+                self._term = _LeaderTerm(self._spec, self._members, holder, sent_at)
                 return self._term
 
     async def close(self) -> None:
@@ -171,15 +189,16 @@ class EtcdRecords:
             holder = msgspec.json.decode(pair.value, type=_Holder)
         except msgspec.DecodeError as error:
             raise RecordsError(f"etcd's key {pair.key!r} was not written by Ebbtide: {error}") from None
-        if holder.format != FORMAT:
-            raise RecordsError(f"etcd holds records of format {holder.format}; expected {FORMAT}")
+        if not 1 <= holder.format <= FORMAT:
+            raise RecordsError(f"etcd holds records of format {holder.format}; expected 1 to {FORMAT}")
         return holder
 
 
-class _LeaderTerm:
-    """Implements `Leadership`."""
+class _LeaderTerm(CheckedTerm):
+    """Implements `Leadership`. The first copy is that of whichever member answers, and the others are each member's."""
 
-    def __init__(self, spec: EtcdSpec, members: _Members, holder: _Holder) -> None:
+    def __init__(self, spec: EtcdSpec, members: _Members, holder: _Holder, claimed_at: float) -> None:
+        super().__init__(copies=1 + len(spec.endpoints), least=1)
         self.holder = holder
         self.number = holder.number
         self.over = asyncio.Event()
@@ -190,37 +209,36 @@ class _LeaderTerm:
         self._claim = msgspec.json.encode(holder)
         self._still_leads = {"key": self._leader_key, "target": "VALUE", "result": "EQUAL", "value": self._claim}
         self._steps = 0
-        self._lock = asyncio.Lock()
+        self._certain_s = CERTAIN_SHARE * spec.lease_s
+        self._renewed_at = self._heartbeat_sent_at = claimed_at
         self._resigned = False
         self._heartbeat = asyncio.create_task(self._send_heartbeats(spec.lease_s))
 
-    async def load(self, prefix: str) -> dict[str, bytes]:
-        start = self._records + prefix.encode()
-        end, limit = prefix_end(start), PAGE
-        found: dict[str, bytes] = {}
-        async with self._lock:  # we are the only writer, so the pages agree with each other
-            while True:
-                try:
-                    page = (await self._transact([], [_get(start, range_end=end, limit=limit)])).ranges[0]
-                except TooLargeError:
-                    limit = max(limit // 4, 1)
-                    continue
-                limit = min(2 * limit, PAGE)
-                found |= {pair.key.removeprefix(self._records).decode(): pair.value for pair in page.kvs}
-                if not page.more:
-                    return found
-                start = page.kvs[-1].key + b"\0"
+    @property
+    def is_certain(self) -> bool:
+        return not self.over.is_set() and _now() < self._renewed_at + self._certain_s
 
-    async def commit(self, *parts: Mapping[str, bytes | None]) -> None:
-        steps = [step for writes in parts for step in split(writes)]
-        async with self._lock:
-            for step in steps:
-                self._steps += 1
-                fence = _fence(self.number, self._steps)
-                behind = {"key": self._fence_key, "target": "VALUE", "result": "LESS", "value": fence}
-                puts = [_put(self._records + key.encode(), value) for key, value in step]
-                # If only the condition on the fence fails, an earlier try of this same step was applied.
-                await self._transact([behind], [_put(self._fence_key, fence), *puts])
+    async def read_copy(self, number: int) -> dict[str, bytes]:
+        """We are the only writer, so the pages agree with each other."""
+
+        async def read(start: bytes, limit: int) -> Range:
+            page = [_get(start, range_end=prefix_end(self._records), limit=limit)]
+            return (await self._transact([], page, only=number - 1 if number else None)).ranges[0]
+
+        return {
+            pair.key.removeprefix(self._records).decode(errors="replace"): pair.value
+            async for page in etcd_gateway.read_pages(read, self._records)
+            for pair in page
+        }
+
+    async def write_steps(self, steps: Sequence[Step]) -> None:
+        for step in steps:
+            self._steps += 1
+            fence = _fence(self.number, self._steps)
+            behind = {"key": self._fence_key, "target": "VALUE", "result": "LESS", "value": fence}
+            puts = [_put(self._records + key.encode(), value) for key, value in step]
+            # If only the condition on the fence fails, an earlier try of this same step was applied.
+            await self._transact([behind], [_put(self._fence_key, fence), *puts])
 
     async def deposed(self) -> None:
         await self.over.wait()
@@ -241,21 +259,27 @@ class _LeaderTerm:
             )
 
     async def _send_heartbeats(self, lease_s: float) -> None:
+        """The term outlasts `is_certain` by a reply's delay, or an election within etcd would more often end it."""
+
+        def sending() -> None:
+            self._heartbeat_sent_at = _now()
+
         try:
             while True:
                 async with asyncio.timeout(lease_s):
                     await asyncio.sleep(HEARTBEAT_S)
-                    await self._transact([], [_put(self._leader_key, self._claim)])
+                    await self._transact([], [_put(self._leader_key, self._claim)], on_sending=sending)
+                self._renewed_at = self._heartbeat_sent_at
         except (TimeoutError, DeposedError, RecordsError):
             pass
         finally:
             self.over.set()
 
-    async def _transact(self, compare: list[Operation], operations: list[Operation]) -> Transaction:
+    async def _transact(self, compare: list[Operation], operations: list[Operation], **options: Any) -> Transaction:
         """Runs a transaction on condition that this leader term lasts, and abandons it when the term ends."""
         if not self.over.is_set():
             work = asyncio.create_task(
-                self._members.transact([self._still_leads, *compare], operations, [_get(self._leader_key)])
+                self._members.transact([self._still_leads, *compare], operations, [_get(self._leader_key)], **options)
             )
             try:
                 await asyncio.wait([work, self._heartbeat], return_when=asyncio.FIRST_COMPLETED)

@@ -4,7 +4,7 @@ msgspec encodes bytes in base64, as the gateway does.
 """
 
 import ssl
-from collections.abc import Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from typing import Any, TypeVar
 
 import aiohttp
@@ -12,6 +12,8 @@ import msgspec
 from msgspec import Struct, field
 
 from ebbtide.store.records import RecordsError
+
+PAGE = 500
 
 T = TypeVar("T")
 
@@ -21,10 +23,11 @@ class TooLargeError(RecordsError):
 
 
 class Header(Struct):
-    """Which member answered, and in which Raft term."""
+    """Which member answered, in which Raft term, and how many writes it had applied."""
 
     member_id: int = 0
     raft_term: int = 0
+    revision: int = 0
 
 
 class Pair(Struct):
@@ -71,6 +74,21 @@ class Status(Struct, rename="camel"):
     @property
     def leads(self) -> bool:
         return self.leader == self.header.member_id
+
+
+async def read_pages(read: Callable[[bytes, int], Awaitable[Range]], start: bytes) -> AsyncIterator[list[Pair]]:
+    """All the pairs of a range. `read` is given the first key of a page, and the most pairs that it may hold."""
+    limit = PAGE
+    while True:
+        try:
+            page = await read(start, limit)
+        except TooLargeError:
+            limit = max(limit // 4, 1)
+            continue
+        yield page.kvs
+        if not page.more:
+            return
+        start, limit = page.kvs[-1].key + b"\0", min(2 * limit, PAGE)
 
 
 def open_session(context: ssl.SSLContext) -> aiohttp.ClientSession:

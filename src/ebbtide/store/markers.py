@@ -11,6 +11,7 @@ the newer marker and ignores the checkpoint that is being deleted.
 """
 
 import contextlib
+import re
 import secrets
 
 import msgspec
@@ -23,6 +24,7 @@ from ebbtide.store.redundancy import DamagedError
 
 FORMAT = 1
 _CLOSED = "closed"
+_MARKER_KEY = re.compile(r".*/\d{12}-[01]{2}u?-[0-9a-f]+")
 
 
 class _Marker(Struct, frozen=True):
@@ -51,7 +53,7 @@ def adopt(blobs: Blobs, job: str, attempt: int, after: CheckpointRef | None) -> 
     folder = _folder(job, attempt)
 
     def newest() -> str | None:
-        keys = [key for key in blobs.keys(folder) if not key.startswith(folder + _CLOSED)]
+        keys = filter(_MARKER_KEY.fullmatch, blobs.keys(folder))
         return max(
             (key for key in keys if after is None or key.rpartition("-")[0] > folder + _name(after)), default=None
         )

@@ -19,6 +19,15 @@ class RecordsError(Exception):
     """The store did not answer. A write that raised this may or may not have been applied."""
 
 
+class DamagedRecordsError(RecordsError):
+    """No copy of the records is whole. A leader that can do without the damaged ones may go on, and commit."""
+
+    def __init__(self, sound: dict[str, bytes], damaged: list[str]) -> None:
+        """If `damaged` is empty, a record is missing or out of date, and nothing shows which."""
+        super().__init__(f"every copy of {', '.join(damaged[:5])} is damaged" if damaged else "a record is missing")
+        self.sound, self.damaged = sound, damaged
+
+
 class DeposedError(Exception):
     """Another controller leads now, or may. The write was applied before the successor began, or never will be."""
 
@@ -30,7 +39,12 @@ class Leadership(Protocol):
     def number(self) -> int:
         """Higher than the number of every earlier leader term."""
 
-    async def load(self, prefix: str) -> dict[str, bytes]: ...
+    @property
+    def is_certain(self) -> bool:
+        """Whether no successor can have begun yet. Only then may the leader answer from its memory."""
+
+    async def load(self, prefix: str) -> dict[str, bytes]:
+        """The records as they were committed. Mends a damaged copy, or raises `DamagedRecordsError`."""
 
     async def commit(self, *parts: Mapping[str, bytes | None]) -> None:
         """Write durably (None deletes), in order, each only if this leader term has not ended.
@@ -64,7 +78,7 @@ class Records(Protocol):
 class SqliteSpec(Struct, frozen=True, tag="sqlite", tag_field="kind"):
     """Settings of a record store in SQLite, for controllers on one host."""
 
-    path: str  # a folder on a local disk, made if need be
+    path: str  # a folder on a local disk
     lease_s: float = 5.0  # how long a leader may be silent; a dead one is replaced at once
 
 

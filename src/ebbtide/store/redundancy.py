@@ -3,22 +3,23 @@
 This protects data that cannot be recomputed and is small enough to read at once: manifests, output, constant data and
 code. `chunks.py` protects larger data with parity.
 
-An object's checksum is usually kept by whatever points to the object. A *document* (format 1) is an object that carries
+An object's checksum is usually kept by whatever points to the object. A *document* (format 2) is an object that carries
 its own: 32 characters of checksum, followed by the compressed MessagePack of the pair [format, value].
+Format 2 added the owner of an archived job.
 """
 
 import contextlib
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
 
 from ebbtide.job.values import checksum
-from ebbtide.store.blobs import Blobs, BlobsError, Buffer, MissingBlobError, Objects
+from ebbtide.store.blobs import COPY_SUFFIX, Blobs, BlobsError, Buffer, MissingBlobError, Objects, UnmarkedError
 
-COPY_SUFFIX = ".copy"
-FORMAT = 1  # of documents
+FORMAT = 2  # of documents
 _CHECKSUM_CHARS = 32
 
 T = TypeVar("T")
@@ -52,12 +53,19 @@ def verify(key: str, parts: Iterable[Buffer], expected: str) -> None:
 
 
 def from_either_copy(key: str, read: Callable[[str], T]) -> T:
-    """Calls `read` with the object's key, and again with the second copy's key if it raises `DamagedError`."""
+    """Calls `read` with the object's key, and again with the second copy's key if the first cannot be read.
+
+    The object is damaged only if both copies are known to be. Otherwise the store's error is raised.
+    """
     try:
         return read(key)
-    except DamagedError as error:
+    except UnmarkedError:
+        raise
+    except (DamagedError, BlobsError) as error:
         with contextlib.suppress(DamagedError):
             return read(key + COPY_SUFFIX)
+        if isinstance(error, BlobsError):
+            raise
         raise DamagedError(f"{error}, and has no intact copy") from None
 
 
@@ -80,14 +88,32 @@ def write_document(objects: Objects, key: str, value: object) -> int:
 
 
 def read_document(objects: Objects, key: str, kind: type[T]) -> T:
-    def read(copy: str) -> memoryview:
-        data = get_unchecked(objects, copy)
-        verify(copy, [data[_CHECKSUM_CHARS:]], str(data[:_CHECKSUM_CHARS], "latin-1"))
-        return data[_CHECKSUM_CHARS:]
+    return _decode_document(key, from_either_copy(key, partial(_checked_document, objects)), kind)
 
-    found, value = msgspec.msgpack.decode(zlib.decompress(from_either_copy(key, read)), type=tuple[int, msgspec.Raw])
-    if found != FORMAT:
-        raise ValueError(f"{key} has format {found}, and this Ebbtide reads format {FORMAT}")
+
+def read_and_mend_document(blobs: Blobs, key: str, kind: type[T]) -> T:
+    """Also writes the first copy again, if only the second could be read."""
+    source, data = from_either_copy(key, lambda copy: (copy, _checked_document(blobs, copy)))
+    if source != key:
+        with contextlib.suppress(BlobsError):
+            blobs.put(key, [data])
+            try:
+                blobs.get(source, 0, 1)
+            except MissingBlobError:  # the first copy was not lost, but deleted, and so was the second since
+                blobs.delete([key])
+    return _decode_document(key, data, kind)
+
+
+def _checked_document(objects: Objects, key: str) -> memoryview:
+    data = get_unchecked(objects, key)
+    verify(key, [data[_CHECKSUM_CHARS:]], str(data[:_CHECKSUM_CHARS], "latin-1"))
+    return data
+
+
+def _decode_document(key: str, data: memoryview, kind: type[T]) -> T:
+    found, value = msgspec.msgpack.decode(zlib.decompress(data[_CHECKSUM_CHARS:]), type=tuple[int, msgspec.Raw])
+    if not 1 <= found <= FORMAT:
+        raise ValueError(f"{key} has format {found}, and this Ebbtide reads formats 1 to {FORMAT}")
     return msgspec.msgpack.decode(value, type=kind)
 
 

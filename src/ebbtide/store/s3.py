@@ -1,7 +1,10 @@
 """The replicated checkpoint store: any S3 service, through obstore.
 
-Only the spec, never an environment variable, decides where requests go and how they are signed. An object counts as
-missing only if the server answers `NoSuchKey`, since a missing object makes a job give up a checkpoint.
+Only the spec, never an environment variable, decides where requests go and how they are signed.
+
+A missing or damaged object makes a job give up a checkpoint, and any web server may answer at an endpoint's address. So
+an answer is believed only once it is known to come from the bucket. An object shows that by its metadata, and a
+listing by its keys. For any other answer, the same endpoint must then return the deployment's mark.
 """
 
 import contextlib
@@ -22,6 +25,7 @@ from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
 from ebbtide.store.blobs import (
+    MARKS,
     SPACE_KEY,
     UPLOADS_AT_ONCE,
     BlobsError,
@@ -30,10 +34,13 @@ from ebbtide.store.blobs import (
     S3Spec,
     Space,
     StoreFullError,
+    UnmarkedError,
     check_endpoint,
     check_key,
     check_prefix,
     check_range,
+    is_key,
+    mark_keys,
 )
 
 if TYPE_CHECKING:
@@ -44,6 +51,8 @@ if TYPE_CHECKING:
 REQUEST_BYTES = 8 << 20
 DOWNLOADS_AT_ONCE = 4
 CONNECT_S = 3.0
+_LISTED_AT_ONCE = 1000  # keys in one page of a listing
+_METADATA = {"writer": "ebbtide"}
 
 # obstore has no classes for these answers, so they are found in its messages. The codes are those of Ceph and MinIO.
 _FULL = re.compile(r"507 Insufficient Storage|<Code>(QuotaExceeded|XMinioAdminBucketQuotaExceeded)<")
@@ -63,6 +72,7 @@ class S3Blobs:
             check_endpoint(endpoint)
         self._spec = spec
         self._stores: dict[str, S3Store] = {}  # made on first use, since each may load the system's certificates
+        self._marked: set[str] = set()  # the endpoints that have shown the mark, and not failed since
         # Shuffled, so that a job's workers spread themselves over the endpoints.
         self._failed_at = dict.fromkeys(random.SystemRandom().sample(spec.endpoints, len(spec.endpoints)), 0.0)
 
@@ -72,9 +82,16 @@ class S3Blobs:
 
         def upload(store: S3Store) -> None:
             if sum(map(len, views)) <= REQUEST_BYTES:
-                obstore.put(store, key, b"".join(views), use_multipart=False)
+                obstore.put(store, key, b"".join(views), attributes=_METADATA, use_multipart=False)
             else:
-                obstore.put(store, key, _slices(views), chunk_size=REQUEST_BYTES, max_concurrency=UPLOADS_AT_ONCE)
+                obstore.put(
+                    store,
+                    key,
+                    _slices(views),
+                    attributes=_METADATA,
+                    chunk_size=REQUEST_BYTES,
+                    max_concurrency=UPLOADS_AT_ONCE,
+                )
 
         self._anywhere(f"write {key}", upload)
 
@@ -82,9 +99,7 @@ class S3Blobs:
         check_range(offset, length)
         check_key(key)
         if not length or length > REQUEST_BYTES:  # otherwise the one request tells the size as well
-            size = self._size(key)
-            if offset + (length or 0) > size:
-                raise MissingBlobError(f"{key} has only {size} bytes")
+            size = self._size(key, offset + (length or 0))
             length = size - offset if length is None else length
         body = np.empty(length, np.uint8)
 
@@ -101,56 +116,96 @@ class S3Blobs:
 
     def sizes(self, prefix: str) -> dict[str, int]:
         folder = check_prefix(prefix)
-        return self._anywhere(
-            f"list {prefix}",
-            lambda store: {entry["path"]: entry["size"] for page in obstore.list(store, folder) for entry in page},
-        )
+
+        def listing(store: S3Store) -> dict[str, int]:
+            found = {entry["path"]: entry["size"] for page in obstore.list(store, folder) for entry in page}
+            # obstore takes any web page for a last, empty page of the listing.
+            if self._spec.owner and prefix < MARKS and len(found) % _LISTED_AT_ONCE == 0:
+                found |= _list_past(store, prefix, max(found, default=folder))
+            return {key: size for key, size in found.items() if is_key(key)}
+
+        return self._anywhere(f"list {prefix}", listing)
 
     def space(self) -> Space | None:
         """Only Ebbtide's Garage nodes answer this. To any other server it is a read of a missing object."""
-        try:
-            answer = self._anywhere("ask for free space", lambda store: bytes(_fetch(store, SPACE_KEY).bytes()))
-        except MissingBlobError:
-            return None
-        return msgspec.json.decode(answer, type=Space)
+
+        def ask(store: S3Store) -> Space:
+            return msgspec.json.decode(bytes(_fetch(store, SPACE_KEY).bytes()), type=Space)
+
+        with contextlib.suppress(MissingBlobError):
+            return self._anywhere("ask for free space", ask)
+        return None
 
     def delete(self, keys: Sequence[str]) -> None:
-        checked = [check_key(key) for key in keys]
-        if checked:
-            self._anywhere("delete", lambda store: _delete(store, checked))
+        def delete(store: S3Store) -> None:
+            _delete(store, checked)
+            self._check_mark(store)
 
-    def _size(self, key: str) -> int:
+        if checked := [check_key(key) for key in keys]:
+            self._anywhere("delete", delete)
+
+    def _size(self, key: str, least: int) -> int:
         def head(store: S3Store) -> int:
             try:
-                return obstore.head(store, key)["size"]
+                result = obstore.get(store, key, options={"head": True})
             except FileNotFoundError:  # the answer to a HEAD has no body, which would say what is missing
-                return _fetch(store, key).meta["size"]
+                result = _fetch(store, key)
+            return self._checked_size(store, key, result, least)
 
         return self._anywhere(f"read {key}", head)
+
+    def _checked_size(self, store: S3Store, key: str, result: "GetResult", least: int) -> int:
+        if (size := result.meta["size"]) < least:
+            raise MissingBlobError(f"{key} has only {size} bytes")
+        if not result.attributes.items() >= _METADATA.items():  # an earlier release's object, or a copy, has none
+            self._check_mark(store)
+        return size
 
     def _range(self, key: str, offset: int, length: int) -> memoryview:
         def fetch(store: S3Store) -> memoryview:
             result = _fetch(store, key, {"range": (offset, offset + length)})
-            if (size := result.meta["size"]) < offset + length:
-                raise MissingBlobError(f"{key} has only {size} bytes")
+            self._checked_size(store, key, result, offset + length)
             return memoryview(result.bytes())
 
         return self._anywhere(f"read {key}", fetch)
 
     def _anywhere(self, action: str, request: Callable[[S3Store], T]) -> T:
         """Try each endpoint once, starting with the one that has gone longest without failing."""
-        causes = []
+        causes, errors = [], []
         for endpoint in sorted(self._failed_at, key=self._failed_at.__getitem__):
             try:
-                return request(self._store(endpoint))
-            except (BaseError, OSError) as error:
+                return self._at(endpoint, request)
+            except (BaseError, OSError, BlobsError, msgspec.DecodeError) as error:
+                self._marked.discard(endpoint)
                 self._failed_at[endpoint] = time.monotonic()
                 cause = str(error).partition("\n\nDebug source")[0]
                 if "<Code>NoSuchBucket<" in cause:
                     cause = f"the bucket {self._spec.bucket} does not exist at {endpoint}"
                 causes.append(cause)
+                errors.append(error)
+        if all(isinstance(error, UnmarkedError) for error in errors):
+            raise errors[0]
         kind = StoreFullError if any(map(_FULL.search, causes)) else BlobsError
         raise kind(f"cannot {action}: {'; '.join(cause[:500] for cause in causes)}")
+
+    def _at(self, endpoint: str, request: Callable[[S3Store], T]) -> T:
+        store = self._store(endpoint)
+        if endpoint not in self._marked:
+            self._check_mark(store)
+            self._marked.add(endpoint)
+        try:
+            return request(store)
+        except MissingBlobError:
+            self._check_mark(store)
+            raise
+
+    def _check_mark(self, store: S3Store) -> None:
+        if owner := self._spec.owner:
+            for key in mark_keys(owner):
+                with contextlib.suppress(MissingBlobError):
+                    if (result := _fetch(store, key)).meta["size"] == len(key) and result.bytes() == key.encode():
+                        return
+            raise UnmarkedError(f"the bucket {self._spec.bucket} at {store.config['endpoint']}", owner)
 
     def _store(self, endpoint: str) -> S3Store:
         if endpoint not in self._stores:
@@ -210,6 +265,18 @@ def _fetch(store: S3Store, key: str, options: "GetOptions | None" = None) -> "Ge
         if "416 Range Not Satisfiable" in str(error):
             raise MissingBlobError(f"{key} is shorter than expected") from None
         raise
+
+
+def _list_past(store: S3Store, prefix: str, after: str) -> dict[str, int]:
+    """The keys with this prefix that follow `after`. The listing must go on to a later key, if only to a mark."""
+    found = {}
+    for page in obstore.list(store, offset=after, chunk_size=1):
+        for entry in page:
+            if entry["path"].startswith(prefix):
+                found[entry["path"]] = entry["size"]
+            elif entry["path"] > prefix:
+                return found
+    raise BlobsError("the answer is not a listing of this cluster's bucket")
 
 
 def _delete(store: S3Store, keys: Sequence[str]) -> None:

@@ -4,7 +4,7 @@ A leader that is paused inside a transaction keeps SQLite's write lock. So that 
 leader term writes a database of its own, which starts as a copy of the previous one. The store's folder holds:
 
     N.claim    created by the winner of leader term N; locked while that process lives, and rewritten as its heartbeat
-    N.sqlite   the records, complete once the file has this name
+    N.sqlite   the records, twice over (see `record_checks`); complete once the file has this name
     reserve    no data: disk space set aside, so that commits and a change of leader go on when the disk is full
 
 A successor claims first and copies afterwards. A leader commits first, and afterwards checks that its claim is still
@@ -17,21 +17,23 @@ successor links that file under the new name instead.
 import asyncio
 import contextlib
 import fcntl
-import itertools
 import os
+import re
 import sqlite3
 import time
 import uuid
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
 from ebbtide.base.diskspace import Reserve, is_full
 from ebbtide.store import disk
-from ebbtide.store.records import DeposedError, Leadership, RecordsError, SqliteSpec, Step, prefix_end, split
+from ebbtide.store.record_checks import DIGEST, CheckedTerm
+from ebbtide.store.records import DeposedError, Leadership, RecordsError, SqliteSpec, Step
 
-FORMAT = 1
+FORMAT = 2  # 1 had one table, and no checksums
+TABLES = ("records", "copies")
 POLL_S = 0.1
 RESERVE = "reserve"
 RESERVE_BYTES = 4 << 20
@@ -42,7 +44,27 @@ T = TypeVar("T")
 def create(path: Path) -> SqliteSpec:
     """Creates a new store. Leading never does, or a folder that is not mounted would look like a store with no jobs."""
     disk.make_folder(path)
+    if not _numbers(os.listdir(path), ".sqlite"):
+        with _new_database(path / "0.sqlite") as database:
+            _make_tables(database)
+        disk.sync(path)
     return SqliteSpec(str(path))
+
+
+def check_folder(folder: Path) -> None:
+    """Raises `RecordsError` if it is not clear which database holds the records."""
+    try:
+        names = os.listdir(folder)
+    except OSError as error:
+        raise RecordsError(f"cannot use {folder}: {error.strerror}") from error
+    if not (databases := _numbers(names, ".sqlite")):
+        raise RecordsError(f"{folder} holds no database of records. Is its volume mounted?")
+    # A successor deletes the older claims before it makes its database, so only copying files can bring this about.
+    if stale := _numbers(names, ".claim") & databases - {max(databases)}:
+        raise RecordsError(
+            f"{folder} holds records of different times, as after a copy into a folder that was not empty. "
+            f"Keep either {min(stale)}.* (older) or {max(databases)}.* (newer), and move the other numbered files away"
+        )
 
 
 def reserve_in(folder: Path) -> Reserve:
@@ -71,7 +93,9 @@ class SqliteRecords:
     async def _win(self, name: str) -> Leadership:
         while True:
             try:
-                self._term = term = _LeaderTerm(self._folder, await self._wait_for_vacancy() + 1, name)
+                last = await self._wait_for_vacancy()
+                check_folder(self._folder)
+                self._term = term = _LeaderTerm(self._folder, last + 1, name)
             except FileExistsError:
                 continue  # another standby was quicker
             except OSError as error:
@@ -107,10 +131,11 @@ class SqliteRecords:
         return max(number, _highest(self._folder, ".sqlite") if number == 0 else 0)
 
 
-class _LeaderTerm:
+class _LeaderTerm(CheckedTerm):
     """Implements `Leadership`. The constructor raises `FileExistsError` if another process has claimed the number."""
 
     def __init__(self, folder: Path, number: int, name: str) -> None:
+        super().__init__(copies=len(TABLES), least=len(TABLES))
         self.number = number
         self._folder = folder
         self._path = folder / f"{number}.sqlite"
@@ -126,17 +151,20 @@ class _LeaderTerm:
     async def begin(self) -> None:
         await self._run(self._inherit)
 
-    async def load(self, prefix: str) -> dict[str, bytes]:
+    @property
+    def is_certain(self) -> bool:
+        with contextlib.suppress(OSError):
+            return not self._over.is_set() and _highest(self._folder, ".claim") == self.number
+        return False
+
+    async def read_copy(self, number: int) -> dict[str, bytes]:
         def read() -> dict[str, bytes]:
             assert self._database is not None
-            bounds = (prefix.encode(), prefix_end(prefix.encode()))
-            rows = self._database.execute("SELECT key, value FROM records WHERE key >= ? AND key < ?", bounds)
-            return {key.decode(): value for key, value in rows}
+            return {key.decode(errors="replace"): value for key, value in _rows(self._database, TABLES[number])}
 
         return await self._run(read)
 
-    async def commit(self, *parts: Mapping[str, bytes | None]) -> None:
-        steps = [split(writes) for writes in parts]
+    async def write_steps(self, steps: Iterable[Step]) -> None:
         await self._run(lambda: self._write(steps))
 
     async def deposed(self) -> None:
@@ -188,9 +216,10 @@ class _LeaderTerm:
     def _inherit(self) -> None:
         # Delete old claims first, or a disk that stays full would collect one for each failed takeover.
         self._delete_older(keep=".sqlite")
-        last = _highest(self._folder, ".sqlite")
-        source = self._folder / f"{last}.sqlite" if last else None
-        if source and self._reserve.spend_on(lambda: _is_abandoned(source)):
+        source = self._folder / f"{_highest(self._folder, '.sqlite')}.sqlite"
+        if not self._reserve.spend_on(lambda: _is_sound(source)):
+            self._reserve.spend_on(lambda: _salvage(source, self._path))
+        elif self._reserve.spend_on(lambda: _is_abandoned(source)):
             self._reserve.spend_on(lambda: os.link(source, self._path))
         else:
             _copy(source, self._path)
@@ -198,7 +227,7 @@ class _LeaderTerm:
         disk.sync(self._folder)
         self._database = database = _open(self._path)
         self._reserve.spend_on(lambda: database.execute("PRAGMA synchronous = FULL"))
-        self._reserve.spend_on(lambda: database.execute("SELECT 1 FROM records LIMIT 1").fetchall())  # opens the log
+        self._reserve.spend_on(lambda: _make_tables(database))  # also opens the log
         self._check_highest()
         self._delete_older()
 
@@ -208,38 +237,90 @@ class _LeaderTerm:
             if term.isdigit() and int(term) < self.number and not (keep and keep in old.name):
                 old.unlink(missing_ok=True)
 
-    def _write(self, parts: Sequence[Iterable[Step]]) -> None:
+    def _write(self, steps: Iterable[Step]) -> None:
         database = self._database
         assert database is not None
         try:
-            _transact(database, parts)
+            _transact(database, steps)
         except sqlite3.Error as error:
             if not _means_full(error):
                 raise
             # Once the write-ahead log is merged into the database, SQLite reuses the space that the log has.
             # So the reserve is spent on the merge first, or the log would grow until it had used the whole reserve.
             self._reserve.spend_on(lambda: database.execute("PRAGMA wal_checkpoint").fetchall())
-            self._reserve.spend_on(lambda: _transact(database, parts))
+            self._reserve.spend_on(lambda: _transact(database, steps))
         self._reserve.fill()
 
     def _release(self) -> None:
         try:
             if self._database is not None:
                 self._database.close()
+                # Closing deletes the log. A backup that is copied over an earlier one would keep that one's log, which
+                # SQLite would play over the newer database. So an empty log stays, to be copied in its place.
+                with contextlib.suppress(OSError, DeposedError):
+                    self._check_highest()
+                    Path(f"{self._path}-wal").touch(0o600)
                 self._reserve.fill()  # takes the space that the log has freed, before another process does
         finally:
             os.close(self._claim)
 
 
-def _transact(database: sqlite3.Connection, parts: Sequence[Iterable[Step]]) -> None:
+def _transact(database: sqlite3.Connection, steps: Iterable[Step]) -> None:
     with database:
-        for step in itertools.chain(*parts):
+        for step in steps:
+            gone = [key.encode() for key, value in step if value is None]
+            cells = [cell for key, value in step if value is not None for cell in (key.encode(), value)]
             # Many rows go in one statement: after each, this thread must win the GIL back from a busy event loop.
-            if gone := [key.encode() for key, value in step if value is None]:
-                database.execute(f"DELETE FROM records WHERE key IN ({','.join('?' * len(gone))})", gone)
-            if cells := [cell for key, value in step if value is not None for cell in (key.encode(), value)]:
-                rows = ",".join(["(?, ?)"] * (len(cells) // 2))
-                database.execute(f"INSERT OR REPLACE INTO records VALUES {rows}", cells)
+            for table in TABLES:
+                if gone:
+                    database.execute(f"DELETE FROM {table} WHERE key IN ({','.join('?' * len(gone))})", gone)
+                if cells:
+                    rows = ",".join(["(?, ?)"] * (len(cells) // 2))
+                    database.execute(f"INSERT OR REPLACE INTO {table} VALUES {rows}", cells)
+
+
+def _make_tables(database: sqlite3.Connection) -> None:
+    if database.execute("PRAGMA user_version").fetchone()[0] < FORMAT:
+        for table in TABLES:
+            database.execute(f"CREATE TABLE IF NOT EXISTS {table} (key BLOB PRIMARY KEY, value BLOB NOT NULL)")
+        database.execute(f"PRAGMA user_version = {FORMAT}")
+
+
+def _rows(database: sqlite3.Connection, table: str) -> Iterator[tuple[bytes, bytes]]:
+    """A flipped bit can change a cell's type, so each is read as bytes."""
+    return database.execute(f"SELECT CAST(IFNULL(key, '') AS BLOB), CAST(IFNULL(value, '') AS BLOB) FROM {table}")
+
+
+def _is_sound(path: Path) -> bool:
+    """Whether the database's own structure is intact. One of format 1 has no second table to be salvaged from."""
+    with contextlib.closing(_open(path)) as database:
+        if not 1 <= (found := database.execute("PRAGMA user_version").fetchone()[0]) <= FORMAT:
+            raise RecordsError(f"{path.parent} holds records of format {found}; expected 1 to {FORMAT}")
+        with _unless_malformed():
+            return bool(found == 1 or database.execute("PRAGMA integrity_check(1)").fetchall() == [("ok",)])
+        return False
+
+
+@contextlib.contextmanager
+def _unless_malformed() -> Iterator[None]:
+    try:
+        yield
+    except sqlite3.DatabaseError as error:
+        if error.sqlite_errorname not in ("SQLITE_CORRUPT", "SQLITE_CORRUPT_INDEX", "SQLITE_IOERR_CORRUPTFS"):
+            raise
+
+
+def _salvage(source: Path, path: Path) -> None:
+    """Copies the rows that can still be read. The first load then fills each table's gaps from the other."""
+    with contextlib.closing(_open(source)) as damaged, _new_database(path) as copy:
+        _make_tables(copy)
+        rows: dict[str, list[tuple[bytes, bytes]]] = {table: [] for table in TABLES}
+        for table in TABLES:
+            with _unless_malformed():
+                rows[table].extend(_rows(damaged, table))
+            copy.executemany(f"INSERT OR IGNORE INTO {table} VALUES (?, ?)", rows[table])
+        if not any(key == DIGEST.encode() for found in rows.values() for key, _ in found):
+            raise RecordsError(f"{source} is damaged in both of its tables; restore it from a backup")
 
 
 def _is_abandoned(path: Path) -> bool:
@@ -249,24 +330,24 @@ def _is_abandoned(path: Path) -> bool:
     that opens the database after this will find our claim before it writes.
     """
     with contextlib.closing(_open(path)) as database:
-        if (found := database.execute("PRAGMA user_version").fetchone()[0]) != FORMAT:
-            raise RecordsError(f"{path.parent} holds records of format {found}; expected {FORMAT}")
         database.execute("PRAGMA wal_checkpoint")  # unlike closing, this reports a full disk
     return not Path(f"{path}-wal").exists()
 
 
-def _copy(source: Path | None, path: Path) -> None:
-    """Writes a copy of the source, or with no source an empty database. A copy that fails leaves no file."""
+def _copy(source: Path, path: Path) -> None:
+    with contextlib.closing(_open(source)) as original, _new_database(path) as copy:
+        original.backup(copy)
+
+
+@contextlib.contextmanager
+def _new_database(path: Path) -> Iterator[sqlite3.Connection]:
+    """Yields an empty database, which gets its name once it is filled. If that fails, no file is left."""
     draft = path.with_suffix(".draft")
     try:
-        with contextlib.closing(sqlite3.connect(draft)) as copy:
-            if source:
-                with contextlib.closing(_open(source)) as original:
-                    original.backup(copy)
-            else:
-                copy.execute("CREATE TABLE records (key BLOB PRIMARY KEY, value BLOB NOT NULL)")
-                copy.execute(f"PRAGMA user_version = {FORMAT}")
-            copy.execute("PRAGMA journal_mode = WAL")
+        with contextlib.closing(sqlite3.connect(draft)) as database:
+            yield database
+            database.commit()
+            database.execute("PRAGMA journal_mode = WAL")
         disk.sync(draft)
         draft.rename(path)
     finally:
@@ -285,8 +366,13 @@ def _open(path: Path) -> sqlite3.Connection:
     return sqlite3.connect(f"{path.as_uri()}?mode=rw", uri=True)
 
 
+def _numbers(names: Iterable[str], suffix: str) -> set[int]:
+    """The leader terms that have a file with this suffix. Other programs' files are passed over."""
+    return {int(name.removesuffix(suffix)) for name in names if re.fullmatch(rf"[0-9]+\{suffix}", name)}
+
+
 def _highest(folder: Path, suffix: str) -> int:
-    return max((int(name.removesuffix(suffix)) for name in os.listdir(folder) if name.endswith(suffix)), default=0)
+    return max(_numbers(os.listdir(folder), suffix), default=0)
 
 
 def _claim(folder: Path, number: int) -> int:

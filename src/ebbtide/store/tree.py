@@ -8,6 +8,7 @@ reader sees one consistent version without any lock.
 """
 
 import functools
+import re
 import secrets
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Mapping
@@ -16,11 +17,12 @@ from itertools import groupby
 from msgspec import Struct
 
 from ebbtide.store.blobs import Blobs
-from ebbtide.store.redundancy import original, read_document, write_document
+from ebbtide.store.redundancy import original, read_and_mend_document, write_document
 
 PAGE_BYTES = 96 << 10  # before compression
 _CACHED_PAGES = 32
 _ROW_BYTES = 4  # what encoding adds to a key and its value
+_PAGE_KEY = re.compile(r".*/(\d+)-[0-9a-f]+(\.copy)?")
 _ABOVE_ALL = "\U0010ffff"
 
 Row = tuple[str, bytes]
@@ -47,7 +49,7 @@ class Tree:
 
     def __init__(self, blobs: Blobs) -> None:
         self._blobs = blobs
-        self._page = functools.lru_cache(_CACHED_PAGES)(lambda key: read_document(blobs, key, _Page))
+        self._page = functools.lru_cache(_CACHED_PAGES)(lambda key: read_and_mend_document(blobs, key, _Page))
 
     def get(self, root: Root, key: str) -> bytes | None:
         return next((value for _, value in self._rows(root.page, key, f"{key}\0", False)), None)
@@ -74,8 +76,8 @@ class Tree:
         runs.
         """
         needed = set(self._pages_under(root.page)) if root.page else set()
-        stored = self._blobs.keys(f"{root.folder}/")
-        old = [key for key in stored if int(key.rpartition("/")[2].partition("-")[0]) <= root.generation]
+        pages = filter(None, map(_PAGE_KEY.fullmatch, self._blobs.keys(f"{root.folder}/")))
+        old = [page[0] for page in pages if int(page[1]) <= root.generation]
         self._blobs.delete([key for key in old if original(key) not in needed])
 
     def _rows(self, name: str | None, start: str, stop: str, backwards: bool) -> Iterator[Row]:

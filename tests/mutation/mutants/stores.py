@@ -27,7 +27,7 @@ MUTANTS = [
         "parity-unchecked",
         "A page of a large value is never used unchecked",
         "tests/data/test_chunks.py::test_damage_to_any_one_object_is_repaired",
-        ("store/chunks.py", "_pages(data))) == pages.checksums:", "_pages(data))) != b'':"),
+        ("store/chunks.py", "if _checksums(data) == pages.checksums:", "if True:"),
     ),
     mutant(
         "large-unchecked",

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 
 from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.transport.identity import Identity
+from ebbtide.transport.sockets import is_loopback
 
 Positive = Annotated[int, Meta(ge=1)]
 Seconds = Annotated[float, Meta(ge=0)]
@@ -38,7 +39,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def __post_init__(self) -> None:
         if self.boot_s[0] > self.boot_s[1]:
             raise ValueError("`boot_s` must be [shortest, longest]")
-        if self.identity is None and self.host not in (LOOPBACK, "localhost", "::1"):
+        if self.identity is None and not is_loopback(self.host):
             raise ValueError(f"listening on {self.host} needs an `identity`, since launch calls carry credentials")
 
 

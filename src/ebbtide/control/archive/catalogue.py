@@ -8,7 +8,7 @@ size/<bytes>-<job>            no value: an index by stored size
 """
 
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 
 import msgspec
 from msgspec import structs
@@ -19,7 +19,7 @@ from ebbtide.control.core import records
 from ebbtide.control.core.job_log import LogSnapshot
 from ebbtide.protocol.api import list_position, sortable
 from ebbtide.store.blobs import Blobs, MissingBlobError
-from ebbtide.store.redundancy import DamagedError, original, read_document, write_document
+from ebbtide.store.redundancy import DamagedError, original, read_and_mend_document, write_document
 from ebbtide.store.tree import Root, Row, Tree
 
 _REBUILT_AT_ONCE = 5000  # entries, which bounds the memory that a rebuild takes
@@ -61,14 +61,19 @@ class Catalogue:
             yield entry.spending if entry else spent
 
     def load(self, entry: Entry) -> StoredJob:
-        return read_document(self._blobs, entry.key, StoredJob)
+        return self.with_old_log(read_and_mend_document(self._blobs, entry.key, StoredJob))
 
-    def store(self, job: StoredJob, old_log_key: str | None) -> Entry:
+    def store(self, job: StoredJob) -> Entry:
         """Stores a job, and returns its entry with the new objects counted. The catalogue does not list it yet."""
-        job = structs.replace(job, log=self.whole_log(old_log_key, job.log))
         summary = job.entry.summary
         stored_bytes = (summary.stored_bytes or 0) + write_document(self._blobs, job.entry.key, job)
         return structs.replace(job.entry, summary=structs.replace(summary, stored_bytes=stored_bytes))
+
+    def with_old_log(self, job: StoredJob) -> StoredJob:
+        """Takes in the job's `unread_log`, if the store has that by now."""
+        if job.unread_log is None or job.unread_log not in self._blobs.keys(f"jobs/{job.entry.full_id}/"):
+            return job
+        return structs.replace(job, log=self.whole_log(job.unread_log, job.log), unread_log=None)
 
     def whole_log(self, old_key: str | None, log: LogSnapshot) -> LogSnapshot:
         """Prepends the log that a release without an archive stored under `old_key`, once and with no checksum."""
@@ -93,27 +98,30 @@ class Catalogue:
         root = self._tree.update(record.root, changes)
         totals = record.totals.changed((entry.totals for entry in add), (entry.totals for entry in old))
         first = next(self.first_ended_first(View(root, frozenset())), None)
-        return ArchiveRecord(root, totals, first.ended_at if first else None)
+        return ArchiveRecord(root, totals, first.ended_at if first else None, record.missing)
 
     def collect(self, root: Root) -> None:
         self._tree.collect(root)
 
-    def rebuild(self, damaged: View) -> ArchiveRecord:
-        """A new catalogue from the jobs' own objects, for when both copies of a page are lost."""
-        copies = (key for key in self._blobs.keys("jobs/") if is_stored_job(key))
-        originals = {original(key) for key in copies if plain_id(key.split("/")[1]) not in damaged.hidden}
-        keys = sorted(originals, key=_write_order)
-        record = ArchiveRecord(Root(damaged.root.folder, damaged.root.generation))
+    def rebuild(self, record: ArchiveRecord, hidden: Collection[str], owners: Collection[str]) -> ArchiveRecord:
+        """Adds the jobs of `owners` that this version lacks, from their own objects, and counts them off `missing`."""
+        stored, listed = self._blobs.keys("jobs/"), record.totals.jobs
+        with_data = {_folder_of(key) for key in stored if not is_stored_job(key)}
+        ids = {original(key): plain_id(_folder_of(key)) for key in stored if is_stored_job(key)}
+        lacking = (key for key, id in ids.items() if id not in hidden and not self._tree.get(record.root, f"id/{id}"))
+        keys = sorted(lacking, key=_write_order)
         for start in range(0, len(keys), _REBUILT_AT_ONCE):
-            entries = {entry.id: entry for entry in self._readable(keys[start : start + _REBUILT_AT_ONCE])}
+            own = (job.entry for job in self._readable(keys[start : start + _REBUILT_AT_ONCE]) if job.owner in owners)
+            # An entry whose data is all gone was written by a deposed leader, after the job had been deleted.
+            entries = {entry.id: entry for entry in own if entry.full_id in with_data or not entry.summary.stored_bytes}
             record = self.update(record, list(entries.values()), ())
-        return record
+        return structs.replace(record, missing=max(0, record.missing - (record.totals.jobs - listed)))
 
-    def _readable(self, keys: Iterable[str]) -> Iterator[Entry]:
+    def _readable(self, keys: Iterable[str]) -> Iterator[StoredJob]:
         for key in keys:
             try:
-                yield read_document(self._blobs, key, StoredJob).entry
-            except DamagedError:
+                yield read_and_mend_document(self._blobs, key, StoredJob)
+            except (DamagedError, ValueError):  # another cluster's may be of a later release
                 continue
 
     def _entry(self, root: Root, job: str) -> Entry | None:
@@ -138,6 +146,10 @@ def _rows_of(entry: Entry) -> dict[str, bytes]:
         f"ended/{sortable(entry.ended_at)}-{entry.id}": encode(entry.spending),
         f"size/{sortable(entry.summary.stored_bytes or 0)}-{entry.id}": b"",
     }
+
+
+def _folder_of(key: str) -> str:
+    return key.split("/")[1]
 
 
 def _job_of(key: str) -> str:

@@ -1,4 +1,4 @@
-"""What is stored about an archived job (format 1).
+"""What is stored about an archived job (format 2).
 
 In the checkpoint store, where each object is stored twice:
 
@@ -108,6 +108,8 @@ class StoredJob(Struct, frozen=True):
     entry: Entry
     records: dict[str, bytes]  # as they were in the record store
     log: LogSnapshot = field(name="diary")  # its name in format 1
+    owner: str = ""  # the deployment, since several may share a store
+    unread_log: str | None = None  # the key of an older part of its log, which was missing when it was archived
 
 
 class ArchiveRecord(Record):
@@ -116,6 +118,7 @@ class ArchiveRecord(Record):
     root: Root
     totals: Totals = Totals()
     first_ended_at: float | None = None  # of all the jobs in the catalogue
+    missing: int = 0  # jobs that a lost catalogue listed, and whose objects have not been found since
 
 
 class TombstoneRecord(Record):

@@ -2,7 +2,7 @@
 
     controller, commands       events from agents, runtimes and the cloud; the operator's requests
     outbox                     the output of each step, and the rule that it is recorded before it is acted on
-    records, keys              what is kept in the record store; idempotency keys
+    records, owner, keys       what is kept in the record store, and whose it is; idempotency keys
     lifecycle, job             a job's table of transitions, and the state machine that follows it
     tasks, sizing, backoff     a job's processes, its policy, and its restarts
     checkpoint_search          finds checkpoints that were stored while no controller was listening

@@ -9,6 +9,9 @@ An ended job goes through these steps:
 
 Because step 4 follows step 3, a job can be found after a crash at any point. While the checkpoint store is down or
 full, ended jobs stay in the record store. `control.archive.formats` describes what is stored.
+
+A lost catalogue is rebuilt from the jobs' own objects. The store may only be incomplete for now, as during a copy, so
+the jobs that a rebuild does not find are counted, and looked for until they are found.
 """
 
 import math
@@ -34,6 +37,7 @@ from ebbtide.control.core import records as stored
 from ebbtide.control.core.garbage import RETRY_S, GarbageCollector
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
+from ebbtide.control.core.owner import OWNER, OwnerRecord
 from ebbtide.control.core.storage import Storage
 from ebbtide.control.core.store_requests import (
     CollectPages,
@@ -52,6 +56,7 @@ LINGER_S = 5.0  # the wait after a job ends, for its last log lines to arrive an
 JOBS_AN_UPDATE = 64
 READERS_S = 30.0  # how long the pages of a replaced catalogue are kept, for requests that are still reading it
 _UPDATE_EVERY_S = 2.0  # unless a whole update's worth of jobs waits
+_SEARCH_EVERY_S = (5.0, 600.0)  # for missing jobs: at first, and at most
 _ROOT = "archive/root"
 _JOB_ID = re.compile(r"j[0-9a-f]{10}")
 
@@ -91,7 +96,9 @@ class Archiver:
         self._in_flight: UpdateArchive | RebuildArchive | None = None
         self._updated: Updated | None = None
         self._updated_at = self._retry_at = -math.inf
-        self._damaged = False
+        self._damaged = self._accepts_loss = False
+        self._search_at, self._search_every_s = -math.inf, _SEARCH_EVERY_S[0]
+        self._owner = loaded.one(OWNER, OwnerRecord)
         self._collected = Root("")
         self._to_collect: tuple[Root, float] | None = None
 
@@ -99,6 +106,19 @@ class Archiver:
     def totals(self) -> Totals:
         """Sums over the archived jobs. After a crash they may be too low for a moment, but never too high."""
         return self.record.totals.changed(removed=(record.totals for record in self._tombstones.values()))
+
+    @property
+    def warning(self) -> str | None:
+        if not self.record.missing:
+            return None
+        return (
+            f"ended jobs that are missing from the checkpoint store: {self.record.missing}. "
+            "They are listed again once their objects are back, or see `ebbtide serve --help` for --accept-loss"
+        )
+
+    def accept_loss(self) -> None:
+        """Lists the jobs that the checkpoint store has now, and stops looking for any others."""
+        self._damaged = self._accepts_loss = True
 
     def view(self) -> View:
         """The jobs that are only in the archive."""
@@ -210,14 +230,22 @@ class Archiver:
             return
         waiting = len(self._ready) + len(self._tombstones)
         if self._damaged:
-            self._in_flight = RebuildArchive(View(self.record.root, self.view().hidden.union(erasing)))
+            missing = 0 if self._accepts_loss else self.totals.jobs + self.record.missing
+            self._rebuild(now, ArchiveRecord(structs.replace(self.record.root, page=None), missing=missing), erasing)
+        elif self.record.missing and now >= self._search_at:
+            self._rebuild(now, self.record, erasing)
         elif waiting >= JOBS_AN_UPDATE or (waiting and now >= self._updated_at + _UPDATE_EVERY_S):
             self._leaving = {id: self._ready.pop(id) for id in list(islice(self._ready, JOBS_AN_UPDATE))}
             remove = list(islice((id for id in self._tombstones if id not in self._leaving), 16 * JOBS_AN_UPDATE))
             add = [self._to_archive(now, job) for job in self._leaving.values()]
             self._in_flight = UpdateArchive(self.record, add, remove)
-        else:
-            return
+            self._outbox.request(self._in_flight)
+
+    def _rebuild(self, now: float, record: ArchiveRecord, erasing: Iterable[str]) -> None:
+        self._search_at = now + self._search_every_s
+        self._search_every_s = min(2 * self._search_every_s, _SEARCH_EVERY_S[1])
+        owners = frozenset([self._owner.deployment, *self._owner.earlier])
+        self._in_flight = RebuildArchive(record, self.view().hidden.union(erasing), owners)
         self._outbox.request(self._in_flight)
 
     def _swept(self, now: float, full_id: str, kept_bytes: int) -> None:
@@ -229,7 +257,9 @@ class Archiver:
         summary, spent = self._describe(now, job)
         key = f"jobs/{job.full_id}/ended-{self._outbox.leader}-{self._outbox.serial()}"
         entry = Entry(summary, key, job.record.ended_at or now, spent.slot_s, spent.fixed_bill, spent.fixed_minutes)
-        return JobToArchive(StoredJob(entry, _encoded(job), job.log.snapshot()), job.record.archive)
+        return JobToArchive(
+            StoredJob(entry, _encoded(job), job.log.snapshot(), self._owner.deployment), job.record.archive
+        )
 
     def _record_update(self, now: float, updated: Updated) -> None:
         """Commits a finished update in three ordered parts, so that after any crash each job is counted at most once.
@@ -252,22 +282,25 @@ class Archiver:
         outbox.seal()
 
         if not isinstance(request, UpdateArchive):
-            self._damaged = False
+            if request and request.record.root.page is None:
+                self._damaged = self._accepts_loss = False
+                for id in request.hidden.intersection(self._tombstones):  # the new totals do not count these
+                    self.add_tombstone(id, Totals())
             return
         for id in request.remove:
             self._remove_tombstone(id)
         for archived in request.add:
             if (id := archived.job.entry.id) in leaving:
-                self._leave(now, leaving[id], archived)
+                self._leave(now, leaving[id], archived, archived.old_log_key not in updated.unread_logs)
 
-    def _leave(self, now: float, job: Job, archived: JobToArchive) -> None:
+    def _leave(self, now: float, job: Job, archived: JobToArchive, has_old_log: bool) -> None:
         """Completes a job's archiving, or starts it again if the job changed while it was being stored."""
         if _encoded(job) != archived.job.records:
             return self.keep(job, now)
         self.remove(job)
         self._remove_tombstone(job.id)
         self._outbox.note("archived", job=job.id)
-        if archived.old_log_key:
+        if archived.old_log_key and has_old_log:
             self._outbox.request(DeleteKeys([archived.old_log_key]))
 
     def _collect(self, now: float) -> None:

@@ -72,9 +72,11 @@ class UpdateArchive(StoreRequest, frozen=True):
 
 
 class RebuildArchive(StoreRequest, frozen=True):
-    """Builds a new catalogue from the stored jobs, leaving out those that the view hides. Outcome: `Updated`."""
+    """Adds to a catalogue the stored jobs of `owners` that it lacks, but for the `hidden` ones. Outcome: `Updated`."""
 
-    view: View
+    record: ArchiveRecord
+    hidden: frozenset[str]
+    owners: frozenset[str]
 
 
 class Updated(Struct, frozen=True):
@@ -82,6 +84,7 @@ class Updated(Struct, frozen=True):
 
     record: ArchiveRecord
     added: list[Entry]
+    unread_logs: frozenset[str] = frozenset()  # the `old_log_key`s that were not taken in, and must be kept
 
 
 class CollectPages(StoreRequest, frozen=True):

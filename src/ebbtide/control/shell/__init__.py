@@ -2,6 +2,7 @@
 
 server        the process: stands by, leads, and stands by again
 leader        one leader term: passes events to the core, commits its writes, and then acts on its output
+ownership     checks that the stores are this deployment's own, before a leader trusts them
 clock         the cluster's clock, which goes on from one leader term to the next
 connections   the links to agents and coordinators
 background    calls to the cloud and the checkpoint store

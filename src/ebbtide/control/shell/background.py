@@ -49,10 +49,11 @@ class Resources:
 class BackgroundIO:
     """Starts the calls that a committed batch asks for, and passes their results to the core through `apply`."""
 
-    def __init__(self, resources: Resources, core: Controller, apply: Apply) -> None:
+    def __init__(self, resources: Resources, core: Controller, apply: Apply, still_leads: Callable[[], bool]) -> None:
         self._resources = resources
         self._core = core
         self._apply = apply
+        self._still_leads = still_leads
         self._tasks: set[asyncio.Task[None]] = set()
 
     def start(self, batch: Batch) -> None:
@@ -109,7 +110,7 @@ class BackgroundIO:
                     await self._apply(partial(self._core.store_space, space=space))
 
     async def _store_request(self, request: StoreRequest) -> None:
-        outcome = await asyncio.to_thread(perform, self._resources.blobs, request)
+        outcome = await asyncio.to_thread(perform, self._resources.blobs, request, self._still_leads)
         if isinstance(outcome, Failed):
             log.warning("%s failed in the checkpoint store: %s", type(request).__name__, outcome.error)
         await self._apply(lambda now: self._core.store_request_done(now, request, outcome))

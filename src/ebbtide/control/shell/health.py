@@ -18,24 +18,33 @@ class Health:
     """Watches the record store and the disks that this process writes to, on a standby as on the leader."""
 
     def __init__(self, settings: Settings, records: Records) -> None:
-        self.warnings: list[str] = []  # what the operator must fix, such as a full disk
+        self.refusal: str | None = None  # why this controller gave up its last leader term before it began
+        self._warnings: dict[str, str] = {}
         self._settings = settings
         self._records = records
 
+    @property
+    def warnings(self) -> list[str]:
+        """What the operator must fix, such as a full disk."""
+        return list(self._warnings.values())
+
+    def warn(self, subject: str, warning: str | None) -> None:
+        """Sets or lifts the one warning on a subject."""
+        if warning and warning != self._warnings.get(subject):
+            log.warning("%s", warning)
+            self._warnings[subject] = warning
+        elif not warning and subject in self._warnings:  # repeats it, since a full disk had no room for the first line
+            log.info("this is over: %s", self._warnings.pop(subject))
+
     def why_not_leading(self) -> str:
-        name, trouble = self._settings.name, self._records.trouble
+        name, trouble = self._settings.name, self._records.trouble or self.refusal
         return "; ".join([f"{name} cannot lead: {trouble}" if trouble else f"{name} is a standby", *self.warnings])
 
     async def watch_disks(self) -> None:
         """Keeps `warnings` up to date until it is cancelled."""
         folders = _folders_written(self._settings)
         while True:
-            warning = await asyncio.to_thread(full_disk_warning, self._settings.name, folders)
-            if warning and warning not in self.warnings:
-                log.warning("%s", warning)
-            elif self.warnings and not warning:  # repeats the cause, since the log itself may have had no room for it
-                log.info("there is room again; until now %s", self.warnings[0])
-            self.warnings = [warning] if warning else []
+            self.warn("disk", await asyncio.to_thread(full_disk_warning, self._settings.name, folders))
             await asyncio.sleep(_CHECK_EVERY_S)
 
 

@@ -11,7 +11,7 @@ import math
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Coroutine, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
@@ -67,7 +67,7 @@ class LeaderTerm:
         self._woken = asyncio.Event()
         self._inbox = Inbox(self.now)
         self.connections = PeerConnections(self.core, self.now, self._woken.set, self._inbox.post)
-        self._background = BackgroundIO(resources, self.core, self.apply)
+        self._background = BackgroundIO(resources, self.core, self.apply, lambda: self.is_certain)
         self._applying: set[asyncio.Future[Any]] = set()
         self._next_commit: list[asyncio.Future[None]] = []
         self._this_commit: list[asyncio.Future[None]] = []
@@ -76,10 +76,15 @@ class LeaderTerm:
         self._slowest_pass_s = 0.0
         self._over = False
 
-    async def run(self) -> None:
+    @property
+    def is_certain(self) -> bool:
+        """Whether no successor can have begun, so that what the core holds is the newest that any client was told."""
+        return not self._over and self._leadership.is_certain
+
+    async def run(self, *beside: Coroutine[None, None, None]) -> None:
         """Returns once this controller is deposed, and raises any other error that ends the term."""
         parts = (self._commit(), self._tick(), self._stay_awake(), self._inbox.run(), self._leadership.deposed())
-        tasks = [asyncio.create_task(part) for part in parts]
+        tasks = [asyncio.create_task(part) for part in (*parts, *beside)]
         self._background.watch_space()
         try:
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -124,7 +129,8 @@ class LeaderTerm:
 
     async def committed(self, job: str | None = None) -> None:
         """Returns once everything that the core now holds, or all that it holds of one job, is in the records."""
-        self._check_leading()
+        if not self.is_certain:
+            raise BusyError("this controller no longer leads, or cannot reach the record store")
         now = self.now()
         if job is not None and self.core.is_recorded(now, job):
             return
@@ -173,7 +179,7 @@ class LeaderTerm:
             async with asyncio.timeout(_SAVE_LOGS_S):
                 await self.apply(lambda _: self.core.save_logs())
                 await self.committed()
-        except TimeoutError:
+        except (TimeoutError, BusyError):
             log.warning("the jobs' logs could not be recorded within %g s; only their ends are kept", _SAVE_LOGS_S)
 
     def _check_leading(self) -> None:

@@ -6,8 +6,10 @@ import gc
 import logging
 import os
 from collections.abc import Callable
+from pathlib import Path
 
 from aiohttp import web
+from msgspec import structs
 
 from ebbtide.base.history import History
 from ebbtide.base.service import ServiceError
@@ -20,8 +22,10 @@ from ebbtide.control.shell.health import Health
 from ebbtide.control.shell.http import application
 from ebbtide.control.shell.leader import LeaderTerm
 from ebbtide.control.shell.metrics import Timings
+from ebbtide.control.shell.ownership import Ownership
+from ebbtide.store import sqlite
 from ebbtide.store.blobs import open_blobs
-from ebbtide.store.records import DeposedError, Leadership, Records, RecordsError, open_records
+from ebbtide.store.records import DeposedError, Leadership, Records, RecordsError, SqliteSpec, open_records
 from ebbtide.transport import link
 from ebbtide.transport.acceptor import Acceptor, HandshakeQueue
 from ebbtide.transport.authority import Authority
@@ -36,7 +40,12 @@ _AFTER_TROUBLE_S = 1.0
 log = logging.getLogger(__name__)
 
 
-async def serve(settings: Settings, open_cloud: Callable[[ProviderSpec, str], Provider] = open_provider) -> None:
+async def serve(
+    settings: Settings,
+    open_cloud: Callable[[ProviderSpec, str], Provider] = open_provider,
+    *,
+    accept_loss: bool = False,
+) -> None:
     """Runs until cancelled, and then steps down, so that a standby need not wait for the lease to run out."""
     try:
         authority = Authority.load(settings.authority)
@@ -44,6 +53,9 @@ async def serve(settings: Settings, open_cloud: Callable[[ProviderSpec, str], Pr
         link_address = split_address(settings.link)
     except ValueError as error:
         raise ServiceError(str(error)) from None
+    settings = structs.replace(settings, blobs=structs.replace(settings.blobs, owner=settings.deployment))
+    if accept_loss and isinstance(settings.records, SqliteSpec):
+        sqlite.create(Path(settings.records.path))
     # Full collections scan every job and task, and the core makes almost no cycles, so they are made rare. Young
     # collections are frequent, so that each is short.
     gc.set_threshold(5000, 1, 5000)
@@ -57,7 +69,7 @@ async def serve(settings: Settings, open_cloud: Callable[[ProviderSpec, str], Pr
         cloud_clock, blobs = CloudClock(provider), open_blobs(settings.blobs)
         resources = Resources(settings, authority, provider, cloud_clock, blobs, history, HandshakeQueue())
         health, timings = Health(settings, records), Timings()
-        candidate = _Candidate(resources, records, timings)
+        candidate = _Candidate(resources, records, timings, health, Ownership(settings, blobs, health, accept_loss))
         stack.callback(asyncio.create_task(health.watch_disks()).cancel)
 
         identity = authority.issue(CONTROLLER, list(dict.fromkeys([api_host, *settings.hosts])))
@@ -73,7 +85,7 @@ async def serve(settings: Settings, open_cloud: Callable[[ProviderSpec, str], Pr
             handshake_queue=resources.handshake_queue,
         )
         stack.callback(links.close)
-        app = application(settings, health, timings, lambda: candidate.leader)
+        app = application(settings, health, timings, candidate.certain_leader)
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0, handler_cancellation=True)
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
@@ -90,11 +102,19 @@ async def serve(settings: Settings, open_cloud: Callable[[ProviderSpec, str], Pr
 class _Candidate:
     """Competes for the leadership, and runs a `LeaderTerm` whenever it wins."""
 
-    def __init__(self, resources: Resources, records: Records, timings: Timings) -> None:
+    def __init__(
+        self, resources: Resources, records: Records, timings: Timings, health: Health, ownership: Ownership
+    ) -> None:
         self.leader: LeaderTerm | None = None
         self._resources = resources
         self._records = records
         self._timings = timings
+        self._health = health
+        self._ownership = ownership
+
+    def certain_leader(self) -> LeaderTerm | None:
+        """None while a successor may have begun, since that one could have confirmed newer values."""
+        return self.leader if self.leader and self.leader.is_certain else None
 
     async def lead_once(self) -> None:
         """Stands by until this controller leads, and returns when that leader term has ended."""
@@ -103,14 +123,17 @@ class _Candidate:
         leadership: Leadership | None = None
         try:
             leadership = await self._records.lead(resources.settings.name)
-            loaded = await leadership.load("")
+            loaded = await self._ownership.load(leadership)
+            self._health.refusal = None
             try:
                 self.leader = LeaderTerm(resources, leadership, loaded, self._timings)
             except ValueError as error:
                 raise ServiceError(f"the records cannot be used: {error}") from None
             log.info("%s leads, as number %d, with %d records", resources.settings.name, leadership.number, len(loaded))
             del loaded
-            await self.leader.run()
+            if self._ownership.accept_loss:
+                self.leader.core.archiver.accept_loss()
+            await self.leader.run(self._ownership.watch(leadership, self.leader.core))
             log.warning("deposed")
             return
         except DeposedError as error:
@@ -118,6 +141,7 @@ class _Candidate:
             return
         except RecordsError as error:
             log.warning("the record store: %s", error)
+            self._health.refusal = str(error) if leadership and not self.leader else None
         except ServiceError:
             raise
         except Exception:
@@ -125,6 +149,7 @@ class _Candidate:
             log.exception("starting afresh from the records, after an error")
         finally:
             self.leader = None
+            self._ownership.end_term()
             if leadership is not None:
                 resources.history.note("deposed", leader=leadership.number)
                 with contextlib.suppress(RecordsError, DeposedError, TimeoutError):

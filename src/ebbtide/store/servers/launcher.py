@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import contextlib
 import fcntl
+import functools
 import logging
 import os
 import shutil
@@ -31,6 +32,7 @@ STOP_S = 3.0
 LOCK_S = 10.0
 ROOM_POLL_S = 1.0
 FULL_DISK_RETRY_S = 60.0  # the server may need less room than we wait for, so it is tried this often anyway
+HAS_SERVED = "has-served"  # kept outside the data folder, to tell an emptied disk from that of a new cluster
 FAILED_STARTS = 4  # in a row, before the launcher gives up
 
 S = TypeVar("S", bound=MemberSettings)
@@ -74,10 +76,23 @@ class Launcher(Generic[S]):
         self.programs = folder / settings.programs if settings.programs else None
         self._lock = self._lock_folder()
         self.certificates = write_certificates(folder, settings.identity)
-        self.session = etcd_gateway.open_session(client_context(settings.identity.ca_pem, settings.identity))
 
-    def peer_routes(self) -> Mapping[str, Callable[[], Awaitable[Any]]]:
-        """The requests that this launcher answers for the other two, by path."""
+    @functools.cached_property
+    def session(self) -> aiohttp.ClientSession:
+        """Opened late, so that a launcher that cannot start ends its log with the cause."""
+        return etcd_gateway.open_session(client_context(self.settings.identity.ca_pem, self.settings.identity))
+
+    @property
+    def has_served(self) -> bool:
+        return (self.folder / HAS_SERVED).exists()
+
+    def note_serving(self) -> None:
+        if not self.has_served:
+            disk.replace(self.folder / HAS_SERVED, b"")
+        self.set_status("serving", ready=True)
+
+    def peer_routes(self) -> Mapping[str, Callable[..., Awaitable[Any]]]:
+        """The requests that this launcher answers for the other two, by path. The query gives their arguments."""
         raise NotImplementedError
 
     async def run_server_once(self) -> None:
@@ -103,7 +118,7 @@ class Launcher(Generic[S]):
             while self.failed_starts < FAILED_STARTS:
                 self.failed_starts += 1  # until it serves
                 try:
-                    self._claim_disk()
+                    self.claim_disk()
                     await self.run_server_once()
                     self.accept_loss = False
                 except OSError as error:
@@ -132,24 +147,29 @@ class Launcher(Generic[S]):
         return self.failed_starts == 3
 
     def set_aside(self, folder: Path) -> None:
-        """Moves unusable data out of the way. Call it only when the other two members are known to hold all of it."""
+        """Moves unusable data out of the way. What was confirmed is then on the other two members alone."""
         if folder.exists():
-            discarded = folder.with_suffix(".discarded")
+            is_mount = folder.is_mount()  # which cannot be renamed
+            discarded = folder / "old.discarded" if is_mount else folder.with_suffix(".discarded")
             log.warning("%s cannot run on %s; moving it to %s, and starting afresh", self.program, folder, discarded)
             shutil.rmtree(discarded, ignore_errors=True)
-            folder.rename(discarded)
+            for child in list(folder.iterdir()) if is_mount else ():
+                discarded.mkdir(exist_ok=True)
+                child.rename(discarded / child.name)
+            if not is_mount:
+                folder.rename(discarded)
 
     def set_status(self, detail: str, *, ready: bool = False) -> None:
         if (now := MemberStatus(ready, detail)) != self.status:
             self.status = now
             log.info("%s: %s", self.settings.me.name, detail)
 
-    async def ask(self, peer: Peer, question: str, reply: type[T], seconds: float) -> T | None:
+    async def ask(self, peer: Peer, question: str, reply: type[T], seconds: float, **arguments: str) -> T | None:
         """Calls one of another launcher's `peer_routes`. Returns None if that launcher does not answer."""
         try:
             timeout = aiohttp.ClientTimeout(total=seconds)
             async with self.session.get(
-                f"{peer.launcher_url}/{question}", timeout=timeout, raise_for_status=True
+                f"{peer.launcher_url}/{question}", params=arguments, timeout=timeout, raise_for_status=True
             ) as got:
                 return msgspec.json.decode(await got.read(), type=reply)
         except (aiohttp.ClientError, OSError):
@@ -216,7 +236,7 @@ class Launcher(Generic[S]):
             time.sleep(0.05)
         raise LaunchError(f"{self.settings.me.name} is already running in {self.folder}")
 
-    def _claim_disk(self) -> None:
+    def claim_disk(self) -> None:
         label, ours = self.data / "ebbtide-member", f"format 1 {self.settings.cluster} {self.settings.me.name}"
         disk.make_folder(self.data)
         if not label.exists():
@@ -225,9 +245,9 @@ class Launcher(Generic[S]):
             raise LaunchError(f"{self.data} is another member's disk: it is labelled {found!r}, and this is {ours!r}")
 
 
-def _handler(answer: Callable[[], Awaitable[Any]]) -> Callable[[web.Request], Awaitable[web.Response]]:
-    async def handle(_: web.Request) -> web.Response:
-        return web.Response(body=msgspec.json.encode(await answer()), content_type="application/json")
+def _handler(answer: Callable[..., Awaitable[Any]]) -> Callable[[web.Request], Awaitable[web.Response]]:
+    async def handle(request: web.Request) -> web.Response:
+        return web.Response(body=msgspec.json.encode(await answer(**request.query)), content_type="application/json")
 
     return handle
 

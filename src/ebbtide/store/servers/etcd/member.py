@@ -14,8 +14,11 @@ from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
 
+import msgspec
+import xxhash
+
 from ebbtide.base.diskspace import lacks_room
-from ebbtide.store import disk, etcd_gateway
+from ebbtide.store import etcd_gateway
 from ebbtide.store.etcd_gateway import Range, Status
 from ebbtide.store.records import RecordsError
 from ebbtide.store.servers.etcd import admission, wal
@@ -27,6 +30,8 @@ from ebbtide.transport.sockets import join_address
 
 POLL_S = 0.1
 CALL_S = 3.0
+COMPARE_EVERY_S = 600.0  # this member's keys with the others'
+COMPARE_AGAIN_S = 3.0  # if one of them did not answer
 WASTEFUL_COMPACTIONS = 2  # a file's use swings with each compaction, so it must stay half empty for this many
 
 T = TypeVar("T")
@@ -39,6 +44,7 @@ class EtcdMember(Launcher[EtcdSettings]):
     program = "etcd"
     room_to_start_bytes = 160 << 20  # etcd allocates its log 64 MB at a time, one segment ahead
     _defragment_due = False
+    _is_damaged = False  # its keys differ from those on which the other two agree
     _running = False
     _answering = False  # until it has been in a quorum, etcd leaves its clients hanging
 
@@ -50,8 +56,8 @@ class EtcdMember(Launcher[EtcdSettings]):
     def warning(self) -> str | None:
         return super().warning() or self._etcd.warning
 
-    def peer_routes(self) -> Mapping[str, Callable[[], Awaitable[Any]]]:
-        return {"report": self._report}
+    def peer_routes(self) -> Mapping[str, Callable[..., Awaitable[Any]]]:
+        return {"report": self._report, "digest": self._digest}
 
     async def run_server_once(self) -> None:
         founded = await self._admission()
@@ -70,7 +76,7 @@ class EtcdMember(Launcher[EtcdSettings]):
             with contextlib.suppress(RecordsError):
                 leads = (await self._status(self.settings.me)).leads
         position = await asyncio.to_thread(wal.last_position, self.data / "member/wal")
-        return MemberReport(position, self._running, leads, (self.folder / "has-served").exists())
+        return MemberReport(position, self._running, leads, self.has_served)
 
     async def _admission(self) -> bool:
         """Waits until this member may start. Returns whether the cluster exists already."""
@@ -87,8 +93,9 @@ class EtcdMember(Launcher[EtcdSettings]):
                 self.set_status(decision.reason)
             elif await self._catch_up_others():
                 self.set_status("starting: both other members hold every confirmed write")
-                if self.disk_seems_unusable:
+                if self.disk_seems_unusable or self._is_damaged:
                     self.set_aside(self.data / "member")
+                    self._is_damaged = False
                 return True
             await asyncio.sleep(POLL_S)
 
@@ -116,15 +123,20 @@ class EtcdMember(Launcher[EtcdSettings]):
         return False
 
     async def _monitor(self) -> None:
-        """Keeps the member's status current. Returns when the server should stop for its file to be defragmented."""
+        """Keeps the member's status current. Returns when the server should stop, to be defragmented or rebuilt."""
         began = lean_at = time.monotonic()
+        compare_at = began
         while True:
             try:
                 await self._read(self.settings.me)
                 self._answering, self.failed_starts = True, 0
-                if not (self.folder / "has-served").exists():
-                    disk.replace(self.folder / "has-served", b"")
-                self.set_status("serving", ready=True)
+                if time.monotonic() >= compare_at:
+                    differs = await self._differs_from_both_others()
+                    compare_at = time.monotonic() + (COMPARE_AGAIN_S if differs is None else COMPARE_EVERY_S)
+                    if differs:
+                        self._is_damaged = True
+                        return
+                self.note_serving()
                 status, now = await self._status(self.settings.me), time.monotonic()
                 if status.db_size - status.db_size_in_use <= max(
                     self.settings.defragment_above_bytes, status.db_size // 2
@@ -140,6 +152,35 @@ class EtcdMember(Launcher[EtcdSettings]):
             except RecordsError:
                 self.set_status("running, and waiting to catch up with a quorum")
                 await asyncio.sleep(POLL_S)
+
+    async def _differs_from_both_others(self) -> bool | None:
+        """Whether this member's file is damaged, or None if that cannot be told. etcd checks no value in its file."""
+        others = self.settings.others
+        try:
+            revision = min(read.header.revision for read in await asyncio.gather(*map(self._read, others)))
+            is_behind = (await self._read(self.settings.me)).header.revision < revision  # it has skipped a write
+        except RecordsError:
+            return None
+        asked = [self.ask(peer, "digest", str, 10 * CALL_S, revision=str(revision)) for peer in others]
+        ours, first, second = await asyncio.gather(self._digest(str(revision)), *asked)
+        if not first or first != second or not (ours or is_behind):
+            return None
+        return ours != first
+
+    async def _digest(self, revision: str) -> str:
+        """Of all keys as they were at a revision, or empty if they cannot be read. 3.4's gateway cannot ask for one."""
+
+        async def read(start: bytes, limit: int) -> Range:
+            request = {"key": start, "range_end": b"\0", "limit": limit, "revision": revision}
+            return await self._call(self.settings.me, "kv/range", request, Range)
+
+        digest = xxhash.xxh3_128()
+        try:
+            async for page in etcd_gateway.read_pages(read, b"\0"):
+                digest.update(b"".join(map(msgspec.msgpack.encode, page)))
+        except RecordsError:
+            return ""
+        return digest.hexdigest()
 
     async def _lift_alarm(self, status: Status) -> bool:
         """Lets a store that had reached its quota take writes again. Returns False if our file is still too large."""

@@ -141,12 +141,11 @@ class Admin:
     async def retry_blocks(self) -> None:
         await self._here("RetryBlockResync", {"all": True})
 
-    async def lacks_blocks(self) -> bool:
-        """Whether a block of a complete object is missing. An upload that a crash cut short does not count."""
-        for error in msgspec.json.decode(await self._here("ListBlockErrors", None)):
-            if error["refcount"] > 0 and await self._in_whole_object(error["blockHash"]):
-                return True
-        return False
+    async def missing_blocks(self) -> list[str]:
+        """The blocks of complete objects that this node lacks. An upload that a crash cut short does not count."""
+        errors = msgspec.json.decode(await self._here("ListBlockErrors", None))
+        needed = [error["blockHash"] for error in errors if error["refcount"] > 0]
+        return [block for block in needed if await self._in_whole_object(block)]
 
     async def named_buckets(self) -> list[Bucket]:
         buckets = msgspec.json.decode(await self.call("ListBuckets"), type=list[Bucket])

@@ -1,4 +1,4 @@
-"""Decides when Garage's answer that an object does not exist can be trusted. This module does no I/O.
+"""Decides when a node's disk, and Garage's answer that an object does not exist, can be trusted. It does no I/O.
 
 Garage writes to two nodes of three, and reads from two. A node with an empty or outdated disk, together with a node
 that missed a write, can therefore agree that a stored object does not exist. Objects never change, so an object that is
@@ -9,7 +9,7 @@ passed on to the client only if every node that could have contributed to the an
 """
 
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -17,6 +17,8 @@ from msgspec import Struct
 
 # All that Garage syncs on request. Global bucket names are not among them, so our bucket is named by its key alone.
 TABLES = frozenset({"object", "version", "block_ref", "bucket_v2", "key"})
+
+OUTDATED_AFTER_S = 12 * 3600.0  # Garage keeps a tombstone for a day
 
 _BEGUN = re.compile(r"(\w+): Adding full sync for")
 _FAILED = re.compile(r"\((\w+)\) Sync error with")
@@ -30,6 +32,33 @@ class NodeReport(Struct, frozen=True):
     incarnation: str = msgspec.field(default="", name="life")  # new at each start of Garage; empty while it is stopped
     current: bool = False  # both other nodes have pushed their tables to this incarnation
     lacks_layout: bool = False  # it has checked, and has no cluster layout
+
+
+class DiskReport(Struct, frozen=True):
+    """What one launcher tells the others about its disk, whether or not its Garage runs."""
+
+    empty: bool  # or found empty, and not yet filled again
+    has_served: bool  # on this disk or another
+    served_at: float | None  # when it last served on this disk, in Unix time
+    accepts_loss: bool
+
+
+def why_disk_must_wait(me: str, disks: Mapping[str, DiskReport]) -> str | None:
+    """Two empty disks may have lost a write, and three would found a new store. `disks` has those that answered."""
+    empty, reports = sorted(name for name, disk in disks.items() if disk.empty), disks.values()
+    was_in_use = any(disk.has_served for disk in reports) and not any(disk.accepts_loss for disk in reports)
+    if me in empty and len(empty) >= 2 and was_in_use:
+        return (
+            f"stopped: the disks of {' and '.join(empty)} are empty, so stored objects may be gone. "
+            "Mount them or bring one back, or restart one node, the one with data if any, with --accept-loss"
+        )
+    return None
+
+
+def is_outdated(mine: DiskReport, others: Sequence[DiskReport | None]) -> bool:
+    """Whether this disk may hold deleted objects whose tombstones the other nodes have dropped, and would revive."""
+    theirs = [other and not other.empty and other.served_at for other in others]
+    return mine.served_at is not None and all(at and at > mine.served_at + OUTDATED_AFTER_S for at in theirs)
 
 
 @dataclass(frozen=True)

@@ -12,7 +12,7 @@ import msgspec
 from aiohttp import web
 from yarl import URL
 
-from ebbtide.store.blobs import SPACE_KEY, Space
+from ebbtide.store.blobs import MARKS, SPACE_KEY, Space
 from ebbtide.store.servers.garage import evidence
 from ebbtide.store.servers.garage.admin import GarageError
 from ebbtide.store.servers.garage.evidence import NodeState
@@ -37,7 +37,7 @@ class Nodes(Protocol):
 
     async def observe_nodes(self) -> Mapping[str, NodeState]: ...
 
-    async def flush_all(self) -> None: ...
+    async def flush_all(self, key: str | None) -> None: ...
 
 
 class S3Proxy:
@@ -58,7 +58,7 @@ class S3Proxy:
     async def _handle(self, request: web.Request) -> web.StreamResponse:
         try:
             self._nodes.check_answering()
-            if request.method == "PUT":
+            if request.method == "PUT" and not _key_of(request).startswith(MARKS):  # deleting needs the mark
                 self._nodes.check_room()
             if request.method not in ("GET", "HEAD"):
                 return await self._write(request)
@@ -77,10 +77,11 @@ class S3Proxy:
     async def _write(self, request: web.Request) -> web.StreamResponse:
         async with await self._forward(request) as answer:
             body = await answer.read()
-        # A part is flushed along with the request that completes its upload. A lost deletion leaves only garbage.
+        # A part is flushed along with the request that completes its upload.
         creates = "uploadId" in request.query if request.method == "POST" else "partNumber" not in request.query
-        if answer.ok and creates and request.method != "DELETE":
-            await self._nodes.flush_all()
+        deletes = request.method == "DELETE" or "delete" in request.query
+        if answer.ok and (creates or deletes):
+            await self._nodes.flush_all(None if deletes else _key_of(request))
         return web.Response(status=answer.status, headers=_end_to_end(answer.headers), body=body)
 
     async def _read_and_confirm_absence(self, request: web.Request) -> web.StreamResponse:
@@ -100,6 +101,10 @@ class S3Proxy:
             data=request.content if request.body_exists else None,
             allow_redirects=False,
         )
+
+
+def _key_of(request: web.Request) -> str:
+    return request.path.removeprefix("/").partition("/")[2]
 
 
 def _refusal(status: int, code: str, error: Exception) -> web.Response:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import logging
 import os
 import secrets
 import shutil
@@ -16,9 +17,9 @@ import msgspec
 
 from ebbtide.store import disk
 from ebbtide.store.blobs import Space
-from ebbtide.store.servers.garage import admin
+from ebbtide.store.servers.garage import admin, disk_state, evidence
 from ebbtide.store.servers.garage.admin import Admin, GarageError
-from ebbtide.store.servers.garage.evidence import TABLES, Connections, NodeReport, NodeState, TableSync
+from ebbtide.store.servers.garage.evidence import TABLES, Connections, DiskReport, NodeReport, NodeState, TableSync
 from ebbtide.store.servers.garage.front import NoRoomError, S3Proxy
 from ebbtide.store.servers.launcher import Launcher, copy_to_log
 from ebbtide.store.servers.programs import find_garage
@@ -33,6 +34,11 @@ PUSH_S = 3600.0
 ABANDONED_UPLOAD_S = 3600
 RESERVE_BYTES = 1 << 30
 KEEPS_DELETED_S = 630.0  # Garage waits 610 s, which has no setting, and then queues the block for deletion
+REFILLING = "refilling"  # in the data folder, from when it is found empty until the node serves
+SERVED = "meta/served"  # holds the time at which the node last served on this database
+NOTE_SERVING_S = 600.0
+
+log = logging.getLogger(__name__)
 
 
 class GarageNode(Launcher[GarageSettings]):
@@ -58,15 +64,20 @@ class GarageNode(Launcher[GarageSettings]):
         self._lagging: set[Peer] = set()
         self._flushes: set[asyncio.Task[bool]] = set()
 
-    def peer_routes(self) -> Mapping[str, Callable[[], Awaitable[Any]]]:
+    def peer_routes(self) -> Mapping[str, Callable[..., Awaitable[Any]]]:
         async def report() -> NodeReport:
             return self._report
 
         async def space() -> Space:
             return self._own_space()
 
+        async def has_block(block: str) -> bool:
+            return disk_state.has_block(self.data, block)
+
         return {
             "report": report,
+            "disk": self._disk_report,
+            "has-block": has_block,
             "space": space,
             "look": self._refresh_reports,
             "push": self._push_tables,
@@ -96,6 +107,7 @@ class GarageNode(Launcher[GarageSettings]):
         settings, meta = self.settings, self.data / "meta"
         if self.disk_seems_unusable and all(report and report.current for report in await self._reports()):
             self.set_aside(meta)
+        await self._admit_disk()
         disk.make_folder(meta)
         for peer in settings.others:  # gossip would bring it too, but up to 10 s later
             if not await self._layout() and (layout := await self.ask(peer, "layout", bytes, SILENT_S)):
@@ -117,6 +129,36 @@ class GarageNode(Launcher[GarageSettings]):
         finally:
             self._report, self._connections = NodeReport(), Connections()
             self._table_sync.abort()
+            with contextlib.suppress(OSError):  # replaces a stale log if this disk is copied over an earlier copy
+                (self.data / admin.JOURNAL).touch(0o600)
+
+    async def _admit_disk(self) -> None:
+        """Sets a useless database aside, and waits for as long as an empty disk must not be filled."""
+        me, others = self.settings.me, self.settings.others
+        if await asyncio.to_thread(disk_state.is_malformed, self.data):
+            self.set_aside(self.data / "meta")
+        while True:
+            mine = await self._disk_report()
+            theirs = await asyncio.gather(*(self.ask(peer, "disk", DiskReport, SILENT_S) for peer in others))
+            if evidence.is_outdated(mine, theirs):
+                self.set_aside(self.data / "meta")
+                continue
+            disks = {peer.name: found for peer, found in zip([me, *others], [mine, *theirs], strict=True) if found}
+            if not (reason := evidence.why_disk_must_wait(me.name, disks)):
+                break
+            self.set_status(reason)
+            await asyncio.sleep(5 * POLL_S)
+        self.claim_disk()  # it may have been mounted meanwhile
+        if mine.empty and mine.has_served:
+            disk.replace(self.data / REFILLING, b"")
+
+    async def _disk_report(self) -> DiskReport:
+        has_tables = (self.data / admin.LAYOUT).exists() and (self.data / disk_state.DATABASE).exists()
+        served_at = None
+        with contextlib.suppress(OSError, ValueError):
+            served_at = float((self.data / SERVED).read_text())
+        empty = not has_tables or (self.data / REFILLING).exists()
+        return DiskReport(empty, self.has_served, served_at, self.accept_loss)
 
     async def _reports(self) -> list[NodeReport | None]:
         return await asyncio.gather(*(self.ask(peer, "report", NodeReport, SILENT_S) for peer in self.settings.others))
@@ -124,7 +166,7 @@ class GarageNode(Launcher[GarageSettings]):
     def _on_line(self, line: str) -> None:
         self._table_sync.observe(line)
         self._connections.observe(line)
-        if "ERROR r2d2: file is not a database" in line:  # Garage would go on trying it for half a minute
+        if "database disk image is malformed" in line or "ERROR r2d2: file is not a database" in line:
             self._unreadable.set()
         if "garage_table::sync" not in line and "INFO garage_net" not in line:  # hundreds, for each sync or redial
             copy_to_log(line)
@@ -163,17 +205,17 @@ class GarageNode(Launcher[GarageSettings]):
         peers = self.settings.peers
         return dict(zip([peer.name for peer in peers], await asyncio.gather(*map(observe, peers)), strict=True))
 
-    async def flush_all(self) -> None:
+    async def flush_all(self, key: str | None) -> None:
         """Syncs the nodes' databases to disk. Even with `metadata_fsync`, Garage confirms a write before that.
 
-        Nothing shows which two nodes took the write, so this waits for all three, except one that is known to be slow.
+        Garage does not say which two nodes took the write, so this waits for all three, except one that is known to be
+        slow. If only two have synced, each must show that it has the object `key`, if one was written.
         """
 
         async def flush(peer: Peer) -> bool:
-            done = await (self._flush() if peer == self.settings.me else self.ask(peer, "flush", bool, FLUSH_S))
-            if done:
+            if done := await self._flush_at(peer):
                 self._lagging.discard(peer)
-            return bool(done)
+            return done
 
         tasks = {asyncio.create_task(flush(peer)): peer for peer in self.settings.peers}
         for task in tasks:  # the event loop holds only weak references, and the slowest may outlive this call
@@ -188,6 +230,14 @@ class GarageNode(Launcher[GarageSettings]):
         for task in pending:
             if tasks[task] not in self._lagging and (await asyncio.wait([task], timeout=FLUSH_GRACE_S))[1]:
                 self._lagging.add(tasks[task])
+        synced = [peer for task, peer in tasks.items() if task.done() and task.result()]
+        if key and len(synced) == 2 and not all(await asyncio.gather(*(self._flush_at(peer, key) for peer in synced))):
+            raise GarageError("only one node has the write on its disk")
+
+    async def _flush_at(self, peer: Peer, key: str = "") -> bool:
+        return bool(
+            await (self._flush(key) if peer == self.settings.me else self.ask(peer, "flush", bool, FLUSH_S, key=key))
+        )
 
     # What the other launchers ask for.
 
@@ -200,7 +250,13 @@ class GarageNode(Launcher[GarageSettings]):
         path = self.data / admin.LAYOUT
         return path.read_bytes() if path.exists() else b""
 
-    async def _flush(self) -> bool:
+    async def _flush(self, key: str = "") -> bool:
+        """With a key, it succeeds only if this node has that object, which may still be on its way here."""
+        deadline = time.monotonic() + FLUSH_GRACE_S
+        while key and not await asyncio.to_thread(disk_state.has_object, self.data, key):
+            if time.monotonic() > deadline:
+                return False
+            await asyncio.sleep(POLL_S / 2)
         try:
             await asyncio.to_thread(disk.sync, self.data / admin.JOURNAL)
         except OSError:
@@ -248,9 +304,12 @@ class GarageNode(Launcher[GarageSettings]):
             await self._until(self._fetch_blocks, "fetching the data that this disk lacks")
             # So that once all three are ready, any one of them may fall silent.
             await asyncio.gather(*(self.ask(peer, "look", type(None), SILENT_S) for peer in self.settings.peers))
-            self.set_status("serving", ready=True)
+            (self.data / REFILLING).unlink(missing_ok=True)
+            self.note_serving()
             while True:
-                await asyncio.sleep(ABANDONED_UPLOAD_S / 6)
+                with contextlib.suppress(OSError):
+                    (self.data / SERVED).write_text(str(time.time()))
+                await asyncio.sleep(NOTE_SERVING_S)
                 with contextlib.suppress(GarageError, LookupError):
                     for bucket in await self._admin.buckets(self.settings.access_key):
                         abandoned = {"bucketId": bucket.id, "olderThanSecs": ABANDONED_UPLOAD_S}
@@ -340,4 +399,10 @@ class GarageNode(Launcher[GarageSettings]):
             await asyncio.sleep(POLL_S)
             workers = [w for w in await self._admin.workers() if w.name.startswith(("Block repair", "Block resync"))]
             quiet_polls = quiet_polls + 1 if all(worker.state in ("idle", "done") for worker in workers) else 0
-        return not await self._admin.lacks_blocks()
+        missing, others = await self._admin.missing_blocks(), self.settings.others
+        for block in missing:
+            if [await self.ask(peer, "has-block", bool, SILENT_S, block=block) for peer in others] != [False, False]:
+                return False
+        if missing:  # waiting would keep every other object out of reach too
+            log.warning("no node has %d blocks, so the objects that hold them are lost", len(missing))
+        return True

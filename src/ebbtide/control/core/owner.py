@@ -1,0 +1,13 @@
+"""The record `owner`, which says whose stores these are. Only `shell.ownership` changes it."""
+
+from ebbtide.control.core.records import Record
+
+OWNER = "owner"
+
+
+class OwnerRecord(Record):
+    """The deployment that the records belong to."""
+
+    deployment: str = ""  # releases before 0.5.0 named none, here or in an archived job
+    earlier: tuple[str, ...] = ()  # the names under which these records were kept before
+    marked: bool = False  # the checkpoint store has been given the deployment's mark

@@ -1,0 +1,158 @@
+"""Makes sure that both stores are this deployment's own, and that the records are sound, before a leader trusts them.
+
+The record store names its deployment in the record `owner`, and the checkpoint store has a mark (`store.blobs`). A
+store that is empty, unmounted or another cluster's is waited for, and is never taken for a new one.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Mapping
+from itertools import islice
+
+from msgspec import structs
+
+from ebbtide.control.core import records as stored
+from ebbtide.control.core.controller import Controller
+from ebbtide.control.core.owner import OWNER, OwnerRecord
+from ebbtide.control.settings import Settings
+from ebbtide.control.shell.health import Health
+from ebbtide.store import marks
+from ebbtide.store.blobs import Blobs, BlobsError, UnmarkedError
+from ebbtide.store.records import DamagedRecordsError, EtcdSpec, Leadership, RecordsError
+
+_CHECK_EVERY_S = 5.0
+_RETRY_S = 0.2
+_NAMED_OBJECTS = 20  # how many jobs' objects are looked for in a store that has no mark yet
+_JOB_FOLDERS = ("specs", "jobs", "seats")
+# A leader can do without these, and they are made again. Each is given with its type, by the first part of its key.
+_DISPENSABLE: dict[str, type[stored.Record]] = {
+    "series": stored.SeriesRecord,
+    "notes": stored.NotesRecord,
+    "logs": stored.LogRecord,
+    "resizes": stored.ResizesRecord,
+    stored.FLEET_SERIES: stored.FleetSeriesRecord,
+    stored.CLOCK: stored.ClockRecord,
+    "pulse": stored.Record,
+}
+_WAY_OUT = "Restore it, or see `ebbtide serve --help` for --accept-loss"
+
+log = logging.getLogger(__name__)
+
+
+class Ownership:
+    """With `accept_loss`, the first leader term goes on with whatever it finds."""
+
+    def __init__(self, settings: Settings, blobs: Blobs, health: Health, accept_loss: bool) -> None:
+        self.accept_loss = accept_loss
+        self._settings = settings
+        self._blobs = blobs
+        self._health = health
+        self._owner = OwnerRecord()
+
+    async def load(self, leadership: Leadership) -> dict[str, bytes]:
+        """The records that a leader may start from. Raises `RecordsError` if there are none such."""
+        try:
+            records = await leadership.load("")
+        except DamagedRecordsError as error:
+            records = await self._do_without(leadership, error)
+        name, owner = self._settings.deployment, stored.Loaded(records).one(OWNER, OwnerRecord)
+        if owner.deployment != name:
+            await self._check_may_claim(owner, records)
+            if unreadable := [key for key in records if OWNER not in records and not _is_readable(key, records[key])]:
+                await _drop(leadership, records, unreadable)
+            owner = OwnerRecord(name, (*owner.earlier, owner.deployment) if records else ())
+            records[OWNER] = stored.encode(owner)
+            await leadership.commit({OWNER: records[OWNER]})
+        self._owner = owner
+        return records
+
+    async def watch(self, leadership: Leadership, core: Controller) -> None:
+        """Marks the checkpoint store once, and warns while the mark or any ended job is missing, until cancelled."""
+        name, spec = self._settings.deployment, self._settings.blobs
+        while True:
+            pause_s = _CHECK_EVERY_S if self._owner.marked else _RETRY_S
+            try:
+                if self.accept_loss:
+                    await asyncio.to_thread(marks.mark_regardless, spec, name)
+                    self.accept_loss = False
+                if not (self._owner.marked or await self._is_marked()):
+                    await asyncio.to_thread(marks.mark_if_ours, spec, name, _named_objects(core))
+                await asyncio.to_thread(marks.check_mark, self._blobs, name)
+                self._health.warn("mark", None)
+                if not self._owner.marked:
+                    self._owner = structs.replace(self._owner, marked=True)
+                    await leadership.commit({OWNER: stored.encode(self._owner)})
+            except UnmarkedError as error:
+                self._health.warn("mark", f"{error}. Is it mounted? {_WAY_OUT}")
+            except (BlobsError, OSError):  # whoever needs the store reports the outage
+                pass
+            self._health.warn("archive", core.archiver.warning)
+            await asyncio.sleep(pause_s)
+
+    def end_term(self) -> None:
+        """Lifts the warnings, since only a leader keeps them up to date."""
+        for subject in "records", "mark", "archive":
+            self._health.warn(subject, None)
+
+    async def _check_may_claim(self, owner: OwnerRecord, records: Mapping[str, bytes]) -> None:
+        if self.accept_loss:
+            return
+        if owner.deployment:
+            raise RecordsError(f"the record store is that of another cluster, {owner.deployment}. {_WAY_OUT}")
+        # An SQLite store is made with the cluster, but a new etcd looks like one that has lost everything.
+        if not records and isinstance(self._settings.records, EtcdSpec):
+            with contextlib.suppress(TimeoutError):
+                if await asyncio.wait_for(self._is_marked(), _CHECK_EVERY_S):
+                    raise RecordsError(f"etcd is empty, though this cluster has run before. {_WAY_OUT}")
+
+    async def _is_marked(self) -> bool:
+        try:
+            await asyncio.to_thread(marks.check_mark, self._blobs, self._settings.deployment)
+        except BlobsError:
+            return False
+        return True
+
+    async def _do_without(self, leadership: Leadership, error: DamagedRecordsError) -> dict[str, bytes]:
+        """Drops the damaged records that are dispensable, and sets aside each job that has a damaged record."""
+        records = error.sound
+        vital = [key for key in error.damaged if _folder(key) not in _DISPENSABLE]
+        jobs = sorted({key.partition("/")[2] for key in vital if _folder(key) in _JOB_FOLDERS})
+        theirs = [f"{folder}/{job}" for job in jobs for folder in _JOB_FOLDERS]
+        if self.accept_loss:
+            await _drop(leadership, records, [*error.damaged, *theirs])
+            return records
+        if not error.damaged or not set(vital) <= set(theirs):
+            raise RecordsError(f"the record store is damaged: {error}. {_WAY_OUT}")
+        await _drop(leadership, records, [key for key in error.damaged if key not in vital])
+        if jobs:
+            self._health.warn("records", f"damaged beyond repair, and set aside: job {', '.join(jobs)}. {_WAY_OUT}")
+        return {key: value for key, value in records.items() if key not in theirs}
+
+
+async def _drop(leadership: Leadership, records: dict[str, bytes], keys: list[str]) -> None:
+    if keys:
+        log.warning("dropping damaged records: %s", ", ".join(keys))
+    await leadership.commit(dict.fromkeys(keys))
+    for key in keys:
+        records.pop(key, None)
+
+
+def _folder(key: str) -> str:
+    return key.partition("/")[0]
+
+
+def _is_readable(key: str, data: bytes) -> bool:
+    """An earlier release's records have no checksums, so their damage shows only when they are decoded."""
+    try:
+        if kind := _DISPENSABLE.get(_folder(key)):
+            stored.decode(key, data, kind)
+    except ValueError:
+        return False
+    return True
+
+
+def _named_objects(core: Controller) -> list[str]:
+    page, jobs = core.archiver.record.root.page, islice(core.jobs.values(), _NAMED_OBJECTS)
+    code = [stored.code_key(job.full_id, job.submitted.upload or job.submitted.code_checksum) for job in jobs]
+    return [page, *code] if page else code

@@ -1,0 +1,60 @@
+"""Gives a checkpoint store a deployment's mark. `blobs` says what the mark is for."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from msgspec import structs
+
+from ebbtide.store import directory
+from ebbtide.store.blobs import (
+    COPY_SUFFIX,
+    Blobs,
+    BlobsSpec,
+    DirectorySpec,
+    MissingBlobError,
+    UnmarkedError,
+    mark_keys,
+    open_blobs,
+)
+
+
+def check_mark(blobs: Blobs, owner: str) -> None:
+    """Raises `UnmarkedError` unless a store that was opened for `owner` has its mark. Replaces a copy that is lost."""
+    for key in mark_keys(owner):
+        if not _holds(blobs, key):
+            blobs.put(key, [key.encode()])
+
+
+def mark_if_ours(spec: BlobsSpec, owner: str, named: Sequence[str]) -> None:
+    """Marks a store for the first time. If the records name any objects, it must hold one of them."""
+    unmarked, copies = open_blobs(structs.replace(spec, owner=None)), [key + COPY_SUFFIX for key in named]
+    if not named:
+        _write_mark(unmarked, owner)
+    elif isinstance(spec, DirectorySpec):  # a backup may have left out the empty folder that opening it needs
+        if not any(Path(spec.path, key).exists() for key in (*named, *copies)):
+            raise UnmarkedError(spec.path, owner)
+        mark_regardless(spec, owner)
+    elif any(_holds(unmarked, key) for key in (*named, *copies)):
+        mark_regardless(spec, owner)
+    else:
+        raise UnmarkedError(f"the bucket {spec.bucket}", owner)
+
+
+def mark_regardless(spec: BlobsSpec, owner: str) -> None:
+    """Marks whatever is in the store's place, and makes its folder if need be."""
+    if isinstance(spec, DirectorySpec):
+        directory.create(Path(spec.path))
+    _write_mark(open_blobs(structs.replace(spec, owner=None)), owner)
+
+
+def _write_mark(blobs: Blobs, owner: str) -> None:
+    for key in mark_keys(owner):
+        blobs.put(key, [key.encode()])
+
+
+def _holds(blobs: Blobs, key: str) -> bool:
+    try:
+        blobs.get(key, 0, 1)
+    except MissingBlobError:
+        return False
+    return True

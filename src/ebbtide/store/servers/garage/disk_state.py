@@ -1,0 +1,52 @@
+"""What a launcher learns from its node's own files, which Garage's API does not tell. Calls block."""
+
+import contextlib
+import sqlite3
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+DATABASE = "meta/db.sqlite"
+_OBJECT_TAG, _VERSION_TAG = b"G2s3ob", b"G09s3v"  # Garage 2 puts these before the MessagePack of its rows
+
+
+def is_malformed(data: Path) -> bool:
+    """Garage runs on such a database, but can never catch up. Call it while Garage is stopped."""
+    try:
+        with _opened(data, "rw") as database:
+            return bool(database.execute("PRAGMA quick_check(1)").fetchall() != [("ok",)])
+    except sqlite3.DatabaseError as error:
+        return error.sqlite_errorname.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB"))
+
+
+def has_block(data: Path, block: str) -> bool:
+    return (data / "blocks" / block[:2] / block[2:4] / block).is_file()
+
+
+def has_object(data: Path, key: str) -> bool:
+    """Whether this node's own tables have the whole object. Garage syncs its blocks on two nodes by itself."""
+    with contextlib.suppress(sqlite3.Error), _opened(data, "ro") as database:
+        buckets = database.execute("SELECT substr(k, 33) FROM tree_bucket_v2_COLON_table").fetchall()  # their ids
+        rows = filter(None, (_row(database, "object", bucket + key.encode(), _OBJECT_TAG) for (bucket,) in buckets))
+        return any(_is_whole(database, version) for row in rows for version in row["versions"])
+    return False
+
+
+def _is_whole(database: sqlite3.Connection, version: dict[str, Any]) -> bool:
+    if "Complete" not in version["state"]:
+        return False
+    if "FirstBlock" not in (contents := version["state"]["Complete"]):  # it is in this row, or was deleted meanwhile
+        return True
+    row = _row(database, "version", version["uuid"], _VERSION_TAG)
+    blocks = row["blocks"]["vals"] if row else []
+    return bool(sum(block["size"] for _, block in blocks) == contents["FirstBlock"][0]["size"])
+
+
+def _row(database: sqlite3.Connection, table: str, key: bytes, tag: bytes) -> Any:
+    found = database.execute(f"SELECT v FROM tree_{table}_COLON_table WHERE k = ?", [key]).fetchone()
+    return found and msgspec.msgpack.decode(found[0].removeprefix(tag))
+
+
+def _opened(data: Path, mode: str) -> contextlib.closing[sqlite3.Connection]:
+    return contextlib.closing(sqlite3.connect(f"{(data / DATABASE).as_uri()}?mode={mode}", uri=True))

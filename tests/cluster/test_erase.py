@@ -1,0 +1,81 @@
+"""`down --erase` takes only the cluster that is meant, and making or erasing a cluster can be repeated."""
+
+import shlex
+import shutil
+
+import pytest
+
+from ebbtide.base.tomlfile import from_table
+from ebbtide.cluster import ClusterConfig, ClusterError, attach, configure, deployment
+from tests.conftest import run_command
+
+
+def configured(directory, **settings):
+    return configure(from_table({"directory": str(directory), **settings}, ClusterConfig))
+
+
+def test_the_cluster_of_a_folder_above_is_erased_only_if_it_is_named(tmp_path):
+    above, trial = configured(tmp_path / ".ebbtide"), configured(tmp_path / "trial/.ebbtide")
+    assert f"Erased {trial.directory}." in run_command("down", "--erase", cwd=tmp_path / "trial").stdout
+    assert str(above.directory) in run_command("down", "--erase", cwd=tmp_path / "trial", status=1).stderr
+    assert attach(above.directory).name == above.name
+    run_command("down", "--erase", "-C", "../.ebbtide", cwd=tmp_path / "trial")
+    assert not above.directory.exists()
+
+
+def test_the_advice_to_erase_names_its_cluster(tmp_path):
+    here, meant = configured(tmp_path / ".ebbtide"), configured(tmp_path / "a trial")
+    with pytest.raises(Exception, match="cannot change") as refusal:
+        configured(meant.directory, speed=2)
+    run_command(*shlex.split(str(refusal.value).split("`")[-2])[1:], cwd=tmp_path)
+    assert here.directory.exists() and not meant.directory.exists()
+
+
+@pytest.mark.parametrize("then", ["erase", "configure"])
+def test_an_erasure_that_was_cut_short_is_finished(then, tmp_path, monkeypatch):
+    cluster, remove = configured(tmp_path / "cluster"), deployment._remove
+
+    def until_checkpoints(path):
+        if path.name == "checkpoints":
+            raise KeyboardInterrupt
+        remove(path)
+
+    with monkeypatch.context() as patched, pytest.raises(KeyboardInterrupt):
+        patched.setattr(deployment, "_remove", until_checkpoints)
+        cluster.down(erase=True)
+    if then == "erase":
+        run_command("down", "--erase", "-C", cluster.directory, cwd=tmp_path)
+        assert not cluster.directory.exists()
+    else:
+        assert configured(cluster.directory).name != cluster.name
+        assert not (cluster.directory / "checkpoints/owners" / cluster.name).exists()
+
+
+def test_a_linked_folder_is_unlinked_and_named(tmp_path):
+    cluster = configured(tmp_path / "cluster")
+    (cluster.directory / "checkpoints").symlink_to(shutil.move(cluster.directory / "checkpoints", tmp_path / "larger"))
+    assert str(tmp_path / "larger") in run_command("down", "--erase", "-C", cluster.directory, cwd=tmp_path).stdout
+    assert not cluster.directory.exists()
+
+
+def test_a_first_configure_that_failed_can_be_repeated_with_other_settings(tmp_path):
+    (tmp_path / "file").touch()
+    with pytest.raises(ClusterError, match="cannot make the checkpoint store"):
+        configured(tmp_path / "cluster", stores={"checkpoints": str(tmp_path / "file/below")})
+    assert configured(tmp_path / "cluster").services()
+
+
+def test_a_cluster_with_a_bucket_has_no_garage(tmp_path):
+    bucket = {"endpoints": ["http://127.0.0.1:9"], "bucket": "b", "region": "r", "access_key": "a", "secret_key": "s"}
+    cluster = configured(tmp_path / "cluster", replicated=True, stores={"s3": bucket})
+    assert cluster.services("etcd") and not cluster.services("garage")
+
+
+def test_the_cloud_may_be_on_any_loopback_address(start_cluster):
+    start_cluster(cloud={"host": "127.0.0.2"}).down(erase=True)
+
+
+def test_down_names_the_services_that_it_cannot_stop(tmp_path):
+    cluster = configured(tmp_path / "cluster", cloud={"local_machines": False})
+    said = run_command("down", "-C", cluster.directory, cwd=tmp_path).stdout
+    assert "cloud-host on any host" in said and "no process or machine left" not in said

@@ -1,0 +1,183 @@
+"""A cluster whose stores are restored, unmounted, damaged or shared."""
+
+import contextlib
+import os
+import re
+import shutil
+import sqlite3
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from ebbtide.client import ClientError
+from ebbtide.cluster import ClusterError, up
+from ebbtide.store.sqlite import TABLES
+from tests.conftest import eventually, run_command
+
+CHAIN = f"{Path(__file__).parents[1] / 'upgrade' / 'jobs.py'}:Chain"
+MANUAL = Path(__file__).parents[2] / "docs/deploying.md"
+
+
+def complete(cluster, iterations=3, **options):
+    """Returns a new job, and its digest."""
+    with cluster.client() as client:
+        job = client.submit(CHAIN, {"iterations": iterations}, workers=1, policy="fixed", **options).id
+        assert client.wait(job, 60).state == "completed"
+        return job, client.answer(job).digest
+
+
+def digests(cluster):
+    with cluster.client() as client:
+        return [(job.id, client.answer(job.id).digest) for job in client.jobs()]
+
+
+def await_archived(cluster, count=1):
+    eventually(lambda: sum(path.read_text().count('"archived"') for path in cluster.history.glob("contr*")) >= count)
+
+
+def warnings(cluster):
+    return cluster.warning(cluster.service("controller-0")) or ""
+
+
+def damage_records(cluster, statement):
+    (path,) = cluster.directory.glob("records/*.sqlite")
+    with contextlib.closing(sqlite3.connect(path)) as database, database:
+        for table in TABLES:
+            assert database.execute(statement.format(table)).rowcount
+
+
+@contextlib.contextmanager
+def accepting_loss(cluster):
+    command = [sys.executable, "-m", "ebbtide", "serve", "controller-0", "--accept-loss", "-C", cluster.directory]
+    with subprocess.Popen(command) as controller:
+        try:
+            cluster.leader()
+            up(cluster.config)
+            yield
+        finally:
+            controller.terminate()
+
+
+def follow_manual(heading, cluster, backup):
+    listing = re.search(rf"{heading}.*?```sh\n(.*?)```", MANUAL.read_text(), re.S)[1]
+    script = listing.replace("/var/lib/ebbtide", str(cluster.directory)).replace("/backup", str(backup))
+    path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
+    subprocess.run(["sh", "-ec", script], env={**os.environ, "PATH": path}, check=True)
+
+
+@pytest.mark.parametrize("replicated", [False, True])
+def test_the_manuals_backup_restores_deleted_and_suspended_jobs(replicated, start_cluster, tmp_path):
+    cluster = start_cluster(replicated=replicated, controllers={"count": 1})
+    first = complete(cluster)
+    with cluster.client() as client:
+        running = client.submit(CHAIN, {"iterations": 100, "nap_s": 0.05}, workers=1, policy="fixed").id
+        eventually(lambda: client.job(running).iteration)
+        follow_manual("To back up", cluster, tmp_path)
+        client.wait(running, 60)
+        expected = digests(cluster)
+        client.delete(first[0])
+        complete(cluster, 5)
+        for folder, _, _ in os.walk(tmp_path, topdown=False):  # as some tools do
+            with contextlib.suppress(OSError):
+                os.rmdir(folder)
+        follow_manual("To restore", cluster, tmp_path)
+        client.wait(running, 60)
+    assert digests(cluster) == expected and first in expected
+    cluster.down(erase=True)
+    shutil.rmtree(cluster.directory.with_suffix(".old"))
+
+
+def test_stores_that_are_not_there_yet_are_waited_for(cluster, tmp_path):
+    job = complete(cluster)
+    await_archived(cluster)
+    cluster.down()
+    for name in "records", "checkpoints":
+        shutil.move(cluster.directory / name, tmp_path / name)
+        (cluster.directory / name).mkdir()
+    with pytest.raises(ClusterError, match="holds no database of records"):
+        up(cluster.config)
+
+    shutil.copytree(tmp_path / "records", cluster.directory / "records", dirs_exist_ok=True)
+    (cluster.directory / "checkpoints/.drafts").mkdir()
+    up(cluster.config)
+    eventually(lambda: "not this cluster's checkpoint store" in warnings(cluster))
+    with cluster.client(patience_s=1) as client, pytest.raises(ClientError):
+        client.jobs()
+
+    shutil.copytree(tmp_path / "checkpoints/owners", cluster.directory / "checkpoints/owners")
+    eventually(lambda: not digests(cluster) and "missing from the checkpoint store: 1" in warnings(cluster))
+    shutil.copytree(tmp_path / "checkpoints", cluster.directory / "checkpoints", dirs_exist_ok=True)
+    assert eventually(lambda: digests(cluster), 90) == [job]
+    eventually(lambda: not warnings(cluster))
+
+
+def test_a_lost_checkpoint_store_can_be_replaced_and_lost_records_rebuilt_from_it(cluster):
+    cluster.down()
+    shutil.rmtree(cluster.directory / "checkpoints")
+    with accepting_loss(cluster):
+        job = complete(cluster)
+        await_archived(cluster)
+    cluster.down()
+    shutil.rmtree(cluster.directory / "records")
+    with accepting_loss(cluster):
+        assert eventually(lambda: digests(cluster)) == [job]
+
+
+def test_a_job_whose_record_is_lost_is_set_aside_by_name_and_the_others_go_on(cluster, client):
+    client.set_pool(max_machines=0)
+    lost, kept = (client.submit(CHAIN, workers=1, policy="fixed").id for _ in range(2))
+    cluster.down()
+    damage_records(cluster, f"UPDATE {{}} SET value = x'00' WHERE CAST(key AS TEXT) IN ('specs/{lost}', 'clock')")
+    up(cluster.config)
+    assert f"set aside: job {lost}" in warnings(cluster)
+    assert [job.id for job in client.jobs()] == [kept]
+
+
+def test_another_clusters_records_are_refused(cluster, start_cluster):
+    (other := start_cluster()).down()
+    cluster.down()
+    shutil.rmtree(cluster.directory / "records")
+    shutil.copytree(other.directory / "records", cluster.directory / "records")
+    (controller := cluster.service("controller-0")).start()
+    eventually(lambda: f"that of another cluster, {other.name}" in controller.log.read_text())
+    controller.stop()
+
+
+def test_an_etcd_that_has_lost_everything_is_not_taken_for_a_new_one(start_cluster):
+    cluster = start_cluster(replicated=True, controllers={"count": 1})
+    complete(cluster)
+    cluster.down()
+    for member in cluster.services("etcd"):
+        shutil.rmtree(member.folder / "data")
+        (member.folder / "has-served").unlink()
+    for member in cluster.services("garage"):
+        member.start()
+    eventually(lambda: not any(map(cluster.warning, cluster.services("garage"))))
+    for service in cluster.local_services():
+        service.start()
+    controller = cluster.service("controller-0")
+    eventually(lambda: "etcd is empty, though this cluster has run before" in controller.log.read_text())
+    controller.stop()
+    cluster.down(erase=True)
+
+
+def test_clusters_that_share_a_folder_or_follow_an_erased_one_keep_their_own_jobs(start_cluster, tmp_path):
+    erased, other = (start_cluster(stores={"checkpoints": str(tmp_path)}) for _ in range(2))
+    complete(erased, 2, submission_id="nightly")
+    theirs = complete(other, 3, submission_id="nightly")
+    await_archived(erased)
+    said = run_command("down", "--erase", "-C", erased.directory, cwd=tmp_path).stdout
+    assert f"What it stored in {tmp_path} is still there" in said
+    pages = set(tmp_path.glob("archive/*"))
+
+    new = start_cluster(stores={"checkpoints": str(tmp_path)})
+    ours = complete(new, 4)
+    await_archived(new)
+    await_archived(other)
+    for folder in set(tmp_path.glob("archive/*")) - pages:
+        shutil.rmtree(folder)
+    for cluster, job in (new, ours), (other, theirs):
+        cluster.restart(cluster.services("controller"))
+        assert digests(cluster) == [job]

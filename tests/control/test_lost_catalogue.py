@@ -1,0 +1,110 @@
+"""The catalogue of ended jobs is rebuilt from a store that is incomplete, shared, or has leftovers."""
+
+from msgspec import structs
+
+from ebbtide.control.core import records
+from ebbtide.control.core.job_log import LogSnapshot
+from ebbtide.control.core.owner import OWNER, OwnerRecord
+from ebbtide.control.core.store_requests import Failed, UpdateArchive
+from ebbtide.control.store_io import perform
+from ebbtide.protocol.api import LogLine
+from tests.control.test_archive import archive, delete, ended, listed, objects
+from tests.control.world import World
+
+
+def take_away(world, keys):
+    return {key: world.blobs.objects.pop(key) for key in list(keys)}
+
+
+def lose_catalogue(world):
+    take_away(world, world.blobs.keys("archive/"))
+    world.core.archiver.found_damaged(world.core.archiver.record.root)
+    world.run(1)
+
+
+def named(owner, *earlier):
+    world = World()
+    world.store[OWNER] = records.encode(OwnerRecord(owner, earlier))
+    world.take_over()
+    return world
+
+
+def test_jobs_that_were_away_during_a_rebuild_are_looked_for_until_they_are_back(world):
+    jobs = [ended(world) for _ in range(3)]
+    archive(world, *jobs)
+    away = [take_away(world, objects(world, job)) for job in jobs[:2]]
+    lose_catalogue(world)
+    archive(world, last := ended(world))
+    assert listed(world) == [jobs[2], last] and "store: 2." in world.core.archiver.warning
+
+    world.blobs.objects |= away[0]
+    world.until(lambda: jobs[0] in listed(world), 60)
+    lose_catalogue(world)
+    world.blobs.objects |= away[1]
+    world.take_over()
+    world.run(1)
+    assert listed(world) == [*jobs, last] and world.core.archiver.warning is None
+    assert world.core.archiver.totals.jobs == 4
+
+
+def test_an_accepted_loss_ends_the_search(world):
+    archive(world, job := ended(world))
+    take_away(world, objects(world, job))
+    lose_catalogue(world)
+    assert world.core.archiver.warning
+    world.core.archiver.accept_loss()
+    world.run(1)
+    assert world.core.archiver.warning is None
+
+
+def test_a_rebuild_takes_only_the_deployments_own_jobs():
+    old, theirs, ours = World(), named("theirs"), named("ours")
+    for count, world in enumerate((old, theirs, ours)):
+        for _ in range(10 * count):  # so that the jobs' ids differ
+            world.key()
+        archive(world, ended(world))
+    own, inherited = listed(ours), listed(old)
+    ours.blobs.objects |= old.blobs.objects | theirs.blobs.objects
+    lose_catalogue(ours)
+    assert listed(ours) == own
+
+    old.store[OWNER] = records.encode(OwnerRecord("upgraded", ("",)))
+    old.take_over()
+    old.blobs.objects |= ours.blobs.objects
+    lose_catalogue(old)
+    assert listed(old) == inherited
+
+
+def test_what_a_deposed_leader_writes_of_a_deleted_job_is_undone_and_never_listed(world, monkeypatch):
+    requests, request = [], world.core.outbox.request
+    monkeypatch.setattr(world.core.outbox, "request", lambda one: (requests.append(one), request(one)))
+    archive(world, job := ended(world))
+    update = next(one for one in requests if isinstance(one, UpdateArchive))
+    delete(world, job)
+    world.run(30)
+    assert isinstance(perform(world.blobs, update, still_leads=lambda: False), Failed) and not objects(world, job)
+    perform(world.blobs, update)  # as if it was killed before it could undo that
+    lose_catalogue(world)
+    assert objects(world, job) and listed(world) == []
+
+
+def test_an_old_log_that_was_away_when_its_job_was_archived_is_not_lost(world):
+    job = ended(world)
+    world.flush()
+    old, log = LogSnapshot([(1, LogLine(0.0, 1, "printed long ago\n"))], [], [], []), f"jobs/{job}/diary-1-1"
+    world.store[f"jobs/{job}"] = records.encode(structs.replace(world.core.jobs[job].record, archive=log))
+    world.take_over()
+    archive(world, job)
+    world.blobs.put(log, [records.encode(old)])
+    with world.restoring(job):
+        assert list(world.commands.find(job).log.lines)[:1] == old.lines
+
+
+def test_a_lost_copy_is_written_again_when_it_is_read(world):
+    archive(world, job := ended(world))
+    sound = dict(world.blobs.objects)
+    for key in sound:
+        if not key.endswith(".copy") and ("/ended-" in key or key.startswith("archive/")):
+            del world.blobs.objects[key]
+    with world.restoring(job):
+        assert world.blobs.objects == sound

@@ -1,0 +1,109 @@
+"""Damage to the SQLite records is mended or named, and copies of their folder are never silently mixed."""
+
+import contextlib
+import os
+import shutil
+import sqlite3
+
+import pytest
+
+from ebbtide.store import sqlite
+from ebbtide.store.records import DamagedRecordsError, RecordsError, SqliteSpec, open_records
+
+RECORDS = {"specs/a": b"200 iterations", "archive/root": b"root", **{f"keys/{n}": bytes(300) for n in range(50)}}
+
+
+@contextlib.asynccontextmanager
+async def leading(folder):
+    records = open_records(SqliteSpec(str(folder)))
+    try:
+        yield await records.lead("test")
+    finally:
+        await records.close()
+
+
+async def loaded(folder):
+    async with leading(folder) as term:
+        return await term.load("")
+
+
+def run_sql(folder, statement):
+    (path,) = folder.glob("*.sqlite")
+    with contextlib.closing(sqlite3.connect(path)) as database, database:
+        return database.execute(statement).fetchall()
+
+
+@pytest.fixture
+async def folder(tmp_path):
+    sqlite.create(tmp_path / "records")
+    async with leading(tmp_path / "records") as term:
+        await term.commit(RECORDS)
+    return tmp_path / "records"
+
+
+FAULTS = [
+    "UPDATE {} SET value = CAST(substr(value, 1, 9) || '201 iterations' AS BLOB) WHERE key = CAST('specs/a' AS BLOB)",
+    "UPDATE {} SET key = CAST('specs/c' AS BLOB) WHERE key = CAST('specs/a' AS BLOB)",
+    "DELETE FROM {} WHERE key = CAST('archive/root' AS BLOB)",
+    "DELETE FROM {} WHERE key = CAST('.digest' AS BLOB)",
+    "DELETE FROM {}",
+]
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+async def test_damage_to_one_copy_is_mended_before_the_other_can_follow(fault, folder):
+    for table in sqlite.TABLES:
+        run_sql(folder, fault.format(table))
+        assert await loaded(folder) == RECORDS
+
+
+async def test_two_copies_that_are_damaged_in_different_records_make_a_whole_one(folder):
+    run_sql(folder, FAULTS[0].format("records"))
+    run_sql(folder, FAULTS[2].format("copies"))
+    assert await loaded(folder) == RECORDS
+
+
+@pytest.mark.parametrize("fault, named", [(FAULTS[0], "specs/a is damaged"), (FAULTS[2], "a record is missing")])
+async def test_damage_to_both_copies_is_named_every_time(fault, named, folder):
+    for table in sqlite.TABLES:
+        run_sql(folder, fault.format(table))
+    for _ in range(2):
+        with pytest.raises(DamagedRecordsError, match=named):
+            await loaded(folder)
+
+
+async def test_any_one_page_but_the_first_may_be_lost(folder, tmp_path):
+    (path,) = folder.glob("*.sqlite")
+    for page in range(1, path.stat().st_size // 4096):
+        damaged = shutil.copytree(folder, tmp_path / f"page-{page}")
+        with (damaged / path.name).open("r+b") as file:
+            os.pwrite(file.fileno(), bytes(4096), page * 4096)
+        assert await loaded(damaged) == RECORDS
+
+
+async def test_an_empty_folder_is_not_a_new_store(tmp_path):
+    with pytest.raises(RecordsError, match="holds no database"):
+        await loaded(tmp_path)
+    assert not os.listdir(tmp_path)
+
+
+async def test_a_copy_of_the_stopped_store_over_one_of_the_running_store_has_the_newest_records(folder, tmp_path):
+    async with leading(folder) as term:
+        await term.commit({"specs/a": b"early"})
+        shutil.copytree(folder, tmp_path / "backup")
+        await term.commit({"specs/a": b"late"})
+    shutil.copytree(folder, tmp_path / "backup", dirs_exist_ok=True)
+    assert await loaded(tmp_path / "backup") == RECORDS | {"specs/a": b"late"}
+
+
+async def test_a_backup_that_is_copied_over_newer_records_is_refused_and_kept(folder, tmp_path):
+    shutil.copytree(folder, tmp_path / "backup")
+    async with leading(folder) as term:
+        await term.commit({"specs/a": None})
+    shutil.copytree(tmp_path / "backup", folder, dirs_exist_ok=True)
+    for _ in range(2):
+        with pytest.raises(RecordsError, match=r"Keep either 1\.\* \(older\) or 2\.\* \(newer\)"):
+            await loaded(folder)
+    for path in folder.glob("2.*"):
+        path.unlink()
+    assert await loaded(folder) == RECORDS
