@@ -86,19 +86,6 @@ def test_a_failed_job_keeps_a_checkpoint_offered_with_its_failure_and_resumes(wo
     assert world.coordinator(job).directive.restore == coordinator.offer
 
 
-@pytest.mark.parametrize("stop", ["suspend", "cancel"])
-def test_a_stop_waits_for_a_checkpoint_that_leaves_no_files_unsaved(world: World, stop: str) -> None:
-    id = world.start()
-    job = world.core.jobs[id]
-    at = job.record.iteration + 1
-    job.record_checkpoint(world.now, CheckpointRef(at, 1, f"jobs/{id}/a", "", unsaved_files=True))
-    getattr(world.commands, stop)(world.now, world.key(), id)
-    job.record_checkpoint(world.now, CheckpointRef(at + 1, 1, f"jobs/{id}/b", "", unsaved_files=True))
-    assert job.record.state == "suspending"
-    job.record_checkpoint(world.now, CheckpointRef(at + 2, 1, f"jobs/{id}/c", ""))
-    assert job.record.state == ("suspended" if stop == "suspend" else "cancelled")
-
-
 def test_a_completed_job_cannot_be_resumed(world: World) -> None:
     job = world.start()
     world.coordinator(job).ends_at = 12

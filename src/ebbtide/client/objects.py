@@ -20,6 +20,9 @@ from ebbtide.store.chunks import CHUNK_BYTES, in_background
 from ebbtide.store.directory import DirectoryBlobs
 
 STORE_S = 10.0  # the time that the store may take for one object, on top of a request's usual timeout
+TURN_S = (
+    600.0  # a request for an object may wait this long behind slow clients, while its controller shows that it leads
+)
 RENEW_S = 3.0  # an upload that bypasses the controller sends it one object this often, to show that it is under way
 
 
@@ -50,7 +53,7 @@ class ControllerObjects:
 
     def put(self, key: str, parts: Sequence[Buffer]) -> None:
         body = parts[0] if len(parts) == 1 else b"".join(parts)
-        self._transport.request("PUT", f"{self._path}/{key}", body, None, STORE_S)
+        self._transport.request("PUT", f"{self._path}/{key}", body, None, TURN_S)
 
     def get(self, key: str, offset: int = 0, length: int | None = None) -> Buffer:
         assert length is not None, "a manifest comes with its checkpoint, and it gives the length of all else"
@@ -65,7 +68,7 @@ class ControllerObjects:
     def _get_range(self, key: str, offset: int, length: int) -> bytes:
         try:
             path = f"{self._path}/{key}?offset={offset}&length={length}"
-            return self._transport.request("GET", path, None, None, STORE_S)
+            return self._transport.request("GET", path, None, None, TURN_S)
         except RefusedError as error:
             if error.status == MISSING_STATUS:
                 raise MissingBlobError(str(error)) from None

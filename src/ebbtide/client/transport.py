@@ -16,12 +16,16 @@ import msgspec
 from ebbtide.client.access import Access
 from ebbtide.client.errors import ClientError, RefusedError, UnreachableError
 from ebbtide.protocol.api import KEY_HEADER, Health, Problem
+from ebbtide.transport.sockets import moved_bytes
 
 # A paused controller accepts connections and never answers, so the first try is short. A controller that is merely
 # slow gets twice as long in each later round.
 FIRST_TRY_S = 3.0
 ROUND_PAUSE_S = 0.2
 SILENT_WAIT_S = 10.0  # a request waits for longer than this only while its controller keeps showing that it leads
+
+LARGE_BODY_BYTES = 256 << 10
+_LEAST_MOVED_BYTES = 4096
 
 Body = bytes | bytearray | memoryview | None
 
@@ -41,13 +45,15 @@ class Transport:
         self.access = access
         self.patience_s = patience_s
         self.leader = access.addresses[0]  # the last to have answered
+        self._answered: str | None = None
         secure = any(address.startswith("https:") for address in access.addresses)
         self._tls = ssl.create_default_context(cadata=access.ca_pem) if secure else None
 
     def request(self, method: str, path: str, body: Body, key: str | None, wait_s: float = 0.0) -> bytes:
         """Tries every controller in turn, with the same key, until one that leads has answered.
 
-        The controller may take `wait_s` over it. The first try that lasts long does not use up the patience.
+        The controller may take `wait_s` over it. The first try that lasts long does not use up the patience, and no
+        try ends while its bytes are moving.
         """
         silent_s = min(wait_s, SILENT_WAIT_S)
         deadline = time.monotonic() + self.patience_s + silent_s
@@ -55,9 +61,9 @@ class Transport:
         try_s = FIRST_TRY_S
         failures: dict[str, str] = {}
 
-        def is_working(address: str, due_at: float) -> bool:
+        def is_working(address: str, due_at: float, is_moving: bool) -> bool:
             nonlocal deadline, first_due_at
-            if time.monotonic() >= due_at or not (health := self.health(address, try_s)) or not health.leading:
+            if not is_moving and not (time.monotonic() < due_at and self._leads(address, try_s)):
                 return False
             if first_due_at in (None, due_at):
                 deadline, first_due_at = time.monotonic() + self.patience_s + silent_s, due_at
@@ -67,6 +73,9 @@ class Transport:
             timed_out = False
             for address in sorted(self.access.addresses, key=lambda address: address != self.leader):
                 keep_waiting = partial(is_working, address, time.monotonic() + wait_s)
+                if self._would_waste(address, body) and not self._leads(address, try_s):
+                    failures[address] = "it does not answer as the leader"
+                    continue
                 try:
                     status, reply = self._once(address, method, path, body, key, try_s + silent_s, keep_waiting)
                 except ssl.SSLCertVerificationError as error:
@@ -76,7 +85,7 @@ class Transport:
                     failures[address] = getattr(error, "strerror", None) or str(error) or type(error).__name__
                 else:
                     if status < 300:
-                        self.leader = address
+                        self.leader = self._answered = address
                         return reply
                     if status < 500:
                         raise RefusedError(status, _problem(status, reply))
@@ -100,6 +109,13 @@ class Transport:
         except (OSError, http.client.HTTPException, msgspec.DecodeError):
             return None
 
+    def _leads(self, address: str, timeout_s: float) -> bool:
+        return (health := self.health(address, timeout_s)) is not None and health.leading
+
+    def _would_waste(self, address: str, body: Body) -> bool:
+        """Whether to ask first, so that a slow line does not carry a large body to each standby."""
+        return len(body or b"") > LARGE_BODY_BYTES and len(self.access.addresses) > 1 and address != self._answered
+
     def _once(
         self,
         address: str,
@@ -108,7 +124,7 @@ class Transport:
         body: Body,
         key: str | None,
         timeout_s: float,
-        keep_waiting: Callable[[], bool] = lambda: False,
+        keep_waiting: Callable[[bool], bool] = lambda is_moving: is_moving,
     ) -> tuple[int, bytes]:
         url = urlsplit(address)
         connection = (
@@ -120,19 +136,30 @@ class Transport:
         if key is not None:
             headers[KEY_HEADER] = key
         try:
-            connection.request(method, path, body, headers)
-            response = http.client.HTTPResponse(cast(socket.socket, _Reply(connection.sock, keep_waiting)))
+            if body is not None:
+                headers["Content-Length"] = str(memoryview(body).nbytes)
+            connection.request(method, path, None, headers)
+            line = _Line(connection.sock, keep_waiting)
+            line.send(body or b"")
+            response = http.client.HTTPResponse(cast(socket.socket, line))
             response.begin()
             return response.status, response.read()
         finally:
             connection.close()
 
 
-class _Reply(io.RawIOBase):
-    """Stands for a socket while a response is read from it, and asks at each timeout whether to keep waiting."""
+class _Line(io.RawIOBase):
+    """Stands for a socket, and asks at each timeout whether to keep waiting, given whether any bytes have moved."""
 
-    def __init__(self, connected: socket.socket, keep_waiting: Callable[[], bool]) -> None:
+    def __init__(self, connected: socket.socket, keep_waiting: Callable[[bool], bool]) -> None:
         self._socket, self._keep_waiting = connected, keep_waiting
+
+    def send(self, body: bytes | bytearray | memoryview) -> None:
+        rest = memoryview(body).cast("B")
+        while rest:
+            rest = rest[self._patiently(partial(self._socket.send, rest[:LARGE_BODY_BYTES])) :]
+            if rest:
+                self._keep_waiting(True)
 
     def makefile(self, mode: str) -> io.BufferedReader:
         return io.BufferedReader(self)
@@ -141,11 +168,16 @@ class _Reply(io.RawIOBase):
         return True
 
     def readinto(self, buffer: Any) -> int:
+        return self._patiently(partial(self._socket.recv_into, buffer))
+
+    def _patiently(self, call: Callable[[], int]) -> int:
         while True:
+            before = moved_bytes(self._socket)
             try:
-                return self._socket.recv_into(buffer)
+                return call()
             except TimeoutError:
-                if not self._keep_waiting():
+                # The request's own last bytes, acknowledged by a paused controller's kernel, are no sign of life.
+                if not self._keep_waiting(moved_bytes(self._socket) - before > _LEAST_MOVED_BYTES):
                     raise
 
 

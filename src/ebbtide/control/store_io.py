@@ -1,5 +1,6 @@
 """Carries out the core's requests to the checkpoint store. Calls block, so a live controller makes them in threads."""
 
+import secrets
 from collections.abc import Callable
 from itertools import islice
 
@@ -8,6 +9,7 @@ from msgspec import structs
 from ebbtide.control.archive.catalogue import Catalogue, is_stored_job
 from ebbtide.control.core import store_requests as requests
 from ebbtide.control.core.outbox import Adopt, Discard, StoreRequest
+from ebbtide.control.core.store_reach import ProbeStore
 from ebbtide.store import markers
 from ebbtide.store.blobs import Blobs, BlobsError
 from ebbtide.store.bundle import delete_bundle
@@ -31,6 +33,9 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
         case Discard(job, upload, key):
             delete_bundle(blobs, key)
             CheckpointStore(blobs, job, origin_folder(upload)).erase()
+        case ProbeStore(job):
+            blobs.put(key := f"jobs/{job}/probe-{secrets.token_hex(8)}", [b""])
+            blobs.delete([key])
         case requests.Measure(job):
             return requests.Usage(sum(blobs.sizes(f"jobs/{job}/").values()))
         case requests.ListUnneeded(job, None):

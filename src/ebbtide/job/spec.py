@@ -48,7 +48,7 @@ class CheckpointRef(Struct, frozen=True):
     checksum: str
     final: bool = False  # the job has ended, and the manifest holds its result
     stopped: bool = False  # every block has voted to stop, so only the result is left to compute
-    unsaved_files: bool = False  # its workers had files that were not stored, so it cannot complete a suspension
+    unsaved_files: bool = False  # set only before manifests of format 4: it lacks files that the job had written
     size_bytes: int = 0  # of the objects that a later checkpoint replaces; 0 if not known
     unused_libraries: tuple[str, ...] = ()  # as in its manifest
 

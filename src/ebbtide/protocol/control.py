@@ -206,6 +206,7 @@ class JobReport(Struct, frozen=True, tag=True):
     offer: CheckpointRef | None = None  # a checkpoint that is stored but not yet recorded; a final one ends the job
     has_newer: bool = False  # a checkpoint newer than `offer` is stored, and is offered once `offer` is recorded
     save_trouble: str | None = None  # why saving is delayed
+    is_storing: bool = False  # a checkpoint has been copied, and is on its way to the store
     # Tasks whose machines the network has parted, if that has broken the attempt or kept a new worker from joining.
     # The last is the likeliest to be at fault.
     unreachable: list[int] = []

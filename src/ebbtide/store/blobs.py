@@ -68,7 +68,7 @@ class Space(Struct, frozen=True):
 class Objects(Protocol):
     """Reading and writing by key, which is all that a client can do through a controller.
 
-    Calls block, release the GIL while they wait, end in bounded time and may come from any thread.
+    Calls block, release the GIL while they wait, end unless their bytes keep moving, and may come from any thread.
     """
 
     def put(self, key: str, parts: Sequence[Buffer]) -> None:
@@ -112,7 +112,7 @@ class S3Spec(Struct, frozen=True, tag="s3", tag_field="kind"):
     secret_key: str
     region: str = "garage"
     ca_pem: str | None = None
-    timeout_s: float = 30.0  # for one request, which carries 8 MiB at most
+    timeout_s: float = 30.0  # a request fails once it has moved no bytes for this long
     owner: str | None = None  # the deployment whose mark the store must have
 
     @property

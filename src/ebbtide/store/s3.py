@@ -7,6 +7,7 @@ an answer is believed only once it is known to come from the bucket. An object s
 listing by its keys. For any other answer, the same endpoint must then return the deployment's mark.
 """
 
+import asyncio
 import contextlib
 import os
 import random
@@ -42,14 +43,18 @@ from ebbtide.store.blobs import (
     is_key,
     mark_keys,
 )
+from ebbtide.transport.uploads import UploadWatch
 
 if TYPE_CHECKING:
     from obstore import GetOptions, GetResult
     from obstore.store import ClientConfig
 
-# Objects move in requests of this size, so that one timeout suits every object and little memory is in flight.
+# Objects move in requests of this size, so that little memory is in flight.
 REQUEST_BYTES = 8 << 20
+QUICK_BYTES = 64 << 10  # a write this small is timed whole, like the wait for any answer
 DOWNLOADS_AT_ONCE = 4
+_NO_LIMIT = timedelta(days=1)
+_LOOKS = 30  # at an upload's connections, within the time for which it may be silent
 CONNECT_S = 3.0
 _LISTED_AT_ONCE = 1000  # keys in one page of a listing
 _METADATA = {"writer": "ebbtide"}
@@ -71,7 +76,7 @@ class S3Blobs:
         for endpoint in spec.endpoints:
             check_endpoint(endpoint)
         self._spec = spec
-        self._stores: dict[str, S3Store] = {}  # made on first use, since each may load the system's certificates
+        self._stores: dict[tuple[str, bool], S3Store] = {}  # made on first use, as each may load certificates
         self._marked: set[str] = set()  # the endpoints that have shown the mark, and not failed since
         # Shuffled, so that a job's workers spread themselves over the endpoints.
         self._failed_at = dict.fromkeys(random.SystemRandom().sample(spec.endpoints, len(spec.endpoints)), 0.0)
@@ -81,17 +86,12 @@ class S3Blobs:
         views = [memoryview(part).cast("B") for part in parts if memoryview(part).nbytes]
 
         def upload(store: S3Store) -> None:
-            if sum(map(len, views)) <= REQUEST_BYTES:
+            if sum(map(len, views)) <= QUICK_BYTES:
                 obstore.put(store, key, b"".join(views), attributes=_METADATA, use_multipart=False)
-            else:
-                obstore.put(
-                    store,
-                    key,
-                    _slices(views),
-                    attributes=_METADATA,
-                    chunk_size=REQUEST_BYTES,
-                    max_concurrency=UPLOADS_AT_ONCE,
-                )
+                return
+            sending = _send(self._store(store.config["endpoint"], for_uploads=True), key, views, self._spec)
+            with ThreadPoolExecutor(1) as thread:  # the caller's thread may be running an event loop
+                thread.submit(asyncio.run, sending).result()
 
         self._anywhere(f"write {key}", upload)
 
@@ -207,20 +207,22 @@ class S3Blobs:
                         return
             raise UnmarkedError(f"the bucket {self._spec.bucket} at {store.config['endpoint']}", owner)
 
-    def _store(self, endpoint: str) -> S3Store:
-        if endpoint not in self._stores:
+    def _store(self, endpoint: str, for_uploads: bool = False) -> S3Store:
+        """obstore's `read_timeout` runs from the start of a request, so `_send` times the silences of an upload."""
+        if (endpoint, for_uploads) not in self._stores:
             spec = self._spec
             options: ClientConfig = {
                 "allow_http": endpoint.startswith("http://"),
                 "connect_timeout": timedelta(seconds=CONNECT_S),
-                "timeout": timedelta(seconds=spec.timeout_s),
+                "timeout": _NO_LIMIT,
+                "read_timeout": _NO_LIMIT if for_uploads else timedelta(seconds=spec.timeout_s),
             }
             if spec.ca_pem is not None:
                 options["root_certificate"] = spec.ca_pem
                 # Trust it alone, and spare each worker the loading. The key is object_store's; obstore's types lack it.
                 options["disable_system_certificates"] = True  # type: ignore[typeddict-unknown-key]
             with _environment_hidden():
-                self._stores[endpoint] = S3Store(
+                self._stores[endpoint, for_uploads] = S3Store(
                     spec.bucket,
                     endpoint=endpoint,
                     region=spec.region,
@@ -234,7 +236,7 @@ class S3Blobs:
                         "backoff": {"init_backoff": timedelta(milliseconds=10)},
                     },
                 )
-        return self._stores[endpoint]
+        return self._stores[endpoint, for_uploads]
 
 
 @contextlib.contextmanager
@@ -289,6 +291,34 @@ def _delete(store: S3Store, keys: Sequence[str]) -> None:
         if len(keys) > 1:
             for key in keys:
                 _delete(store, [key])
+
+
+async def _send(store: S3Store, key: str, views: Sequence[memoryview], spec: S3Spec) -> None:
+    """Uploads an object, for as long as its bytes keep moving."""
+    watch, is_large, quiet_looks = UploadWatch(spec.ports), sum(map(len, views)) > REQUEST_BYTES, 0
+
+    def slices() -> Iterator[bytes]:
+        nonlocal quiet_looks
+        for piece in _slices(views):
+            quiet_looks = 0
+            yield piece
+
+    sending = asyncio.ensure_future(
+        obstore.put_async(
+            store,
+            key,
+            slices() if is_large else b"".join(views),
+            attributes=_METADATA,
+            use_multipart=is_large,
+            chunk_size=REQUEST_BYTES,
+            max_concurrency=UPLOADS_AT_ONCE,
+        )
+    )
+    while not (await asyncio.wait([sending], timeout=spec.timeout_s / _LOOKS))[0]:
+        quiet_looks = 0 if watch.has_moved() else quiet_looks + 1
+        if quiet_looks > _LOOKS:
+            raise TimeoutError(f"timed out: nothing was sent or answered for {spec.timeout_s:g} s")
+    sending.result()
 
 
 def _slices(views: Sequence[memoryview]) -> Iterator[bytes]:

@@ -11,7 +11,6 @@ descriptors. No byte passes through this module, and a connection that is found 
 
 import contextlib
 import math
-import os
 import socket
 import struct
 import threading
@@ -20,6 +19,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from ebbtide.transport.sockets import plain_route
+from ebbtide.transport.uploads import find_connections
 
 # How much of the network an upload may take.
 #   minimal     blocks are moving between workers, and need the whole link
@@ -27,7 +27,7 @@ from ebbtide.transport.sockets import plain_route
 #   full        the job is waiting for this checkpoint
 UploadPriority = Literal["minimal", "background", "full"]
 
-# Bytes a second, for each connection. The least rate still carries a request to the store well within its time limit.
+# Bytes a second, for each connection.
 FIRST_RATE = 2e6
 LEAST_RATE = 5e5
 LONGEST_UPLOAD_S = 60.0  # others may keep the link full for ever, and a preemption notice is only two minutes
@@ -144,29 +144,13 @@ class _Pacer:
                 connection.socket.close()
 
     def find(self) -> None:
-        for entry in os.listdir("/proc/self/fd"):
-            with contextlib.suppress(OSError):  # closed meanwhile, or not connected yet
-                name = os.readlink(f"/proc/self/fd/{entry}")
-                if name.startswith("socket:") and name not in self._seen:
-                    self._examine(os.dup(int(entry)), name)
-        self._limit()
-
-    def _examine(self, descriptor: int, name: str) -> None:
-        """Works on a duplicate, since the owner may close its own at any moment and the number be used again."""
-        with contextlib.ExitStack() as stack:
-            stack.callback(os.close, descriptor)
-            if os.readlink(f"/proc/self/fd/{descriptor}") != name:
-                return
-            # Said to be non-blocking, so that Python leaves the owner's flags alone whatever its default timeout is.
-            found = socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK, fileno=descriptor)
-            stack.pop_all()
-            stack.enter_context(found)
-            if found.proto == socket.IPPROTO_TCP:
-                peer = found.getpeername()
-                if peer[1] in self._ports and plain_route(found.getsockname(), peer) is None:
+        for found in find_connections(self._ports, self._seen):
+            with contextlib.ExitStack() as stack, contextlib.suppress(OSError):  # it has been reset meanwhile
+                stack.enter_context(found)
+                if plain_route(found.getsockname(), found.getpeername()) is None:
                     self._connections.append(_Connection(found))
                     stack.pop_all()
-            self._seen.add(name)
+        self._limit()
 
     def _limit(self) -> None:
         for connection in self._connections:

@@ -100,9 +100,9 @@ MUTANTS = [
     ),
     mutant(
         "suspension-loses-files",
-        "Only a checkpoint that leaves no files unsaved completes a suspension",
-        SAVED_WORK + "a_stop_waits_for_a_checkpoint_that_leaves_no_files_unsaved",
-        (JOB, "if ref.unsaved_files:", "if False:"),
+        "Each checkpoint holds the job's files",
+        FILES + "each_checkpoint_has_the_files_of_its_boundary_from_members_and_leavers",
+        (WORKER, "self._copy_files(closing=False)", "pass"),
     ),
     mutant(
         "damage-drops-output",

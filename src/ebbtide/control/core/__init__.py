@@ -10,6 +10,7 @@
     planning                   runs the allocator, and gives jobs what it grants
     machines, agents           the machine ledger, and each machine's orders
     failure_detector, rollcall which machines and jobs have been silent for too long
+    store_reach                which machines cannot reach the checkpoint store
     accounts, save_budget      each job's share of the bill, and how often jobs may save
 
 The other modules keep job logs, archive and delete ended jobs, and build the API's views.

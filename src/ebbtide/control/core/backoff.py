@@ -2,11 +2,11 @@
 
 Only the job's own crashes fail it soon. After trouble with machines, the network or a store, the job waits a little
 longer before each new attempt, and saves sooner in it, so that it makes progress between the faults. But each attempt
-may buy machines, so a job that they never even start waits twice as long each time, and fails in the end.
+may buy machines, so a job that they say they cannot start waits twice as long each time, and fails in the end.
 `Job` keeps the counts in its record, and these rules only read them.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from ebbtide.control.core.records import JobRecord
 from ebbtide.protocol.control import Blame
@@ -64,6 +64,9 @@ class Suspects:
 
     def __init__(self) -> None:
         self._failures: dict[str, set[int]] = {}
+        self._shunned: dict[
+            str, set[int]
+        ] = {}  # the failures that were beyond doubt no fault of the job's; newest last
         self._failed_at: dict[str, float] = {}
         self._blamed: set[str] = set()  # since the last call of `rank`
 
@@ -72,6 +75,12 @@ class Suspects:
         for machine in machines:
             self._failures.setdefault(machine, set()).add(assignment)
             self._blamed.add(machine)
+
+    def shun(self, assignment: int, machines: Sequence[str]) -> None:
+        """One of these machines is certainly at fault. It is taken to be the one named most often, or else last."""
+        self.blame(assignment, machines)
+        for machine in machines:
+            self._shunned[machine] = {assignment, *self._shunned.pop(machine, ())}
 
     def rank(self, now: float) -> tuple[list[str], str | None]:
         """The machines that the job should use last, and the one that it should not use at all.
@@ -84,6 +93,10 @@ class Suspects:
         self._blamed.clear()
         for machine in [machine for machine, at in self._failed_at.items() if now - at > MEMORY_S]:
             del self._failures[machine], self._failed_at[machine]
+            self._shunned.pop(machine, None)
         suspects = [machine for machine, failures in self._failures.items() if len(failures) >= SUSPECT_AFTER]
+        if self._shunned:
+            barred = max(reversed(self._shunned), key=lambda machine: len(self._shunned[machine]))
+            return sorted({*suspects, barred}), barred
         worst = [machine for machine in suspects if len(self._failures[machine]) >= BAR_AFTER]
         return suspects, worst[0] if len(worst) == 1 else None

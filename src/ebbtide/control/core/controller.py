@@ -43,6 +43,7 @@ from ebbtide.control.core.rollcall import RollCalls
 from ebbtide.control.core.runtime import BlockRuntime, Runtime
 from ebbtide.control.core.save_budget import SaveBudget
 from ebbtide.control.core.storage import Storage
+from ebbtide.control.core.store_reach import ProbeStore, StoreReach
 from ebbtide.control.core.uploads import Uploads
 from ebbtide.control.settings import PoolSettings, Tuning
 from ebbtide.job.spec import CheckpointRef
@@ -115,6 +116,7 @@ class Controller:
             self.accounts.minutes,
             self.planner.request_pass,
         )
+        self._store_reach = StoreReach(outbox)
         self._roll_calls = RollCalls(outbox, self.detector, tuning.roll_call_s)
         self.storage = Storage(outbox, self.jobs, self.active)
         self.archiver = Archiver(
@@ -174,6 +176,8 @@ class Controller:
                 case Adopt() if job := _by_full_id(self.active, request.job):
                     job.search_done(now, request, outcome if isinstance(outcome, CheckpointRef) else None, error)
                     self.follow_up(now, job)
+                case ProbeStore():
+                    self._store_reach.probed(now, error)
                 case Discard():
                     self.uploads.done(now, request, error)
                 case store_requests.Measure():
@@ -243,6 +247,9 @@ class Controller:
             self.ledger.lost(now * self.setup.speed, machine, f"it was silent for {tuning.silence_s:g} s or more")
             self._lose_machine(now, machine)
         for job in [self.active[id] for id in silence.jobs]:
+            if job.tasks.record.in_charge in job.loading:  # its machine is still fetching the job's files
+                job.await_runtime(now)
+                continue
             job.break_attempt(Broken("no coordinator in charge was heard from in time"))
             self.follow_up(now, job)
         for job in [job for job in self.active.values() if job.needs_tick(now)]:
@@ -251,6 +258,7 @@ class Controller:
         self._set_heartbeats()
         self._lingering.tick()
         self.uploads.tick(now)
+        self._store_reach.tick(now)
         self.keys.expire(now)
         self.machines.tick(now, self.agents.all_idle)
         self.agents.keep_idle(self.machines.hears_cloud(now))
@@ -395,6 +403,9 @@ class Controller:
                 self.outbox.resend_directives([job.id])
                 if status.port:
                     job.tasks.set_address(status.task, join_address(report.host, status.port))
+                job.update_task(status, self._store_reach.cut_off_s(now, status))
+                if job.broken is not None:
+                    self.follow_up(now, job)
                 if status.ended is not None:
                     self._lose_task(now, job, status.task, status.ended, status.blame)
         if ran_tasks and not report.tasks:

@@ -20,6 +20,7 @@ _LINKS_LAST_S = (
 _SETTLE_S = 3 * HEARTBEAT_S  # how long planning waits for machines to dial in, after a takeover or a pause
 _BEHIND_S = 0.25  # a report that waits longer to be read shows a backlog
 _MANY = 8  # this many silent machines, if they are the majority, point to the controller's own network
+_RESIGN_AFTER_S = 15.0  # beyond the time that machines need to dial in
 _SLOW = 2  # heartbeats between reports, in a large fleet
 _JOBS_SLOW_FROM = 3000  # machines and jobs together
 _MACHINES_SLOW_FROM = 6000
@@ -69,6 +70,7 @@ class FailureDetector:
     """Is told whenever a peer is heard, and says at each `check` which are overdue."""
 
     def __init__(self, tuning: Tuning, heartbeats: Heartbeats, now: float) -> None:
+        self.cut_off_s = 0.0  # as of the last check: how long its own network has seemed to keep it from its machines
         self._unread_since = math.inf  # when the oldest event came that the driver has yet to pass in
         self._tuning = tuning
         self._heartbeats = heartbeats
@@ -171,7 +173,8 @@ class FailureDetector:
         silent = {machine: at for machine, at in self._heard_at.items() if at < edge}
         quiet = [machine for machine in silent if machine not in self._quiet]
         self._quiet.update(quiet)
-        if deaf_s := self._deaf_s(now, silent):
+        self.cut_off_s = deaf_s = self._deaf_s(now, silent)
+        if deaf_s:
             self._excuse(now, deaf_s)
         silence = Silence(quiet, paused=gap_s > _LINKS_LAST_S)
         excused = read_to < self._excused_until
@@ -212,3 +215,30 @@ class FailureDetector:
         if cloud_is_heard and (count == 1 or now - since > self._tuning.mass_silence_s):
             return 0.0
         return now - since
+
+
+class Resignation:
+    """Decides when a leader that hears few of its machines gives the lead to a standby, which may hear them.
+
+    A controller resigns only once until it has heard its machines again. So if they have really gone silent, one leader
+    stays in the end, and replaces them.
+    """
+
+    def __init__(self, tuning: Tuning, has_standbys: bool) -> None:
+        self.is_resigning = False
+        self._after_s = min(tuning.redial_s + _RESIGN_AFTER_S, tuning.mass_silence_s / 2)
+        self._has_standbys, self._has_resigned = has_standbys, False
+        self._hears_since = math.inf
+
+    def begin_term(self, now: float) -> None:
+        self.is_resigning, self._hears_since = False, now
+
+    def is_due(self, now: float, cut_off_s: float) -> bool:
+        """`cut_off_s` is the failure detector's."""
+        if cut_off_s:
+            self._hears_since = now
+        elif now - self._hears_since > self._after_s:
+            self._has_resigned = False
+        if self._has_standbys and not self._has_resigned and cut_off_s > self._after_s:
+            self.is_resigning = self._has_resigned = True
+        return self.is_resigning

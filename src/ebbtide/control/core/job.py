@@ -5,7 +5,7 @@ the job's runtime, failures, and the operator. Nothing here knows what messages 
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from copy import copy
 from dataclasses import dataclass
@@ -14,7 +14,7 @@ from msgspec import structs
 
 from ebbtide.autoscale.policy import Situation
 from ebbtide.base.job_ids import full_id
-from ebbtide.control.core import backoff, lifecycle
+from ebbtide.control.core import backoff, lifecycle, store_reach
 from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.checkpoint_search import CheckpointSearch
 from ebbtide.control.core.failure_detector import FailureDetector, Heartbeats
@@ -30,7 +30,7 @@ from ebbtide.job.spec import CheckpointRef, Limits
 from ebbtide.model.lateness import Times, cautious_slack_s, lateness
 from ebbtide.model.load import Load
 from ebbtide.protocol.api import CANCEL_S, ENDED, Resize, Sample, StopCause
-from ebbtide.protocol.control import Blame, Broken, Change, Loss, Phase
+from ebbtide.protocol.control import Blame, Broken, Change, Loss, Phase, TaskStatus
 from ebbtide.scheduler.plan import Demand, Grant, Stage, Wait, demand_of
 from ebbtide.store.blobs import means_full
 
@@ -38,6 +38,9 @@ from ebbtide.store.blobs import means_full
 _ERROR_CHARS = 16_000
 _REF_CHARS = 1000
 _LINKS_BYTES = 2000
+# A stop waits this many times `suspend_s` for a checkpoint that is being stored. A store that is a folder can hang
+# without an error, so the wait must still end.
+_STORING_FACTOR = 20
 _HIDDEN_STATE = "hidden state"  # begins the error of a job that release 0.3.0 failed for keeping variables
 
 _STOP_PURPOSES: dict[StopCause, str] = {
@@ -91,6 +94,9 @@ class Job:
         self.search = CheckpointSearch(self.full_id, context.outbox)
         self.former_slots: dict[str, int] = {}  # where the last attempt's workers were, by machine
         self._suspects = backoff.Suspects()
+        self._left_for_store = (
+            0  # machines that it has left since it last saved, because they could not reach the store
+        )
         self._retry_at = 0.0  # the restart back-off: the job asks for no machines until then
         self._run_s_before_attempt = tasks.run_s
         # The rest describes the current attempt, and is cleared when the attempt ends.
@@ -100,6 +106,9 @@ class Job:
         self._trouble_since: float | None = None  # since when saving has been delayed, in this phase
         self._crash: str | None = None  # the stack of the first crash, which is too long for the tasks' record
         self._report_due: float | None = None
+        self._was_refused = False  # a machine that is up has said that it cannot run one of the tasks
+        self._is_storing = False  # a checkpoint has been copied, and is on its way to the store
+        self.loading: dict[int, str] = {}  # the tasks that wait for the store before they listen, and why, if it fails
         log.listen_to(self.tasks.machines())
 
     @property
@@ -164,11 +173,6 @@ class Job:
     @property
     def saved_iteration(self) -> int:
         return self.resume_point.iteration if self.resume_point else 0
-
-    @property
-    def _has_unsaved_files(self) -> bool:
-        """Whether this attempt's last checkpoint left out files that the job had written."""
-        return any(ref.unsaved_files and ref.term == self.record.term for ref in self.record.checkpoints[-1:])
 
     def time_s(self, now: float) -> float:
         """Real seconds from when the job was first given workers until it ended, less any time suspended or ended."""
@@ -360,8 +364,9 @@ class Job:
             if phase == "running" and self.wanted != self.size:
                 self.context.request_pass()
 
-    def update_saving(self, now: float, trouble: str | None, has_offer: bool) -> None:
+    def update_saving(self, now: float, trouble: str | None, has_offer: bool, is_storing: bool = False) -> None:
         """`trouble` is why saving is delayed. `has_offer` says that a stored checkpoint waits to be recorded."""
+        self._is_storing = is_storing
         # Each retry names another object, so the log takes only a change in the kind of trouble.
         if (bool(trouble), means_full(trouble)) != (bool(self.save_trouble), means_full(self.save_trouble)):
             self.log.event(now, "saving", f"saving is delayed: {trouble}" if trouble else "saving works again")
@@ -423,10 +428,9 @@ class Job:
             record.saved = ref.iteration
             self._reset_backoff()
         record.iteration = max(record.iteration, ref.iteration)
+        self._left_for_store = 0
         self._outbox.note("resaved" if again else "saved", job=self.id, **structs.asdict(ref))
         self.save()
-        if ref.unsaved_files:
-            return
         if ref.final:
             if record.term_began_at is not None and running_s is not None:
                 record.finished_at = min(now, record.term_began_at + running_s)
@@ -541,10 +545,35 @@ class Job:
         if (task := self.tasks.lose(number, why, blame)) is None:
             return False
         self._suspect([task.machine])
+        self.loading.pop(number, None)
         if blame == "job" and self._crash is None and why != task.lost:
             self._crash = why
         self._outbox.note("lost", job=self.id, term=self.record.term, seat=number, machine=task.machine, why=why)
         return True
+
+    def pass_over(self, tasks: Iterable[int]) -> None:
+        """The machines of these tasks cannot serve the job, or cannot reach each other. The last is the likeliest."""
+        known, assignment = self.tasks.by_number, self.tasks.record.assignment
+        if assignment and (machines := [known[number].machine for number in tasks if number in known]):
+            self._suspects.shun(assignment.number, machines)
+            self.context.request_pass()
+
+    def update_task(self, status: TaskStatus, cut_off_s: float) -> None:
+        """`cut_off_s` is how long the task's calls to the store have failed while the controller's have not.
+
+        Leaving its machine costs the unsaved work, and may not help, so the job waits twice as long each time.
+        """
+        if status.ended is not None and status.blame == "machine":
+            self._was_refused = True
+            self.pass_over([] if status.pid else [status.task])
+        self.loading.pop(status.task, None)
+        if status.loading:
+            self.loading[status.task] = status.store_trouble
+        if self.broken is None and cut_off_s > store_reach.PATIENCE_S * 2**self._left_for_store:
+            self._left_for_store += 1
+            self.pass_over([status.task])
+            cause = f"{self.tasks.by_number[status.task].machine} cannot reach the checkpoint store"
+            self.break_attempt(Broken(f"{cause}, though the controller can: {status.store_trouble}"))
 
     def break_attempt(self, broken: Broken) -> None:
         """The first cause is kept, unless a later one says that the checkpoint is damaged."""
@@ -601,8 +630,7 @@ class Job:
         record.setbacks += 1
         record.fruitless += blame == "job"
         record.kills += blame == "kill"
-        # An attempt that nothing was heard from may only have been waiting for the checkpoint store.
-        if blame == "machine" and record.term_began_at is None and (self.phase or self.tasks.lost()):
+        if blame == "machine" and record.term_began_at is None and self._was_refused:
             record.failed_starts += 1
 
     def _reset_backoff(self) -> None:
@@ -722,9 +750,10 @@ class Job:
         """
         record, patience_s = self.record, self.context.tuning.suspend_s
         on_request = record.stop_cause in (None, "request")
-        has_unsaved = record.iteration > self.saved_iteration or self._has_unsaved_files
+        has_unsaved = record.iteration > self.saved_iteration
         is_saved = record.term_began_at is None or not (on_request or has_unsaved)
-        is_overdue = now - (record.suspending_at or now) > patience_s
+        is_storing = self._is_storing and not self.save_trouble
+        is_overdue = now - (record.suspending_at or now) > patience_s * (_STORING_FACTOR if is_storing else 1)
         must_stop = is_overdue or (record.stop_by is not None and now >= record.stop_by)
         if is_saved and self.search.is_current(now):
             self._finish_stop(now, "suspended")
@@ -798,11 +827,10 @@ class Job:
     def _release_tasks(self, now: float) -> None:
         with self._outbox.containing(f"job {self.id}"):  # a faulty load must not keep the job from stopping
             self.record.late = self.lateness(now, foretell=False)
-        if self.has_tasks and self._has_unsaved_files:
-            self.log.event(now, "files", "its workers ended abruptly, so any files that they wrote are lost")
         self.former_slots = dict(self.tasks.member_slots or self.tasks.held)
         self.tasks.free_all(now)
         self.phase = self.save_trouble = self.broken = self._trouble_since = self._crash = None
+        self.loading, self._is_storing, self._was_refused = {}, False, False
         self._expect_report(None)
         self.search.forget()
         self.sizing.set_wait(None)

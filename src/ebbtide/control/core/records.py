@@ -106,7 +106,7 @@ class JobRecord(Record):
     fruitless: int = 0  # attempts that its own code has broken since it last made progress
     fruitless_s: float = 0.0  # how long those of them lasted that got no further than an earlier one
     kills: int = 0  # the same, for attempts that a kill from an unknown source has broken
-    failed_starts: int = 0  # attempts in a row that machines or links broke before their first iteration
+    failed_starts: int = 0  # attempts in a row in which an agent could not run a task
     last_failure: str = ""  # what broke the newest of its broken attempts
     shadow_s: float = 0.0  # the baseline estimate: how long its iterations so far would have taken at its fixed size
     launched_at: float | None = None  # when it was first given workers

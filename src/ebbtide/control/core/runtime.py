@@ -80,6 +80,7 @@ class BlockRuntime:
             report_every=job.context.heartbeats.jobs,
             claim=tasks.record.claim,
             lag_s=job.sizing.lag_s,
+            loading=bool(job.loading),
         )
         return dict.fromkeys(coordinators, directive)
 
@@ -108,6 +109,7 @@ class BlockRuntime:
 
     def _apply(self, now: float, report: JobReport) -> None:
         job = self._job
+        job.pass_over(report.unreachable)  # first, since the same report may free them
         progress = (report.seen, report.settled, report.declined)
         job.update_members(now, Membership(report.task, *progress, report.members, report.holding))
         job.update_phase(now, report.phase)
@@ -115,7 +117,7 @@ class BlockRuntime:
             self._announced = (report.seen, report.phase)
             if report.phase in ("preparing", "switching"):
                 self._outbox.announce_handoff(job.id)
-        job.update_saving(now, report.save_trouble, has_offer=report.offer is not None)
+        job.update_saving(now, report.save_trouble, report.offer is not None, report.is_storing)
         job.update_progress(now, report.iteration, report.running_s)
         for change in report.changes[-RESIZES_A_PAGE:]:
             job.record_resize(now, change)

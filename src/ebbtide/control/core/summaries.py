@@ -98,7 +98,8 @@ def obstacle(job: Job) -> str | None:
     if not tasks.by_number:
         return "waiting for the allocator's next pass"
     if record.state != "running":
-        return f"attempt {record.term} is starting on {job.size} workers"
+        trouble = next((f", and waits for the store: {cause}" for cause in job.loading.values() if cause), "")
+        return f"attempt {record.term} is starting on {job.size} workers{trouble}"
     if job.phase is None:
         return "its coordinator has not yet reported to this controller"
     if tasks.in_flight:

@@ -5,6 +5,7 @@ import contextlib
 import gc
 import logging
 import os
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from ebbtide.base.history import History
 from ebbtide.base.service import ServiceError
 from ebbtide.cloud.provider import Provider
 from ebbtide.cloud.spec import ProviderSpec, open_provider
+from ebbtide.control.core.failure_detector import TICK_S, Resignation
 from ebbtide.control.settings import Settings
 from ebbtide.control.shell.background import Resources
 from ebbtide.control.shell.clock import CloudClock
@@ -36,6 +38,7 @@ from ebbtide.transport.sockets import is_loopback, listen, split_address
 _MAX_REPORT_BYTES = 16 << 20
 _RESIGN_S = 3.0
 _AFTER_TROUBLE_S = 1.0
+_AFTER_RESIGNING_S = 5.0  # so that a standby wins
 
 log = logging.getLogger(__name__)
 
@@ -109,6 +112,7 @@ class _Candidate:
         self._resources = resources
         self._records = records
         self._timings = timings
+        self._resignation = Resignation(resources.settings.tuning, len(resources.settings.controllers) > 1)
         self._health = health
         self._ownership = ownership
 
@@ -121,6 +125,7 @@ class _Candidate:
         resources = self._resources
         log.info("%s stands by", resources.settings.name)
         leadership: Leadership | None = None
+        pause_s = _AFTER_TROUBLE_S
         try:
             leadership = await self._records.lead(resources.settings.name)
             loaded = await self._ownership.load(leadership)
@@ -133,9 +138,12 @@ class _Candidate:
             del loaded
             if self._ownership.accept_loss:
                 self.leader.core.archiver.accept_loss()
-            await self.leader.run(self._ownership.watch(leadership, self.leader.core))
-            log.warning("deposed")
-            return
+            await self.leader.run(self._ownership.watch(leadership, self.leader.core), self._resign_if_cut_off())
+            if not self._resignation.is_resigning:
+                log.warning("deposed")
+                return
+            log.warning("it cannot hear its machines, so it gives the lead to a standby, which may")
+            pause_s = _AFTER_RESIGNING_S
         except DeposedError as error:
             log.warning("deposed: %s", error)
             return
@@ -155,4 +163,9 @@ class _Candidate:
                 with contextlib.suppress(RecordsError, DeposedError, TimeoutError):
                     async with asyncio.timeout(_RESIGN_S):
                         await leadership.resign()
-        await asyncio.sleep(_AFTER_TROUBLE_S)
+        await asyncio.sleep(pause_s)
+
+    async def _resign_if_cut_off(self) -> None:
+        self._resignation.begin_term(time.monotonic())
+        while self.leader and not self._resignation.is_due(time.monotonic(), self.leader.core.detector.cut_off_s):
+            await asyncio.sleep(TICK_S)

@@ -82,6 +82,10 @@ class Checkpointer:
         return self._save is None
 
     @property
+    def is_storing(self) -> bool:
+        return self._save is not None and bool(self._save.began)
+
+    @property
     def may_begin(self) -> bool:
         return self.idle and self.unrecorded.has_room
 

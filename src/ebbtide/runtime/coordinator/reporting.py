@@ -109,6 +109,7 @@ class Reporter:
             offer=offer,
             has_newer=has_newer,
             save_trouble=checkpointer.trouble,
+            is_storing=checkpointer.is_storing,
             unreachable=reconfig.unreachable,
             broken=status.broken,
             failed=failed,

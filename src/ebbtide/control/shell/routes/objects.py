@@ -4,18 +4,16 @@ The controller does not decode the data. Each request carries at most one chunk,
 chunk at once, which bounds the controller's memory.
 """
 
-import asyncio
 import os
 import re
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
-from weakref import WeakKeyDictionary
+from contextlib import suppress
 
 import msgspec
 from aiohttp import web
 
-from ebbtide.control.core.commands import BusyError, InvalidError, UnknownError
+from ebbtide.control.core.commands import InvalidError, UnknownError
 from ebbtide.control.shell.call import Call
+from ebbtide.control.shell.routes.transfers import SMALL_BYTES, slot, while_moving
 from ebbtide.protocol import api
 from ebbtide.protocol.data import MISSING_STATUS, SavedCheckpoint
 from ebbtide.store.blobs import Buffer, DirectorySpec, MissingBlobError, check_key
@@ -24,22 +22,8 @@ from ebbtide.store.chunks import CHUNK_BYTES
 from ebbtide.store.files import StoredFiles, list_files
 from ebbtide.store.redundancy import DamagedError
 
-CHUNKS_AT_ONCE = 8  # for all clients together
-CHUNK_S = 120.0  # a client that takes longer over one chunk is dropped, so that it holds up no other
 _MOST_OFFSET = 1 << 50
 _READABLE = re.compile(r"jobs/[^/]+/(state|constant|output|origin|files|written)/.+")
-_chunk_slots: WeakKeyDictionary[asyncio.AbstractEventLoop, asyncio.Semaphore] = WeakKeyDictionary()
-
-
-@asynccontextmanager
-async def chunk_slot() -> AsyncIterator[None]:
-    """Waits until the caller may hold one chunk in memory, and limits how long it may do so."""
-    async with _chunk_slots.setdefault(asyncio.get_running_loop(), asyncio.Semaphore(CHUNKS_AT_ONCE)):
-        try:
-            async with asyncio.timeout(CHUNK_S):
-                yield
-        except TimeoutError:
-            raise BusyError(f"one chunk of data took over {CHUNK_S:g} s") from None
 
 
 async def checkpoint(call: Call) -> web.Response:
@@ -88,16 +72,17 @@ async def read_object(call: Call) -> web.StreamResponse:
         except MissingBlobError as error:
             return error
 
-    async with chunk_slot():
+    async with slot("small" if length <= SMALL_BYTES else "chunk"):
         data = await call.stored(read)
         if isinstance(data, MissingBlobError):
             return web.json_response(msgspec.to_builtins(api.Problem(str(data))), status=MISSING_STATUS)
         response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
         response.content_length = length
         with suppress(ConnectionError):  # the client has gone
-            await response.prepare(call.request)
-            await response.write(data)
-            await response.write_eof()
+            async with while_moving(call.request):
+                await response.prepare(call.request)
+                await response.write(data)
+                await response.write_eof()
         return response
 
 

@@ -15,7 +15,8 @@ from ebbtide.control.core.commands import MAX_NAME_CHARS, ConflictError, Invalid
 from ebbtide.control.core.job import Job
 from ebbtide.control.shell.call import Call, TooLargeError
 from ebbtide.control.shell.routes.listings import store_use
-from ebbtide.control.shell.routes.objects import checked_key, chunk_slot, store_folder
+from ebbtide.control.shell.routes.objects import checked_key, store_folder
+from ebbtide.control.shell.routes.transfers import slot, while_moving
 from ebbtide.job import values
 from ebbtide.job.params import same_params
 from ebbtide.job.spec import CheckpointRef
@@ -118,9 +119,10 @@ async def write_object(call: Call) -> None:
         records.code_key(await _keep_open(call, upload), upload) + FILES_SUFFIX + request.match_info["name"]
     )
 
-    async with chunk_slot():
+    async with slot("chunk"):
         buffer = _spare_buffers.pop() if _spare_buffers else mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE)
-        size = await _receive(request, buffer)
+        async with while_moving(request):
+            size = await _receive(request, buffer)
         await call.stored(lambda: call.leader.resources.blobs.put(key, [memoryview(buffer)[:size]]))
         _spare_buffers.append(buffer)  # not in a `finally`: a cancelled request's thread may still read it
 

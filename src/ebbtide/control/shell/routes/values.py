@@ -12,7 +12,7 @@ from aiohttp import web
 
 from ebbtide.control.core.commands import ConflictError, Refusal
 from ebbtide.control.shell.call import Call, TooLargeError
-from ebbtide.control.shell.routes.objects import chunk_slot
+from ebbtide.control.shell.routes.transfers import slot, while_moving
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import CheckpointReader
 from ebbtide.store.published import Published, StoredValue
@@ -78,15 +78,16 @@ async def _stream(call: Call, content_type: str, body: _Body) -> web.StreamRespo
 
     async def send_some() -> bool:
         taken = await call.stored(take)
-        await response.prepare(call.request)
-        await (response.write(taken) if taken else response.write_eof())
+        async with while_moving(call.request):
+            await response.prepare(call.request)
+            await (response.write(taken) if taken else response.write_eof())
         return bool(taken)
 
     await call.leader.committed()
     with suppress(ConnectionError):  # the client has gone
         try:
             while True:
-                async with chunk_slot():
+                async with slot("piece"):
                     if not await send_some():
                         break
         except Refusal:

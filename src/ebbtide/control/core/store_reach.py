@@ -1,0 +1,55 @@
+"""Tells a machine that is cut off from the checkpoint store from a store that is down.
+
+While any task's calls to the store keep failing, the controller tries a write of its own every few seconds. If those
+all succeed, and the task's calls go on failing, the fault is its machine's.
+"""
+
+import math
+
+from ebbtide.control.core.agents import TaskKey
+from ebbtide.control.core.outbox import Outbox, StoreRequest
+from ebbtide.protocol.control import TaskStatus
+
+PATIENCE_S = 45.0  # longer than a failing call lasts, so that the last one began while the store was known to be well
+PROBE_EVERY_S = 5.0
+FORGET_AFTER_S = 120.0  # with no further failure
+
+
+class ProbeStore(StoreRequest, frozen=True):
+    """Writes a small object in a job's folder, and deletes it. Outcome: None."""
+
+    job: str
+
+
+class StoreReach:
+    """Follows the tasks whose calls to the store are failing. A new leader counts afresh."""
+
+    def __init__(self, outbox: Outbox) -> None:
+        self._outbox = outbox
+        self._failing: dict[TaskKey, tuple[float, float]] = {}  # the times of the first failure in a row, and the last
+        self._well_since, self._well_at = math.inf, -math.inf
+        self._probe_at = -math.inf
+
+    def cut_off_s(self, now: float, status: TaskStatus) -> float:
+        """Takes a changed status. Returns for how long the task has failed while the controller has not."""
+        key = status.job, status.task
+        first_at, _ = self._failing.pop(key, (now, now))
+        if not status.store_failures:
+            return 0.0
+        self._failing[key] = first_at, now
+        return max(now - max(first_at, self._well_since), 0.0) if now - self._well_at < 3 * PROBE_EVERY_S else 0.0
+
+    def tick(self, now: float) -> None:
+        if self._failing and now >= self._probe_at:
+            self._failing = {key: times for key, times in self._failing.items() if now - times[1] < FORGET_AFTER_S}
+            for job, _ in list(self._failing)[-1:]:
+                self._probe_at = math.inf
+                self._outbox.request(ProbeStore(job))
+
+    def probed(self, now: float, error: str | None) -> None:
+        self._probe_at = now + PROBE_EVERY_S
+        if error is not None:
+            self._well_since, self._well_at = math.inf, -math.inf
+        else:
+            unbroken = now - self._well_at < 3 * PROBE_EVERY_S
+            self._well_since, self._well_at = self._well_since if unbroken else now, now
