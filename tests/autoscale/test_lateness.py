@@ -60,3 +60,9 @@ def test_a_job_whose_slack_is_shown_as_negative_is_not_told_that_it_will_be_late
     load, times = structs.replace(solver.model.load(), doubt_s=30.0), Times(solver.now, 0.0, 0.0)
     assert cautious_slack_s(load, 1.1, times.total_s) < 0
     assert lateness(load, times, 1.1, ended=False, can_speed_up=False).startswith("out of slack")
+
+
+def test_time_in_an_iteration_that_has_not_ended_is_not_put_down_to_starting():
+    solver = ran(30)
+    said = lateness(solver.model.load(), Times(solver.now + 720.5, 0.5, 0.0), 1.1, ended=False, can_speed_up=False)
+    assert said.endswith("s to an iteration that has not ended")

@@ -42,17 +42,19 @@ def lateness(load: Load, times: Times, stretch: float, ended: bool, can_speed_up
         verdict = f"will be late in about {slack_s / losing:.0f} s" if has_slack else "out of slack, and losing time"
     else:
         return None
-    return f"{verdict}; {_causes(load, times._replace(total_s=total_s))}"
+    return f"{verdict}; {_causes(load, times._replace(total_s=total_s), ended)}"
 
 
-def _causes(load: Load, times: Times) -> str:
+def _causes(load: Load, times: Times, ended: bool) -> str:
     """The largest parts of the time that the job has taken beyond its baseline."""
-    outside_s = times.starting_s + times.finishing_s if times.restarted else times.total_s - load.wall_s
+    whole_run = ended and not times.restarted
+    outside_s = times.total_s - load.wall_s if whole_run else times.starting_s + times.finishing_s
+    unmeasured = ["rollbacks and restarts"] * times.restarted + ["an iteration that has not ended"] * (not ended)
     computing_s = load.wall_s - load.lost_s - load.core_wait_s
     losses = {
         "starting and storing the result": outside_s - load.setup_s,
         "Ebbtide's overhead and pauses": load.lost_s,
-        "rollbacks and restarts": times.total_s - outside_s - load.wall_s,
+        ", or to ".join(unmeasured): times.total_s - outside_s - load.wall_s,
         "waiting for shared cores": load.core_wait_s,
         "fewer or slower workers than its fixed size": computing_s - (load.baseline_s - load.setup_s),
     }

@@ -52,8 +52,10 @@ class FleetView {
   async refresh() {
     const slow = performance.now() - this.slowAt > SLOW_EVERY_MS;
     const [fleet, machines] = await Promise.all([this.api("fleet"), this.api("machines")]);
+    const unfinished = new Set(fleet.jobs.map((job) => job.id));
+    this.someEnded ||= this.fleet?.jobs.some((job) => !unfinished.has(job.id));
+    this.unfinished = unfinished;
     if (slow || fleet.jobs.length !== this.fleet.jobs.length) {
-      if (!slow) this.found.againAt = 0; // a job may have ended
       const health = fetch("/health").then((reply) => reply.json());
       [this.history, this.health] = await Promise.all([this.api("fleet/series"), health]);
       this.slowAt = performance.now();
@@ -86,8 +88,8 @@ class FleetView {
   // A search may read every job's entry, and is repeated less often the longer it takes.
   async searchEnded() {
     const [words, began] = [this.words, performance.now()];
-    if (this.searching || (words === this.found.words && began < this.found.againAt)) return;
-    this.searching = true;
+    if (this.searching || (!this.someEnded && words === this.found.words && began < this.found.againAt)) return;
+    [this.searching, this.someEnded] = [true, false];
     const query = new URLSearchParams({ state: [...ENDED], limit: MOST_ENDED, match: words });
     const found = await this.api(`jobs?${query}`).then((jobs) => ({ jobs }), (error) => ({ jobs: this.found.jobs, error }));
     this.found = { ...found, words, againAt: began + Math.max(SLOW_EVERY_MS, 10 * (performance.now() - began)) };
@@ -150,7 +152,7 @@ class FleetView {
     const { words, found } = this;
     const matching = (jobs) => jobs.filter((job) => `${job.name} ${job.id} ${job.state}`.toLowerCase().includes(words));
     const [queue, running] = [matching(this.fleet.queue), matching(this.fleet.jobs)];
-    const ended = matching(found.jobs.filter((job) => ENDED.has(job.state))).sort((a, b) => b.finished_at - a.finished_at);
+    const ended = matching(found.jobs.filter((job) => ENDED.has(job.state) && !this.unfinished.has(job.id))).sort((a, b) => b.finished_at - a.finished_at);
     const short = this.rows / 5;
     this.queue.show(queue.slice(0, short));
     this.running.show(running.slice(0, this.rows));

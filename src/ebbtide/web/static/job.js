@@ -6,7 +6,7 @@ const HELD_LOG_LINES = 5000; // while a reader has scrolled back or selected tex
 
 class JobView {
   constructor(api, id) {
-    this.api = (part) => api(`jobs/${encodeURIComponent(id)}/${part}`);
+    this.api = (part, job = id) => api(`jobs/${encodeURIComponent(job)}/${part}`);
     this.title = id;
     this.logAfter = 0;
     this.heading = h("div", { class: "heading" });
@@ -51,8 +51,19 @@ class JobView {
     this.node = h("div", {}, this.missing, this.details);
   }
 
+  // A name passes to the newest job that has it, and an id can be used again once its job is deleted.
+  async fetchAll() {
+    const why = await this.api("explain");
+    const { id, submitted_at } = why.job;
+    if (this.shown !== `${id} ${submitted_at}`) {
+      [this.shown, this.logAfter, this.logCard.hidden] = [`${id} ${submitted_at}`, 0, true];
+      this.log.replaceChildren();
+    }
+    return Promise.all([why, this.api("series", id), this.api(`logs?after=${this.logAfter}`, id)]);
+  }
+
   async refresh() {
-    const replies = await Promise.all([this.api("explain"), this.api("series"), this.api(`logs?after=${this.logAfter}`)]).catch((error) => {
+    const replies = await this.fetchAll().catch((error) => {
       if (error.status !== 404) throw error;
     });
     this.missing.hidden = !!replies;
