@@ -22,7 +22,9 @@ class Odd(ebbtide.Job):
         block.write("u", [1.0], slice(1), 1)
         time.sleep(0.05)
         return self.ending != "never"
-    def result(self, block, state): return 10**5000
+    def result(self, block, state):
+        block.write("final", [7.0], slice(1), 1)
+        return 10**5000 if self.ending == "big" else None
 """
 
 
@@ -42,6 +44,15 @@ def test_an_integer_of_any_length_is_printed_and_a_misspelt_array_is_not_saved(e
     assert ebbtide("submit", "odd.py:Odd", "--name", "big", "--wait").stdout.strip() == "1" + "0" * 5000
     refused = ebbtide("result", "big", "--array", "v", "--iterations", "0:5", "--save", "v.json", status=1)
     assert "no array called v" in refused.stderr and not (tmp_path / "v.json").exists()
+
+
+def test_arrays_are_the_result_in_json_too_and_iterations_do_not_count_from_the_end(ebbtide, tmp_path):
+    ebbtide("submit", "odd.py:Odd", "-p", "ending=3#b", "--name", "arrays", "--wait")
+    assert "ending='3#b'" in ebbtide("status", "arrays").stdout
+    ebbtide("result", "arrays", "--save", "r.json")
+    assert (tmp_path / "r.json").read_text() == '{"final": [7.0]}\n'
+    for iterations in ("-3:", ":-1"):
+        assert "from the end" in ebbtide("result", "arrays", "--arrays", f"--iterations={iterations}", status=1).stderr
 
 
 def test_ctrl_c_exits_with_130(ebbtide, shared_cluster, tmp_path):

@@ -3,13 +3,18 @@
 import json
 import os
 import signal
+import struct
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
+from ebbtide.base import linux
 from ebbtide.cloud.provider import CloudError
 from ebbtide.cloud.watchdog import GRACE_S, POLL_S, Watchdog
+from ebbtide.cluster.processes import marked
+from ebbtide.protocol.agent_settings import LEASE_FILE, LEASE_FORMAT
 from ebbtide.scheduler.ledger import PURGED_AFTER_S, Ledger
 from ebbtide.scheduler.ledger_records import Sighting, State
 from tests.cloud.test_ec2 import BOOTSTRAP, ec2, opened  # noqa: F401
@@ -143,3 +148,18 @@ def test_a_killed_reaper_still_ends_a_machine_that_never_came_up(start_cluster):
     with cluster.client() as client:
         client.set_pool(spare_machines=1)
     eventually(lambda: any("reaping" in path.read_text() for path in cluster.history.glob("reaper-*")))
+
+
+def test_a_machine_whose_agent_alone_hangs_is_powered_off_when_its_lease_ends(start_cluster):
+    cluster = start_cluster(pool={"spare_machines": 1})
+    (lease,) = eventually(lambda: list(cluster.directory.glob(f"services/cloud/data/machines/*/disk/{LEASE_FILE}")))
+    eventually(lambda: len(note := lease.read_bytes()) and struct.unpack(LEASE_FORMAT, note)[0] > 1)
+    cluster.service("controller-0").kill()
+    command = f"ebbtide.agent\0{lease.parents[1]}/agent.json".encode()
+    processes = [one for one in marked(cluster.name) if command in Path(f"/proc/{one.pid}/cmdline").read_bytes()]
+    (agent,) = [one for one in processes if os.getsid(one.pid) == one.pid]
+    agent.send(signal.SIGSTOP)
+    eventually(lambda: linux.status_fields(agent.pid)[0] == b"T")
+    with open(lease, "r+b") as file:  # as if the agent had noted, before it hung, that its lease was about to end
+        file.write(struct.pack(LEASE_FORMAT, 1 << 40, -GRACE_S))
+    assert agent.wait(40)

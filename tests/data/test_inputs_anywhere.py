@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from ebbtide import JobError
 from ebbtide.job.check import check
 from tests.job.test_shipping import write
 
@@ -58,3 +59,33 @@ def test_on_a_cluster(target, client, tmp_path):
 
 def test_in_check(target):
     assert check(target).ok
+
+
+NAMED = """
+import os
+import ebbtide
+BUNDLE = ["fine/notes.txt"]
+
+class Named(ebbtide.Job):
+    blocks = 1
+
+    def __init__(self, folder, second):
+        self.inputs = [ebbtide.Input("field.npy")]
+        os.chdir(folder)
+        self.inputs.append(ebbtide.Input(second))
+
+    def setup(self, block): return {}
+    def step(self, block, state): return True
+    def result(self, block, state): return [int(one[0]) for one in self.inputs]
+"""
+
+
+def test_a_path_is_never_taken_for_another_file(client, tmp_path):
+    write(tmp_path, {"job.py": NAMED, "fine/notes.txt": "", "fine/run/log": ""})
+    (tmp_path / "latest").symlink_to("fine/run")
+    np.save(tmp_path / "field.npy", [1])
+    np.save(tmp_path / "fine/field.npy", [2])
+    job = client.wait(client.submit(f"{tmp_path}/job.py:Named", {"folder": "fine", "second": "field.npy"}).id, 100)
+    assert client.result(job.id) == [1, 2]
+    with pytest.raises(JobError, match="differ only by a link"):
+        client.submit(f"{tmp_path}/job.py:Named", {"folder": ".", "second": "latest/../field.npy"})

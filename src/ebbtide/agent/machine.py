@@ -349,6 +349,11 @@ class TaskManager:
                 self._forget(name)
         return self._advance(now)
 
+    @property
+    def lease_left_s(self) -> float:
+        """As of the last tick."""
+        return self._lease.ends_at - self._ticked_at
+
     def fail_tasks(self, why: str) -> None:
         """The agent is about to exit, and every task will end with it."""
         for task in self._tasks.values():

@@ -2,9 +2,11 @@
 
 import asyncio
 import logging
+import mmap
 import os
 import pkgutil
 import secrets
+import struct
 import time
 from pathlib import Path
 from typing import Any
@@ -18,7 +20,7 @@ from ebbtide.arithmetic import probes
 from ebbtide.base.history import History
 from ebbtide.base.linux import file_limit
 from ebbtide.job.process import crashes
-from ebbtide.protocol.agent_settings import ENLISTED_FILE, PREEMPTED_FILE, Settings
+from ebbtide.protocol.agent_settings import ENLISTED_FILE, LEASE_FILE, LEASE_FORMAT, PREEMPTED_FILE, Settings
 from ebbtide.protocol.control import HEARTBEAT_S, MachineReport, Orders
 from ebbtide.runtime.core_table import Cores, CoreTable
 from ebbtide.runtime.mesh import AGENT, target_name
@@ -81,6 +83,9 @@ class Agent:
     async def run(self) -> machine.PowerOff:
         (self._directory / "jobs").mkdir(mode=0o700, parents=True, exist_ok=True)
         remove_in_background(*(self._directory / "jobs").iterdir())  # an earlier incarnation's
+        with open(self._directory / LEASE_FILE, "w+b", buffering=0) as file:  # mapped, so that a slow disk is no delay
+            file.write(struct.pack(LEASE_FORMAT, 0, self._machine.lease_left_s))
+            self._lease_note = mmap.mmap(file.fileno(), 0)
         self._loop.set_exception_handler(self._crash)
         try:
             while not self._off.done():
@@ -153,6 +158,7 @@ class Agent:
     def _heartbeat(self) -> None:
         table, positions = self._core_table, self._children.positions()
         self._act(self._machine.tick(time.monotonic(), positions, table.suspended(), table.time_suspended()))
+        struct.pack_into(LEASE_FORMAT, self._lease_note, 0, self._heartbeats + 1, self._machine.lease_left_s)
         self._core_table.review()
         self._children.heartbeat()
         if not self._preempted and (self._directory / PREEMPTED_FILE).exists():

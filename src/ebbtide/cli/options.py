@@ -2,10 +2,12 @@
 
 import ast
 import functools
+import io
 import json
 import math
 import os
 import re
+import tokenize
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -112,12 +114,20 @@ def parse_key_values(ctx: click.Context, param: click.Parameter, pairs: tuple[st
 
 def _literal(text: str) -> Any:
     """Both `false` and `False` must be false: left as text, either would count as true."""
-    for read in (json.loads, ast.literal_eval):
+    for read in (json.loads, _python_literal):
         try:
             return read(text)
         except (ValueError, SyntaxError):
             continue
     return text
+
+
+def _python_literal(text: str) -> Any:
+    """Python would read `3#b` as 3 and a comment."""
+    value = ast.literal_eval(text)
+    if any(token.type == tokenize.COMMENT for token in tokenize.generate_tokens(io.StringIO(text).readline)):
+        raise ValueError(text)
+    return value
 
 
 params_option = click.option(

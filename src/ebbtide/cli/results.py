@@ -142,7 +142,7 @@ def _list_arrays(arrays: dict[str, ArrayInfo]) -> None:
     "--iterations",
     metavar="FIRST:END[:STEP]",
     callback=_iterations,
-    help="Only these iterations' outputs or arrays, as in a Python slice; or one iteration.",
+    help="Only these iterations' outputs or arrays, from FIRST to before END; or one iteration.",
 )
 @click.option("--save", type=OutFile(), help="Write it to a .npy, .npz, .h5 or .json file.")
 @click.option(
@@ -203,7 +203,10 @@ def result(
         elif block is not None:
             _show(client.state(job, block), save, as_json)
         else:
-            _show(value := client.result(job), save, as_json)
+            if (value := client.result(job)) is None and save:
+                end = client.job(job).iteration
+                value = {name: client.array(job, name, end) for name in client.arrays(job, end)} or None
+            _show(value, save, as_json)
             if value is None:
                 _remark_on_arrays(client, job)
             remark_on_files(client, job)

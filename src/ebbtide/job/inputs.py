@@ -34,7 +34,8 @@ class Opened(NamedTuple):
 class Source(Protocol):
     """Opens inputs: from files on the user's computer, or from the store on a machine."""
 
-    def open(self, path: str, dataset: str | None) -> Opened: ...
+    def open(self, path: str, dataset: str | None, cwd: str) -> Opened:
+        """`cwd` is the job's working directory when it named the path."""
 
 
 class InputFile(Struct, frozen=True):
@@ -64,6 +65,11 @@ class Input:
         return np.asarray(self[...], dtype)
 
 
+def anchored(path: str, cwd: str, home: Path) -> str:
+    """A relative path is made absolute if the job has left its own folder, `home`."""
+    return path if os.path.realpath(cwd) == os.path.realpath(home) else os.path.join(cwd, path)
+
+
 def portable_names(path: str, home: Path, mark: str = _HERE) -> list[str]:
     """Names for the path, of which one is the same wherever the job runs. `home` is the folder of the job's file.
 
@@ -82,15 +88,21 @@ class LocalFiles:
     def __init__(self, folders: Sequence[Path] = (Path(),)) -> None:
         self._folders = folders
         self.opened: dict[InputFile, None] = {}
+        self._named: dict[str, Path] = {}
 
-    def open(self, path: str, dataset: str | None) -> Opened:
+    def open(self, path: str, dataset: str | None, cwd: str) -> Opened:
+        path = anchored(path, cwd, self._folders[0])
         places = [folder / path for folder in self._folders]
         file = next((place.absolute() for place in places if place.is_file()), None)
         if file is None:
             raise JobError(f"there is no input file {' or '.join(dict.fromkeys(map(os.path.abspath, places)))}")
         with open_array(file, dataset) as array:
             shape, dtype = tuple(array.shape), array.dtype
-        self.opened[InputFile(str(file), dataset, tuple(portable_names(path, self._folders[0])))] = None
+        names = portable_names(path, self._folders[0])
+        for name in names:
+            if not (other := self._named.setdefault(name, file)).samefile(file):
+                raise JobError(f"the inputs {other} and {file} differ only by a link; give the real path of one")
+        self.opened[InputFile(str(file), dataset, tuple(names))] = None
         return Opened(shape, dtype, partial(_read_file, file, dataset))
 
 
@@ -101,9 +113,10 @@ class FilesBesideOriginal(LocalFiles):
         super().__init__(folders)
         self._home, self._paths = home, {name: one.path for one in known for name in one.names}
 
-    def open(self, path: str, dataset: str | None) -> Opened:
-        names = portable_names(path, self._home)
-        return super().open(next((self._paths[name] for name in names if name in self._paths), path), dataset)
+    def open(self, path: str, dataset: str | None, cwd: str) -> Opened:
+        path = anchored(path, cwd, self._home)
+        known = (self._paths[name] for name in portable_names(path, self._home) if name in self._paths)
+        return super().open(next(known, path), dataset, str(self._folders[0]))
 
 
 @contextmanager
@@ -159,8 +172,8 @@ def read_box(array: Any, box: Box) -> NDArray[Any]:
 class _Reader:
     """Reads an input. A copy of it in another process, made by a fork or by pickling, asks the job's own process."""
 
-    def __init__(self, path: str, dataset: str | None, read: Callable[[Box], NDArray[Any]] | None = None) -> None:
-        self._input, self._read, self._pid = (path, dataset), read, os.getpid()
+    def __init__(self, named: tuple[str, str | None, str], read: Callable[[Box], NDArray[Any]] | None = None) -> None:
+        self._input, self._read, self._pid = named, read, os.getpid()
 
     def __call__(self, box: Box) -> NDArray[Any]:
         if self._read and self._pid == os.getpid():
@@ -169,7 +182,7 @@ class _Reader:
         return array
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _Reader, self._input
+        return _Reader, (self._input,)
 
 
 _source: tuple[Source, int] | None = None  # with the process that uses it
@@ -180,8 +193,8 @@ def use_source(source: Source, relayed: bool = True) -> None:
     global _source
     _source = source, os.getpid()
 
-    def answer(path: str, dataset: str | None, box: Box | None) -> Any:
-        opened = source.open(path, dataset)
+    def answer(path: str, dataset: str | None, cwd: str, box: Box | None) -> Any:
+        opened = source.open(path, dataset, cwd)
         return opened[:2] if box is None else opened.read(box)
 
     if relayed:
@@ -189,11 +202,12 @@ def use_source(source: Source, relayed: bool = True) -> None:
 
 
 def _open(path: str, dataset: str | None) -> Opened:
+    named = path, dataset, os.getcwd()
     if _source and _source[1] == os.getpid():
-        shape, dtype, read = _source[0].open(path, dataset)
-        return Opened(shape, dtype, _Reader(path, dataset, read))
+        shape, dtype, read = _source[0].open(*named)
+        return Opened(shape, dtype, _Reader(named, read))
     if input_relay.is_served():
         with suppress(JobError):  # it is no input of the job's, but may be a file that the job has written
-            shape, dtype = input_relay.ask(path, dataset, None)
-            return Opened(shape, dtype, _Reader(path, dataset))
-    return LocalFiles().open(path, dataset)
+            shape, dtype = input_relay.ask(*named, None)
+            return Opened(shape, dtype, _Reader(named))
+    return LocalFiles().open(*named)

@@ -14,6 +14,8 @@ from ebbtide.job import values
 from ebbtide.job.api import JobError
 from ebbtide.job.spec import JobSpec
 
+_RULE = "`params` may hold numbers, text, bytes, booleans, lists, tuples and tables"
+
 
 def pack(params: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, bytes]]:
     """The `params` and `exact_params` of a spec. Raises JobError, naming a parameter that would arrive changed."""
@@ -21,11 +23,11 @@ def pack(params: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, bytes]]:
     for key, value in params.items():
         if type(key) is not str:
             raise JobError(f"the name of a parameter must be text, not {key!r}")
-        encoded = values.dumps(value, f"the parameter {key}")
         try:
-            shown[key] = _as_json(value)
-        except (TypeError, msgspec.MsgspecError) as error:
-            raise JobError(f"the parameter {key} may hold numbers, text, booleans, lists and tables: {error}") from None
+            encoded, shown[key] = values.dumps(value, "it"), _as_json(value)
+        except (JobError, TypeError, msgspec.MsgspecError) as error:
+            why = str(error).partition(", which cannot be sent")[0]  # what follows is advice for a state
+            raise JobError(f"{_RULE}, and the parameter {key} would not arrive as it is: {why}") from None
         if values.dumps(shown[key]) != encoded:
             exact[key] = encoded
     return shown, exact

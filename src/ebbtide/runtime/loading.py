@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from ebbtide.arithmetic.libraries import imports
 from ebbtide.job import params
 from ebbtide.job.api import JobError
-from ebbtide.job.inputs import Opened, portable_names, use_source
+from ebbtide.job.inputs import Opened, anchored, portable_names, use_source
 from ebbtide.job.loading.program import Program
 from ebbtide.job.mpi_guard import refuse_mpi
 from ebbtide.job.numerics import build_dtype
@@ -49,8 +49,11 @@ class StoredInputs:
         self.by_name = {(name, one.dataset): one for one in read_bundle_index(folder).inputs for name in one.names}
         self._trouble: str | None = None
 
-    def open(self, path: str, dataset: str | None) -> Opened:
-        names = [*portable_names(path, self._home), *portable_names(path, self._folder, _TOP)]
+    def open(self, path: str, dataset: str | None, cwd: str) -> Opened:
+        names = [
+            *portable_names(anchored(path, cwd, self._home), self._home),
+            *portable_names(path, self._folder, _TOP),
+        ]
         stored = next((self.by_name[name, dataset] for name in names if (name, dataset) in self.by_name), None)
         if stored is None:
             raise JobError(

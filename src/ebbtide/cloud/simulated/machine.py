@@ -17,6 +17,7 @@ from ebbtide.base import linux
 from ebbtide.base.history import DIRECTORY_VARIABLE
 from ebbtide.cloud.simulated import cable, slowdown
 from ebbtide.cloud.simulated import messages as m
+from ebbtide.cloud.watchdog import until_lease_expires
 from ebbtide.job.process.environment import ENVIRONMENT
 from ebbtide.protocol.agent_settings import ENLISTED_FILE, PREEMPTED_FILE
 from ebbtide.protocol.agent_settings import Settings as AgentSettings
@@ -61,8 +62,10 @@ class SimulatedMachine:
             if self._why_off:
                 self._signal(signal.SIGKILL)
             watching = asyncio.create_task(self._watch(agent.pid, on_change))
+            watchdog = asyncio.create_task(self._end_with_lease())
             status = await agent.wait()
             watching.cancel()
+            watchdog.cancel()
             self.cut_power("powered off" if status == 0 else f"its agent ended with status {status}")
             self._group = None
             self._site.tell_killer(f"-{agent.pid}")
@@ -70,6 +73,10 @@ class SimulatedMachine:
             self.cut_power(f"it could not start: {error}")
         await asyncio.to_thread(shutil.rmtree, self._home, ignore_errors=True)
         return str(self._why_off)
+
+    async def _end_with_lease(self) -> None:
+        await until_lease_expires(self._disk)
+        self.cut_power("its lease ran out while its agent stood still")
 
     async def _watch(self, agent: int, on_change: Callable[[], None]) -> None:
         """Observes the machine from outside, as a hypervisor would."""
