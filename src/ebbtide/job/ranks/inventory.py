@@ -11,7 +11,7 @@ import os
 import sys
 import weakref
 from collections import Counter, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from operator import is_
@@ -22,14 +22,16 @@ from typing import Any
 import numpy as np
 from xxhash import xxh3_128_digest
 
-from ebbtide.job.ranks import native, objects, resources, sharing, temporary
+from ebbtide.job.ranks import native, objects, resources, sharing, sources, temporary
+from ebbtide.job.ranks.context import memory_at
 from ebbtide.job.ranks.objects import SMALL_BYTES, Array, Fingerprint, Kind
 
 CACHE, CONSTANT = "block.cache", "block.constant"
 LONG = 256  # a list, dict, set or tuple with more items is compared and saved as a whole
-SCALARS = frozenset({type(None), bool, int, float, str})
+SCALARS = objects.SCALARS
 _FOLLOWED = (np.ndarray, bytearray, io.TextIOWrapper, io.BufferedReader, io.BufferedWriter)
 _BULK = (list, dict, set, tuple, frozenset)
+_CHANGEABLE = (list, dict, set)
 _MOST_FIELDS = 8  # a longer collection of numbers is taken for data, and not for a record that may hold a descriptor
 _LEAST_UNIQUE_INT = 257  # Python has one object for each smaller one, so its identity says nothing
 
@@ -62,6 +64,8 @@ class Item:
     changed: dict[Any, Any] = field(default_factory=dict)  # by label: the first value if that was a scalar, or `...`
     members: list[Any] | None = None  # of a long collection, as they first were; None once they have changed
     first_contents: bytes = b""  # a hash of `resources.contents_of` a handle
+    inner: list[Any] = field(default_factory=list)  # `inner_parts` of a long collection, as they first were
+    probe: bytes | None = None  # `memos.probe_of` an object that cannot be saved, once that is known
 
     @property
     def can_be_rebuilt(self) -> bool:
@@ -92,6 +96,29 @@ def members_of(collection: Any) -> list[Any]:
     return [*collection, *collection.values()] if type(collection) is dict else list(collection)
 
 
+def inner_parts(collection: Any) -> list[Any]:
+    """All that a collection of plain data holds, at any depth, and that can change in place."""
+    found: list[Any] = []
+    seen = {id(collection): collection}
+    for holder in (holders := [collection]):  # which grows meanwhile
+        if not SCALARS.issuperset(map(type, members := members_of(holder))):
+            found += [one for one in members if type(one) in _CHANGEABLE or objects.has_memory(one)]
+            holders += [seen.setdefault(id(one), one) for one in members if type(one) in _BULK and id(one) not in seen]
+    return found
+
+
+def data_checksum_of(collection: Any) -> bytes | None:
+    """None unless it holds nothing but plain data. Arrays in it are listed, since other variables may be their views."""
+    checksum = checksum_of(collection)
+    return None if not checksum or any(map(objects.has_memory, inner_parts(collection))) else checksum
+
+
+def has_same_parts(item: Item) -> bool:
+    """Equal contents are not enough, since a variable may hold one of the parts."""
+    now = inner_parts(item.obj) if item.inner else []
+    return len(now) == len(item.inner) and all(map(is_, now, item.inner))
+
+
 def checksum_of(obj: Any) -> bytes | None:
     """A hash of an array's memory, or of a value that has only Python's own types in it."""
     if isinstance(obj, np.ndarray):
@@ -108,7 +135,20 @@ def is_unchanged(item: Item) -> bool:
         return False
     if all(map(is_, members, item.members)) and (item.checksum is None or SCALARS.issuperset(map(type, members))):
         return True
-    return item.checksum is not None and checksum_of(item.obj) == item.checksum
+    return item.checksum is not None and checksum_of(item.obj) == item.checksum and has_same_parts(item)
+
+
+def note_members(item: Item) -> None:
+    """Takes the present contents of a long collection for its first."""
+    item.members, item.checksum = members_of(item.obj), data_checksum_of(item.obj)
+    item.inner = inner_parts(item.obj) if item.checksum else []
+
+
+def _pointers_in(obj: Any) -> dict[int, int]:
+    """Those in an instance of an extension type, by word, other than to the objects that it is known to hold."""
+    words = memory_at(id(obj), type(obj).__basicsize__ & -8).cast("Q")
+    held = {id(type(obj)), *map(id, gc.get_referents(obj))}
+    return {at: word for at, word in enumerate(words) if at > 1 and word not in held and native.is_pointer(word)}
 
 
 class Inventory:
@@ -121,6 +161,11 @@ class Inventory:
         self.own = own
         self.items: dict[int, Item] = {}
         self.by_path: dict[str, Item] = {}
+        self.by_former_path: dict[str, Item] = {}  # up to format 2, the last of the objects at one path took it
+        self._path_uses: Counter[str] = Counter()
+        self.native_spans: Callable[[], dict[Any, tuple[int, int]]] = dict  # of the native memory that travels, by name
+        self.has_long_chains = False  # of objects that hooks have made, too long to pickle by recursion
+        self._can_get_descriptors = True
         self.descriptors: set[int] = set()  # that the build has opened
         self.pointers: dict[str, int] = {}  # the addresses that it has left in variables, by path
         self.numbers: dict[str, tuple[int, bool]] = {}  # each int that it has made, and whether `_is_local`, by path
@@ -151,26 +196,42 @@ class Inventory:
     def add(self, roots: Iterable[tuple[str, Any]], reproducible: bool = False) -> list[Item]:
         """Lists all that these objects lead to, nearest first. Returns the new items."""
         queue, new = deque(roots), []
+        if not queue:
+            return []
+        self._can_get_descriptors = sources.can_get_descriptors(self.own.values())
         while queue:
             path, obj = queue.popleft()
             if id(obj) not in self.items and (kind := self._kind_of(obj, path)):
                 if kind is Kind.ARRAY:
                     queue += self._numbered(path, objects.parts(obj))
                     obj = objects.root_of(obj)
-                if kind is Kind.TUPLE and not (is_long(obj) and checksum_of(obj)):
+                if kind is Kind.TUPLE and not (is_long(obj) and data_checksum_of(obj)):
                     queue += self._numbered(path, list(obj) if isinstance(obj, tuple) else objects.parts(obj))
                 elif id(obj) not in self.items and (kind is not Kind.ARRAY or objects.is_flat(obj)):
-                    item = self.items[id(obj)] = self.by_path[path] = Item(obj, path, kind, reproducible)
-                    queue += self._look_into(item)
+                    item = Item(obj, self._unique(path), kind, reproducible)
+                    self.items[id(obj)] = self.by_path[item.path] = self.by_former_path[path] = item
+                    queue += self._look_into(item, path)
                     new.append(item)
+        is_evidence = not sources.seeds_from_clock(self.own.values())
         for item in new:
             if item.kind is Kind.OTHER:
                 item.checksum = Fingerprint(item.obj, self.own, self.name_of).digest
-            if item.checksum:
+            if item.checksum and is_evidence:
                 _builds[item.path, item.checksum] += 1
                 if item.kind is Kind.ARRAY and _builds[item.path, item.checksum] > 1 and not reproducible:
                     sharing.share_pages(item.obj, item.checksum)
         return new
+
+    def _unique(self, path: str) -> str:
+        """A module and an attribute of its package have one path, as have the old and the new value of a variable."""
+        self._path_uses[path] += 1
+        return path if self._path_uses[path] == 1 else self._unique(f"{path}~{self._path_uses[path]}")
+
+    def forget(self, item: Item) -> None:
+        """The block no longer refers to the object."""
+        self.by_former_path.clear()  # it has been saved, so no older format will be restored over it
+        del self.items[id(item.obj)]
+        self.by_path.pop(item.path, None)
 
     def snapshot(self) -> list[tuple[Item, dict[Any, Any]]]:
         return [(item, objects.entries(item.obj)) for item in self.items.values() if item.first is not None]
@@ -179,8 +240,8 @@ class Inventory:
         """Counts what has been assigned since the snapshot as a part of the build."""
         for item, before in snapshot:
             now = objects.entries(item.obj)
-            assigned = {label: value for label, value in now.items() if before.get(label, ...) is not value}
-            self.add(list(self._note_entries(item, assigned)))
+            assigned = {label: value for label, value in now.items() if label not in before or before[label] is not value}
+            self.add(list(self._note_entries(item, item.path, assigned)))
 
     def _kind_of(self, obj: Any, path: str) -> Kind | None:
         """None for an object that needs no item."""
@@ -189,6 +250,8 @@ class Inventory:
             return None if kind is Kind.GLOBAL else kind
         if type(obj) is resources.Descriptor:
             return Kind.HANDLE
+        if objects.has_memory(obj):  # a record, which is a view
+            return Kind.ARRAY
         if type(obj) is int:
             self.numbers[path] = obj, (is_local := self._is_local(obj))
             if is_local and obj >= _LEAST_UNIQUE_INT:
@@ -201,16 +264,17 @@ class Inventory:
             return Kind.ATOM
         return None
 
-    def _is_local(self, value: Any) -> bool:
+    def _is_local(self, value: Any, is_no_descriptor: bool = False) -> bool:
         """Whether it seems to name something of this process: a descriptor, the process itself, or memory.
 
         Any number can be equal to one of those by chance. So its value is saved all the same, and is replaced only if
         the next build's number in that place is local too.
         """
+        descriptors = () if is_no_descriptor else self.descriptors
         if type(value) is tuple:
             fields = value[:_MOST_FIELDS]
-            return any(type(one) is int and one < _LEAST_UNIQUE_INT and one in self.descriptors for one in fields)
-        return type(value) is int and (value in self.descriptors or value == os.getpid() or native.is_pointer(value))
+            return any(type(one) is int and one < _LEAST_UNIQUE_INT and one in descriptors for one in fields)
+        return type(value) is int and (value in descriptors or value == os.getpid() or native.is_pointer(value))
 
     def _is_table_of_data(self, obj: Any, entries: dict[Any, Any]) -> bool:
         """Whether it is a collection of many numbers, so that some of them would equal a descriptor in most builds."""
@@ -220,16 +284,16 @@ class Inventory:
         has_named_fields = isinstance(obj, dict) and len(numbers) < len(entries)
         return len(numbers) > _MOST_FIELDS and not has_named_fields and not all(map(self._is_local, numbers))
 
-    def _look_into(self, item: Item) -> Iterable[tuple[str, Any]]:
-        """Notes the item's first contents, and returns the objects that it holds."""
-        obj, path = item.obj, item.path
+    def _look_into(self, item: Item, path: str) -> Iterable[tuple[str, Any]]:
+        """Notes the item's first contents, and returns the objects that it holds. It was reached by `path`."""
+        obj = item.obj
         if item.kind is Kind.ARRAY:
             if path.startswith(CONSTANT) or id(obj) in objects.shared or resources.is_external(obj):
                 item.kind = Kind.HANDLE
             elif not is_scratch(obj):
                 item.checksum = checksum_of(obj)
         elif item.kind in (Kind.ATOM, Kind.TUPLE):
-            item.checksum = checksum_of(obj)
+            item.checksum, item.inner = checksum_of(obj), inner_parts(obj) if item.kind is Kind.TUPLE else []
         elif item.kind is Kind.HANDLE and resources.has_contents(obj, self.own):
             item.first_contents = Fingerprint([resources.contents_of(obj)], self.own).digest
         elif item.kind is Kind.HANDLE and type(obj).__module__ == "tempfile":
@@ -237,28 +301,33 @@ class Inventory:
         elif item.kind is Kind.OTHER or objects.wraps_others(obj):
             if type(obj).__name__ == "_CDataBase":  # a pointer or a number, from cffi
                 self.pointers[path] = int(sys.modules["_cffi_backend"].FFI().cast("uintptr_t", obj))
+            elif (home := self.own.get(type(obj).__module__)) and objects.is_compiled(home):
+                self.pointers |= {f"{path}->{at}": one for at, one in _pointers_in(obj).items()}
             return self._numbered(path, self.own_things_in(obj))
         elif item.kind is Kind.MUTABLE and is_long(obj):
-            item.members, item.checksum = members_of(obj), checksum_of(obj)
-            return self._numbered(path, [] if item.checksum else item.members)
+            note_members(item)
+            return self._numbered(path, [] if item.checksum else members_of(obj))
         elif item.kind is Kind.MUTABLE:
             item.first = {}
             others = objects.parts(obj) if isinstance(obj, type | FunctionType) else [type(obj)]
-            held = [*self._note_entries(item, objects.entries(obj)), *self._numbered(path, others)]
+            held = [*self._note_entries(item, path, objects.entries(obj)), *self._numbered(path, others)]
             if path.startswith(CONSTANT):
                 item.kind, item.first = Kind.HANDLE, None
             return held
         return ()
 
-    def _note_entries(self, item: Item, entries: dict[Any, Any]) -> Iterator[tuple[str, Any]]:
+    def _note_entries(self, item: Item, holder: str, entries: dict[Any, Any]) -> Iterator[tuple[str, Any]]:
         assert item.first is not None
         item.first |= entries
         is_c_data, is_table = objects.is_c_data(item.obj), self._is_table_of_data(item.obj, entries)
+        # The user's own objects hold no descriptor unless the user's code can come by one.
+        is_users = isinstance(item.obj, ModuleType | type) or type(item.obj).__module__ in (*self.own, "builtins")
+        has_only_data = is_users and not self._can_get_descriptors
         for place, (label, value) in enumerate(entries.items()):
-            path = path_of(item.path, label, place)
+            path = path_of(holder, label, place)
             is_code = issubclass(type(value), type | FunctionType | ModuleType)
             is_global = type(value) not in SCALARS and objects.global_name(value, self.own)
-            if is_code or is_global or is_c_data or (not is_table and self._is_local(value)):
+            if is_code or is_global or is_c_data or (not is_table and self._is_local(value, has_only_data)):
                 item.kept.add(label)
             yield path, value
             if type(label) is tuple and label and type(label[0]) not in SCALARS:

@@ -18,6 +18,7 @@ from xxhash import xxh3_128
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks import objects, sharing
 from ebbtide.job.ranks.context import process
+from ebbtide.job.ranks.keys import Key
 from ebbtide.job.ranks.objects import Fingerprint, Kind
 
 SLOW_S = 0.05
@@ -35,7 +36,7 @@ class Recomputable:
     __slots__ = ("checksum", "probe", "value")
 
     def __init__(self, value: Any, checksum: bytes) -> None:
-        self.value, self.checksum, self.probe = value, checksum, _probe(value) if checksum else b""
+        self.value, self.checksum, self.probe = value, checksum, probe_of(value) + _data_in(value) if checksum else b""
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Recomputable, (self.value, b"")
@@ -44,7 +45,7 @@ class Recomputable:
         return Fingerprint(self.value, own).digest == self.checksum
 
 
-def _probe(value: Any) -> bytes:
+def probe_of(value: Any) -> bytes:
     """A hash of what each sparse factorisation in the value gives for one right-hand side."""
     solutions = xxh3_128()
 
@@ -58,12 +59,34 @@ def _probe(value: Any) -> bytes:
     return solutions.digest()
 
 
+def _data_in(value: Any) -> bytes:
+    """A hash of the parts of the value that could be saved, which is the same in any process."""
+
+    def stand_in(obj: Any) -> str | None:
+        if type(obj) is str:  # a new string each time, since a pickle tells equal strings from identical ones
+            return f"<{'' if '/' in obj else obj}>"
+        kind = objects.kind_of(obj, process.current.modules)
+        return "unsaved" if kind is Kind.HANDLE or (kind is Kind.OTHER and not objects.reduce(obj)) else None
+
+    return Fingerprint([value], process.current.modules, stand_in).digest
+
+
 class Memo:
     """A table whose entries are a tuple of the value, a Recomputable, or its probe. Its oldest entry comes first."""
 
     def __init__(self) -> None:
         self.memo: dict[Any, Any] = {}
         self.memo_hits = self.memo_misses = 0
+
+    def upgrade_keys(self) -> None:
+        """For a table that was saved in format 2 or earlier."""
+        self.memo = {_key(key[0], {}, False) if len(key) == 1 else key: entry for key, entry in self.memo.items()}
+
+
+def _key(args: tuple[Any, ...], kwargs: dict[str, Any], typed: bool) -> tuple[Any, ...]:
+    """As in Python's own tables, a lone int or string is kept apart from equal values of other types."""
+    typed = typed or (len(args) == 1 and not kwargs and type(args[0]) in (int, str))
+    return (args, *kwargs.items(), *(map(type, (*args, *kwargs.values())) if typed else ()))
 
 
 def _wrap(function: Any, maxsize: int | None, typed: bool, info: Any) -> Any:
@@ -77,15 +100,15 @@ def memoize(function: Callable[..., Any], maxsize: int | None, typed: bool) -> A
     table = Memo()
 
     def wrapper(*args: Any, **kwargs: Any) -> Any:
-        key = (args, *kwargs.items(), *(map(type, (*args, *kwargs.values())) if typed else ()))
+        key = _key(args, kwargs, typed)
         entry = table.memo.get(key)
         if entry is None or type(entry) is bytes:
             table.memo_misses += 1
             probe, entry = entry, _compute(function, args, kwargs)
-            if probe and type(entry) is Recomputable and entry.probe != probe:
+            if probe and type(entry) is Recomputable and not entry.probe.startswith(probe):
                 raise objects.LostError(
-                    f"{function.__qualname__} is memoised, and gave another factorisation when it was computed again "
-                    "after a move or a restore. Keep a copy of the matrix that it factorises, and let it read that"
+                    f"{function.__qualname__} is memoised, and gave another factorisation or value when it was "
+                    "computed again after a move or a restore. Keep a copy of what it is made from, and let it read that"
                 )
             table.memo[key] = entry
             if maxsize is not None and len(table.memo) > maxsize:
@@ -106,33 +129,42 @@ def memoize(function: Callable[..., Any], maxsize: int | None, typed: bool) -> A
 def _compute(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
     own = process.current.modules
     key = None if function.__code__ in _quick else _key_if_pure(function, (args, kwargs))
-    if key in sharing.results:
-        return (copy.deepcopy(sharing.results[key]),)
+    if key and key.exact in sharing.results:
+        return (copy.deepcopy(sharing.results[key.exact]),)
     began = time.perf_counter()
     value = function(*args, **kwargs)
     slow = time.perf_counter() - began > SLOW_S
     if objects.kind_of(value, own) not in (Kind.ATOM, Kind.ARRAY) and not (checksum := Fingerprint(value, own)).savable:
         _quick.add(function.__code__)
         return Recomputable(value, checksum.digest)
-    if key and slow and _is_data(value) and key == _key_if_pure(function, (args, kwargs)):  # it has changed no global
-        sharing.results[key] = copy.deepcopy(value)
+    after = key and slow and _key_if_pure(function, (args, kwargs))  # it may have changed a global
+    if key and after and after.exact == key.exact and _copies_alike(value, after.ids()):
+        sharing.results[key.exact] = copy.deepcopy(value)
     else:
         _quick.add(function.__code__)
     return (value,)
 
 
-def _is_data(value: Any) -> bool:
-    if type(value) in (tuple, list, dict):
-        return all(map(_is_data, value.items() if type(value) is dict else value))
-    return objects.kind_of(value, ()) in (Kind.ATOM, Kind.ARRAY)
+def _copies_alike(value: Any, taken: set[int]) -> bool:
+    """Whether a copy would have the same layout, and share as little memory. `taken` has the ids of other objects."""
+    cls = type(value)
+    if cls is tuple:
+        return all(_copies_alike(one, taken) for one in value)
+    if cls not in (list, dict, np.ndarray):
+        return cls.__module__ in ("builtins", "numpy") and cls is not np.void and not objects.can_change(value)
+    if (owner := id(objects.root_of(value) if cls is np.ndarray else value)) in taken:
+        return False
+    taken.add(owner)
+    if cls is np.ndarray:
+        return bool(value.flags.forc and value.flags.writeable and not value.dtype.hasobject)
+    return all(_copies_alike(one, taken) for one in (value.items() if cls is dict else value))
 
 
-def _key_if_pure(function: Any, arguments: Any) -> Any:
-    inputs = sharing.Inputs(function, process.current.modules)
-    pure = all(name.partition(".")[0] in _PURE_PACKAGES and "random" not in name for name in inputs.packages)
-    if not pure or not inputs.digest or any(map(_IMPURE_NAMES.fullmatch, inputs.names)) or not _is_data(arguments):
-        return None
-    return inputs.digest, Fingerprint(arguments, ()).digest
+def _key_if_pure(function: Any, arguments: Any) -> Key | None:
+    process.current.capture()  # or the modules that the build has just imported would pass for libraries
+    key = Key([function, arguments], process.current.modules)
+    pure = all(name.partition(".")[0] in _PURE_PACKAGES and "random" not in name for name in key.packages)
+    return key if pure and key.exact and not any(map(_IMPURE_NAMES.fullmatch, key.names)) else None
 
 
 def replace_lru_cache() -> None:

@@ -1,16 +1,19 @@
 """Sorts the objects that a block can reach by how they are saved, and reads and writes those that change in place."""
 
 import array
+import builtins
 import copyreg
 import ctypes
+import dis
 import enum
 import gc
 import io
 import mmap
+import operator
 import pickle
 import random
 import sys
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Container
 from contextlib import suppress
 from functools import lru_cache
@@ -34,6 +37,7 @@ from xxhash import xxh3_128, xxh3_128_digest
 
 from ebbtide.job.api import Group, Request
 from ebbtide.job.inputs import Input
+from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks.context import memory_at
 from ebbtide.job.ranks.losses import Lost as Lost  # saved variables name it here
 from ebbtide.job.ranks.losses import LostError as LostError
@@ -55,6 +59,9 @@ Array = NDArray[Any]
 CTYPES: Any = ctypes.Array.__mro__[1]  # the base class of all ctypes data
 _CFFI_DATA = "__CDataOwn"
 SMALL_BYTES = 4096
+SCALARS = frozenset({type(None), bool, int, float, str})
+GLOBAL = "__globals__."  # begins the label of a global that counts as an entry of its function
+SEED = ("seed",)  # the label of a bit generator's `SeedSequence`
 _ATOMS = (type(None), int, float, complex, str, bytes, range, np.generic, np.dtype, PurePath, CodeType, enum.Enum)
 _GENERATORS = (random.Random, np.random.RandomState, np.random.BitGenerator)
 _MEMORY_FILES = (io.StringIO, io.BytesIO)  # are written in place, since a CSV writer or a log handler may hold one
@@ -66,6 +73,11 @@ _HANDLE_PACKAGES = frozenset(
     "subprocess tempfile threading tqdm weakref cffi".split()
 )
 _HEAP_TYPE, _IMMUTABLE_TYPE = 1 << 9, 1 << 8
+# Classes that cannot be saved, and whose instances no use changes, or whose changes other modules carry.
+_STATELESS = frozenset(
+    "CField CThunkObject CType ContextVar FFI Lib PyCapsule StgDict Struct SuperLU _CDataBase _CTypeDescr _abc_data "  # noqa: SIM905
+    "fortran".split()
+)
 _SAVING_METHODS = ("__reduce__", "__reduce_ex__", "__getstate__")
 
 shared: dict[int, Any] = {}  # by id: the values of `ebbtide.once`, which no block owns
@@ -78,6 +90,7 @@ def is_plain(cls: Any) -> bool:
     return cls is SimpleNamespace or all(
         base.__flags__ & (_HEAP_TYPE | _IMMUTABLE_TYPE) == _HEAP_TYPE
         and type(vars(base).get("__new__")) is not BuiltinMethodType
+        and base.__basicsize__ <= object.__basicsize__ + 8 * (2 + len(copyreg._slotnames(base)))  # type: ignore[attr-defined]
         for base in cls.__mro__[:-1]
         if base.__module__ != "typing"
     )
@@ -112,9 +125,10 @@ def kind_of(obj: Any, own: Container[str]) -> Kind:
     if cls is Lost:
         return Kind.HANDLE
     if issubclass(cls, ModuleType):
-        return Kind.MUTABLE if obj.__name__ in own and not is_compiled(obj) else Kind.GLOBAL
+        return Kind.MUTABLE if (obj.__name__ in own or is_loose(obj)) and not is_compiled(obj) else Kind.GLOBAL
     if issubclass(cls, type):
-        editable = obj.__module__ in own and not obj.__flags__ & _IMMUTABLE_TYPE
+        is_loose_class = (obj.__module__ == "builtins" or obj.__module__ not in sys.modules) and is_plain(obj)
+        editable = (obj.__module__ in own or is_loose_class) and not obj.__flags__ & _IMMUTABLE_TYPE
         return Kind.MUTABLE if editable else Kind.GLOBAL if global_name(obj, own) else Kind.HANDLE
     if cls is FunctionType:
         return Kind.GLOBAL if global_name(obj, own) else Kind.MUTABLE
@@ -126,12 +140,52 @@ def kind_of(obj: Any, own: Container[str]) -> Kind:
     )
 
 
+def is_loose(module: ModuleType) -> bool:
+    """Whether the job has made the module itself, or loaded it by its path, so that no import would find it."""
+    if type(module) is not ModuleType or sys.modules.get(module.__name__) is module:
+        return False
+    file = vars(module).get("__file__")
+    return is_users_file(file) if isinstance(file, str) else vars(module).get("__spec__") is None
+
+
+def has_loose_globals(function: FunctionType) -> bool:
+    """Whether they belong to no module that an import would find, as after `exec`."""
+    space = function.__globals__
+    return getattr(sys.modules.get(str(space.get("__name__"))), "__dict__", None) is not space and (
+        not isinstance(file := space.get("__file__"), str) or is_users_file(file)
+    )
+
+
+def is_users_class(cls: type) -> bool:
+    file = getattr(sys.modules.get(cls.__module__), "__dict__", {}).get("__file__")
+    return is_users_file(file) if isinstance(file, str) else cls.__module__ == "__main__"
+
+
+def operands(code: CodeType, *operations: str) -> set[str]:
+    """Those of these bytecode operations, in the code and in the functions that it defines."""
+    found = {one.argval for one in dis.get_instructions(code) if one.opname in operations}
+    return found.union(*(operands(one, *operations) for one in code.co_consts if isinstance(one, CodeType)))
+
+
+@lru_cache(maxsize=4096)
+def _globals_in(code: CodeType) -> list[str]:
+    return sorted(operands(code, "LOAD_GLOBAL", "STORE_GLOBAL", "LOAD_NAME"))
+
+
+def can_change(value: Any) -> bool:
+    if type(value) in (tuple, frozenset):
+        return any(map(can_change, value))
+    return type(value) not in SCALARS and not issubclass(type(value), _ATOMS)
+
+
 def is_compiled(module: ModuleType) -> bool:
     return str(getattr(module, "__dict__", {}).get("__file__")).endswith(".so")
 
 
 def global_name(obj: Any, own: Container[str]) -> tuple[str, str] | None:
     """The library module that has this very object as a global, and its name there."""
+    if obj is vars(builtins):
+        return "builtins", "__dict__"
     named = isinstance(obj, type | FunctionType | BuiltinMethodType | np.ufunc) or (callable(obj) and _has_name(obj))
     home = getattr(obj, "__module__", None) if named else type(obj).__module__
     is_data = home == "builtins" and not named and obj is not ... and obj is not NotImplemented  # the job's, if there
@@ -151,8 +205,9 @@ def _has_name(obj: Any) -> bool:
 
 
 def wraps_others(handle: Any) -> bool:
-    """Whether a HANDLE holds objects that must be saved: a callback's function, or the file of a CSV reader."""
-    return isinstance(handle, ctypes._CFuncPtr) or type(handle).__module__ == "_csv"  # type: ignore[attr-defined]
+    """Whether a HANDLE holds objects that must be saved: the function of a callback or a ufunc, or a CSV file."""
+    cls = type(handle)
+    return issubclass(cls, ctypes._CFuncPtr) or cls.__module__.startswith(("_csv", "numba.np.ufunc."))  # type: ignore[attr-defined]
 
 
 def root_of(view: Array) -> Array:
@@ -174,14 +229,25 @@ def is_flat(root: Array) -> bool:
 
 def view_of(root: Array, offset: int, shape: Any, dtype: Any, strides: Any, writeable: bool, cls: Any) -> Array:
     view: Array = np.ndarray(shape, dtype, bytes_of(root), offset, strides).view(cls)
-    view.flags.writeable &= writeable
+    if not writeable:  # NumPy may refuse even to set the value that it has
+        view.flags.writeable = False
     return view
+
+
+def has_memory(obj: Any) -> bool:
+    """Whether an array can be a view of it."""
+    cls = type(obj)
+    return issubclass(cls, (np.ndarray, *_BUFFERS)) or (issubclass(cls, np.void) and obj.base is not None)
+
+
+def owns_buffer(obj: Any) -> bool:
+    return issubclass(type(obj), _BUFFERS) or (issubclass(type(obj), CTYPES) and bool(obj._b_needsfree_))
 
 
 def owner_of(root: Array) -> tuple[Any, ...] | None:
     """The arguments of `view_into`, if the array's memory is that of a bytearray, an `array.array` or ctypes data."""
-    owner = root.base.obj if isinstance(root.base, memoryview) else root.base
-    if isinstance(owner, _BUFFERS) or (isinstance(owner, CTYPES) and owner._b_needsfree_):
+    owner: Any = root.base.obj if isinstance(root.base, memoryview) else root.base
+    if owns_buffer(owner):
         return (
             owner,
             root.shape,
@@ -211,16 +277,22 @@ def entries(obj: Any) -> dict[Any, Any]:
         return {}
     if cls is FunctionType:
         special = {name: value for name in ("__defaults__", "__kwdefaults__") if (value := getattr(obj, name))}
-        return {**vars(obj), **special}
+        space = obj.__globals__ if has_loose_globals(obj) else {}
+        used = {GLOBAL + name: space[name] for name in (_globals_in(obj.__code__) if space else ()) if name in space}
+        return {**vars(obj), **special, **used}
     if isinstance(obj, ModuleType | type):
         return {name: value for name, value in vars(obj).items() if not _is_bookkeeping(name, value)}
     found: dict[Any, Any] = {}
     if isinstance(obj, dict):
         found = {(key,): value for key, value in obj.items()}
+        if isinstance(obj, defaultdict):
+            found["default_factory"] = obj.default_factory
     elif isinstance(obj, _COLLECTIONS):
         found = {(index,): value for index, value in enumerate(obj)}
     elif isinstance(obj, _GENERATORS):
         found = {(): pickle.dumps(obj.__getstate__())}
+        if isinstance(obj, np.random.BitGenerator):
+            found[SEED] = obj.seed_seq
     elif isinstance(obj, _MEMORY_FILES):
         found = {(): None if obj.closed else pickle.dumps(obj.__getstate__()[:-1])}  # type: ignore[index]
     elif (data := _c_memory(obj)) is not None and len(data) <= SMALL_BYTES:  # by word, since some may be addresses
@@ -260,17 +332,22 @@ def assign(obj: Any, old: dict[Any, Any], new: dict[Any, Any]) -> None:
     """Changes the entries of a MUTABLE object from `old` to `new`."""
     base: Any = type if isinstance(obj, type) else object
     for label in old.keys() - new.keys():
-        if type(label) is str:
+        if type(label) is str and label.startswith(GLOBAL):
+            obj.__globals__.pop(label.removeprefix(GLOBAL), None)
+        elif type(label) is str:
             base.__delattr__(obj, label)
     for label, value in new.items():
         if type(label) is str and (label not in old or old[label] is not value):
-            if base is object and label in _attributes(obj):
+            if label.startswith(GLOBAL):
+                obj.__globals__[label.removeprefix(GLOBAL)] = value
+            elif base is object and label in _attributes(obj):
                 _attributes(obj)[label] = value
             else:
                 base.__setattr__(obj, label, value)
     items = {label: value for label, value in new.items() if type(label) is tuple}
     if isinstance(obj, _GENERATORS):
-        obj.__setstate__(pickle.loads(items[()]))  # type: ignore[union-attr]
+        state = pickle.loads(items[()])
+        obj.__setstate__((state[0], items[SEED]) if SEED in items and type(state) is tuple else state)  # type: ignore[union-attr]
     elif isinstance(obj, _MEMORY_FILES):
         obj.__setstate__((*pickle.loads(items[()]), None)) if items[()] else obj.close()  # type: ignore[union-attr]
     elif (memory := _c_memory(obj)) is not None:
@@ -311,11 +388,34 @@ def parts(obj: Any) -> list[Any]:
     return gc.get_referents(obj)
 
 
+def by_attributes(obj: Any) -> tuple[Any, ...]:
+    """The reduction of a plain object. Pickle's own way trips over `__getattr__`."""
+    return object.__new__, (type(obj),), entries(obj), None, None, fill
+
+
+def _new_bunch(cls: Any) -> Any:
+    """A dict that is its own `__dict__`. Pickles name this function."""
+    object.__setattr__(bunch := dict.__new__(cls), "__dict__", bunch)
+    return bunch
+
+
+def _holds_only_objects(obj: Any) -> bool:
+    """As Python's own cells, proxies and descriptors do. Its iterators also hold a position."""
+    cls: Any = type(obj)
+    return (cls.__module__ == "builtins" and not hasattr(cls, "__next__")) or hasattr(cls, "__get__") or is_plain(cls)
+
+
 def reduce(obj: Any) -> Any:
     """What `pickle` would save for an object, or None if it would refuse."""
     cls: Any = type(obj)
     if cls is not SimpleNamespace and is_plain(cls) and _kind_of_instances(cls, False) is Kind.MUTABLE:
-        return object.__new__, (cls,), entries(obj), None, None, fill  # pickle's own way trips over `__getattr__`
+        return by_attributes(obj)
+    if cls is SimpleNamespace:  # pickle's own way copies its `__dict__`, which a variable may hold too
+        return cls, (), entries(obj), None, None, fill
+    if issubclass(cls, dict) and _attributes(obj) is obj:
+        return _new_bunch, (cls,), None, None, iter(dict.items(obj))
+    if issubclass(cls, np.void) and isinstance(obj.base, np.ndarray) and not obj.dtype.hasobject:
+        return operator.getitem, (np.asarray(obj).reshape(1), 0)  # a record is a view
     with suppress(Exception):
         reducer = copyreg.dispatch_table.get(type(obj))
         return reducer(obj) if reducer else obj.__reduce_ex__(4)
@@ -339,11 +439,12 @@ class Fingerprint(pickle.Pickler):
         self.size = 0
         self.savable = True
         self.named: list[Any] = []
+        self.opaque = False  # whether it holds an object that may change without changing the hash
         super().__init__(file := _HashingFile(), 4)
         try:
             self.dump(value)
         except Exception:
-            self.savable = False
+            self.savable, self.opaque = False, True
         self.digest, self.size = file.hash.digest(), self.size + file.size
 
     def persistent_id(self, obj: Any) -> str | None:
@@ -359,8 +460,11 @@ class Fingerprint(pickle.Pickler):
         if kind is Kind.ARRAY and not obj.dtype.hasobject:
             self.size += obj.nbytes
             mapped = isinstance(obj, np.memmap)  # one that can be written is like an open file
-            contents = obj.flags.writeable and obj.ctypes.data if mapped else xxh3_128_digest(bytes_of(obj).data)
-            return slice, (str(obj.dtype), obj.shape, contents)
+            start = 0 if obj.flags.writeable else root_of(obj).ctypes.data
+            contents = obj.ctypes.data - start if mapped else xxh3_128_digest(bytes_of(obj).data)
+            mask = obj.mask if isinstance(obj, np.ma.MaskedArray) else None
+            layout = obj.shape if obj.flags.c_contiguous and mask is None else (obj.shape, obj.strides, mask)
+            return slice, (str(obj.dtype), layout, contents)
         if cls is not Lost and (kind is Kind.GLOBAL or isinstance(obj, type | FunctionType | ModuleType | CodeType)):
             return slice, (str(getattr(obj, "__qualname__", None) or getattr(obj, "__name__", cls.__name__)),)
         if kind is not Kind.HANDLE and (reduced := reduce(obj)):
@@ -376,4 +480,6 @@ class Fingerprint(pickle.Pickler):
             inside = ctypes.string_at(id(obj) + object.__basicsize__, cls.__basicsize__ - object.__basicsize__)
         else:
             inside = None
+        is_seen_whole = cls is GeneratorType or hasattr(cls, "hexdigest") or cls.__module__ in self._own
+        self.opaque |= not (is_seen_whole or cls.__name__ in _STATELESS or _holds_only_objects(obj))
         return slice, (cls.__name__, inside), gc.get_referents(obj)

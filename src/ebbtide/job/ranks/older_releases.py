@@ -5,12 +5,11 @@ changes after the restore.
 """
 
 import ast
-import inspect
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
 from types import ModuleType
 
 from ebbtide.job.api import Job
+from ebbtide.job.ranks import sources
 from ebbtide.job.ranks.losses import LostError
 
 _HOOKS = ("constant", "setup", "step")
@@ -28,18 +27,16 @@ def assigned_variables(job: Job, modules: Iterable[ModuleType]) -> Iterator[str]
     """The variables that the source of the hooks changes, or that of any function whose name they lead to."""
     job_classes = {cls.__name__ for cls in type(job).__mro__}
     functions: dict[str, list[tuple[ast.FunctionDef, bool]]] = {}
-    for module in dict.fromkeys(modules):
-        with suppress(OSError, TypeError):  # it has no source
-            for holder in ast.walk(ast.parse(inspect.getsource(module))):
-                is_job = isinstance(holder, ast.ClassDef) and holder.name in job_classes
-                for node in holder.body if isinstance(holder, ast.Module | ast.ClassDef) else ():
-                    if isinstance(node, ast.FunctionDef):
-                        functions.setdefault(node.name, []).append((node, is_job))
+    for holder in (node for tree in sources.trees(modules) for node in ast.walk(tree)):
+        is_job = isinstance(holder, ast.ClassDef) and holder.name in job_classes
+        for node in holder.body if isinstance(holder, ast.Module | ast.ClassDef) else ():
+            if isinstance(node, ast.FunctionDef):
+                functions.setdefault(node.name, []).append((node, is_job))
     names = list(_HOOKS)
     for name in names:  # which grows meanwhile
         for function, is_job in functions.pop(name, ()):
             yield from _assigned_in(function, is_job)
-            names += {getattr(node, "attr", getattr(node, "id", "")) for node in ast.walk(function)} - {"__init__"}
+            names += sources.names_in(function) - {"__init__"}
 
 
 def _assigned_in(function: ast.FunctionDef, is_method_of_job: bool) -> Iterator[str]:

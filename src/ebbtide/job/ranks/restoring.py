@@ -3,6 +3,7 @@
 import io
 import os
 import pickle
+import sqlite3
 import sys
 import time
 from collections.abc import Callable
@@ -11,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job.api import Block, JobError
-from ebbtide.job.ranks import inventory, objects, resources, sets, temporary
+from ebbtide.job.ranks import frames, inventory, memory, memos, objects, readers, resources, sets, temporary
 from ebbtide.job.ranks.inventory import CACHE, SCALARS, Inventory, Item
 from ebbtide.job.ranks.objects import Array, Kind, Lost, LostError
 from ebbtide.job.ranks.saving import Keep, KeepIfLocal, state_parts, unpack
@@ -33,7 +34,10 @@ class Restorer(pickle.Unpickler):
         self.state, self.cache = state, cache
         self._built, self._block = built, block
         self._state_parts = list(state_parts(state))
-        self._found: dict[str, Any] = {}
+        self.version = data[0]
+        self._by_path = built.by_path if self.version > 2 else built.by_former_path
+        self._found: dict[Any, Any] = {}
+        self._written: set[int] = set()  # the ids of the build's objects that have been given their saved contents
         self.losses: list[Lost] = []
 
     def restore(self, import_modules: Callable[[list[str]], None]) -> Any:
@@ -43,6 +47,9 @@ class Restorer(pickle.Unpickler):
         import_modules(names)
         while (record := self.load())[0] != "end":
             getattr(self, record[0])(*record[1:])
+        for item in self._built.items.values() if self.version < 3 else ():
+            if type(item.obj) is memos.Memo:
+                item.obj.upgrade_keys()
         self.memo.clear()  # it refers to this restorer, and would keep the block's memory until a collection
         return record[1]
 
@@ -58,6 +65,21 @@ class Restorer(pickle.Unpickler):
 
     def ignore(self, obj: Any) -> Any:
         return obj
+
+    def vars_of(self, obj: Any) -> Any:
+        return vars(obj)
+
+    def fill(self, obj: Any, entries: dict[Any, Any]) -> None:
+        objects.fill(obj, entries)
+
+    def link_frames(self, links: frames.Links) -> None:
+        frames.link([link for link in links if type(link[0]) is not Lost])
+
+    def native(self, name: Any) -> Array:
+        """A library's static variables, or one of its allocations."""
+        if not (bounds := self._built.native_spans().get(name)):
+            raise LostError(f"an array lies in {name}, which the block's next build did not load or allocate")
+        return memory.array_at(*bounds)
 
     def id_of(self, obj: Any) -> int:
         return id(obj)
@@ -102,11 +124,40 @@ class Restorer(pickle.Unpickler):
 
     def handle(self, path: str, position: Any) -> Any:
         if path not in self._found:
-            item = self._built.by_path.get(path)
+            item = self._by_path.get(path)
             self._found[path] = item.obj if item else self.lost(f"{path} holds something that was not built again")
             if item and position:
                 resources.set_position(item.obj, *position)
         return self._found[path]
+
+    def factors(self, path: str, probe: bytes) -> Any:
+        """An object that cannot be saved and holds factorisations. They may have been made from other numbers."""
+        if path not in self._found and (item := self._by_path.get(path)) and memos.probe_of(item.obj) != probe:
+            self._found[path] = self.lost(f"{path} holds a factorisation that each build makes differently")
+        return self.handle(path, None)
+
+    def cursor(self, path: str, has_rows: bool) -> Any:
+        if path not in self._found and isinstance(cursor := self.handle(path, None), sqlite3.Cursor):
+            if has_rows:
+                lost = self.lost(f"{path} holds a cursor with rows that are still to be fetched")
+                self._found[path] = readers.InterruptedCursor(cursor, lost)
+            elif readers.has_rows(cursor):
+                cursor.fetchall()
+        return self._found[path]
+
+    def ordered_set(self, number: int, cls: Any, members: list[Any] | None) -> Any:
+        """A set whose members are hashed by address. They come with only one of its mentions."""
+        if number not in self._found:
+            self._found[number] = sets.OrderedSet() if cls is set else sets.OrderedFrozenSet(members or ())
+        if members is not None:
+            self._found[number].take_order(members)
+        return self._found[number]
+
+    def inner(self, path: str, checksum: bytes, place: int) -> Any:
+        """A part of a long collection that was not saved, since it had not changed."""
+        self.same(path, checksum)
+        parts = item.inner if (item := self._by_path.get(path)) else []
+        return parts[place] if place < len(parts) else self.lost(f"{path} holds something that was not built again")
 
     def number(self, path: str, saved: str) -> Any:
         """An int that seemed to be a process id, a descriptor or an address. This build shows whether it is one."""
@@ -117,7 +168,9 @@ class Restorer(pickle.Unpickler):
 
     def same(self, path: str, checksum: bytes) -> Any:
         """A large value that was not saved, since it had not changed."""
-        if not (item := self._built.by_path.get(path)) or item.checksum != checksum:
+        item = self._by_path.get(path)
+        # Up to format 2, a long collection that held arrays counted as one value.
+        if not item or (item.checksum or (self.version < 3 and inventory.checksum_of(item.obj))) != checksum:
             raise LostError(
                 f"{path} came out differently when its block was built again. Seed whatever fills it, or make it "
                 "in `setup` or `constant`"
@@ -126,12 +179,12 @@ class Restorer(pickle.Unpickler):
         return item.obj
 
     def find(self, path: str, cls: Any) -> Any:
-        """The build's object at this path, or else an empty one of the class."""
+        """The build's object at this path, or else an empty one of the class. For code, `cls` is a class's name."""
         if path not in self._found:
-            item = self._built.by_path.get(path)
-            if item and item.kind is Kind.MUTABLE and (cls is None or type(item.obj) is cls):
+            item = self._by_path.get(path)
+            if item and item.kind is Kind.MUTABLE and (cls is None or cls is type(item.obj) or _names(cls, item.obj)):
                 self._found[path] = item.obj
-            elif type(cls) is not Lost and cls and (objects.is_plain(cls) or cls in (dict, list, set)):
+            elif issubclass(type(cls), type) and (objects.is_plain(cls) or cls in (dict, list, set)):
                 self._found[path] = cls.__new__(cls)
             else:
                 self._found[path] = self.lost(f"{path} holds something that was not built again")
@@ -140,9 +193,10 @@ class Restorer(pickle.Unpickler):
     def array(self, path: str | None, checksum: bytes | None, source: Any, scratch: bool, *layout: Any) -> Array:
         """`source` is a slice of the saved bytes, the place of an array in the state, or None for no contents."""
         shape, dtype, strides, writeable = layout
-        item = self._built.by_path.get(path or "")
+        item = self._by_path.get(path or "")
         if item and item.kind is Kind.ARRAY and (item.obj.shape, item.obj.dtype, item.obj.strides) == layout[:3]:
             array: Array = item.obj
+            self._write_once(item)
             item.reproducible, item.checksum = item.reproducible and item.checksum == checksum, checksum
         elif type(source) is int and not scratch:
             return np.ndarray(shape, dtype, objects.bytes_of(self._state_parts[source]).data, 0, strides)
@@ -153,24 +207,29 @@ class Restorer(pickle.Unpickler):
         if source is not None:
             saved = self._arrays[source] if type(source) is slice else objects.bytes_of(self._state_parts[source]).data
             if array.flags.writeable or array.flags.owndata or objects.bytes_of(array).data != saved:
-                array.flags.writeable = True
+                _set_writeable(array, True)
                 objects.bytes_of(array)[:] = np.frombuffer(saved, np.uint8)
-        array.flags.writeable = writeable
+        _set_writeable(array, writeable)
         return array
+
+    def _write_once(self, item: Item) -> None:
+        if id(item.obj) in self._written and self.version < 3:
+            raise LostError(f"an earlier release has saved two variables under the one name {item.path}")
+        self._written.add(id(item.obj))
 
     def set_members(self, obj: Any, members: Any, changed: bool) -> None:
         objects.refill(obj, members)
         if item := self._built.items.get(id(obj)):
-            item.first, item.reproducible = None, False
-            item.members, item.checksum = (
-                (None, None) if changed else (inventory.members_of(obj), inventory.checksum_of(obj))
-            )
+            self._write_once(item)
+            item.first, item.reproducible, item.members, item.checksum, item.inner = None, False, None, None, []
+            if not changed:
+                inventory.note_members(item)
 
     def set_entries(self, obj: Any, entries: dict[Any, Any], changed: dict[Any, Any]) -> None:
         if type(obj) is Lost:
             return
         old, item = objects.entries(obj), self._built.items.get(id(obj))
-        new = {}
+        new = {label: value for label, value in old.items() if self.version < 3 and _is_new_in_format_3(label)}
         for label, value in entries.items():
             if type(value) is KeepIfLocal:
                 value = Keep if item and label in item.kept else value.value
@@ -180,6 +239,7 @@ class Restorer(pickle.Unpickler):
                 new[label] = old[label] if value is Keep else value
         objects.assign(obj, old, new)
         if item:
+            self._write_once(item)
             item.changed, item.checksum, item.members = changed, None, None
             item.first = {label: value for label, value in new.items() if label not in changed}
             self._list_copies(item, item.first)
@@ -208,7 +268,7 @@ class InheritingRestorer(Restorer):
         self._choice = choice
 
     def _takes(self, holder: str, name: str, conflict: str = "") -> bool:
-        item = self._built.by_path.get(holder)
+        item = self._by_path.get(holder)
         if inventory.is_memo(name):
             return False
         if self._choice != "saved" and holder.startswith(CACHE):
@@ -232,8 +292,10 @@ class InheritingRestorer(Restorer):
     def same(self, path: str, checksum: bytes) -> Any:
         return self.handle(path, None)
 
+    factors = same  # type: ignore[assignment]
+
     def array(self, path: str | None, checksum: bytes | None, source: Any, scratch: bool, *layout: Any) -> Array:
-        item = self._built.by_path.get(path or "")
+        item = self._by_path.get(path or "")
         if item and path and item.kind is Kind.ARRAY and type(source) is not int:
             fits = (item.obj.shape, item.obj.dtype, item.obj.strides) == layout[:3]
             if (
@@ -273,6 +335,19 @@ class InheritingRestorer(Restorer):
                 new[label] = entries.get(label, Keep)
         deleted = taken.keys() - entries.keys()
         super().set_entries(obj, {label: value for label, value in new.items() if label not in deleted}, taken)
+
+
+def _names(name: Any, code: Any) -> bool:
+    return type(name) is str and name == type(code).__name__
+
+
+def _is_new_in_format_3(label: Any) -> bool:
+    return label in ("default_factory", objects.SEED) or (type(label) is str and label.startswith(objects.GLOBAL))
+
+
+def _set_writeable(array: Array, writeable: bool) -> None:
+    if array.flags.writeable != writeable:  # NumPy may refuse even to set the value that it has
+        array.flags.writeable = writeable
 
 
 def _are_times(*values: Any) -> bool:

@@ -5,6 +5,7 @@ on where `pop` last stopped. Python has no call for these, so they are copied as
 """
 
 import ctypes
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -29,6 +30,47 @@ def _table(head: NDArray[np.int64]) -> NDArray[np.int64]:
     return _words(int(head[_TABLE]), 2 * (int(head[_MASK]) + 1)).reshape(-1, 2)
 
 
+def is_hashed_by_address(member: Any) -> bool:
+    cls = type(member)
+    if cls is tuple:
+        return any(map(is_hashed_by_address, member))
+    return member is not None and cls.__hash__ is object.__hash__
+
+
+class _Ordered:
+    """A copy of a set whose members are hashed by address, so that no table can give them the original's order.
+
+    It yields the members that it came with in their old order, and then any others.
+    """
+
+    _order: list[Any]
+
+    def take_order(self: Any, members: list[Any]) -> None:
+        self._order = members
+        if isinstance(self, set):
+            self.update(members)
+
+    def __iter__(self: Any) -> Iterator[Any]:
+        held = dict.fromkeys((set if isinstance(self, set) else frozenset).__iter__(self))
+        self._order = list(dict.fromkeys([*filter(held.__contains__, getattr(self, "_order", ())), *held]))
+        return iter(self._order)
+
+
+class OrderedSet(_Ordered, set[Any]):
+    """Pickles name this class and the next."""
+
+    def pop(self) -> Any:
+        while getattr(self, "_order", None):
+            if (member := self._order.pop(0)) in self:
+                self.remove(member)
+                return member
+        return super().pop()
+
+
+class OrderedFrozenSet(_Ordered, frozenset[Any]):
+    pass
+
+
 def order_of(original: Any) -> tuple[Any, ...]:
     """The other arguments of `reorder`."""
     head = _words(id(original) + object.__basicsize__, _SMALL_TABLE)
@@ -38,7 +80,7 @@ def order_of(original: Any) -> tuple[Any, ...]:
 
 
 def reorder(copy: Any, members: list[Any], slots: int, places: bytes, marks: bytes, finger: int) -> None:
-    """Does nothing if members are hashed by their addresses, since then no two runs agree anyway."""
+    """Does nothing if the members have other hashes now."""
     filled, hashes = np.frombuffer(places, np.int64), np.frombuffer(marks, np.int64)
     held, used = {member: id(member) for member in copy}, hashes != _REMOVED
     if len(copy) != len(members) or held.keys() != set(members) or list(map(hash, members)) != hashes[used].tolist():

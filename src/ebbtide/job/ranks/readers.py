@@ -1,0 +1,79 @@
+"""Cursors, pipes and queues from the build. The next build's start from their beginning, and cannot be wound forward."""
+
+import gc
+import io
+import multiprocessing.connection
+import multiprocessing.queues
+import select
+import socket
+import sqlite3
+import subprocess
+from collections.abc import Iterable
+from typing import Any
+
+from ebbtide.job.ranks import objects
+from ebbtide.job.ranks.losses import Lost
+
+_REVIVING = frozenset({"execute", "executemany", "executescript", "close", "connection"})
+
+
+def has_rows(cursor: sqlite3.Cursor) -> bool:
+    """A cursor gives up its statement with the last row."""
+    return any(type(one).__name__ == "Statement" for one in gc.get_referents(cursor))
+
+
+def _is_pipe(obj: Any) -> bool:
+    return issubclass(type(obj), io.IOBase) and not obj.closed and not obj.seekable()
+
+
+def _has_input(source: Any) -> bool:
+    poller = select.poll()
+    poller.register(source, select.POLLIN)
+    return bool(poller.poll(0))
+
+
+def would_start_again(handle: Any, others: Iterable[Any]) -> bool:
+    """Whether the next build's may deliver other data. A pipe that only answers requests, and is idle, will not."""
+    cls = type(handle)
+    if issubclass(cls, subprocess.Popen):
+        return any(would_start_again(one, [handle.stdin]) for one in (handle.stdout,) if one)
+    if _is_pipe(handle):
+        asks = (_is_pipe(one) and one.writable() for one in others)
+        return bool(handle.readable()) and (not any(asks) or _has_input(handle))
+    if issubclass(cls, multiprocessing.queues.Queue | multiprocessing.queues.SimpleQueue):
+        return would_start_again(handle._reader, ())
+    if issubclass(cls, multiprocessing.connection.Connection):
+        return not handle.closed and handle.readable and _has_input(handle)
+    if issubclass(cls, socket.socket):
+        return bool(handle.fileno() >= 0 and _has_input(handle))
+    is_followed = issubclass(cls, io.IOBase | sqlite3.Cursor) or cls is Lost or objects.wraps_others(handle)
+    return hasattr(cls, "__next__") and not is_followed
+
+
+class InterruptedCursor:
+    """Stands for a cursor whose pending rows are lost. It works again once it executes a new statement."""
+
+    def __init__(self, cursor: sqlite3.Cursor, lost: Lost) -> None:
+        vars(self).update(cursor=cursor, current=lost)
+
+    def __getattr__(self, name: str) -> Any:
+        if name.startswith("execute"):
+            return self._reviving(name)
+        return getattr(self.cursor if name in _REVIVING else self.current, name)
+
+    def _reviving(self, method: str) -> Any:
+        def execute(*args: Any) -> Any:
+            vars(self)["current"] = self.cursor
+            getattr(self.cursor, method)(*args)
+            return self
+
+        return execute
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        setattr(self.cursor, name, value)
+
+    def __iter__(self) -> "InterruptedCursor":
+        return self
+
+    def __next__(self) -> Any:
+        return next(self.current)
