@@ -27,6 +27,7 @@ from ebbtide.job.loading.user_code import is_own_installation, is_users_file
 from ebbtide.job.ranks import (
     construction,
     effects,
+    frames,
     inventory,
     memos,
     native,
@@ -37,6 +38,7 @@ from ebbtide.job.ranks import (
     sharing,
 )
 from ebbtide.job.ranks.context import Context, process
+from ebbtide.job.ranks.keys import Key
 from ebbtide.job.ranks.objects import Kind
 from ebbtide.job.ranks.rank import Rank, Ranks, adapt_libraries
 from ebbtide.job.ranks.reimport import Reimport
@@ -121,6 +123,7 @@ class _Copier(pickle.Pickler):
         self._originals: list[Any] = []
         self._names: set[str] = set()
         self._sets: dict[int, Any] = {}
+        self._frames: dict[int, Any] = {}
         self.reimport = Reimport(self.own)
         self.dump((job, extras))
         copied: set[tuple[ModuleType, str]] = set()
@@ -128,7 +131,8 @@ class _Copier(pickle.Pickler):
             copied.update(wanted)
             self.dump([(module, name, vars(module)[name]) for module, name in wanted])
         modules = {name: module for name, module in self.own.items() if module.__name__ in self.modules}
-        self.dump((modules, [(one, *sets.order_of(one)) for one in self._sets.values()]))
+        orders = [(one, *sets.order_of(one)) for one in self._sets.values()]
+        self.dump((modules, orders, frames.links_of(list(self._frames.values()))))
 
     def _named_globals(self) -> list[tuple[ModuleType, str]]:
         for name, module in self.own.items():  # a function may import it
@@ -159,6 +163,7 @@ class _Copier(pickle.Pickler):
                     (context.builtins if module is builtins else vars(module))[name] = value
         for order in loaded[1]:
             sets.reorder(*order)
+        frames.link(loaded[2])
         context.modules = loaded[0]
         return job, extras
 
@@ -166,6 +171,8 @@ class _Copier(pickle.Pickler):
         cls = type(obj)
         if cls in (set, frozenset):
             self._sets[id(obj)] = obj
+        elif frames.is_frame(cls):
+            self._frames[id(obj)] = obj
         if cls in inventory.SCALARS or cls in (tuple, list, dict) or cls in _WRAPPERS or cls is MethodType:
             return None
         if cls is not _Original and not self._is_shared(obj):
@@ -177,7 +184,7 @@ class _Copier(pickle.Pickler):
         cls, kind = type(obj), objects.kind_of(obj, self.own)
         if isinstance(path := getattr(obj, "__dict__", {}).get("_name" if kind is Kind.HANDLE else "__file__"), str):
             self.libraries.add(str(Path(path).resolve()))
-        if kind is Kind.ARRAY:
+        if kind is Kind.ARRAY or (kind is Kind.ATOM and objects.has_memory(obj)):
             root = objects.root_of(obj)
             return id(root) in objects.shared or resources.is_external(root)
         if obj is builtins.open or ((obj is sys.stdout or obj is sys.stderr) and cls.__module__ not in self.own):
@@ -190,7 +197,7 @@ class _Copier(pickle.Pickler):
             return kind is Kind.GLOBAL
         if kind is Kind.HANDLE and cls.__name__ == "CPUDispatcher":
             # A kernel that is not compiled yet is copied, so that Numba reads the block's own globals.
-            return bool(obj.overloads) or not sharing.Inputs(obj, self.own).digest
+            return bool(obj.overloads) or not Key(obj, self.own).exact
         if kind is Kind.MUTABLE and issubclass(cls, type):
             self.bare |= {obj} if _is_bare(obj) else set()
             copiable = objects.is_plain(obj) or issubclass(obj, dict | list | tuple | BaseException | enum.Enum)

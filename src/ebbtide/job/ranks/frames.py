@@ -12,13 +12,18 @@ def is_frame(cls: type) -> bool:
 
 def _parts(frame: Any) -> list[tuple[Any, str]]:
     """Whatever has a record, and the attribute that holds it."""
-    return [(block, "refs") for block in frame._mgr.blocks] if hasattr(frame, "_mgr") else [(frame, "_references")]
+    if hasattr(frame, "_mgr"):
+        return [(block, "refs") for block in frame._mgr.blocks]
+    return [] if frame._typ in ("rangeindex", "multiindex") else [(frame, "_references")]
 
 
 def links_of(frames: Iterable[Any]) -> Links:
     numbers: dict[int, int] = {}
     return [
-        (frame, [numbers.setdefault(id(getattr(part, name, None) or part), len(numbers)) for part, name in _parts(frame)])
+        (
+            frame,
+            [numbers.setdefault(id(getattr(part, name, None) or part), len(numbers)) for part, name in _parts(frame)],
+        )
         for frame in frames
     ]
 

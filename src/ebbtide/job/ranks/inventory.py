@@ -108,7 +108,7 @@ def inner_parts(collection: Any) -> list[Any]:
 
 
 def data_checksum_of(collection: Any) -> bytes | None:
-    """None unless it holds nothing but plain data. Arrays in it are listed, since other variables may be their views."""
+    """None unless it holds only plain data. Arrays in it are listed, since other variables may be their views."""
     checksum = checksum_of(collection)
     return None if not checksum or any(map(objects.has_memory, inner_parts(collection))) else checksum
 
@@ -240,7 +240,9 @@ class Inventory:
         """Counts what has been assigned since the snapshot as a part of the build."""
         for item, before in snapshot:
             now = objects.entries(item.obj)
-            assigned = {label: value for label, value in now.items() if label not in before or before[label] is not value}
+            assigned = {
+                label: value for label, value in now.items() if label not in before or before[label] is not value
+            }
             self.add(list(self._note_entries(item, item.path, assigned)))
 
     def _kind_of(self, obj: Any, path: str) -> Kind | None:
@@ -309,7 +311,7 @@ class Inventory:
             return self._numbered(path, [] if item.checksum else members_of(obj))
         elif item.kind is Kind.MUTABLE:
             item.first = {}
-            others = objects.parts(obj) if isinstance(obj, type | FunctionType) else [type(obj)]
+            others = [*([] if isinstance(obj, type | FunctionType) else [type(obj)]), *objects.code_parts(obj)]
             held = [*self._note_entries(item, path, objects.entries(obj)), *self._numbered(path, others)]
             if path.startswith(CONSTANT):
                 item.kind, item.first = Kind.HANDLE, None

@@ -1,4 +1,4 @@
-"""Finds which arrays share memory by their addresses, since a view that compiled code has made has no `base` to tell."""
+"""Finds which arrays share memory by their addresses, since a view that compiled code makes has no `base` to tell."""
 
 import ctypes
 from bisect import bisect_right
@@ -69,7 +69,7 @@ class Memories:
         if not (host := _span_around(self._hosts, *byte_bounds(root))):
             return root
         is_built_whole = item and self._is_built(host.holder)  # then the next build makes them overlap too
-        return root if is_built_whole else host.holder  # type: ignore[no-any-return]
+        return root if is_built_whole else host.holder
 
     def _is_built(self, host: Array) -> bool:
         owner = objects.owner_of(host)

@@ -108,7 +108,7 @@ def memoize(function: Callable[..., Any], maxsize: int | None, typed: bool) -> A
             if probe and type(entry) is Recomputable and not entry.probe.startswith(probe):
                 raise objects.LostError(
                     f"{function.__qualname__} is memoised, and gave another factorisation or value when it was "
-                    "computed again after a move or a restore. Keep a copy of what it is made from, and let it read that"
+                    "computed again after a move or a restore. Keep a copy of its inputs, and let it read that"
                 )
             table.memo[key] = entry
             if maxsize is not None and len(table.memo) > maxsize:

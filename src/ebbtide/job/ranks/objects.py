@@ -87,13 +87,21 @@ _globals: dict[str, tuple[int, dict[int, str]]] = {}  # by module: its size, and
 @lru_cache(maxsize=4096)
 def is_plain(cls: Any) -> bool:
     """Whether its instances hold nothing but their attributes."""
-    return cls is SimpleNamespace or all(
-        base.__flags__ & (_HEAP_TYPE | _IMMUTABLE_TYPE) == _HEAP_TYPE
-        and type(vars(base).get("__new__")) is not BuiltinMethodType
-        and base.__basicsize__ <= object.__basicsize__ + 8 * (2 + len(copyreg._slotnames(base)))  # type: ignore[attr-defined]
-        for base in cls.__mro__[:-1]
-        if base.__module__ != "typing"
+    return (
+        cls is SimpleNamespace
+        or all(
+            base.__flags__ & (_HEAP_TYPE | _IMMUTABLE_TYPE) == _HEAP_TYPE
+            and type(vars(base).get("__new__")) is not BuiltinMethodType
+            and base.__basicsize__ <= object.__basicsize__ + 8 * (2 + len(copyreg._slotnames(base)))  # type: ignore[attr-defined]
+            for base in cls.__mro__[:-1]
+            if base.__module__ != "typing"
+        )
     )
+
+
+def has_only_attributes(obj: Any) -> bool:
+    cls: Any = type(obj)
+    return is_plain(cls)
 
 
 @lru_cache(maxsize=4096)
@@ -304,10 +312,10 @@ def entries(obj: Any) -> dict[Any, Any]:
     for name in copyreg._slotnames(cls):  # type: ignore[attr-defined]
         with suppress(AttributeError):
             found[name] = object.__getattribute__(obj, name)
-    return found | _attributes(obj)
+    return found | attributes_of(obj)
 
 
-def _attributes(obj: Any) -> dict[str, Any]:
+def attributes_of(obj: Any) -> dict[str, Any]:
     """The object's `__dict__`, even if its class overrides `__getattribute__`."""
     return object.__getattribute__(obj, "__dict__") if type(obj).__dictoffset__ else {}
 
@@ -340,14 +348,14 @@ def assign(obj: Any, old: dict[Any, Any], new: dict[Any, Any]) -> None:
         if type(label) is str and (label not in old or old[label] is not value):
             if label.startswith(GLOBAL):
                 obj.__globals__[label.removeprefix(GLOBAL)] = value
-            elif base is object and label in _attributes(obj):
-                _attributes(obj)[label] = value
+            elif base is object and label in attributes_of(obj):
+                attributes_of(obj)[label] = value
             else:
                 base.__setattr__(obj, label, value)
     items = {label: value for label, value in new.items() if type(label) is tuple}
     if isinstance(obj, _GENERATORS):
         state = pickle.loads(items[()])
-        obj.__setstate__((state[0], items[SEED]) if SEED in items and type(state) is tuple else state)  # type: ignore[union-attr]
+        obj.__setstate__((state[0], items[SEED]) if SEED in items and type(state) is tuple else state)  # type: ignore[union-attr, arg-type]
     elif isinstance(obj, _MEMORY_FILES):
         obj.__setstate__((*pickle.loads(items[()]), None)) if items[()] else obj.close()  # type: ignore[union-attr]
     elif (memory := _c_memory(obj)) is not None:
@@ -388,6 +396,14 @@ def parts(obj: Any) -> list[Any]:
     return gc.get_referents(obj)
 
 
+def code_parts(obj: Any) -> list[Any]:
+    """The `parts` of a function or a class, or the methods of a `jitclass` object. No assignment replaces them."""
+    cls: Any = type(obj)
+    if issubclass(cls, type | FunctionType):
+        return parts(obj)
+    return list(cls._numba_type_.methods.values()) if hasattr(cls, "_numba_type_") else []
+
+
 def by_attributes(obj: Any) -> tuple[Any, ...]:
     """The reduction of a plain object. Pickle's own way trips over `__getattr__`."""
     return object.__new__, (type(obj),), entries(obj), None, None, fill
@@ -412,7 +428,7 @@ def reduce(obj: Any) -> Any:
         return by_attributes(obj)
     if cls is SimpleNamespace:  # pickle's own way copies its `__dict__`, which a variable may hold too
         return cls, (), entries(obj), None, None, fill
-    if issubclass(cls, dict) and _attributes(obj) is obj:
+    if issubclass(cls, dict) and attributes_of(obj) is obj:
         return _new_bunch, (cls,), None, None, iter(dict.items(obj))
     if issubclass(cls, np.void) and isinstance(obj.base, np.ndarray) and not obj.dtype.hasobject:
         return operator.getitem, (np.asarray(obj).reshape(1), 0)  # a record is a view
@@ -439,6 +455,7 @@ class Fingerprint(pickle.Pickler):
         self.size = 0
         self.savable = True
         self.named: list[Any] = []
+        self.has_factors = False
         self.opaque = False  # whether it holds an object that may change without changing the hash
         super().__init__(file := _HashingFile(), 4)
         try:
@@ -480,6 +497,7 @@ class Fingerprint(pickle.Pickler):
             inside = ctypes.string_at(id(obj) + object.__basicsize__, cls.__basicsize__ - object.__basicsize__)
         else:
             inside = None
+        self.has_factors |= cls.__name__ == "SuperLU"
         is_seen_whole = cls is GeneratorType or hasattr(cls, "hexdigest") or cls.__module__ in self._own
         self.opaque |= not (is_seen_whole or cls.__name__ in _STATELESS or _holds_only_objects(obj))
         return slice, (cls.__name__, inside), gc.get_referents(obj)

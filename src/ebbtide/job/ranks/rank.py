@@ -177,6 +177,7 @@ class MovableRank(Rank):
             context.capture()
             arrays = {array.ctypes.data for array in built.arrays()}
             self._native = native.NativeVariables(context, built.pointers, arrays)
+            built.native_spans = getattr(self._native, "spans", dict)
             self._first_environ, self._first_generators = context.environ, self._generators()
             self._settings = self.contextvars.run(Settings)
             self._late_modules: list[str] = []
@@ -197,7 +198,7 @@ class MovableRank(Rank):
             for item in built.add_modules():  # a hook has imported them, and may have changed them since
                 item.checksum = item.members = None
                 item.changed = dict.fromkeys((item.first or {}).keys() - item.kept, ...)
-                self._late_modules += [item.path] if isinstance(item.obj, ModuleType) else []
+                self._late_modules += [name for name, module in context.modules.items() if module is item.obj]
             settings, files = self._current_settings(), temporary.changes(context.temporary, self._first_files)
             roots = [*context.modules.values(), self.job, context.builtins]
             # Settings are read afresh each time, so they are compared by value, if they are plain data.
@@ -234,9 +235,13 @@ class MovableRank(Rank):
         """Returns the saved variables, and `Saver.is_self_contained`."""
         variables = self._late_modules, files, roots, cache, settings
         try:
-            parts = (saver := Saver(self._built, state, {})).save(*variables)
-            if saver.by_id:  # some ints have turned out to be the ids of its objects
-                parts = (saver := Saver(self._built, state, saver.by_id)).save(*variables)
+            try:
+                parts = (saver := Saver(self._built, state)).save(*variables)
+            except RecursionError:
+                self._built.has_long_chains = True
+                parts = (saver := Saver(self._built, state)).save(*variables)
+            if saver.needs_second_pass:
+                parts = (saver := Saver(self._built, state, saver.aliases)).save(*variables)
         except _PASSING_ERRORS as error:
             raise JobError(f"block {self.block.index} cannot save {saver.where}: {error!r}") from error
         except (Exception, losses.LostError) as error:

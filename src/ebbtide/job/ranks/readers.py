@@ -1,4 +1,4 @@
-"""Cursors, pipes and queues from the build. The next build's start from their beginning, and cannot be wound forward."""
+"""Cursors, pipes and queues from the build. The next build's start again, and cannot be wound forward."""
 
 import gc
 import io

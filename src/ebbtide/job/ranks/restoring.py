@@ -145,12 +145,13 @@ class Restorer(pickle.Unpickler):
                 cursor.fetchall()
         return self._found[path]
 
-    def ordered_set(self, number: int, cls: Any, members: list[Any] | None) -> Any:
-        """A set whose members are hashed by address. They come with only one of its mentions."""
+    def ordered_set(self, number: int, cls: Any, size: int, members: list[Any]) -> Any:
+        """A set whose members are hashed by address. If one of them leads back to it, their list is not yet whole."""
         if number not in self._found:
-            self._found[number] = sets.OrderedSet() if cls is set else sets.OrderedFrozenSet(members or ())
-        if members is not None:
-            self._found[number].take_order(members)
+            if cls is frozenset and len(members) < size:
+                raise LostError("a frozenset holds an object that leads back to it")
+            self._found[number] = sets.OrderedSet() if cls is set else sets.OrderedFrozenSet(members)
+        self._found[number].take_order(members)
         return self._found[number]
 
     def inner(self, path: str, checksum: bytes, place: int) -> Any:

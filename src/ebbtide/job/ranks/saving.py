@@ -2,10 +2,12 @@
 
 The format is a head (version, length of the pickles, whether zlib has compressed them), a series of pickles that share
 one memo, and the bytes of arrays. Version 1 had no compression, and its head ended with the length.
+In versions 1 and 2, two objects could have one path.
 Each pickle is a call of a method of `restoring.Restorer`. An object of the inventory appears as a persistent id, which
 is such a call too, and its contents follow in a pickle of their own. Any other object is pickled as usual.
 """
 
+import builtins
 import ctypes
 import importlib
 import io
@@ -13,12 +15,14 @@ import marshal
 import operator
 import os
 import pickle
+import sqlite3
 import struct
 import sys
 import zlib
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
+from dataclasses import dataclass, field
 from pathlib import PurePath
 from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
@@ -27,13 +31,13 @@ import numpy as np
 
 from ebbtide.job import numerics
 from ebbtide.job.api import Block, Group, JobError
-from ebbtide.job.ranks import inventory, native, objects, resources, sets, temporary
+from ebbtide.job.ranks import frames, inventory, memory, native, objects, readers, resources, sets, temporary
 from ebbtide.job.ranks.inventory import SCALARS, Inventory, Item
-from ebbtide.job.ranks.memos import Recomputable
+from ebbtide.job.ranks.memos import Recomputable, probe_of
 from ebbtide.job.ranks.objects import SMALL_BYTES, Array, Fingerprint, Kind, Lost
 from ebbtide.job.values import Parts
 
-VERSION = 2
+VERSION = 3
 _HEAD, _HEAD_OF_VERSION_1 = struct.Struct("<BQ?"), struct.Struct("<BQ")
 _MOST_COMPRESSED_BYTES = 16 << 10  # larger pickles are mostly the job's data, and zlib would hold the block up
 RESTORER = object()  # in a pickle, it stands for the restorer that reads it
@@ -78,12 +82,12 @@ def unpack(data: memoryview) -> tuple[bytes | memoryview, memoryview]:
     return zlib.decompress(body) if any(compressed) else body, arrays
 
 
-def ids_in_state(parts: list[Any]) -> set[int]:
+def ids_in_state(parts: list[Any], root_of: Callable[[Array], Array] = objects.root_of) -> set[int]:
     """The ids of the objects in `state_parts`. An array counts as the array that owns its memory."""
     inner = [
         one for part in parts if numerics.is_sparse(part) for one in vars(part).values() if type(one) is np.ndarray
     ]
-    return {id(objects.root_of(one) if type(one) is np.ndarray else one) for one in (*parts, *inner)}
+    return {id(root_of(one) if type(one) is np.ndarray else one) for one in (*parts, *inner)}
 
 
 def state_parts(state: Any) -> Iterator[Any]:
@@ -98,8 +102,9 @@ def state_parts(state: Any) -> Iterator[Any]:
                 yield from state_parts(item)
 
 
-def _function(code: bytes, module: ModuleType, cells: Any) -> Any:
-    return FunctionType(marshal.loads(code), vars(module), closure=cells)
+def _function(code: bytes, home: Any, cells: Any) -> Any:
+    """`home` is its module, or else its globals."""
+    return FunctionType(marshal.loads(code), home if type(home) is dict else vars(home), closure=cells)
 
 
 def _cell() -> Any:
@@ -116,6 +121,13 @@ def _method(function: Any, owner: Any) -> Any:
     return getattr(owner, function.__name__) if is_call else MethodType(function, owner)
 
 
+class _GlobalsOf:
+    """Stands for the globals of a function that the build has made with `exec`."""
+
+    def __init__(self, function: FunctionType) -> None:
+        self.function = function
+
+
 class _Memory:
     """Stands for the memory of which arrays are views."""
 
@@ -123,13 +135,22 @@ class _Memory:
         self.root = root
 
 
+@dataclass
+class Aliases:
+    """The ties between objects that only a whole pass over the variables reveals. A second pass saves them."""
+
+    by_id: dict[int, Any] = field(default_factory=dict)  # each int that is the `id` of an object
+    owners: dict[int, Any] = field(default_factory=dict)  # by id: each dict that is the `__dict__` of an object
+    hosts: list[memory.Span] = field(default_factory=list)
+
+    def __bool__(self) -> bool:
+        return bool(self.by_id or self.owners or self.hosts)
+
+
 class Saver(pickle.Pickler):
-    """Pickles one block's variables, once. The parts that it returns are good only until the block next runs.
+    """Pickles one block's variables, once. The parts that it returns are good only until the block next runs."""
 
-    An int that is a key of `by_id` is saved as the `id` of that object.
-    """
-
-    def __init__(self, built: Inventory, state: Any, by_id: dict[int, Any]) -> None:
+    def __init__(self, built: Inventory, state: Any, aliases: Aliases | None = None) -> None:
         self._file = io.BytesIO()
         super().__init__(self._file, 5)
         self.where = ""  # the variable that is being saved
@@ -144,17 +165,47 @@ class Saver(pickle.Pickler):
         self._prefixes = tuple(sorted(built.folders.values(), key=len, reverse=True))
         self._folders = {folder: name for name, folder in built.folders.items()}
         parts = list(state_parts(state))
-        self._in_state = ids_in_state(parts)
+        self.aliases, self._is_first_pass = aliases or Aliases(), not aliases
+        self._addresses = memory.Memories(built, self.aliases.hosts)
+        root_of = self._addresses.root_of
+        self._in_state = ids_in_state(parts, root_of)
         self._whole_in_state = {
-            id(objects.root_of(part)): place
+            id(root): place
             for place, part in enumerate(parts)
-            if type(part) is np.ndarray and part.nbytes == objects.root_of(part).nbytes
+            if type(part) is np.ndarray and part.nbytes == (root := root_of(part)).nbytes and objects.is_flat(part)
         }
-        self._shares_with_state = False
+        # By id: the parts of the long collections that will not be saved, with their places in those.
+        self._inner = {
+            id(part): (item, place)
+            for item in built.items.values()
+            if item.inner and self._is_still_built(item)
+            for place, part in enumerate(item.inner)
+        }
+        elsewhere = (self._inner, self._items, self._addresses.native_names)
+        self._shares_with_state = any(key in ids for key in self._in_state for ids in elsewhere)
         self._sets: dict[int, Any] = {}
-        handles = [one.obj for one in built.items.values() if one.kind is Kind.HANDLE]
-        self._typed = {resources.typed_address(one): one for one in handles}
-        self.by_id, self._large_ints, self._state_parts = by_id, set[int](), parts
+        self._ordered_sets: dict[int, tuple[Any, Any]] = {}  # by id: the persistent id, and the set
+        self._frames: dict[int, Any] = {}
+        self._dicts: set[int] = set()  # the ids of those that hooks have made or taken from an object
+        self._spaces: dict[int, Any] = {}  # what stands for the globals of functions from `exec`
+        self._unfilled: deque[tuple[str, Any]] = deque()  # objects whose attributes follow in a pickle of their own
+        self._handles = [one.obj for one in built.items.values() if one.kind is Kind.HANDLE]
+        self._typed = {resources.typed_address(one): one for one in self._handles}
+        self._large_ints, self._state_parts = set[int](), parts
+
+    @staticmethod
+    def _is_still_built(item: Item) -> bool:
+        """Whether the next build gives this long collection as it is now. If it has changed, that is noted."""
+        if item.kind is Kind.MUTABLE:
+            is_unchanged = inventory.is_unchanged(item)
+        else:
+            is_flat = SCALARS.issuperset(map(type, item.obj))
+            is_unchanged = is_flat or (
+                inventory.checksum_of(item.obj) == item.checksum and inventory.has_same_parts(item)
+            )
+        if not is_unchanged:
+            item.checksum, item.members, item.inner = None, None, []
+        return item.can_be_rebuilt
 
     def save(self, imports: list[str], files: Any, roots: list[Any], cache: Any, settings: Any) -> Parts:
         """`imports` names the modules that hooks have imported. It comes first, and `settings` last."""
@@ -175,24 +226,39 @@ class Saver(pickle.Pickler):
         for one in list(self._sets.values()):
             if not (item := self._items.get(id(one))) or not item.can_be_rebuilt:
                 self.dump(("reorder", one, *sets.order_of(one)))
+        if self._frames:
+            self.dump(("link_frames", frames.links_of(list(self._frames.values()))))
         self.dump(("end", settings))
-        for key in self._items.keys() - self._ids.keys():  # the block no longer refers to it
+        if self._is_first_pass:
+            self._find_aliases()
+        needed = {id(self._addresses.root_of(host.holder)) for host in self.aliases.hosts}
+        for key in self._items.keys() - self._ids.keys() - needed if not self.needs_second_pass else ():
             if not self._items[key].path.startswith(inventory.CONSTANT):
-                self._built.by_path.pop(self._items.pop(key).path, None)
-        if self._large_ints:
-            met = [
-                *self._state_parts,
-                *(one.obj for one in self._items.values()),
-                *(one for _, one in self.memo.copy().values()),
-            ]
-            self.by_id = {id(one): one for one in met if id(one) in self._large_ints} | self.by_id
+                self._built.forget(self._items[key])
         self.clear_memo()
         return [_pack(self._file.getvalue()), *self._arrays]
 
     @property
+    def needs_second_pass(self) -> bool:
+        return self._is_first_pass and bool(self.aliases)
+
+    def _find_aliases(self) -> None:
+        pickled = (one for _, one in self.memo.copy().values() if type(one) not in (str, tuple))
+        met = [*self._state_parts, *(one.obj for one in self._items.values()), *pickled]
+        by_id = {id(one): one for one in met if id(one) in self._large_ints} if self._large_ints else {}
+        holders = (one for one in met if type(one) is ModuleType or objects.has_only_attributes(one))
+        owners = {
+            key: one
+            for one in holders
+            if (key := id(objects.attributes_of(one))) in self._dicts
+            and objects.kind_of(one, self._built.own) is Kind.MUTABLE
+        }
+        self.aliases = Aliases(by_id, owners, self._addresses.overlaps(met))
+
+    @property
     def is_self_contained(self) -> bool:
         """Whether what was saved depends on the variables alone: not on the state, nor on where objects lie."""
-        return not (self._shares_with_state or self.by_id or self.lost)
+        return not (self._shares_with_state or self.aliases or self.lost)
 
     def persistent_id(self, obj: Any) -> Any:
         cls, key = type(obj), id(obj)
@@ -203,11 +269,24 @@ class Saver(pickle.Pickler):
         ):
             return None  # most objects leave here
         if cls is int and obj >= LEAST_ADDRESS:
-            if obj in self.by_id:
-                return "id_of", self.by_id[obj]
+            if obj in self.aliases.by_id:
+                return "id_of", self.aliases.by_id[obj]
             self._large_ints.add(obj)
-        if issubclass(cls, set | frozenset):
+        if key in self._inner and key not in self._items:
+            holder, place = self._inner[key]
+            return "inner", holder.path, holder.checksum, place
+        if cls is dict and key not in self._items:
+            if key in self.aliases.owners:
+                return "vars_of", self.aliases.owners[key]
+            if obj is vars(builtins):
+                return "vars_of", builtins
+            self._dicts.add(key)
+        elif issubclass(cls, set | frozenset):
+            if ordered := self._ordered_set(obj):
+                return ordered
             self._sets[key] = obj
+        elif frames.is_frame(cls):
+            self._frames[key] = obj
         address = cls.__name__ in ("List", "Dict") and resources.typed_address(obj)
         if address and self._typed.setdefault(address, obj) is not obj:
             return "ignore", self._typed[address]
@@ -229,6 +308,19 @@ class Saver(pickle.Pickler):
             )
         return ("itself",) if obj is RESTORER else None
 
+    def _ordered_set(self, members: Any) -> Any:
+        """The persistent id of a set whose order only a `sets.OrderedSet` can keep."""
+        cls = type(members)
+        base = set if issubclass(cls, set) else frozenset
+        if known := self._ordered_sets.get(id(members)):
+            return known[0]
+        is_plain = cls in (base, sets.OrderedSet, sets.OrderedFrozenSet)
+        if not is_plain or (cls is base and (len(members) < 2 or not any(map(sets.is_hashed_by_address, members)))):
+            return None
+        named = "ordered_set", len(self._ordered_sets), base, len(members), list(members)
+        self._ordered_sets[id(members)] = named, members
+        return named
+
     def _identify(self, item: Item) -> Any:
         """Its persistent id, or None if it is to be pickled as any other object."""
         obj, path = item.obj, item.path
@@ -241,32 +333,37 @@ class Saver(pickle.Pickler):
             self._queue += [item] * (objects.wraps_others(obj) or resources.has_contents(obj, self._built.own))
             if resources.is_private_hdf5(obj):
                 return "lost", self._lose("an HDF5 file that is in memory or temporary")[1][0]
+            if isinstance(obj, sqlite3.Cursor):
+                return "cursor", path, readers.has_rows(obj)
+            if id(obj) not in objects.shared and readers.would_start_again(obj, self._handles):
+                self.lost.append(f"{path} holds a {type(obj).__name__} that is being read")
+                return "lost", self.lost[-1]
             closed = type(obj) is resources.Descriptor and obj not in self._built.descriptors
             return "handle", path, None if closed else resources.position_of(obj)
         if item.kind is Kind.OTHER:
             now = Fingerprint(obj, self._built.own, self._built.name_of)
-            item.checksum = item.checksum if now.digest == item.checksum else None
+            item.checksum = item.checksum if now.digest == item.checksum and not now.opaque else None
             if item.checksum and (not now.savable or (now.size > SMALL_BYTES and item.can_be_rebuilt)):
                 self._queue.append(item)
-                return "handle", path, None
+                item.probe = item.probe or (probe_of(obj) if now.has_factors else None)
+                return ("factors", path, item.probe) if item.probe else ("handle", path, None)
             return None
-        if item.kind is Kind.MUTABLE and item.first is None and not inventory.is_unchanged(item):
-            item.checksum = item.members = None
-        if (
-            item.kind is Kind.TUPLE
-            and not SCALARS.issuperset(map(type, obj))
-            and inventory.checksum_of(obj) != item.checksum
-        ):
-            item.checksum = None  # it holds something that has changed
+        if not item.inner and (item.kind is Kind.TUPLE or (item.kind is Kind.MUTABLE and item.first is None)):
+            self._is_still_built(item)
         if item.can_be_rebuilt:
             return "same", path, item.checksum
         if item.kind is not Kind.MUTABLE:
             return None
         self._queue.append(item)
-        return "find", path, None if issubclass(type(obj), type | FunctionType | ModuleType | CellType) else type(obj)
+        is_code = issubclass(type(obj), type | FunctionType | ModuleType | CellType)
+        return "find", path, type(obj).__name__ if is_code else type(obj)
 
     def _drain(self) -> None:
-        while self._queue:
+        while self._queue or self._unfilled:
+            if self._unfilled:
+                self.where, obj = self._unfilled.popleft()
+                self.dump(("fill", obj, objects.entries(obj)))
+                continue
             item = self._queue.popleft()
             obj, self.where = item.obj, item.path
             if item.kind is Kind.HANDLE and resources.has_contents(obj, self._built.own):
@@ -286,7 +383,7 @@ class Saver(pickle.Pickler):
         return id(objects.root_of(obj) if type(obj) is np.ndarray else obj) in self._items
 
     def _is_stale_address(self, value: int) -> bool:
-        if value < LEAST_ADDRESS or id(value) in self._items or value in self.by_id:
+        if value < LEAST_ADDRESS or id(value) in self._items or value in self.aliases.by_id:
             return False
         self._large_ints.add(value)
         return native.is_address(value)
@@ -318,9 +415,8 @@ class Saver(pickle.Pickler):
         for label in [label for label in item.changed if label not in entries and type(label) is tuple][8:]:
             del item.changed[label]  # or a dict whose keys come and go would leave a longer list at each save
         self.where = item.path
-        if issubclass(type(obj), type | FunctionType):
-            for part in objects.parts(obj):
-                self.persistent_id(part)
+        for part in objects.code_parts(obj):
+            self.persistent_id(part)
         self.persistent_id(type(obj))
         if item.changed or any(value is not Keep for value in entries.values()):
             self.dump(("set_entries", obj, entries, item.changed))
@@ -331,6 +427,8 @@ class Saver(pickle.Pickler):
             return Lost, (object.__getattribute__(obj, "what"),)
         if cls is KeepIfLocal:
             return KeepIfLocal, (obj.value,)
+        if cls is _GlobalsOf:
+            return getattr, (obj.function, "__globals__")
         if cls is _Memory:
             return self._memory(obj.root)
         if cls is resources.Descriptor:
@@ -343,6 +441,11 @@ class Saver(pickle.Pickler):
             return call, (RESTORER, "block")
         if issubclass(cls, Group):  # it has expired anyway
             return Lost, (f"{self.where} holds a group from an earlier hook",)
+        if cls is readers.InterruptedCursor:
+            pending = type(obj.current) is Lost
+            return (cls, (obj.cursor, obj.current)) if pending else (call, (RESTORER, "ignore", obj.cursor))
+        if cls is ModuleType and objects.is_loose(obj) and not objects.is_compiled(obj):
+            return ModuleType, (obj.__name__,), objects.entries(obj), None, None, objects.fill
         if issubclass(cls, ModuleType):
             return importlib.import_module, (obj.__name__,)
         kind = objects.kind_of(obj, self._built.own)
@@ -351,12 +454,9 @@ class Saver(pickle.Pickler):
         if kind is Kind.GLOBAL or issubclass(cls, type | np.ufunc):
             return self._global(obj)
         if cls is FunctionType:
-            if (
-                getattr(module := sys.modules.get(obj.__globals__.get("__name__", "")), "__dict__", 0)
-                is not obj.__globals__
-            ):
-                return self._lose("a function from `eval`, `exec` or a code generator")
-            made = marshal.dumps(obj.__code__), module, obj.__closure__
+            if (home := self._home_of(obj)) is None:
+                return self._lose("a function of a module that has been replaced")
+            made = marshal.dumps(obj.__code__), home, obj.__closure__
             return _function, made, objects.entries(obj), None, None, objects.fill
         if cls is CellType:
             return _cell, (), objects.entries(obj), None, None, objects.fill
@@ -367,10 +467,28 @@ class Saver(pickle.Pickler):
         if findable and kind is Kind.MUTABLE and objects.is_plain(cls) and cls.__getstate__ is not object.__getstate__:
             attributes = objects.entries(obj)  # its own `__getstate__` may drop some, so it is used only if it must be
             if Fingerprint(attributes, self._built.own, self._built.name_of).savable:
-                return object.__new__, (cls,), attributes, None, None, objects.fill
+                return objects.by_attributes(obj)
         if findable and (reduced := objects.reduce(obj)):
+            if (borrowed := memory.borrowed_by(obj)) is not None:
+                return memory.data_over, (cls, borrowed)
+            is_link = reduced[-1] is objects.fill and cls.__hash__ in (None, object.__hash__)
+            if is_link and self._built.has_long_chains:
+                self._unfilled.append((self.where, obj))
+                return reduced[:2]
             return reduced
         return self._lose(f"a {cls.__module__}.{cls.__qualname__}")
+
+    def _home_of(self, function: FunctionType) -> Any:
+        """Its module or its globals. Of the many globals that a code generator gives it, it gets those that it uses."""
+        space = function.__globals__
+        if not objects.has_loose_globals(function):
+            module = sys.modules.get(space.get("__name__", ""))
+            return module if getattr(module, "__dict__", None) is space else None
+        for item in self._items.values() if id(space) not in self._spaces else ():
+            if type(item.obj) is FunctionType and item.obj.__globals__ is space:
+                self._spaces[id(space)] = _GlobalsOf(item.obj)
+        is_whole = id(space) in self._items or "__spec__" in space or not inventory.is_long(space)
+        return self._spaces.setdefault(id(space), space if is_whole else {})
 
     def _is_importable(self, cls: type) -> bool:
         """A class that a hook has made with a call, such as `namedtuple`, only seems to be in its module."""
@@ -398,16 +516,18 @@ class Saver(pickle.Pickler):
         return Lost, (self.lost[-1],)
 
     def _array(self, array: Array) -> Any:
-        root = objects.root_of(array)
+        if id(array) in self._addresses.native_names:
+            return call, (RESTORER, "native", self._addresses.native_names[id(array)])
+        root = self._addresses.root_of(array)
         if not array.size or array.dtype.hasobject or not objects.is_flat(root):
             return NotImplemented
         if array is root and type(root) is np.ndarray:
             return self._memory(root)
-        memory = root if type(root) is np.ndarray else self._memories.setdefault(id(root), _Memory(root))
+        whole = root if type(root) is np.ndarray else self._memories.setdefault(id(root), _Memory(root))
         attributes = None if isinstance(array, np.memmap) else getattr(array, "__dict__", None)
         return (
             objects.view_of,
-            (memory, *objects.describe_view(array, root)),
+            (whole, *objects.describe_view(array, root)),
             attributes or None,
             None,
             None,
@@ -420,7 +540,7 @@ class Saver(pickle.Pickler):
         self._shares_with_state |= in_state
         if item:
             self._ids.setdefault(key, None)
-            if item.kind is Kind.HANDLE:
+            if item.kind is Kind.HANDLE or self._addresses.native_span(root):
                 return call, (RESTORER, "handle", path, None)
             if item.checksum and inventory.checksum_of(root) != item.checksum:
                 item.checksum = None

@@ -31,7 +31,7 @@ def _table(head: NDArray[np.int64]) -> NDArray[np.int64]:
 
 
 def is_hashed_by_address(member: Any) -> bool:
-    cls = type(member)
+    cls: Any = type(member)
     if cls is tuple:
         return any(map(is_hashed_by_address, member))
     return member is not None and cls.__hash__ is object.__hash__
@@ -52,8 +52,8 @@ class _Ordered:
 
     def __iter__(self: Any) -> Iterator[Any]:
         held = dict.fromkeys((set if isinstance(self, set) else frozenset).__iter__(self))
-        self._order = list(dict.fromkeys([*filter(held.__contains__, getattr(self, "_order", ())), *held]))
-        return iter(self._order)
+        order = self._order = list(dict.fromkeys([*filter(held.__contains__, getattr(self, "_order", ())), *held]))
+        return iter(order)
 
 
 class OrderedSet(_Ordered, set[Any]):

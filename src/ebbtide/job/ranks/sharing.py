@@ -16,9 +16,9 @@ from ebbtide.base import linux
 from ebbtide.job.frozen import freeze
 from ebbtide.job.ranks import objects
 from ebbtide.job.ranks.context import process
-from ebbtide.job.ranks.kernels import adapt_numba as adapt_numba  # noqa: PLC0414
+from ebbtide.job.ranks.kernels import adapt_numba as adapt_numba
 from ebbtide.job.ranks.keys import Key
-from ebbtide.job.ranks.keys import names_in as names_in  # noqa: PLC0414
+from ebbtide.job.ranks.keys import names_in as names_in
 from ebbtide.job.ranks.objects import Array, Kind
 
 T = TypeVar("T")
@@ -74,17 +74,17 @@ class _SharedValue(pickle.Pickler):
             return self._value
         if is_first:
             value, self._value = self._value, None
-            return freeze(value)
+            return value
         shared = self._shared
 
         class Loader(pickle.Unpickler):
             def persistent_load(self, place: int) -> Any:
                 return shared[place]
 
-        return freeze(Loader(io.BytesIO(self._pickled)).load())
+        return Loader(io.BytesIO(self._pickled)).load()
 
     def persistent_id(self, obj: Any) -> int | None:
-        cls = type(obj)
+        cls: Any = type(obj)
         if cls in objects.SCALARS or cls in _CONTAINERS or isinstance(obj, type | np.dtype) or _is_small_array(obj):
             return None
         if objects.is_plain(cls) and objects.is_users_class(cls):
@@ -96,7 +96,7 @@ class _SharedValue(pickle.Pickler):
     def reducer_override(self, obj: Any) -> Any:
         if type(obj) is np.ndarray and (root := objects.root_of(obj)) is not obj:
             return objects.view_of, (root, *objects.describe_view(obj, root))
-        return objects.by_attributes(obj) if objects.is_plain(type(obj)) else NotImplemented
+        return objects.by_attributes(obj) if objects.has_only_attributes(obj) else NotImplemented
 
 
 def _is_small_array(obj: Any) -> bool:

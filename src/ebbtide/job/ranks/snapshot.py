@@ -135,7 +135,7 @@ class _Snapshot:
         cls = type(obj)
         if issubclass(cls, set):
             self._read(_set_layout, obj)
-        parts = objects.parts(obj) if issubclass(cls, type | FunctionType) else []
+        parts = objects.code_parts(obj)
         if issubclass(cls, type | ModuleType):
             self._read(_namespace, obj)
             return [*_entries(obj), *parts]

@@ -1,0 +1,321 @@
+"""Small jobs, each with one way of keeping variables that a move once got wrong. See `moving.py`."""
+
+import functools
+import importlib.util
+import os
+import sqlite3
+import subprocess
+import tempfile
+import threading
+import time
+import types
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+import ebbtide
+
+RATE = 1.0
+MODEL = "t = 0\nclass Tally: calls = 0\ndef advance():\n    global t\n    t += 1\n    Tally.calls += 2\n    return t + Tally.calls"
+
+
+class Base(ebbtide.Job):
+    blocks = 2
+
+    def __init__(self, folder):
+        self.folder = Path(folder)
+        self.build()
+
+    def build(self):
+        pass
+
+    def begin(self, block):
+        pass
+
+    def setup(self, block):
+        self.begin(block)
+        return {}
+
+    def step(self, block, state):
+        block.emit(repr(self.see(block)))
+
+
+class Carried(Base):
+    """Its variables must move."""
+
+
+class Lost(Base):
+    """A move must report the loss, and name it."""
+
+    named = ""
+
+
+@functools.lru_cache
+def weights(width):
+    return np.full(3, width)
+
+
+class MemoOfConstructorAndCache(Carried):
+    def build(self):
+        self.weights = weights(0.5)
+
+    def cache(self, block):
+        return weights(2.0)
+
+    def see(self, block):
+        return self.weights.sum(), block.cache.sum()
+
+
+class ReboundByCache(Carried):
+    def build(self):
+        self.k, self.fields = np.ones(3), {("u", 0): np.ones(3)}
+
+    def cache(self, block):
+        self.first, self.k, self.fields["v", 0] = self.k, self.k * 2, np.zeros(3)
+
+    def see(self, block):
+        return self.k - self.first, self.fields
+
+
+class ViewsFromKernels(Carried):
+    def build(self):
+        import numba
+
+        self.interior = numba.njit(lambda u: u[1:-1])
+
+    def setup(self, block):
+        self.inner = self.interior(u := np.zeros(5))
+        return {"u": u}
+
+    def step(self, block, state):
+        self.inner += 1
+        block.emit(state["u"].sum())
+
+
+class ModuleByPath(Carried):
+    def load(self):
+        (file := self.folder / f"model{os.getpid()}.py").write_text(MODEL)
+        spec = importlib.util.spec_from_file_location("model", file)
+        spec.loader.exec_module(module := importlib.util.module_from_spec(spec))
+        return module
+
+    def build(self):
+        self.model, self.advance = self.load(), self.load().advance
+
+    def see(self, block):
+        return self.model.advance(), self.model.t, self.advance()
+
+
+@functools.lru_cache
+def compiled(formula):
+    import sympy
+
+    return sympy.lambdify("x", formula)
+
+
+class GeneratedFunctions(Carried):
+    def see(self, block):
+        return compiled(f"sin(x) + {block.index}")(block.iteration)
+
+
+class Cell:
+    def __init__(self, left):
+        self.u, self.left = 0, left
+
+
+class LinkedObjects(Carried):
+    def begin(self, block):
+        self.last = None
+        for _ in range(5000):
+            self.last = Cell(self.last)
+
+    def see(self, block):
+        cell, total = self.last, 0
+        while cell := cell.left:
+            cell.u += 1
+            total += cell.u
+        return total
+
+
+class SetHashedByAddress(Carried):
+    def begin(self, block):
+        self.active = {Cell(None) for _ in range(200)}
+        self.frozen = frozenset(self.active)
+        self.orders = list(self.active), list(self.frozen)
+
+    def see(self, block):
+        return (list(self.active), list(self.frozen)) == self.orders, self.orders[0][0] in self.active
+
+
+class ChangesItsOnceValue(Carried):
+    def build(self):
+        self.cells = ebbtide.once(lambda: {"cell": Cell(np.zeros(2))})
+
+    def see(self, block):
+        (cell := self.cells["cell"]).u += 1
+        cell.left += 1
+        return cell.u, cell.left, type(cell) is Cell
+
+
+def rows():
+    return sqlite3.connect(":memory:").execute("values (0), (1), (2), (3), (4), (5), (6)")
+
+
+class CursorThatExecutesAgain(Carried):
+    def build(self):
+        self.cursor = rows()
+
+    def see(self, block):
+        self.cursor.execute("values (?), (9), (8)", [block.iteration])
+        return self.cursor.fetchone(), next(self.cursor)
+
+
+class CursorThatIsUsedUp(Carried):
+    build = CursorThatExecutesAgain.build
+
+    def see(self, block):
+        return self.cursor.fetchall()
+
+
+class PipeThatAnswers(Carried):
+    def build(self):
+        self.echo = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+
+    def see(self, block):
+        self.echo.stdin.write(b"%d\n" % block.iteration)
+        return self.echo.stdout.readline()
+
+
+class SeededByTheProcess(Carried):
+    def build(self):
+        self.seed = os.getpid() + 10**8
+        self.field = np.random.default_rng(self.seed).random(10_000)
+
+    def see(self, block):
+        return (self.field == np.random.default_rng(self.seed).random(10_000)).all()
+
+
+class Cursor(Lost):
+    named, build = "self.cursor holds a cursor", CursorThatExecutesAgain.build
+
+    def see(self, block):
+        return self.cursor.fetchone()
+
+
+class Pipe(Lost):
+    named = "self.lines holds a"
+
+    def build(self):
+        self.lines = subprocess.Popen(["seq", "9"], stdout=subprocess.PIPE, text=True).stdout
+
+    def see(self, block):
+        return self.lines.readline()
+
+
+class Compressor(Lost):
+    named = "self.stream holds a zlib.Compress"
+
+    def build(self):
+        self.stream = zlib.compressobj()
+
+    def see(self, block):
+        return self.stream.compress(b"step") + self.stream.flush(zlib.Z_SYNC_FLUSH)
+
+
+class CatchesEverything(Lost):
+    named = "self.numbers holds a"
+
+    def begin(self, block):
+        self.numbers = (n for n in range(9))
+
+    def see(self, block):
+        try:
+            return next(self.numbers)
+        except BaseException:
+            return None
+
+
+class NestedTooDeeply(Lost):
+    named = "self.nest cannot be saved"
+
+    def begin(self, block):
+        self.nest = functools.reduce(lambda inner, _: [inner], range(5000), [])
+
+    def see(self, block):
+        return len(self.nest)
+
+
+class FactorisesADraw(Lost):
+    named = "self.factors holds a factorisation"
+
+    def build(self):
+        import scipy.sparse.linalg
+
+        self.diagonal = 1 + np.random.default_rng().random(4)
+        self.factors = scipy.sparse.linalg.splu(scipy.sparse.diags_array(self.diagonal).tocsc())
+
+    def see(self, block):
+        return np.allclose(self.factors.solve(self.diagonal), 1)
+
+
+@functools.lru_cache
+def preconditioner():
+    return types.SimpleNamespace(rate=RATE, lock=threading.Lock())
+
+
+class LaggedMemo(Lost):
+    named = "preconditioner is memoised"
+
+    def see(self, block):
+        global RATE
+        RATE += 1
+        return preconditioner().rate
+
+
+class FrozenByVectorize(Lost):
+    named = "RATE has changed"
+
+    def build(self):
+        import numba
+
+        self.grow = numba.vectorize(lambda x: x + RATE)
+
+    def see(self, block):
+        global RATE
+        RATE += 1
+        return self.grow(1.0)
+
+
+class FrozenByJitclass(FrozenByVectorize, Lost):
+    def build(self):
+        import numba.experimental
+
+        @numba.experimental.jitclass([("x", numba.float64)])
+        class Tank:
+            def __init__(self):
+                self.x = 0.0
+
+            def grow(self, by):
+                return by + RATE
+
+        self.tank = Tank()
+
+    def grow(self, by):
+        return self.tank.grow(by)
+
+
+# Jobs for tests of their own.
+
+
+def tools():
+    return {"pool": ThreadPoolExecutor(1), "file": tempfile.TemporaryFile(), "made": time.time()}
+
+
+class SharesTools(Base):
+    def build(self):
+        self.pool, self.file = ebbtide.once(ThreadPoolExecutor, 1), ebbtide.once(tools)["file"]
+
+    def see(self, block):
+        return self.pool.submit(abs, -1).result(), self.file.closed

@@ -1,0 +1,73 @@
+"""Jobs whose blocks share a process and move, against one plain process for each block."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.ranks import habits, pairs
+
+HERE = Path(__file__).parent
+
+
+def differences(tmp_path, target, *params, preload=""):
+    words = [sys.executable, HERE / "moving.py", f"{HERE}/{target}", *map(json.dumps, params)]
+    environment = {**os.environ, "PRELOAD": preload, "TMPDIR": str(tmp_path)}
+    return list(json.loads(subprocess.check_output(words, env=environment)).values())
+
+
+def in_process(tmp_path, code):
+    environment = {**os.environ, "PYTHONPATH": str(HERE), "TMPDIR": str(tmp_path)}
+    subprocess.run(
+        [sys.executable, "-c", f"from moving import *\nHERE = Path({str(HERE)!r})\n{code}"], env=environment, check=True
+    )
+
+
+@pytest.mark.parametrize("first", range(0, 24, 8))
+def test_a_graph_of_objects_keeps_its_values_and_all_that_they_share(tmp_path, first):
+    seeds = [{"seed": seed} for seed in range(first, first + 8)]
+    assert differences(tmp_path, "graphs.py:Graph", *seeds, preload="pandas scipy.sparse") == []
+
+
+def test_inputs_that_differ_in_any_way_never_share_a_value(tmp_path):
+    cases = [{"kind": kind, "seed": seed, "folder": str(tmp_path)} for seed, kind in enumerate([*pairs.PAIRS] * 2)]
+    assert differences(tmp_path, "pairs.py:Pairs", *cases) == []
+
+
+def test_kernels_that_differ_in_any_way_are_each_compiled(tmp_path):
+    assert differences(tmp_path, "pairs.py:Kernels", {}) == []
+
+
+def test_equal_inputs_are_worked_on_once(tmp_path):
+    in_process(
+        tmp_path,
+        "(first, second), _ = segment(HERE / 'pairs.py', 'Shares', {}, 0, {})\nassert first == second, (first, second)",
+    )
+
+
+@pytest.mark.parametrize("name", [kind.__name__ for kind in habits.Carried.__subclasses__()])
+def test_a_habit_moves(tmp_path, name):
+    assert differences(tmp_path, f"habits.py:{name}", {"folder": str(tmp_path)}) == []
+
+
+@pytest.mark.parametrize("name", [kind.__name__ for kind in habits.Lost.__subclasses__()])
+def test_a_habit_that_cannot_move_is_reported_as_a_loss(tmp_path, name):
+    (found,) = differences(tmp_path, f"habits.py:{name}", {"folder": str(tmp_path)})
+    assert found.startswith("lost: ") and getattr(habits, name).named in found
+
+
+LEAVES = """
+engine = Engine(ProgramRanks(Program(HERE, "habits.py:SharesTools").__enter__(), {"folder": "."}), time.time)
+perform(Stage.SETUP, -1, {engine: [0, 1]})
+engine.held[1].save_variables()
+engine.remove(1).rank.close()
+with engine.held[0].rank.entered():
+    assert engine.held[0].rank.job.see(None) == (1, False)
+"""
+
+
+def test_a_block_that_leaves_closes_nothing_that_once_shares(tmp_path):
+    in_process(tmp_path, LEAVES)
