@@ -18,7 +18,15 @@ import numpy as np
 import ebbtide
 
 RATE = 1.0
-MODEL = "t = 0\nclass Tally: calls = 0\ndef advance():\n    global t\n    t += 1\n    Tally.calls += 2\n    return t + Tally.calls"
+MODEL = """
+t = 0
+class Tally: calls = 0
+def advance():
+    global t
+    t += 1
+    Tally.calls += 2
+    return t + Tally.calls
+"""
 
 
 class Base(ebbtide.Job):

@@ -55,7 +55,7 @@ class _SharedValue(pickle.Pickler):
     """
 
     def __init__(self, value: Any) -> None:
-        super().__init__(file := io.BytesIO(), 5)
+        super().__init__(file := io.BytesIO(), 4)
         self._value, self._has_own_objects = value, False
         self._shared: list[Any] = []
         try:
@@ -86,6 +86,8 @@ class _SharedValue(pickle.Pickler):
     def persistent_id(self, obj: Any) -> int | None:
         cls: Any = type(obj)
         if cls in objects.SCALARS or cls in _CONTAINERS or isinstance(obj, type | np.dtype) or _is_small_array(obj):
+            return None
+        if cls is bytes and len(obj) < LEAST_SHARED_BYTES:  # NumPy may let an array write into those that it is made of
             return None
         if objects.is_plain(cls) and objects.is_users_class(cls):
             self._has_own_objects = True
