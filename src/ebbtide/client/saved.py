@@ -21,7 +21,7 @@ from ebbtide.protocol.data import SavedCheckpoint
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import CheckpointReader
 from ebbtide.store.chunks import ChunkReader, in_background
-from ebbtide.store.files import StoredFiles
+from ebbtide.store.files import StoredFile, StoredFiles
 from ebbtide.store.published import ALL_ITERATIONS, Published, Record, StoredValue
 from ebbtide.store.redundancy import DamagedError
 
@@ -120,7 +120,19 @@ class SavedData:
         return sizes
 
     def save_files(self, folder: Path) -> list[Path]:
-        stored, reader = self._stored_files(), ChunkReader(objects_to_read(self._transport, self._newest))
+        stored = self._stored_files()
+        for _ in range(ATTEMPTS):
+            unreadable: list[StoredFile] = []
+            try:
+                return self._save_files(stored, folder, unreadable)
+            except DamagedDataError:
+                stored = self._stored_files()
+                if not unreadable or any(file in stored.files for file in unreadable):  # or the job has replaced them
+                    raise
+        raise self._outrun()
+
+    def _save_files(self, stored: StoredFiles, folder: Path, unreadable: list[StoredFile]) -> list[Path]:
+        reader = ChunkReader(objects_to_read(self._transport, self._newest))
         saved, losses = [], list(stored.losses)
         in_the_way: OSError | None = None
         # Saving a file removes what looks like a dead writer's draft of it, so such names come last.
@@ -133,6 +145,7 @@ class SavedData:
                     destination.writelines(in_background(partial(reader.read, span) for span in file.chunks()))
                 saved.append(path)
             except DamagedError as error:
+                unreadable.append(file)
                 losses.append(f"the file {file.name}: {error}")
             except (FileExistsError, IsADirectoryError, NotADirectoryError) as error:  # the others can still be saved
                 in_the_way = in_the_way or error
@@ -176,7 +189,12 @@ class SavedData:
                 raise
             published = self._open(earlier)
             loss = f"the output after iteration {earlier.manifest.iteration}: {error.losses[0]}"
-            intact = use(published)
+            try:
+                intact = use(published)
+            except DamagedDataError as more:
+                raise DamagedDataError([loss, *more.losses]) from None
+            except (ClientError, DamagedError):  # what the earlier one lacks may be in the part that is lost
+                raise DamagedDataError([loss]) from None
             raise DamagedDataError([loss, *published.losses], intact) from None
 
     def _read(self, use: Callable[[Published], T]) -> T:
@@ -187,9 +205,11 @@ class SavedData:
                 break
             except DamagedError as error:
                 damaged, self._newest = self._newest, self._checkpoint()
-                if not attempts_left or self._newest.ref == damaged.ref:
+                if self._newest.ref == damaged.ref:
                     advice = f". {_RECOMPUTE.format(self._job)}" if damaged.state == "completed" else ""
                     raise DamagedDataError([f"{error}{advice}"]) from None
+                if not attempts_left:
+                    raise self._outrun() from None
             except IndexError:  # in the caller's `region`
                 raise
             except (LookupError, JobError) as error:
@@ -197,6 +217,10 @@ class SavedData:
         if published.losses:
             raise DamagedDataError(list(published.losses), value)
         return value
+
+    def _outrun(self) -> RefusedError:
+        """For when each checkpoint has been replaced, and deleted, before it could be read."""
+        return RefusedError(409, f"job {self._job} saves faster than it can be read; suspend it first")
 
     def _checkpoint(self, back: int = 0) -> SavedCheckpoint:
         reply = self._transport.request("GET", job_path(self._job, f"checkpoint?back={back}"), None, None, STORE_S)

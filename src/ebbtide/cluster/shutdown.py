@@ -51,15 +51,7 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
     confirmed = False
     if any(service.running or service in elsewhere for service in cluster.services("controller")):
         with contextlib.suppress(ClientError), cluster.client(LEADER_S) as client:
-            teardown = client.teardown(0, save=not erase)
-            outcome.suspended, outcome.controller_answered = teardown.suspended, True
-            if teardown.saving:
-                waited = _await_saving(client, report)
-                # Stops the jobs that found the store full, and any whose suspension on request was called off.
-                outcome.suspended = list(dict.fromkeys(outcome.suspended + client.teardown(0, save=False).suspended))
-                _await_saving(client, report)
-                if not erase:
-                    outcome.unsaved = _unsaved(client, waited)
+            _stop_jobs(client, not erase, report, outcome)
             report("releasing machines")
             if own_cloud:
                 _await_terminations(client)
@@ -92,12 +84,27 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
     return outcome
 
 
-def _await_saving(client: Client, report: Callable[[str], None]) -> dict[str, tuple[int, str]]:
-    """Returns each job's iteration when first seen, and its last reason.
-
-    `tuning.suspend_s` bounds the wait. It ends sooner if the store has no room for any of the jobs that are left.
-    """
+def _stop_jobs(client: Client, save: bool, report: Callable[[str], None], outcome: Shutdown) -> None:
+    """Repeats the teardown until no job has workers, since others may submit or resume jobs while it waits."""
     waited: dict[str, tuple[int, str]] = {}
+    without_room: list[str] = []
+    while True:
+        teardown = client.teardown(0, save=save, unsaved=without_room)
+        outcome.suspended = list(dict.fromkeys(outcome.suspended + teardown.suspended))
+        outcome.controller_answered = True
+        if not teardown.saving:
+            break
+        without_room = _await_saving(client, report, waited)
+    if save and waited:
+        outcome.unsaved = _unsaved(client, waited)
+
+
+def _await_saving(client: Client, report: Callable[[str], None], waited: dict[str, tuple[int, str]]) -> list[str]:
+    """Adds to `waited` each job's iteration when first seen, and its last reason.
+
+    `tuning.suspend_s` bounds the wait. It ends sooner if the store has no room for any of the jobs that are left, and
+    then those are returned.
+    """
     full_since = None
     while saving := [job for job in client.fleet().jobs if job.state == "suspending"]:
         for job in saving:
@@ -113,7 +120,7 @@ def _await_saving(client: Client, report: Callable[[str], None]) -> dict[str, tu
             full_since = None
         report(f"{saving[0].id}{others}: {news}")
         time.sleep(POLL_S)
-    return waited
+    return [job.id for job in saving]
 
 
 def _unsaved(client: Client, waited: dict[str, tuple[int, str]]) -> dict[str, str]:

@@ -1,0 +1,82 @@
+"""A fetch calls data damaged only if it is, and absent only if it is."""
+
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import ebbtide
+from ebbtide.client import RefusedError, saved
+from ebbtide.client.errors import DamagedDataError
+from tests.conftest import eventually, quick_cluster
+
+
+class Field(ebbtide.Job):
+    blocks = 1
+
+    def __init__(self, iterations):
+        self.iterations = iterations
+
+    def setup(self, block):
+        return np.random.default_rng(0).random(1 << 18)
+
+    def step(self, block, state):
+        time.sleep(0.05)
+        state += 1
+        Path("latest.txt").write_text(f"{block.iteration}\n")
+        return block.iteration + 1 >= self.iterations
+
+    def result(self, block, state):
+        block.write("u", np.ones(2), slice(0, 2), 2)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with quick_cluster(tmp_path_factory.mktemp("cluster"), tuning={"save_every_s": 0.5}) as started:
+        yield started
+
+
+def delay_reads(monkeypatch, cluster, objects):
+    """The first so many objects are asked for only once the job has replaced and deleted them."""
+    delayed, opened = set(), saved.objects_to_read
+
+    class Slow:
+        def __init__(self, *args):
+            self.store = opened(*args)
+
+        def get(self, key, *span):
+            if len(delayed) < objects and key not in delayed:
+                delayed.add(key)
+                eventually(lambda: not (cluster.directory / "checkpoints" / key).exists(), 120)
+            return self.store.get(key, *span)
+
+    monkeypatch.setattr(saved, "objects_to_read", Slow)
+    return delayed
+
+
+def test_a_checkpoint_that_is_replaced_while_it_is_read_is_not_called_damaged(cluster, monkeypatch, tmp_path):
+    monkeypatch.setattr(saved, "ATTEMPTS", 2)
+    with cluster.client() as client:
+        job = client.submit(Field, {"iterations": 10**6}, workers=1).id
+        eventually(lambda: client.job(job).saved, 120)
+        with monkeypatch.context() as patch, pytest.raises(RefusedError, match="saves faster than it can be read"):
+            delay_reads(patch, cluster, 100)
+            client.state(job, 0)
+
+        monkeypatch.setattr(saved, "ATTEMPTS", 100)
+        delayed = delay_reads(monkeypatch, cluster, 1)
+        (path,) = client.save_files(job, tmp_path)
+        assert delayed and int(path.read_text()) > 0
+        client.cancel(job)
+
+
+def test_an_array_that_is_lost_with_the_last_manifest_is_called_lost(cluster):
+    with cluster.client() as client:
+        job = client.wait(client.submit(Field, {"iterations": 60}, workers=1).id, 120).id
+        assert client.array(job, "u").tolist() == [1, 1]
+        key = client._saved(job)._newest.ref.key
+        for path in (cluster.directory / "checkpoints").glob(f"{key}*"):
+            path.write_bytes(b"damaged")
+        with pytest.raises(DamagedDataError, match=key):
+            client.array(job, "u")
