@@ -119,7 +119,7 @@ def test_files_that_the_build_opens_are_written_whole(client, folder):
 def test_tables_and_scratch_space_are_not_saved(client, shared_cluster, folder):
     job = client.wait(submit(client, "Tables", folder), timeout_s=100)
     assert job.state == "completed", job.error
-    stored = [file.stat().st_size for file in shared_cluster.directory.rglob(f"{job.id}/state/*")]
+    stored = [file.stat().st_size for file in shared_cluster.directory.rglob(f"{job.id}*/state/*")]
     assert stored and max(stored) < 50_000
 
 

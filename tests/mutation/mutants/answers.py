@@ -71,7 +71,7 @@ MUTANTS = [
         "table-taken-for-descriptors",
         "Nor is one of many numbers in a collection taken for a descriptor",
         "tests/ranks/test_saving.py::test_a_drawn_number_that_equals_a_descriptor_stays_in_its_list",
-        ("job/ranks/inventory.py", "not is_table and self._is_local(value)", "self._is_local(value)"),
+        ("job/ranks/inventory.py", "not is_table and self._is_local(value, has_only_data)", "self._is_local(value)"),
     ),
     mutant(
         "inherited-descriptor-moved",
