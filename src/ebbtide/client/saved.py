@@ -283,6 +283,8 @@ def _as_range(iterations: Iterations) -> range:
         step = 1 if iterations.step is None else iterations.step
         if step < 1:
             raise ClientError(f"a range of iterations must rise, unlike {iterations}")
+        if (iterations.start or 0) < ALL_ITERATIONS.start or (iterations.stop or 0) < 0:
+            raise ClientError("iterations are not counted from the end, since -1 is the setup; give their numbers")
         start = (ALL_ITERATIONS.start if step == 1 else 0) if iterations.start is None else iterations.start
         return range(start, ALL_ITERATIONS.stop if iterations.stop is None else iterations.stop, step)
     return range(iterations, iterations + 1)
