@@ -100,6 +100,17 @@ def _streams(descriptors: Collection[int]) -> list[Any]:
     return [stream for key in keys for one in _found[key] if (stream := one()) is not None]
 
 
+def flushes_whole(descriptor: int) -> bool:
+    """Whether the writer keeps state of its own about the file, and yet `flush` leaves all the data readable."""
+    if h5py := sys.modules.get("h5py"):
+        for file in h5py.h5f.get_obj_ids(types=h5py.h5f.OBJ_FILE):
+            with suppress(Exception):  # its driver has no descriptor
+                if file.get_vfd_handle() == descriptor:
+                    return True
+    streams = _streams([descriptor])
+    return any(isinstance(one, COMPRESSORS) and not str(underlying(one).name).endswith(".lzma") for one in streams)
+
+
 def flush_stream(stream: Any) -> None:
     """A compressed file is left whole: its member is ended, and the next write begins another, which readers join."""
     inner = getattr(stream, "buffer", stream)

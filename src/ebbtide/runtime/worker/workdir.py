@@ -17,6 +17,7 @@ from pathlib import Path
 
 from ebbtide.job.api import JobError
 from ebbtide.job.engine.core import HeldBlock
+from ebbtide.job.ranks import writers
 from ebbtide.protocol.files import MOST_UNOWNED, BlockFiles, CarriedFile, LeftBehind, choose_carried, newest_unowned
 from ebbtide.runtime.worker import open_files
 from ebbtide.runtime.worker.file_copies import FileCopier, FileCopy, Source, version_of
@@ -76,7 +77,7 @@ class WorkingDirectory(Files):
 
     def copy(self, held: Held, closing: bool = False) -> FileCopy | None:
         began = time.thread_time()
-        open_files.flush(self._root, [one.rank for one in held.values()], closing)
+        writers.settle(self._root, closing)
         written = dict(self._written())
         if not (written or self._had_files):
             return None
@@ -101,7 +102,7 @@ class WorkingDirectory(Files):
     def take(self, leaving: Held, staying: Held) -> dict[int, BlockFiles]:
         were_open = self._opened()
         super().take(leaving, staying)
-        open_files.flush(self._root, [], closing=False)
+        writers.settle(self._root, final=False)
         opened, unfinished, found = self._opened(), open_files.stateful(self._root), {}
         for path, status in self._written():
             in_use = path in were_open or self.users.reopened(path)
@@ -132,7 +133,7 @@ class WorkingDirectory(Files):
         self._had_files |= bool(files.carried or files.behind)
         blocks = {block: one or _try_build(build, block, bool(files.carried)) for block, one in built.items()}
         if files.carried:
-            open_files.flush(self._root, [], closing=False)
+            writers.settle(self._root, final=False)
             stateful = open_files.stateful(self._root)
             first = [file for file in files.carried if self._absolute(file.path) in stateful or None in blocks.values()]
             # A writer that keeps state must find its file when it opens it, so its block is built once more.
@@ -142,7 +143,7 @@ class WorkingDirectory(Files):
                 blocks[block] = None
             placed = self._place(first, held)
             blocks = {block: one or build(block) for block, one in blocks.items()}
-            open_files.flush(self._root, [], closing=False)
+            writers.settle(self._root, final=False)
             stateful = open_files.stateful(self._root)
             again = [file for file in placed if self._absolute(file.path) not in stateful]
             done = {file.path for file in first}
@@ -220,7 +221,7 @@ class WorkingDirectory(Files):
         return {self.users.number(one.rank.context): block for block, one in held.items()}
 
     def _opened(self) -> set[str]:
-        return set(open_files.descriptors(self._root).values())
+        return set(writers.open_descriptors(self._root).values())
 
     def _walk(self) -> Iterator[tuple[str, os.stat_result]]:
         """Each folder and regular file."""
