@@ -23,10 +23,10 @@ COORDINATOR = 0
 class Driver:
     """Bases and templates come up at once. Tasks wait to be announced, and every process to be told that it is gone."""
 
-    def __init__(self, slots=2, age_s=0.0, most_processes=1000):
+    def __init__(self, slots=2, age_s=0.0, most_processes=1000, memory_bytes=0):
         self.now, self.serial = 0.0, 0
         self.machine = m.TaskManager(
-            "me", slots, Timeouts(), self.now, age_s, m.ProcessLimit(most_processes, "a limit")
+            "me", slots, Timeouts(), self.now, age_s, m.ProcessLimit(most_processes, "a limit"), memory_bytes
         )
         self.actions, self.live = [], {}
         self.do(self.machine.tick(self.now))
@@ -345,3 +345,71 @@ def test_a_task_beyond_the_process_limit_is_refused_unless_a_killed_process_will
     assert list(driver.tasks()) == [1, 2]
     driver.end(driver.tasks()[1])
     assert list(driver.tasks()) == [2, 4]
+
+
+def test_a_wait_for_the_store_within_the_jobs_code_is_no_stall():
+    driver = Driver()
+    driver.order(1)
+    driver.announce(process := driver.tasks()[1])
+    for waits in [True] * 20 + [False] * 9:
+        assert not driver.all(m.Kill)
+        driver.machine.serving(driver.now)
+        driver.wait(70, positions={process: Position(0, 3, "step", waits)})
+    assert driver.all(m.Kill)
+
+
+def test_a_machine_that_cannot_fetch_a_jobs_files_says_so():
+    machine = m.TaskManager("me", 2, Timeouts(), 0.0)
+    (base,) = machine.tick(0.0)
+    machine.announced(base.process, 100, 0, 0.0)
+    machine.ready(base.process, 0.0)
+    actions = machine.apply_orders(Orders(1, 1, "me", [TaskOrder("j", 1, 1, "worker")], {"j": LAUNCH_SPEC}), 0.0)
+    for now in range(1, m.MAX_TRIES + 1):
+        (template,) = actions
+        machine.announced(template.process, 100 + now, 0, now)
+        machine.store_called(template.process, "no route", now)
+        machine.tick(now)
+        (status,) = machine.tasks()
+        assert (status.ended, status.loading, status.store_failures) == (None, True, 1)
+        machine.gone(template.process, m.Ending("No space left on device"), now)
+        actions = machine.tick(now + 0.9)
+    (status,) = machine.tasks()
+    assert "No space left" in status.ended and status.blame == "machine"
+
+
+@pytest.mark.parametrize(("answers_for_s", "on_for_s"), [(0, 90), (300, 390)])
+def test_a_machine_whose_workers_are_busy_stays_on_for_as_long_as_their_coordinator_says(answers_for_s, on_for_s):
+    driver = Driver()
+    driver.order(1)
+    driver.announce(driver.tasks()[1])
+    driver.machine.coordinated(driver.tasks()[1], "host:1", COORDINATOR)
+    driver.machine.serving(driver.now)
+    while not driver.all(m.PowerOff):
+        driver.actions.clear()
+        driver.wait(1)
+        if driver.all(m.AskCoordinator):
+            driver.machine.served_at(min(driver.now, answers_for_s))
+    assert driver.now == on_for_s
+
+
+def test_a_machine_that_keeps_freezing_is_given_more_time_only_once():
+    driver = Driver()
+    driver.machine.serving(driver.now)
+    while not driver.all(m.PowerOff):
+        driver.wait(4, step=4)
+        driver.wait(8)
+        assert driver.now < 120
+
+
+@pytest.mark.parametrize(
+    ("held", "has_neighbour", "blame"), [(10, True, "kill"), (600, True, "job"), (10, False, "job")]
+)
+def test_a_worker_is_not_blamed_for_the_memory_that_a_neighbour_took(held, has_neighbour, blame):
+    driver = Driver(memory_bytes=1000)
+    jobs = ["j", "other"][: 1 + has_neighbour]
+    orders = [TaskOrder(job, 1, number, "worker") for number, job in enumerate(jobs, 1)]
+    driver.do(driver.machine.apply_orders(Orders(1, 1, "me", orders, dict.fromkeys(jobs, LAUNCH_SPEC)), 0.0))
+    for process in driver.tasks().values():
+        driver.announce(process)
+    driver.machine.gone(driver.tasks()[1], m.Ending("out of memory", "job", short_of_memory_at=held), 0.0)
+    assert driver.machine.tasks()[0].blame == blame

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 import os
 import random
 import re
@@ -9,14 +10,21 @@ import resource
 import signal
 import socket
 import textwrap
+import zipfile
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
+from ebbtide import JobError
+from ebbtide.agent import code
 from ebbtide.agent.logs import TASK_BYTES
+from ebbtide.job import values
 from ebbtide.protocol.agent_settings import ENLISTED_FILE, PREEMPTED_FILE
 from ebbtide.protocol.control import Orders
+from ebbtide.store.blobs import open_blobs
+from ebbtide.transport.network import Network
 
 
 async def test_tasks_start_listen_and_leave_with_their_orders(rig):
@@ -291,3 +299,26 @@ async def test_an_agent_that_fails_gives_its_tasks_the_cause(rig):
     rig.order(1, 2)
     assert await rig.ended(1) == await rig.ended(2)
     assert "the agent failed: [Errno 24] Too many open files" in rig.task(1).ended
+
+
+async def test_a_job_that_signals_its_process_group_ends_only_its_own_worker(rig):
+    rig.add_job()
+    rig.add_job("careless", act="subprocess.run(\"trap 'kill 0' EXIT\", shell=True)")
+    await rig.start()
+    rig.order(1)
+    neighbour = await rig.running(1)
+    rig.order(1, ("careless", 2))
+    assert await rig.ended(2) == "killed by SIGTERM"
+    assert rig.task(1) == neighbour and rig.agent.poll() is None
+
+
+async def test_a_bundle_that_no_machine_could_unpack_is_the_jobs_error(rig, tmp_path):
+    await rig.start()
+    archive, blobs = io.BytesIO(), rig.blobs
+    with zipfile.ZipFile(archive, "w") as bundle:
+        bundle.writestr("a", "a file")
+        bundle.writestr("a/b", "and a folder")
+    open_blobs(blobs).put("code.zip", [data := archive.getvalue()])
+    launch = SimpleNamespace(blobs=blobs, code_key="code.zip", code_checksum=values.checksum([data]))
+    with pytest.raises(JobError, match="cannot be unpacked"):
+        code.fetch(launch, Network(), tmp_path / "code")

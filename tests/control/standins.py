@@ -32,6 +32,7 @@ class StandInAgent:
         self.machine, self.name, self.slots, self.incarnation = machine, f"launch-{token}", slots, incarnation
         self.tasks: dict[tuple[str, int], TaskOrder] = {}
         self.ended: dict[tuple[str, int], tuple[str, Blame]] = {}
+        self.store_use: dict[str, object] = {}  # fields of every task's status
         self.launch_specs: list[str] = []
         self.preempted = False
         self.changed = True
@@ -58,6 +59,7 @@ class StandInAgent:
         tasks = [
             TaskStatus(job, n, 20000 + n % 40000, 1000 + n, *self.ended.get((job, n), ())) for job, n in self.tasks
         ]
+        tasks = [structs.replace(task, **self.store_use) for task in tasks] if self.store_use else tasks
         return MachineReport(
             self.machine,
             self.incarnation,
@@ -72,6 +74,8 @@ class StandInAgent:
 
 
 class StandInCoordinator:
+    is_storing, unreachable = False, ()
+
     """Runs one iteration a second. `peers` is how it finds a successor."""
 
     def __init__(
@@ -162,6 +166,8 @@ class StandInCoordinator:
             changes=self._changes[-4:],
             offer=self.offer,
             save_trouble=self.trouble,
+            is_storing=self.is_storing,
+            unreachable=self.unreachable,
             broken=self.broken,
             failed=self.failed,
         )

@@ -8,7 +8,9 @@ import numpy as np
 import pytest
 
 from ebbtide import JobError
+from ebbtide.job.engine import collective_calls
 from ebbtide.job.engine.collectives import WORLD, Call, Collector
+from ebbtide.job.engine.fiber import Fiber
 from ebbtide.job.engine.local_group import LocalGroup
 from ebbtide.job.engine.reductions import operand
 from ebbtide.job.values import dumps
@@ -126,3 +128,25 @@ def test_workers_in_different_calls_are_named():
     collector.add(contribute(2, "sum", {0: 1.0}, 4))
     with pytest.raises(JobError, match=r'iteration 4: block 0 called allreduce\("sum"\), but block 1 called gather'):
         collector.add(contribute(2, "gather", {1: dumps(1)}, 4))
+
+
+@pytest.mark.parametrize("layout", ["C", "F", "strided", "shifted"])
+def test_large_arrays_go_in_pieces_and_arrive_as_if_whole(layout, monkeypatch):
+    def arrays(block):
+        whole = np.random.default_rng(block.index).random((31, 40))
+        given = {"C": whole, "F": whole.T, "strided": whole[:, ::2], "shifted": whole[:-1]}[layout]
+        summed = whole[1:] if layout == "shifted" else np.zeros_like(given)
+        shared = given.copy("K") if layout != "strided" else whole.copy()[:, ::2]
+        block.Allreduce(given, summed)
+        block.Bcast(shared, 2)
+        return summed.tolist(), shared.tolist()
+
+    as_one, sizes, collect = each_block(3, arrays), [], Fiber.collect
+
+    def noting_size(fiber, group, call, offer=None):
+        sizes.append(np.size(offer) * 8 if call.name == "sum" else len(offer or b"") * (call.name == "Bcast"))
+        return collect(fiber, group, call, offer)
+
+    monkeypatch.setattr(collective_calls, "PIECE_BYTES", 1000)
+    monkeypatch.setattr(Fiber, "collect", noting_size)
+    assert each_block(3, arrays) == as_one and 1000 <= max(sizes) < 1500

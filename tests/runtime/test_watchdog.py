@@ -1,6 +1,8 @@
 """When the coordinator probes its workers, and what it counts as a stall."""
 
-from ebbtide.protocol.peer import Epoch
+import pytest
+
+from ebbtide.protocol.peer import Blocked, Done, Epoch, Listening
 from ebbtide.runtime.coordinator.rounds import EpochLayout, Round
 from ebbtide.runtime.coordinator.watchdog import Stall, Watchdog
 
@@ -30,3 +32,35 @@ def test_only_time_in_which_the_workers_were_sure_of_cores_counts_towards_a_stal
     watchdog = Watchdog(0.0, stall_s=96)
     stalled = (now for now in range(1, 1000) if isinstance(watchdog.tick(now, current, 1, share=0.25), Stall))
     assert next(stalled) == 401
+
+
+def test_waiting_for_the_store_is_no_stall_but_does_not_keep_machines_on():
+    current = Round(EpochLayout(Epoch(0, 0, [0, 1], 9)))
+    watchdog = Watchdog(0.0, stall_s=6)
+    for now in range(1, 1000):
+        watchdog.awaits_store(now - 0.5)
+        assert not isinstance(watchdog.tick(now, current, 1), Stall)
+    assert watchdog.overdue(1)
+    assert next(now for now in range(1000, 1100) if isinstance(watchdog.tick(now, current, 1), Stall)) < 1015
+
+
+@pytest.mark.parametrize(
+    ("bytes_a_second", "sender_computes", "breaks"), [(0, False, True), (1000, False, False), (0, True, False)]
+)
+def test_a_message_is_given_up_only_if_its_sender_is_free_and_none_of_it_arrives(
+    bytes_a_second, sender_computes, breaks
+):
+    current = Round(EpochLayout(Epoch(0, 0, [0, 1], 9)))
+    current.add(0, Done(0, 0, False, b"", sent=1, received=0))
+    watchdog, findings = Watchdog(0.0, stall_s=600), []
+    for now in range(1, 100):
+        findings.append(watchdog.tick(now, current, 1))
+        watchdog.answered(1, Blocked(watchdog.probe_id, 0, 0, [], now * bytes_a_second))
+        if not sender_computes:
+            watchdog.answered(0, Listening(watchdog.probe_id, working=False))
+    assert {finding.blame for finding in findings if isinstance(finding, Stall)} == ({"machine"} if breaks else set())
+
+
+def test_workers_that_never_start_are_not_the_jobs_fault():
+    watchdog = Watchdog(0.0, stall_s=5)
+    assert [watchdog.tick(now, None, 1) for now in range(1, 11)][-1].blame == "machine"

@@ -95,7 +95,7 @@ def target_name(attempt: int, task: int | str) -> str:
 class Mesh:
     """One task's links, which are dialled on first use.
 
-    Either end may dial. Each end sends on the first link that it had, so order holds even if both do. A task whose link
+    Either end may dial. Each end sends on the first link that opened, so order holds even if both do. A task whose link
     has broken is never dialled again, since it is unknown which messages were lost.
     """
 
@@ -263,10 +263,14 @@ class Mesh:
             return
         link.on_frame, link.on_close = partial(self._receive, task), partial(self._close, task)
         link.on_room = self._found_room
-        if self._links.setdefault(task, link) is link:
-            self._opened(task)
-        else:
+        if task in self._open:
             self._watch(task, link)
+            return
+        if dialled := self._links.get(task):  # its handshake might have to wait until this task has computed
+            dialled.give_way_to(link)
+        self._links[task] = link
+        self._opened(task)
+        self._found_room()
 
     def _watch(self, task: int, link: Link) -> None:
         if link.descriptor in self._polled:

@@ -9,6 +9,7 @@ listing by its keys. For any other answer, the same endpoint must then return th
 
 import asyncio
 import contextlib
+import functools
 import os
 import random
 import re
@@ -90,8 +91,7 @@ class S3Blobs:
                 obstore.put(store, key, b"".join(views), attributes=_METADATA, use_multipart=False)
                 return
             sending = _send(self._store(store.config["endpoint"], for_uploads=True), key, views, self._spec)
-            with ThreadPoolExecutor(1) as thread:  # the caller's thread may be running an event loop
-                thread.submit(asyncio.run, sending).result()
+            asyncio.run_coroutine_threadsafe(sending, _upload_loop(os.getpid())).result()
 
         self._anywhere(f"write {key}", upload)
 
@@ -293,6 +293,14 @@ def _delete(store: S3Store, keys: Sequence[str]) -> None:
                 _delete(store, [key])
 
 
+@functools.cache
+def _upload_loop(pid: int) -> asyncio.AbstractEventLoop:
+    """One for each process. Only an upload that runs on an event loop can be cancelled."""
+    loop = asyncio.new_event_loop()
+    threading.Thread(target=loop.run_forever, name="s3-uploads", daemon=True).start()
+    return loop
+
+
 async def _send(store: S3Store, key: str, views: Sequence[memoryview], spec: S3Spec) -> None:
     """Uploads an object, for as long as its bytes keep moving."""
     watch, is_large, quiet_looks = UploadWatch(spec.ports), sum(map(len, views)) > REQUEST_BYTES, 0
@@ -317,6 +325,7 @@ async def _send(store: S3Store, key: str, views: Sequence[memoryview], spec: S3S
     while not (await asyncio.wait([sending], timeout=spec.timeout_s / _LOOKS))[0]:
         quiet_looks = 0 if watch.has_moved() else quiet_looks + 1
         if quiet_looks > _LOOKS:
+            sending.cancel()
             raise TimeoutError(f"timed out: nothing was sent or answered for {spec.timeout_s:g} s")
     sending.result()
 

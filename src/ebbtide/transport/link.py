@@ -116,6 +116,12 @@ class Link(asyncio.Protocol):
             self._abort_once_stuck(math.inf)
             self._transport.close()
 
+    def give_way_to(self, other: "Link") -> None:
+        """Closes this link, which is not open yet, and sends on the other what was queued for it."""
+        for frame in self._queued:
+            other.send(frame)
+        self.close()
+
     def check_answered(self, had_to_connect: bool) -> None:
         """Closes the link if the other host has long been unreachable, or if it `had_to_connect` by now and has not."""
         if self._transport is None:

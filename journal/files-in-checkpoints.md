@@ -1,0 +1,20 @@
+# A job's files are part of its checkpoints
+
+Workers used to store their working directories as they ended. Every way of ending that skipped this lost files from iterations
+that were shown as saved and would never run again. Now the manifest lists the files, so "saved" covers them.
+
+- **The list is in the manifest itself.** An index for each worker would keep manifests small, but it can be lost alone, and the
+  coordinator would have to read it at each checkpoint. A manifest grows by about 200 bytes a file.
+- **Changed segments are staged on the worker's disk.** Holding the blocks until the upload ended made a job stand still in an
+  outage. If the disk has no room, the segment is read from the file itself at the upload, and the attempt ends if it has changed.
+- **Old contents are deleted by the coordinator,** from the oldest kept manifest. A worker stores a stream again once less than half
+  of it is live, or one small file would pin each copy of a large restart file. What the last two or three checkpoints replaced stays
+  until the job is deleted.
+- **The time for new bytes does not space checkpoints.** It grows with the gap, so the gap would grow without end.
+- **A file goes with the block that opened it,** which an audit hook sees. Copying all files to every new owner would double the lines
+  of a shared log. inotify would see compiled code too, but a user gets only 128 instances. Fetching a file when it is opened would
+  hide it from `os.path.exists` and from C.
+- **Old output stays behind,** or each move of a long run would be slower than the last. A block that then asks for it raises the
+  error of a lost variable, and the job gets the right answer at a fixed size.
+- **Files are put in place after the rebuild.** Before it, a constructor's `os.mkdir` or `open(..., "x")` would fail. A writer that keeps
+  state, such as gzip or HDF5, must find its file when it opens it, so that block is built once more.
