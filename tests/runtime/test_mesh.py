@@ -117,9 +117,10 @@ async def test_a_task_whose_machine_does_not_answer_is_lost(authority, monkeypat
     cut_off._on_lost = lambda *lost: causes.append(lost)
     cut_off.connect([1])
     await until(lambda: causes)
+    monkeypatch.setattr(mesh, "UNANSWERED_S", 30.0)
     linked, _, _ = await pair("127.0.0.1", authority.issue("job-1"))
     linked._on_lost = cut_off._on_lost
-    monkeypatch.setattr(link, "is_unanswered", lambda connection: True)
+    monkeypatch.setattr(link, "is_unanswered", lambda connection, for_s: True)
     await until(lambda: len(causes) == 2)
     assert causes[0] == (1, link.UNANSWERED)
 
@@ -132,8 +133,7 @@ async def test_a_task_that_computes_in_mid_handshake_is_waited_for(authority, mo
     assert min(limits) > 10 * JobSpec("j", "", {}, 1, Limits(1, 1, 1), "fixed").stall_s
 
 
-def test_a_peer_that_only_does_not_read_still_counts_as_answering(monkeypatch):
-    monkeypatch.setattr(sockets, "UNANSWERED_S", 0.0)
+def test_a_peer_that_only_does_not_read_still_counts_as_answering():
     with sockets.listen("127.0.0.1") as listener, socket.create_connection(listener.getsockname()) as sender:
         sender.setblocking(False)
         with contextlib.suppress(BlockingIOError):
@@ -141,5 +141,5 @@ def test_a_peer_that_only_does_not_read_still_counts_as_answering(monkeypatch):
                 sender.send(bytes(1 << 16))
         for _ in range(100):
             time.sleep(0.01)
-            assert not sockets.is_unanswered(sender)
+            assert not sockets.is_unanswered(sender, 0.0)
         assert sockets.moved_bytes(sender) > 1 << 14

@@ -64,3 +64,12 @@ def test_a_message_is_given_up_only_if_its_sender_is_free_and_none_of_it_arrives
 def test_workers_that_never_start_are_not_the_jobs_fault():
     watchdog = Watchdog(0.0, stall_s=5)
     assert [watchdog.tick(now, None, 1) for now in range(1, 11)][-1].blame == "machine"
+
+
+def test_undelivered_messages_are_not_the_jobs_fault_however_short_its_stall_s():
+    current, watchdog = Round(EpochLayout(Epoch(0, 0, [0, 1], 9))), Watchdog(0.0, stall_s=5)
+    for now in range(1, 11):
+        finding = watchdog.tick(now, current, 0.1)
+        for task in (0, 1):
+            watchdog.answered(task, Blocked(watchdog.probe_id, 1, 0, []))
+    assert finding.blame == "machine"

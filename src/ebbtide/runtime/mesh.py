@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
+import math
 import select
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 
@@ -22,7 +23,9 @@ _decode = msgspec.msgpack.Decoder(list[PeerMessage]).decode
 _MOST_EVENTS = 64
 # A longer message is cut up, and a link is given no more while it holds this much that the kernel has not taken.
 SLICE_BYTES = 4 << 20
-CHECK_EVERY_S = 2.5  # whether the other end of each link can still be reached
+CHECK_EVERY_S = 2.0  # whether the other end of each link can still be reached
+LEAST_UNANSWERED_S = 4.0
+_LATE_S = 0.25
 # A handshake or a transfer may have to wait while the other task computes, or waits for a core or the store. A task
 # that is gone or out of reach is found out much sooner, by its link.
 PATIENCE_S = 86_400.0
@@ -106,8 +109,12 @@ class Mesh:
         on_connected: Callable[[int], None],
         on_lost: Callable[[int, str], None],
         on_room: Callable[[], None] = lambda: None,
+        stall_s: float = math.inf,
     ) -> None:
-        """`on_room` is called when `has_room` may have become true for some task."""
+        """`on_room` is called when `has_room` may have become true for some task.
+
+        A machine that does not answer is given up well within the job's `stall_s`, so that the job is not blamed.
+        """
         self.places: dict[int, Place] = {}
         self._context = context
         self._on_messages, self._on_connected, self._on_lost = on_messages, on_connected, on_lost
@@ -116,7 +123,8 @@ class Mesh:
         self._open: set[int] = set()
         self._lost: set[int] = set()
         self._outbox: dict[int, Outgoing] = {}
-        self._checks_waited: Counter[int] = Counter()  # by each link that is not open yet
+        self._dialled_s: dict[int, float] = {}  # how long each link that is not open yet has waited
+        self._unanswered_s = min(max(stall_s / 2, LEAST_UNANSWERED_S), UNANSWERED_S)
         self._joiner = Joiner()
         self._loop = asyncio.get_running_loop()
         self._poller, self._polled = select.epoll(), dict[int, tuple[int, Link]]()  # task and link, by descriptor
@@ -140,14 +148,17 @@ class Mesh:
             handshake_s=PATIENCE_S,
             large_records=True,
         )
-        self._check_links()
+        self._check_links(self._loop.time())
 
-    def _check_links(self) -> None:
-        """Counts checks and not seconds, so that time for which this process was busy is not held against a link."""
-        self._loop.call_later(CHECK_EVERY_S, self._check_links)
-        self._checks_waited = Counter({task: self._checks_waited[task] + 1 for task in self._links.keys() - self._open})
+    def _check_links(self, due_at: float) -> None:
+        """Connecting takes several turns of the event loop, so time in which that was busy does not count."""
+        now = self._loop.time()
+        self._loop.call_later(CHECK_EVERY_S, self._check_links, now + CHECK_EVERY_S)
+        passed_s = CHECK_EVERY_S if now - due_at < _LATE_S else 0.0
+        dialled_s = {task: self._dialled_s.get(task, -passed_s) + passed_s for task in self._links.keys() - self._open}
+        self._dialled_s, within_s = dialled_s, self._unanswered_s
         for task, link in {*self._links.items(), *self._polled.values()}:
-            link.check_answered(had_to_connect=self._checks_waited[task] > UNANSWERED_S / CHECK_EVERY_S)
+            link.check_answered(within_s, had_to_connect=dialled_s.get(task, 0.0) >= within_s)
 
     def received_bytes(self, but_from: int) -> int:
         """All that has come from the other tasks, parts of messages included."""

@@ -28,7 +28,8 @@ class Shell(ABC):
     def __init__(self, context: TaskContext, history: History) -> None:
         self._context, self._history = context, history
         self._loop = asyncio.get_running_loop()
-        self.mesh = Mesh(context, self._on_messages, self._on_connected, self._on_lost, self._wake)
+        stall_s = context.launch.spec.stall_s
+        self.mesh = Mesh(context, self._on_messages, self._on_connected, self._on_lost, self._wake, stall_s)
 
     @abstractmethod
     def _on_messages(self, sender: int, messages: list[PeerMessage]) -> None: ...

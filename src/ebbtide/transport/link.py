@@ -122,12 +122,12 @@ class Link(asyncio.Protocol):
             other.send(frame)
         self.close()
 
-    def check_answered(self, had_to_connect: bool) -> None:
-        """Closes the link if the other host has long been unreachable, or if it `had_to_connect` by now and has not."""
+    def check_answered(self, within_s: float, had_to_connect: bool) -> None:
+        """Closes the link if the other host has not answered `within_s`, or if it `had_to_connect` and has not."""
         if self._transport is None:
             if had_to_connect:
                 self._fail(UNANSWERED)
-        elif not self._transport.is_closing() and is_unanswered(self._transport.get_extra_info("socket")):
+        elif not self._transport.is_closing() and is_unanswered(self._transport.get_extra_info("socket"), within_s):
             self._fail(UNANSWERED)
 
     def _abort_once_stuck(self, unsent_before: float) -> None:

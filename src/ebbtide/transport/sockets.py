@@ -8,7 +8,7 @@ from typing import Any
 BACKLOG = 4096  # a new leader is dialled by every machine and job at once
 UNANSWERED_S = 30.0  # a host whose kernel answers nothing for this long cannot be reached
 _KEEPALIVE_S, _KEEPALIVES = 5, 4
-_ANSWER_MS = 2000
+_ANSWER_MS = 500
 # Of Linux's tcp_info: retransmits, probes, last_data_sent, last_ack_recv, bytes_acked and bytes_received.
 _TCP_INFO = struct.Struct("=2xBB40xI8xI60xQQ")
 
@@ -72,13 +72,13 @@ def keep_alive(connection: socket.socket) -> None:
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, _KEEPALIVES)
 
 
-def is_unanswered(connection: socket.socket) -> bool:
+def is_unanswered(connection: socket.socket, for_s: float) -> bool:
     """Whether the other host has long ignored what is sent to it. Its kernel answers however busy the process is.
 
     `TCP_USER_TIMEOUT` would also end a connection to a process that merely does not read.
     """
     resent, probes, sent_ms, acked_ms, _, _ = _tcp_info(connection)
-    return acked_ms > 1000 * UNANSWERED_S and (probes > 1 or (resent > 0 and _ANSWER_MS < sent_ms < acked_ms))
+    return acked_ms > 1000 * for_s and (probes > 1 or (resent > 0 and _ANSWER_MS < sent_ms < acked_ms))
 
 
 def moved_bytes(connection: socket.socket) -> int:

@@ -113,6 +113,8 @@ class Watchdog:
         if self._stalled_s > self._stall_s + AGENTS_FIRST_S:
             if current is None:  # the agents end a worker that is stuck in the job's import or constructor
                 return Stall(f"its workers have not started in {self._stall_s:g} s (the job's stall_s)", "machine")
+            if self._still_s > QUIET_S[0]:
+                return Stall(f"messages between workers have not arrived for {self._still_s:.0f} s", "machine")
             return Stall(f"no iteration has ended for {self._stall_s:g} s (the job's stall_s)", "job")
         if current is None:
             return False
