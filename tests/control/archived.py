@@ -3,6 +3,7 @@
 import contextlib
 
 from ebbtide.control.archive.catalogue import Catalogue
+from ebbtide.control.core.archiver import Restored
 from ebbtide.control.core.commands import Commands, UnknownError
 
 
@@ -18,4 +19,4 @@ def archived_entry(core, blobs, name):
 
 def restoring(core, blobs, now, name):
     entry = archived_entry(core, blobs, name)
-    return core.archiver.restoring(now, [(entry, Catalogue(blobs).load(entry))] if entry else [])
+    return core.archiver.restoring(now, [Restored(entry, Catalogue(blobs).load(entry))] if entry else [])

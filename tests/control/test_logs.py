@@ -1,10 +1,13 @@
-"""A controller that stops in good order, and a teardown, lose no line of a job's log."""
+"""An orderly stop loses no line of a job's log. A crash loses none that was shown."""
+
+from unittest import mock
 
 import pytest
 from msgspec import structs
 
 from ebbtide.agent.logs import RESENT_HEARTBEATS, TASK_BYTES, UNSENT_CHARS, Logs
-from ebbtide.control.core.job_log import DURABLE_LOG_CHARS
+from ebbtide.control.core.controller import Controller
+from ebbtide.control.core.job_log import TAIL_CHARS
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.control import LogChunk
 from tests.control.world import World
@@ -25,7 +28,7 @@ def test_the_next_leader_has_every_line_once_though_the_job_has_ended(world: Wor
     job = world.start()
     agent = world.agents[world.tasks(job)[0].machine]
     send(world, agent, job, range(80))
-    assert sum(map(len, printed(world, job))) > DURABLE_LOG_CHARS
+    assert sum(map(len, printed(world, job))) > TAIL_CHARS
     world.coordinator(job).ends_at = 3
     world.until(lambda: world.status(job).state == "completed")
     world.core.save_logs()
@@ -90,3 +93,65 @@ def test_an_agent_keeps_lines_for_the_next_controller_and_repeats_the_latest() -
         logs.take(heartbeat=True, connected=False)
     text = "".join(chunk.text for chunk in logs.take(heartbeat=True))
     assert len(text) < UNSENT_CHARS + 2 * TASK_BYTES and "bytes of output dropped" in text
+
+
+@pytest.mark.parametrize("saved_by", ["a reader", "time"])
+def test_a_crash_of_the_leader_keeps_a_long_log(world: World, saved_by: str) -> None:
+    job = world.start()
+    agent = world.agents[world.tasks(job)[0].machine]
+    for numbers in range(60), range(60, 63), range(63, 90):
+        send(world, agent, job, numbers)
+        if saved_by == "a reader":
+            world.core.jobs[job].log.save_lines()
+        else:
+            world.run(61)
+        world.flush()
+        world.take_over()
+        world.run(1)
+        assert printed(world, job) == LINES[: numbers.stop]
+    send(world, agent, job, range(80, 100))
+    assert printed(world, job) == LINES
+
+
+async def test_a_line_is_recorded_before_it_is_shown(rig) -> None:
+    with mock.patch.object(Controller, "add_job", autospec=True, side_effect=Controller.add_job) as added:
+        job = (await rig.running())["id"]
+    log = added.call_args.args[0].jobs[job].log
+    with mock.patch.object(Controller, "save_logs"):  # so that it stops as if it had crashed
+        for line in LINES:
+            log.append(log.lines[-1][1].at, 1, line)
+        shown = (await rig.ok("GET", f"/v1/jobs/{job}/logs"))["lines"]
+        await rig.stop(rig.leader.name)
+    await rig.start(rig.leader, leading=True)
+    assert len(shown) > len(LINES)
+    assert (await rig.ok("GET", f"/v1/jobs/{job}/logs"))["lines"][: len(shown)] == shown
+
+
+@pytest.mark.parametrize("verb", ["cancel", "scale", "resume"])
+def test_an_archived_log_outlives_a_request_and_a_crash(world: World, verb: str) -> None:
+    job = world.start()
+    send(world, world.agents[world.tasks(job)[0].machine], job, range(100))
+    world.commands.cancel(world.now, world.key(), job)
+    world.until(lambda: job not in world.core.jobs, 60)
+    world.core.outbox.spare_bytes = 0
+    with world.restoring(job):
+        getattr(world.commands, verb)(world.now, world.key(), job, *[2] * (verb == "scale"))
+    world.flush()
+    world.take_over()
+    assert (job in world.core.jobs) == (verb == "resume")
+    world.run(20)
+    with world.restoring(job):
+        assert printed(world, job) == LINES
+
+
+def test_whole_logs_are_not_recorded_while_the_disk_is_nearly_full(world: World) -> None:
+    job = world.start()
+    send(world, world.agents[world.tasks(job)[0].machine], job, range(100))
+    world.core.outbox.spare_bytes = 50_000
+    world.core.save_logs()
+    world.flush()
+    assert f"logs/{job}" not in world.store
+    world.core.outbox.spare_bytes = 500_000
+    world.core.jobs[job].log.save_lines()
+    world.flush()
+    assert f"logs/{job}" in world.store

@@ -51,6 +51,12 @@ class Provider(Protocol):
         Returns those of them that may instead be too new for the cloud to know. Only a later call can end those.
         """
 
+    async def ended_ago_s(self, ids: Sequence[str]) -> dict[str, float]:
+        """For those of the machines that have ended, how long ago. Any for which the cloud cannot say is left out.
+
+        It is infinite for a machine that ended with the cloud itself, and so had no time to run on.
+        """
+
     async def now(self) -> float:
         """The Unix time by the cloud's own clock, to within a second."""
 

@@ -51,6 +51,7 @@ class CheckpointRef(Struct, frozen=True):
     unsaved_files: bool = False  # set only before manifests of format 4: it lacks files that the job had written
     size_bytes: int = 0  # of the objects that a later checkpoint replaces; 0 if not known
     unused_libraries: tuple[str, ...] = ()  # as in its manifest
+    running_s: float | None = None  # for how long its attempt had iterated
 
     @property
     def is_origin(self) -> bool:

@@ -63,6 +63,7 @@ class Ledger:
         self.capacity = Capacity()
         self.errors = CallErrors()
         self.closed: str | None = None
+        self.awaits_evidence = False  # `ran_until` may yet be called
 
         self._stem, self._tokens_made = stem, 0
         self._rate = CallRate(now)
@@ -172,6 +173,7 @@ class Ledger:
         known = self.machines.get(machine)
         if known is None or known.token != token:
             return False
+        self._seen(known)
         if known.state is State.BOOTING:
             self._came_up(now, known, slots)
         if known.state not in SERVING:
@@ -213,6 +215,33 @@ class Ledger:
     def reopen(self) -> None:
         self.closed = None
 
+    # Outages of the controller. A machine is billed for one only as far as it is known to have run.
+
+    def unheard_since(self, alive_at: float) -> None:
+        for machine in self.machines.values():
+            if machine.state is not State.GONE and machine.unheard_since is None:
+                machine.unheard_since, self._dirty[MACHINES + machine.id] = alive_at, machine
+
+    def ran_until(self, at: float, ids: Iterable[str]) -> None:
+        for machine in filter(None, map(self.machines.get, ids)):
+            if machine.unheard_since is not None and at > machine.unheard_since:
+                if machine.ended_at is not None:
+                    machine.ended_at = min(machine.since, machine.ended_at + at - machine.unheard_since)
+                machine.unheard_since, self._dirty[MACHINES + machine.id] = at, machine
+
+    def ended(self, id: str, at: float) -> None:
+        """The cloud's word on when a terminated machine ended. A time before its last sign of life is only a bound."""
+        machine = self.by_state[State.GONE].get(id)
+        if machine and machine.unheard_since is not None:
+            machine.ended_at = min(max(at, machine.unheard_since), machine.since)
+            machine.unheard_since = None if at >= machine.unheard_since else machine.unheard_since
+            self._dirty[MACHINES + id] = machine
+
+    def _seen(self, machine: Machine) -> None:
+        if machine.unheard_since is not None:
+            machine.unheard_since, self._dirty[MACHINES + machine.id] = None, machine
+            machine.ended_at = machine.ended_at and machine.since
+
     # Events from the cloud
 
     def launched(self, now: float, token: str, machines: Sequence[Sighting]) -> None:
@@ -252,6 +281,7 @@ class Ledger:
         for sighting in machines:
             known = self.machines.get(sighting.id) or self._record_sighting(now, sighting)
             self._listed_at[known.id] = now
+            self._seen(known)
             if known.state is State.GONE and now - known.since > lag_s:
                 self._move(now, known, State.RELEASING, "still listed after it was terminated")
         if len(machines) < len(self.machines):
@@ -266,7 +296,7 @@ class Ledger:
     def terminated(self, now: float, ids: Iterable[str]) -> None:
         for machine in ids:
             if known := self.by_state[State.RELEASING].get(machine):
-                known.ended_at = now
+                known.ended_at = min(now, (known.unheard_since or now) + self.settings.lease_s)
                 self._move(now, known, State.GONE, known.reason)
 
     def unknown_to_cloud(self, now: float, ids: Iterable[str]) -> None:
@@ -388,6 +418,8 @@ class Ledger:
         if machine.state is State.GONE:
             if machine.token in self.launches:
                 return  # the reply to that launch may yet name it, and it must not come back as new
+            if self.awaits_evidence and machine.unheard_since is not None:
+                return
             if now - machine.since > (0 if self.closed and listed_at is not None else lag_s):
                 self._forget_machine(now, machine)
         elif machine.state is State.RELEASING:
@@ -469,7 +501,7 @@ class Ledger:
         return known
 
     def _periods(self, now: float, machine: Machine) -> int:
-        ended_at = now if machine.ended_at is None else machine.ended_at
+        ended_at = (machine.unheard_since or now) if machine.ended_at is None else machine.ended_at
         return max(1, math.ceil((ended_at - machine.launched_at) / self.settings.billing_s))
 
     def _change_totals(self) -> Totals:

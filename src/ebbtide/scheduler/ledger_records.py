@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from ebbtide.arithmetic.fingerprint import Fingerprint
 
-RECORD_VERSION = 2  # 1 is read too. It lacks `Totals.leader_is_new`
+RECORD_VERSION = 2  # 1 is read too. It lacks `Totals.leader_is_new` and `Machine.unheard_since`
 PREFIX = "pool/"
 MACHINES, LAUNCHES, TOTALS = f"{PREFIX}machines/", f"{PREFIX}launches/", f"{PREFIX}totals"
 
@@ -46,6 +46,7 @@ class Machine(Struct):
     overdue: bool = False  # so late in booting that it is no longer counted on
     ended_at: float | None = None  # billed until here
     arithmetic: Fingerprint = ""  # as its agent last reported
+    unheard_since: float | None = None  # after an outage of the controller: its last sign of life
     version: int = RECORD_VERSION
 
 

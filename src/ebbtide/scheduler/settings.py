@@ -14,6 +14,7 @@ class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
     billing_s: float = 60.0  # a machine is billed for every started period of this length
     release_margin_s: float = 3.0  # a machine is released this long before its next period starts
     notice_s: float = 120.0  # the warning that the cloud gives of a preemption
+    lease_s: float = 90.0  # a machine with no controller and no live job powers off after this long
     launch_burst: int = 5  # the cloud's limit on launch calls
     launches_per_s: float = 2.0
     list_every_s: float = 3.0

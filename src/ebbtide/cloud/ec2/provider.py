@@ -1,8 +1,10 @@
 """The `Provider` calls, on boto3."""
 
 import asyncio
+import re
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from email.utils import parsedate_to_datetime
 from http import HTTPStatus
 from typing import TYPE_CHECKING, TypeVar
@@ -45,6 +47,9 @@ _REFUSALS: dict[str, type[CloudError]] = {
 _TOKEN_SPENT = ("IdempotentParameterMismatch", "IdempotentInstanceTerminated")
 _NOT_FOUND = "InvalidInstanceID.NotFound"
 _ONE_BAD_ID = (_NOT_FOUND, "OperationNotPermitted")
+_ENDED_AT = re.compile(
+    r"\((\d{4}-\d\d-\d\d \d\d:\d\d:\d\d) (?:GMT|UTC)\)"
+)  # in a reason for a change of state, if at all
 _HELD_STATES = ["pending", "running", "stopping", "stopped"]  # a stopped machine's disk is still billed
 
 # Only the caller retries. If boto3 did, it might report a refusal after an earlier try had been carried out.
@@ -71,6 +76,9 @@ class Ec2Provider:
 
     async def terminate(self, ids: Sequence[str]) -> list[str]:
         return await self._call(lambda: self._terminate(list(ids)))
+
+    async def ended_ago_s(self, ids: Sequence[str]) -> dict[str, float]:
+        return await self._call(lambda: self._ended_ago_s(list(ids)))
 
     async def now(self) -> float:
         return await self._call(self._now)
@@ -100,16 +108,30 @@ class Ec2Provider:
         return [Instance(item["InstanceId"], token, item["LaunchTime"].timestamp()) for item in reply["Instances"]]
 
     def _describe(self, *filters: "FilterTypeDef") -> Iterator[Instance]:
+        for item in self._items(*filters):
+            tags = _tags(item)
+            token, launched_at = tags.get(TOKEN_TAG, ""), item["LaunchTime"].timestamp()
+            yield Instance(item["InstanceId"], token, launched_at, ENLISTED_TAG in tags)
+
+    def _ended_ago_s(self, ids: list[str]) -> dict[str, float]:
+        now = self._now()
+        return {
+            item["InstanceId"]: now - datetime.fromisoformat(f"{found[1]}Z").timestamp()
+            for batch in _batches(ids)
+            for item in self._items({"Name": "instance-id", "Values": batch})
+            if item["State"]["Name"] not in _HELD_STATES
+            and (found := _ENDED_AT.search(item.get("StateTransitionReason", "")))
+        }
+
+    def _items(self, *filters: "FilterTypeDef") -> Iterator["InstanceTypeDef"]:
         pages = self._ec2.get_paginator("describe_instances").paginate(
             Filters=[_tagged(DEPLOYMENT_TAG, self._deployment), *filters], PaginationConfig={"PageSize": PAGE_SIZE}
         )
         for page in pages:
             for reservation in page["Reservations"]:
                 for item in reservation["Instances"]:
-                    tags = _tags(item)
-                    if tags.get(DEPLOYMENT_TAG) == self._deployment:  # a filter takes * and ? for wildcards
-                        token, launched_at = tags.get(TOKEN_TAG, ""), item["LaunchTime"].timestamp()
-                        yield Instance(item["InstanceId"], token, launched_at, ENLISTED_TAG in tags)
+                    if _tags(item).get(DEPLOYMENT_TAG) == self._deployment:  # a filter takes * and ? for wildcards
+                        yield item
 
     def _frozen(self) -> list[str]:
         """Machines whose system does not answer their own host, while that host and its network are well."""

@@ -1,5 +1,6 @@
 """Calls to the simulated cloud: what any provider offers, and what only a simulated one does."""
 
+import math
 from collections.abc import AsyncIterator, Sequence
 from typing import TypeVar
 from urllib.parse import quote
@@ -53,6 +54,11 @@ class SimulatedProvider:
     async def terminate(self, ids: Sequence[str]) -> list[str]:
         await self._send("POST", f"{self._account}/terminate", Terminate(list(ids)))
         return []
+
+    async def ended_ago_s(self, ids: Sequence[str]) -> dict[str, float]:
+        status, statement = await self.status(), await self.statement()
+        ends = dict.fromkeys(ids, -math.inf) | {machine.id: machine.ended_s for machine in statement.machines}
+        return {id: (statement.now_s - end) / status.speed for id in ids if (end := ends[id]) is not None}
 
     async def now(self) -> float:
         status = await self.status()

@@ -8,6 +8,7 @@ baseline estimate. A job would pay for a core for each worker. The other cores o
 would their boots and the rest of their last billing period.
 """
 
+import bisect
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -49,16 +50,35 @@ class Accounts:
         self._ledger = ledger
         self._cluster = cluster
         self._bills = dict(sorted((int(period), bill) for period, bill in bills.items()))
+        self._starts = list(self._bills)
 
-    def tick(self, now: float) -> None:
-        period = math.floor(now / self._tuning.cost_period_s) * self._tuning.cost_period_s
-        if self._bills and period <= next(reversed(self._bills)):
+    def period_of(self, at: float) -> tuple[int, int]:
+        """The start and end of the period that holds a time. A recorded period stands, whatever the setting is now."""
+        period_s, place = self._tuning.cost_period_s, bisect.bisect_right(self._starts, at)
+        start = math.floor(at / period_s) * period_s
+        end = start + period_s
+        if place:
+            recorded = self._starts[place - 1]
+            until = self._bills[recorded].until or 0
+            start, end = (recorded, until) if at < until and place < len(self._starts) else (max(start, recorded), end)
+        return start, min([end, *self._starts[place : place + 1]])
+
+    def tick(self, now: float, may_close: bool = True) -> None:
+        """`may_close` is false while it is not known what the last period has cost."""
+        period, until = self.period_of(now)
+        if period in self._bills:
+            if self._bills[period].until != until:  # the setting has changed
+                self._bills[period].until = until
+                self._outbox.write_last(f"bill/{period}", self._bills[period])
             return
-        self._bills[period] = BillRecord(self.billed(now) if self._bills else 0.0)
+        if self._bills and (period < self._starts[-1] or not may_close):
+            return
+        self._bills[period] = BillRecord(self.billed(now) if self._bills else 0.0, until=until)
         self._outbox.write_last(f"bill/{period}", self._bills[period])
         for old in [old for old in self._bills if now - old > self._tuning.cost_retain_s and old != period]:
             del self._bills[old]
             self._outbox.write_last(f"bill/{old}", None)
+        self._starts = list(self._bills)
 
     def billed(self, now: float) -> float:
         return self._ledger.billed_minutes(now * self._speed)
@@ -83,7 +103,8 @@ class Accounts:
     def forget(self, spent: Spending) -> None:
         """Keeps a deleted job's spending from turning into spare."""
         for period, minutes, fixed, fixed_spare in _by_period(spent, self._slots, self._minutes_a_slot_second):
-            if bill := self._bills.get(period):
+            if place := bisect.bisect_right(self._starts, period):  # a period in an outage has no record of its own
+                bill = self._bills[period := self._starts[place - 1]]
                 bill.expired += minutes
                 bill.expired_fixed += fixed
                 bill.expired_fixed_spare += fixed_spare
@@ -94,6 +115,8 @@ class Accounts:
     def statement(self, now: float, jobs: Iterable[Job]) -> "Statement":
         """The bill as it stands, and what these jobs have spent."""
         bills = {period: structs.replace(bill) for period, bill in self._bills.items()}
+        for period, bill in bills.items():
+            bill.until = self.period_of(period)[1]
         spending, finest_s = [self.spending(now, job) for job in jobs], self._tuning.cost_period_s
         return Statement(bills, self.billed(now), spending, finest_s, self._slots, self._minutes_a_slot_second)
 
@@ -142,15 +165,21 @@ class Statement:
     slots: int
     minutes_a_slot_second: float
 
+    def end_of(self, period: int) -> int:
+        return (self.bills[period].until if period in self.bills else None) or period + self.finest_s
+
+    def start_for(self, since: float) -> float:
+        """No job that ended before this time has a part in a report that begins at `since`."""
+        return max(0, min([since - self.finest_s, *(period for period in self.bills if self.end_of(period) > since)]))
+
     def cost(self, since: float, until: float, period_s: int | None, archived: Iterable[Spending] = ()) -> Cost:
         """Covers every finest period that overlaps the span. With no `period_s`, each job gets one line."""
-        finest_s = self.finest_s
         sums: dict[tuple[float, str | None, str], float] = defaultdict(float)
         fixed_sums = sums.copy()
-        first = next((period for period in self.bills if period + finest_s > since), 0)
+        first = next((period for period in self.bills if self.end_of(period) > since), 0)
 
         def add(period: int, job: str | None, name: str, minutes: float, fixed: float) -> None:
-            if since < period + finest_s and period < until and period >= first:
+            if since < self.end_of(period) and period < until and period >= first:
                 key = period // period_s * period_s if period_s else first, job, name
                 sums[key] += minutes
                 fixed_sums[key] += fixed

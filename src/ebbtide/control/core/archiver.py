@@ -19,6 +19,7 @@ import re
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from itertools import islice
+from typing import NamedTuple
 
 from msgspec import structs
 
@@ -59,6 +60,14 @@ _UPDATE_EVERY_S = 2.0  # unless a whole update's worth of jobs waits
 _SEARCH_EVERY_S = (5.0, 600.0)  # for missing jobs: at first, and at most
 _ROOT = "archive/root"
 _JOB_ID = re.compile(r"j[0-9a-f]{10}")
+
+
+class Restored(NamedTuple):
+    """An archived job, as it has been read for one command."""
+
+    entry: Entry
+    stored: StoredJob
+    is_newest: bool = False  # the archive is known to hold no later job of its name
 
 
 class Archiver:
@@ -159,21 +168,23 @@ class Archiver:
             stage.pop(job, None)
 
     @contextmanager
-    def restoring(self, now: float, archived: Iterable[tuple[Entry, StoredJob]]) -> Iterator[None]:
+    def restoring(self, now: float, archived: Iterable[Restored]) -> Iterator[None]:
         """Loads archived jobs into memory for one command. Those that the command changes go back to the records."""
-        restored: dict[str, tuple[Job, Entry]] = {}
+        restored: dict[str, tuple[Job, Entry, bool]] = {}
         try:
-            for entry, stored_job in archived:
+            for entry, stored_job, is_newest in archived:
                 loaded = stored.Loaded(stored_job.records)
                 job = self._load(entry.id, loaded.folder("specs", stored.SpecRecord)[entry.id], loaded)
-                restored[job.id] = job, entry
+                restored[job.id] = job, entry, is_newest
                 job.log.restore(stored_job.log, job.record.resizes)
                 self._storage.set_bytes(job, entry.summary.stored_bytes or 0)
             yield
         finally:
-            for job, entry in restored.values():
+            for job, entry, is_newest in restored.values():
                 if self._outbox.backlog(job.id):
                     self._recall(now, job, entry)
+                    if not is_newest:
+                        self._mark_shadowed(job.id)
                 else:
                     self._unload(job.id)
 
@@ -182,7 +193,6 @@ class Archiver:
         for key, record in _records_of(job).items():
             self._outbox.write(job.id, key, record)
         self.add_tombstone(job.id, entry.totals)
-        self._mark_shadowed(job.id)
         job.log.save_all()
         self._outbox.note("recalled", job=job.id)
         if job.ended:
@@ -295,7 +305,7 @@ class Archiver:
 
     def _leave(self, now: float, job: Job, archived: JobToArchive, has_old_log: bool) -> None:
         """Completes a job's archiving, or starts it again if the job changed while it was being stored."""
-        if _encoded(job) != archived.job.records:
+        if _encoded(job) != archived.job.records or list(job.log.lines) != archived.job.log.lines:
             return self.keep(job, now)
         self.remove(job)
         self._remove_tombstone(job.id)

@@ -35,9 +35,10 @@ from ebbtide.control.core.job import Job, JobContext
 from ebbtide.control.core.job_log import JobLog
 from ebbtide.control.core.keys import Keys
 from ebbtide.control.core.machines import Machines
+from ebbtide.control.core.outages import Outages
 from ebbtide.control.core.outbox import PULSE, Adopt, Batch, Discard, Outbox, StoreRequest
 from ebbtide.control.core.planning import Planner
-from ebbtide.control.core.records import CLUSTER, FLEET_SERIES
+from ebbtide.control.core.records import CLOCK, CLUSTER, FLEET_SERIES
 from ebbtide.control.core.retention import Retention
 from ebbtide.control.core.rollcall import RollCalls
 from ebbtide.control.core.runtime import BlockRuntime, Runtime
@@ -114,9 +115,11 @@ class Controller:
             speed,
             lambda: ledger.boot_s,
             self.accounts.minutes,
+            self.accounts.period_of,
             self.planner.request_pass,
         )
         self._store_reach = StoreReach(outbox)
+        self._outages = Outages(self.active, ledger, speed)
         self._roll_calls = RollCalls(outbox, self.detector, tuning.roll_call_s)
         self.storage = Storage(outbox, self.jobs, self.active)
         self.archiver = Archiver(
@@ -174,7 +177,10 @@ class Controller:
         with self.outbox.all_or_nothing():
             match request:
                 case Adopt() if job := _by_full_id(self.active, request.job):
-                    job.search_done(now, request, outcome if isinstance(outcome, CheckpointRef) else None, error)
+                    found = outcome if isinstance(outcome, CheckpointRef) else None
+                    if found:
+                        self._outages.adopting(now, job, found)
+                    job.search_done(now, request, found, error)
                     self.follow_up(now, job)
                 case ProbeStore():
                     self._store_reach.probed(now, error)
@@ -203,7 +209,7 @@ class Controller:
         """Call it before stopping. Later lines are left to the next leader, to which the agents send them again."""
         self._logs_saved = True
         for job in self.jobs.values():
-            job.log.save_with_whole_log()
+            job.log.save()
         self.fleet_series.add(self.fleet_sample(self._ticked_at))
         self.outbox.write(FLEET_SERIES, FLEET_SERIES, stored.FleetSeriesRecord(series=self.fleet_series))
 
@@ -234,13 +240,14 @@ class Controller:
 
     def tick(self, now: float, unread_since: float = math.inf) -> None:
         """Checks every deadline. A driver that queues events passes the arrival time of the oldest that still waits."""
-        self._ticked_at = now
+        ticked_at, self._ticked_at = self._ticked_at, now
         self.detector.set_backlog(unread_since)
         tuning, silence = self.setup.tuning, self.detector.check(now)
         if silence.paused:
             # Nothing leaves, and nothing is read, until this write shows that nobody took over meanwhile.
             self.outbox.write(PULSE, PULSE, stored.Record())
             self.outbox.note("paused")
+            self._outages.resume(now, ticked_at)
         for machine in silence.quiet:
             self._doubt(machine)
         for machine in silence.machines:
@@ -265,7 +272,8 @@ class Controller:
         self.agents.forget_released(but=self.ledger.by_state[State.RELEASING])
         if self.fleet_series.due(now, self.setup.speed):
             self.fleet_series.add(self.fleet_sample(now))
-        self.accounts.tick(now)
+        self._outages.tick()
+        self.accounts.tick(now, self._outages.is_settled(now))
 
     def step(self, now: float, unread_since: float = math.inf) -> Batch:
         """Makes the decisions that are due, and returns them with all that has been decided since the last step."""
@@ -334,6 +342,8 @@ class Controller:
         for job in sorted((job for job in self.jobs.values() if job.ended), key=lambda job: job.record.ended_at or 0):
             self.archiver.keep(job, now)  # its last lines may still be with its agents
 
+        self._outages.resume(now, loaded.one(CLOCK, stored.ClockRecord).at or now)
+
         by_state = self.ledger.by_state
         cared_for = [machine for machine in self.ledger.machines if machine not in by_state[State.GONE]]
         states = {id: machine.state for id, machine in self.ledger.machines.items()}
@@ -368,7 +378,7 @@ class Controller:
         for job in list(self.active.values()):
             self.follow_up(now, job)
         self._set_heartbeats()
-        self.accounts.tick(now)
+        self.accounts.tick(now, self._outages.is_settled(now))
 
     def _set_heartbeats(self) -> None:
         heartbeats, before = self.heartbeats, (self.heartbeats.machines, self.heartbeats.jobs)

@@ -65,6 +65,7 @@ class JobContext:
     speed: float  # policy seconds to a real second
     boot_s: Callable[[], float]  # the longest expected boot of a machine
     machine_minutes: Callable[[float, "Job"], float]  # what a job has cost up to a time
+    period_of: Callable[[float], tuple[int, int]]  # the start and end of the bill's period that holds a time
     request_pass: Callable[[], None]  # tells the allocator that a job's demand has changed
 
     @property
@@ -87,9 +88,7 @@ class Job:
         self.log = log
         self.context = context
         self._outbox = context.outbox
-        self.tasks = TaskSet(
-            self.full_id, record.term, tasks, context.outbox, context.agents, context.tuning.cost_period_s
-        )
+        self.tasks = TaskSet(self.full_id, record.term, tasks, context.outbox, context.agents, context.period_of)
         self.sizing = Sizing(self.spec)
         self.search = CheckpointSearch(self.full_id, context.outbox)
         self.former_slots: dict[str, int] = {}  # where the last attempt's workers were, by machine
@@ -347,6 +346,7 @@ class Job:
     def update_members(self, now: float, membership: Membership) -> None:
         """Frees the tasks that the runtime no longer needs. This is also the runtime's sign of life."""
         was_in_flight, declined = self.tasks.in_flight, membership.declined
+        self.tasks.resume_meter()
         if self.tasks.apply_membership(now, self.record.term, membership):
             self.context.request_pass()
         self._expect_report(now + self.context.tuning.coordinator_s)
@@ -618,7 +618,9 @@ class Job:
         if found is not None and found.term == self.record.term:
             self.log.event(now, "adopt", f"iteration {found.iteration} was saved while no controller was listening")
             self._outbox.note("adopted", job=self.id, term=found.term, iteration=found.iteration)
-            self.record_checkpoint(now, found)
+            self.record_checkpoint(now, found, found.running_s)
+            if self.record.state == "completed":  # its time ended when it stored its result
+                self.record.suspended_s += now - (self.record.finished_at or now)
 
     def _count_failure(self, now: float, blame: Blame) -> None:
         """An attempt that got further than any before it clears the count of crashes and kills."""

@@ -21,7 +21,7 @@ from ebbtide.protocol.api import Decision, LogLine, Resize, Sample
 from ebbtide.protocol.control import LogChunk
 
 LOG_CHARS = 256 << 10
-DURABLE_LOG_CHARS = 8 << 10  # the end of a running job's log that outlives a crash of its controller
+TAIL_CHARS = 8 << 10  # the whole log is recorded again only once this much has been added
 DECISIONS = 50
 RESIZES_A_PAGE = 64
 RESIZE_PAGES = 64
@@ -47,7 +47,8 @@ def lines_after(lines: Reversible[NumberedLine], after: int) -> list[NumberedLin
 class JobLog:
     """What `ebbtide logs` and `ebbtide explain` show about one job.
 
-    It is held in memory, and written to the record store about once a minute and at every `event`.
+    It is held in memory, and written to the record store about once a minute, at every `event`, and before any
+    of it is shown.
     """
 
     def __init__(self, job: str, outbox: Outbox, loaded: Loaded | None = None) -> None:
@@ -62,7 +63,9 @@ class JobLog:
         self._work_s: list[float] = []
         packed = loaded.one(f"logs/{job}", LogRecord).lines
         self.lines = deque(msgpack.decode(zlib.decompress(packed), type=list[NumberedLine]) if packed else ())
-        self.lines += lines_after(self._notes.tail, self.lines[-1][0] if self.lines else -1)
+        self._whole_to = self._newest  # the newest line in the record of the whole log
+        self.lines += lines_after(self._notes.tail, self._whole_to)
+        self._saved_to = self._newest
         self._chars = sum(_weight(line) for _, line in self.lines)
         self._last_line = outbox.leader << 32  # so that line numbers from earlier leaders are always lower
 
@@ -141,22 +144,26 @@ class JobLog:
         self._save_notes()
         self._outbox.write(self._job, f"series/{self._job}", self._series)
 
-    def save_with_whole_log(self) -> None:
-        """As `save`, with every line. That is too much to write regularly, so only a stopping controller does."""
-        packed = zlib.compress(msgpack.encode(list(self.lines)), 1)
-        self._outbox.write(self._job, f"logs/{self._job}", LogRecord(packed))
-        self.save()
+    @property
+    def has_unsaved_lines(self) -> bool:
+        return self._newest > self._saved_to
+
+    def save_lines(self) -> None:
+        if self.has_unsaved_lines:
+            self._save_notes()
 
     def restore(self, snapshot: LogSnapshot, resizes: int) -> None:
         """Fills an empty log from the archive. The job has had `resizes` resizes in all."""
         self.lines = deque(snapshot.lines)
         self._chars = sum(_weight(line) for _, line in self.lines)
-        self._last_line = max(self._last_line, self.lines[-1][0] if self.lines else 0)
+        self._last_line = max(self._last_line, self._newest)
         self._notes.decisions, self._series.series.samples = list(snapshot.decisions), list(snapshot.samples)
         for count, resize in enumerate(snapshot.resizes, resizes - len(snapshot.resizes)):
             self._pages.setdefault(count // RESIZES_A_PAGE, ResizesRecord()).resizes.append(resize)
 
     def save_all(self) -> None:
+        """For a job that leaves the archive, which will no longer hold its log."""
+        self._save_whole_log()
         self.save()
         for number, page in self._pages.items():
             self._outbox.write(self._job, self._page_key(number), page)
@@ -167,6 +174,10 @@ class JobLog:
             *map(self._page_key, self._pages),
         ):
             self._outbox.write(self._job, key, None)
+
+    @property
+    def _newest(self) -> int:
+        return self.lines[-1][0] if self.lines else -1
 
     @property
     def _last_sample_has_workers(self) -> bool:
@@ -180,11 +191,22 @@ class JobLog:
 
     def _save_notes(self) -> None:
         sizes = accumulate(_weight(line) for _, line in reversed(self.lines))
-        count = sum(1 for _ in takewhile(lambda size: size <= DURABLE_LOG_CHARS, sizes))
+        count = sum(1 for _ in takewhile(lambda size: size <= TAIL_CHARS, sizes))
         self._notes.tail = list(islice(reversed(self.lines), count))[::-1]
+        self._saved_to = self._newest
+        if count < len(self.lines) and self.lines[-count - 1][0] > self._whole_to:
+            if self._outbox.take_spare(self._chars):
+                self._save_whole_log()
+            else:
+                self._saved_to = self._whole_to
         # The record is encoded later. Copy `sources`, or it would count chunks as received that its tail lacks.
         notes = structs.replace(self._notes, sources=dict(self._notes.sources))
         self._outbox.write(self._job, f"notes/{self._job}", notes)
+
+    def _save_whole_log(self) -> None:
+        packed = zlib.compress(msgpack.encode(list(self.lines)), 1)
+        self._outbox.write(self._job, f"logs/{self._job}", LogRecord(packed))
+        self._whole_to = self._newest
 
     def _page_key(self, number: int) -> str:
         return f"resizes/{self._job}/{number}"

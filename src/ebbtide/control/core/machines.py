@@ -10,6 +10,7 @@ from ebbtide.control.core.failure_detector import FailureDetector
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import CLUSTER, ClusterRecord
 from ebbtide.protocol.api import PoolLimits
+from ebbtide.protocol.control import ABANDONED_S
 from ebbtide.scheduler.ledger import PREFIX, SERVING, Ledger
 from ebbtide.scheduler.ledger_records import Actions, Sighting, State
 from ebbtide.scheduler.plan import Plan
@@ -149,8 +150,14 @@ class Machines:
             unlisted = [m for m in self.serving() if m not in listed and ledger.machines[m].launched_at < old]
             self._detector.cloud_answered(now, unlisted)
 
-    def terminated(self, now: float, ids: Sequence[str], reply: Sequence[str] | CloudError | None) -> None:
-        """`reply` is the call's error, or the machines that the cloud did not know."""
+    def terminated(
+        self,
+        now: float,
+        ids: Sequence[str],
+        reply: Sequence[str] | CloudError | None,
+        ended_ago_s: Mapping[str, float] = {},
+    ) -> None:
+        """`reply` is the call's error, or the machines that the cloud did not know. `ended_ago_s` is the provider's."""
         self.needs_step, at = True, now * self._speed
         error, unknown = (reply, ()) if isinstance(reply, CloudError) else (None, reply or ())
         known = [machine for machine in ids if machine not in unknown]
@@ -159,6 +166,8 @@ class Machines:
             self.ledger.errors.record(at, "terminate", error)
             (self.ledger.terminate_failed if error else self.ledger.terminated)(at, known)
             self.ledger.unknown_to_cloud(at, unknown)
+            for machine, ago_s in ended_ago_s.items():
+                self.ledger.ended(machine, (now - ago_s) * self._speed)
 
     def _release_stranded(self, now: float) -> None:
         """With no job running and the cloud down, a waiting job would keep these machines idle until it is back."""
@@ -188,6 +197,7 @@ class Machines:
             boot_s=self._given.boot_s,
             min_spare_slots=limits.spare_machines * slots,
             # Calls and an agent's start take real time, however fast the policy's clock runs.
+            lease_s=ABANDONED_S * self._speed,
             least_boot_wait_s=8 * self._speed,
             call_timeout_s=max(10.0, 2 * self._speed),
             release_margin_s=min(max(3.0, 0.2 * self._speed), 20.0),

@@ -1,5 +1,6 @@
 """What the core has decided and not yet handed to its driver. `Batch` states the order in which it may take effect."""
 
+import math
 import traceback
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
@@ -74,6 +75,7 @@ class Outbox:
 
     def __init__(self, leader: int) -> None:
         self.leader = leader
+        self.spare_bytes = math.inf  # the room in the record store for what can be done without, as the driver says
         self._batch = Batch()
         self._stale_orders: dict[str, None] = {}
         self._stale_directives: dict[str, None] = {}
@@ -107,6 +109,12 @@ class Outbox:
     def write_last(self, key: str, record: Record | None) -> None:
         """The record is committed only after every group of the batch."""
         self._last[key] = record
+
+    def take_spare(self, size: int) -> bool:
+        """Whether a record of this size that is not essential may be written."""
+        if fits := size <= self.spare_bytes:
+            self.spare_bytes -= size
+        return fits
 
     def prove_leadership(self) -> None:
         """Makes sure that the next batch writes something, so that it takes effect only if this controller leads."""

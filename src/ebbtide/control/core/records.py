@@ -4,7 +4,7 @@ specs/<job>           what was submitted; written once
 jobs/<job>            its state, attempt number and checkpoints: one record, so that they advance together
 seats/<job>           its tasks and assignment, and the slot time that they have used
 notes/<job>           its recent decisions and the end of its log, until it is archived
-logs/<job>            its whole log as it was when a controller last stopped in good order, until it is archived
+logs/<job>            its whole log, up to where the end in `notes` begins or further, until it is archived
 series/<job>          its thinned time series, until it is archived
 resizes/<job>/<page>  its resizes, until it is archived
 uploads/<name>        a code bundle that is being stored, until its job is recorded
@@ -169,6 +169,9 @@ class TasksRecord(Record):
     baseline_before: dict[int, float] = {}  # the job's `shadow_s` as each period began, for the periods in which it ran
     run_s: float = 0.0  # real seconds for which it has held any slot
     metered_at: float = 0.0
+    unheard_since: float | None = (
+        None  # after an outage: the meter stands here until the attempt is known to have run on
+    )
 
 
 class SeriesRecord(Record):
@@ -193,7 +196,7 @@ class NotesRecord(Record):
 
 
 class LogRecord(Record):
-    """A job's whole log, as a leader left it when it stopped in good order."""
+    """A job's whole log, but for the newest lines."""
 
     lines: bytes = b""  # a list of `NumberedLine`, as compressed MessagePack
 
@@ -232,6 +235,7 @@ class BillRecord(Record):
     expired: float = 0.0  # what jobs that are now forgotten used in this period
     expired_fixed: float = 0.0  # what they would have used at fixed size
     expired_fixed_spare: float = 0.0  # and the rest of the bill for the machines that they would have held
+    until: int | None = None  # the period's end, unless another begins before that. Format 1 lacks it
 
 
 class ClusterRecord(Record):
@@ -246,7 +250,7 @@ class ClusterRecord(Record):
 
 
 class ClockRecord(Record):
-    """One moment, as three clocks gave it. Only `shell.clock` uses it."""
+    """One moment, as three clocks gave it. Only `shell.clock` writes it."""
 
     at: float = 0.0  # the cluster's clock
     wall: float = 0.0  # the wall clock of the leader's host

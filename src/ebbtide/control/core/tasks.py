@@ -4,9 +4,8 @@ A task is one process of the job, either a worker or a coordinator. A worker's t
 slot is freed only when the runtime says that it no longer needs the task, or when the attempt ends; never on a timeout.
 """
 
-import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from copy import copy
 from typing import Self
 
@@ -37,7 +36,13 @@ class TaskSet:
     """Owns a job's `TasksRecord`, and keeps the agents' orders in step with it."""
 
     def __init__(
-        self, full_id: str, attempt: int, record: TasksRecord, outbox: Outbox, agents: Agents, period_s: int
+        self,
+        full_id: str,
+        attempt: int,
+        record: TasksRecord,
+        outbox: Outbox,
+        agents: Agents,
+        period_of: Callable[[float], tuple[int, int]],
     ) -> None:
         self.record = record
         self.by_number = record.seats
@@ -46,7 +51,7 @@ class TaskSet:
         self._job, self._full_id = plain_id(full_id), full_id
         self._outbox = outbox
         self._agents = agents
-        self._period_s = period_s
+        self._period_of = period_of
         self._settled = 0
         self._last: Membership | None = None
         self._order_all(attempt)
@@ -108,12 +113,12 @@ class TaskSet:
         """`used_s` is all the core-seconds that the job has used. It pays for those if they exceed its claims."""
         self._meter(now)
         if (borrowed_s := used_s - sum(self.record.slot_s.values())) > 0:
-            period = math.floor(now / self._period_s) * self._period_s
+            period = self._period_of(now)[0]
             self.record.slot_s[period] = self.record.slot_s.get(period, 0.0) + borrowed_s
 
     def mark_baseline(self, now: float, baseline_s: float) -> None:
         """Keeps the first baseline estimate of each period, so that the cost at fixed size can be split by period."""
-        period, marks = math.floor(now / self._period_s) * self._period_s, self.record.baseline_before
+        period, marks = self._period_of(now)[0], self.record.baseline_before
         if not marks or period > next(reversed(marks)):
             self.record.baseline_before = marks | {period: baseline_s}
             if baseline_s:
@@ -145,6 +150,7 @@ class TaskSet:
         self.members, self._last = [], None
         if self.by_number:
             self._free(now, list(self.by_number))
+        self.record.unheard_since = None
 
     def lose(self, number: int, why: str, blame: Blame) -> TaskRecord | None:
         """Marks a task as lost, and returns it if it was not before. It keeps its slot until it is freed."""
@@ -170,24 +176,44 @@ class TaskSet:
         self._order_all(attempt)
         self._save()
 
+    def stop_meter(self, alive_at: float) -> None:
+        """Nothing is known of the tasks since `alive_at`."""
+        if self.by_number and self.record.unheard_since is None:
+            self.record.unheard_since = alive_at
+            self._save()
+
+    def ran_until(self, at: float) -> None:
+        if self.record.unheard_since is not None and at > self.record.unheard_since:
+            self.record.unheard_since = at
+            self._save()
+
+    def resume_meter(self) -> None:
+        """The attempt has been heard from, so it has held its tasks all along."""
+        if self.record.unheard_since is not None:
+            self.record.unheard_since = None
+            self._save()
+
     def slot_seconds(self, now: float) -> dict[int, float]:
         """The slot time that the job pays for up to now, by the start of each period."""
-        used, at = dict(self.record.slot_s), self.record.metered_at
+        used, at, now = dict(self.record.slot_s), self.record.metered_at, self._known_to(now)
         while self.slots and at < now:
-            period = math.floor(at / self._period_s) * self._period_s
-            until = min(now, period + self._period_s)
+            period, end = self._period_of(at)
+            until = min(now, end)
             used[period] = used.get(period, 0.0) + self.slots * (until - at)
             at = until
         return used
 
     def run_seconds(self, now: float) -> float:
         """For how long the job has held any slot, up to now."""
-        return self.record.run_s + (max(0.0, now - self.record.metered_at) if self.slots else 0.0)
+        return self.record.run_s + (self._known_to(now) - self.record.metered_at if self.slots else 0.0)
+
+    def _known_to(self, now: float) -> float:
+        return max(min(now, self.record.unheard_since or now), self.record.metered_at)
 
     def _meter(self, now: float) -> None:
         self.record.run_s = self.run_seconds(now)
         self.record.slot_s = self.slot_seconds(now)
-        self.record.metered_at = max(now, self.record.metered_at)
+        self.record.metered_at = self._known_to(now)
 
     def _order_all(self, attempt: int) -> None:
         for number, task in self.by_number.items():

@@ -94,8 +94,14 @@ class BackgroundIO:
 
     async def _terminate(self, ids: list[str]) -> None:
         self._resources.history.note("terminate", machines=ids)
-        error = await _call_cloud(self._resources.provider.terminate(ids))
-        await self._apply(lambda now: self._core.machines.terminated(now, ids, error))
+        reply, ends = await asyncio.gather(_call_cloud(self._resources.provider.terminate(ids)), self._ends_of(ids))
+        await self._apply(lambda now: self._core.machines.terminated(now, ids, reply, ends))
+
+    async def _ends_of(self, ids: list[str]) -> dict[str, float]:
+        """Asks only about machines that may have ended while no controller was running."""
+        unheard = [one.id for one in filter(None, map(self._core.ledger.machines.get, ids)) if one.unheard_since]
+        reply = await _call_cloud(self._resources.provider.ended_ago_s(unheard)) if unheard else {}
+        return {} if isinstance(reply, CloudError) else reply
 
     async def _list(self) -> None:
         reply = await _call_cloud(self._resources.provider.instances())

@@ -16,8 +16,9 @@ from aiohttp.http import HttpProcessingError
 from msgspec import Struct, structs
 
 from ebbtide.control.archive.catalogue import Catalogue
-from ebbtide.control.archive.formats import Entry, Query, StoredJob, View
+from ebbtide.control.archive.formats import Entry, Query, View
 from ebbtide.control.core import views
+from ebbtide.control.core.archiver import Restored
 from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError, Refusal, UnknownError
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
@@ -122,15 +123,21 @@ class Call:
     async def apply(self, names: Sequence[str], change: Callable[[float], T]) -> T:
         """Like `LeaderTerm.apply`, but any archived job among `names` is loaded into the core for the change."""
 
-        def with_jobs(now: float, found: Mapping[str, tuple[Entry, StoredJob]]) -> T:
+        def load(entry: Entry, view: View) -> Restored:
+            catalogue, summary = self.leader.catalogue, entry.summary
+            may_change = self.request.method == "POST"
+            is_newest = may_change and not catalogue.find(Query(summary.name, summary.submitted_at, view))
+            return Restored(entry, catalogue.load(entry), is_newest)
+
+        def with_jobs(now: float, found: Mapping[str, Restored]) -> T:
             with self.core.archiver.restoring(now, list(found.values())):
                 return change(now)
 
-        return await self._resolve(names, lambda entry: (entry, self.leader.catalogue.load(entry)), with_jobs)
+        return await self._resolve(names, load, with_jobs)
 
     async def resolve(self, names: Sequence[str], change: Callable[[float, Mapping[str, Entry]], T]) -> T:
         """Like `LeaderTerm.apply`. `change` is also given the catalogue entry of each archived job among `names`."""
-        return await self._resolve(names, lambda entry: entry, change)
+        return await self._resolve(names, lambda entry, _: entry, change)
 
     async def archived(self, view: View, read: Callable[[Catalogue], T], *, quick: bool = False) -> T:
         """Reads the catalogue. Only a few reads that are not `quick` run at once, which bounds their memory."""
@@ -154,7 +161,7 @@ class Call:
             raise UnknownError(str(error)) from None
 
     async def _resolve(
-        self, names: Sequence[str], load: Callable[[Entry], U], change: Callable[[float, Mapping[str, U]], T]
+        self, names: Sequence[str], load: Callable[[Entry, View], U], change: Callable[[float, Mapping[str, U]], T]
     ) -> T:
         """The core keeps running while the archive is read, so `change` is made only if what was read still holds."""
         answers: dict[str, tuple[Query | None, Entry | None]] = {}
@@ -177,9 +184,9 @@ class Call:
                 if query:
                     entry = await self.archived(query.view, partial(Catalogue.find, query=query), quick=True)
                 answers[name] = (query, entry)
-                if entry and entry.id not in self.core.jobs:
+                if query and entry and entry.id not in self.core.jobs:
                     try:
-                        loaded[name] = await self.stored(partial(load, entry))
+                        loaded[name] = await self.stored(partial(load, entry, query.view))
                     except LostError as error:  # or the job has just been deleted, which `attempt` finds out
                         loaded[name] = error
             with contextlib.suppress(_Overtaken):

@@ -9,6 +9,7 @@ import contextlib
 import logging
 import math
 import secrets
+import shutil
 import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Mapping
@@ -22,6 +23,7 @@ from ebbtide.control.core import views
 from ebbtide.control.core.commands import BusyError, Commands
 from ebbtide.control.core.controller import Controller, Setup
 from ebbtide.control.core.failure_detector import TICK_S
+from ebbtide.control.core.outages import PULSE_S
 from ebbtide.control.core.outbox import Batch
 from ebbtide.control.shell.background import BackgroundIO, Resources
 from ebbtide.control.shell.clock import ClusterClock
@@ -29,7 +31,7 @@ from ebbtide.control.shell.connections import PeerConnections
 from ebbtide.control.shell.metrics import Timings
 from ebbtide.control.shell.slicing import Inbox, in_slices
 from ebbtide.protocol.api import HandoffView
-from ebbtide.store.records import Leadership
+from ebbtide.store.records import Leadership, SqliteSpec
 
 _COMMIT_PATIENCE_S = 10.0  # how long an API request waits for a commit; its client then tries another controller
 _SAVE_LOGS_S = 5.0  # how long a stopping controller tries to save logs; agents resend lines this recent
@@ -38,6 +40,8 @@ _LONGEST_GATHER_S = 0.03
 _SWEEP_S = 10.0  # between searches for idle connections
 _COPIES_AT_ONCE = 2  # of the states that new jobs start from
 _SCANS_AT_ONCE = 2  # of the catalogue of ended jobs.
+_KEPT_FREE_BYTES = 32 << 20  # of the records' disk, below which whole logs are not recorded
+_COPIES_STORED = 4  # of a record: two in the database, and as many in its log
 _ALIVE_S = 1.0  # between "alive" lines in the history, from which an audit tells when there was no leader
 _LOGGED = frozenset({"term", "ended", "pool", "paused", "save_interval"})
 
@@ -177,10 +181,17 @@ class LeaderTerm:
     async def _save_logs(self) -> None:
         try:
             async with asyncio.timeout(_SAVE_LOGS_S):
+                self._measure_room()
                 await self.apply(lambda _: self.core.save_logs())
                 await self.committed()
         except (TimeoutError, BusyError):
             log.warning("the jobs' logs could not be recorded within %g s; only their ends are kept", _SAVE_LOGS_S)
+
+    def _measure_room(self) -> None:
+        """On a full disk, logs must not use up the room that is reserved for the commits which free some."""
+        if isinstance(spec := self.resources.settings.records, SqliteSpec):
+            with contextlib.suppress(OSError):  # the next commit names the cause
+                self.core.outbox.spare_bytes = (shutil.disk_usage(spec.path).free - _KEPT_FREE_BYTES) / _COPIES_STORED
 
     def _check_leading(self) -> None:
         if self._over:
@@ -189,6 +200,7 @@ class LeaderTerm:
     async def _tick(self) -> None:
         swept_at = noted_at = self.now()
         while True:
+            self._measure_room()
             self._woken.set()
             await asyncio.sleep(self.core.tick_s)
             async with self._inbox.lock:
@@ -210,6 +222,7 @@ class LeaderTerm:
 
     async def _commit(self) -> None:
         """The main loop: step, commit, release."""
+        recorded_at = self.now()
         while True:
             await self._woken.wait()
             async with self._inbox.lock:
@@ -217,7 +230,10 @@ class LeaderTerm:
                 self._this_commit, self._next_commit = self._next_commit, []
                 batch = await self._step()
                 handoffs = self._describe(batch.handoffs)
+            if not batch.steps and self.core.ledger.machines and self.now() - recorded_at >= PULSE_S:
+                batch.steps = [{}]  # for the clock alone, which tells the next leader when an outage began
             if batch.steps:
+                recorded_at = self.now()
                 batch.steps[0] |= self._clock.reading()  # last in its step, so that a full step is still atomic
                 with self._timings.commit.time():
                     await self._leadership.commit(*batch.steps)

@@ -11,6 +11,8 @@ adds what it returned. An attempt that is restored from the first goes straight 
        └──Succeed──────────────────────────────────────────┘ └──> succeeded (another coordinator has taken over)
 """
 
+from msgspec import structs
+
 from ebbtide.job.engine.collectives import when
 from ebbtide.job.spec import CheckpointRef, JobSpec
 from ebbtide.protocol import peer
@@ -154,6 +156,7 @@ class Coordinator:
     def on_committed(self, now: float, ref: CheckpointRef, manifest: Manifest) -> None:
         facts = {"iteration": ref.iteration, "key": ref.key, "final": ref.final, "digest": manifest.digest}
         self._out.append(Note("offer", facts))
+        ref = structs.replace(ref, running_s=self._reporter.running_s(now))
         self._out += self.checkpointer.committed(now, ref, manifest)
         self._review(now)
 

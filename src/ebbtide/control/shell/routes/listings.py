@@ -77,7 +77,7 @@ async def cost(call: Call) -> web.Response:
     view, statement = core.archiver.view(), core.accounts.statement(call.now, core.jobs.values())
 
     def report(catalogue: Catalogue) -> bytes:
-        archived = catalogue.spending(view, max(0, since - finest_s))
+        archived = catalogue.spending(view, statement.start_for(since))
         return msgspec.json.encode(statement.cost(since, until, int(period_s), archived))
 
     return web.Response(body=await call.archived(view, report), content_type="application/json")

@@ -11,8 +11,9 @@ from contextlib import suppress
 from aiohttp import web
 
 from ebbtide.control.core.commands import ConflictError, Refusal
-from ebbtide.control.shell.call import Call, TooLargeError
+from ebbtide.control.shell.call import Call, LostError, TooLargeError
 from ebbtide.control.shell.routes.transfers import slot, while_moving
+from ebbtide.job.spec import CheckpointRef
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import CheckpointReader
 from ebbtide.store.published import Published, StoredValue
@@ -65,7 +66,17 @@ def _pieces(value: StoredValue) -> Iterator[Buffer]:
 
 
 async def _stream(call: Call, content_type: str, body: _Body) -> web.StreamResponse:
-    ref, reader = next(iter(call.job.restorable), None), CheckpointReader(call.leader.resources.blobs)
+    ref = next(iter(call.job.restorable), None)
+    try:
+        return await _stream_from(call, ref, content_type, body)
+    except LostError:
+        if ref is None or ref in call.job.restorable:
+            raise
+        raise ConflictError(f"job {call.job.id} saves faster than it can be read; suspend it first") from None
+
+
+async def _stream_from(call: Call, ref: CheckpointRef | None, content_type: str, body: _Body) -> web.StreamResponse:
+    reader = CheckpointReader(call.leader.resources.blobs)
     kept = dict(call.job.record.kept_output)
     pieces = iter(await call.stored(lambda: body(Published(reader, reader.manifest(ref) if ref else None, kept))))
     response = web.StreamResponse(headers={"Content-Type": content_type})

@@ -1,0 +1,128 @@
+"""A time in which no controller ran is charged only as far as jobs and machines are known to have run."""
+
+import asyncio
+import dataclasses
+import math
+from unittest import mock
+
+import pytest
+from msgspec import structs
+
+from ebbtide.control.core import records
+from ebbtide.control.core.outbox import Adopt
+from ebbtide.control.shell import leader
+from ebbtide.control.shell.clock import ClusterClock
+from ebbtide.job.spec import CheckpointRef
+from ebbtide.protocol.api import LimitsChange
+from ebbtide.protocol.control import ABANDONED_S
+from tests.control.world import SLOTS, World
+
+OUTAGE_S = 5000
+
+
+def crash(world: World) -> None:
+    """The shell records its clock with each commit."""
+    world.flush()
+    world.store[records.CLOCK] = records.encode(records.ClockRecord(world.now))
+    world.running = False
+
+
+def outage_ends_everything(world: World) -> None:
+    crash(world)
+    for machine in list(world.cloud.live):
+        world.kill_machine(machine)
+    world.now += OUTAGE_S
+    world.take_over()
+
+
+@pytest.mark.parametrize("crashes_again", [False, True])
+def test_an_outage_counts_towards_no_limit_and_no_bill(world, crashes_again):
+    job = world.start()
+    world.commands.change_limits(world.now, world.key(), job, LimitsChange(max_time_s=100, max_cost=2))
+    world.run(20)
+    before = world.status(job)
+    outage_ends_everything(world)
+    if crashes_again:
+        world.run(1)
+        crash(world)
+        world.take_over()
+    world.until(lambda: world.status(job).term == 2 and world.status(job).state == "running", 60)
+    assert world.status(job).run_s == pytest.approx(before.run_s, abs=2)
+    assert world.status(job).machine_minutes == pytest.approx(before.machine_minutes, abs=0.1)
+    assert world.report().machine_minutes == math.ceil((20 + ABANDONED_S) / 60) + 1  # its lease, and the new machine
+
+
+def test_a_job_that_runs_through_an_outage_is_charged_for_it(world):
+    job = world.start()
+    before = world.status(job).run_s
+    crash(world)
+    world.run(200)
+    world.take_over()
+    world.run(5)
+    assert world.status(job).run_s == pytest.approx(before + 205)
+    assert world.report().machine_minutes == 4
+
+
+def test_a_job_that_ends_in_an_outage_is_charged_until_it_ended(world):
+    job = world.start()
+    world.run(10)
+    world.hold = Adopt
+    outage_ends_everything(world)
+    world.until(lambda: world.held, 60)
+    world.run(30)  # the machine is gone long before the store answers
+    final = CheckpointRef(1000, 1, f"jobs/{job}/end", "sum", final=True, running_s=1000)
+    world.core.store_request_done(world.now, world.held[0], final)
+    status = world.status(job)
+    assert status.state == "completed" and status.run_s == pytest.approx(1000, abs=2)
+    assert world.core.jobs[job].time_s(world.now) == pytest.approx(1000, abs=2)
+    world.run(30)
+    replacements = len(world.cloud.ever) - 1
+    assert world.report().machine_minutes == math.ceil((1000 + ABANDONED_S) / 60) + replacements
+    assert world.cost()["job"] == pytest.approx(1000 / 60 * 4 / SLOTS, abs=0.1)
+
+
+@pytest.mark.parametrize(("ran_on_s", "minutes"), [(600, 11), (-math.inf, 1)])
+def test_the_clouds_word_on_a_machines_end_is_billed(world, ran_on_s, minutes):
+    job = world.start()
+    (machine,), ended_at = world.cloud.live, world.now + ran_on_s
+    world.commands.tear_down(world.now, world.key(), save=False)
+    world.cloud_hangs = True
+    world.run(5)
+    outage_ends_everything(world)
+    assert world.report().machine_minutes == 1
+    world.core.machines.terminated(world.now, [machine], [], {machine: world.now - ended_at})
+    assert (world.report().machine_minutes, world.status(job).state) == (minutes, "suspended")
+
+
+@pytest.mark.parametrize(("before_s", "after_s"), [(60, 86400), (86400, 60), (60, 90)])
+def test_every_job_keeps_its_cost_when_the_period_is_changed(before_s, after_s):
+    world, jobs = World(cost_period_s=before_s), {}
+    for name in "before", "after":
+        jobs[name] = world.start(name=name)
+        world.run(150)
+        if name == "before":
+            world.setup = dataclasses.replace(
+                world.setup, tuning=structs.replace(world.setup.tuning, cost_period_s=after_s)
+            )
+            world.flush()
+            world.take_over()
+    used = {name: world.status(job).machine_minutes for name, job in jobs.items()}
+    assert {name: world.cost()[name] for name in jobs} == pytest.approx(used)
+    recent = world.core.accounts.statement(world.now, world.core.jobs.values()).cost(world.now - 140, math.inf, None)
+    assert sum(line.machine_minutes for line in recent.lines if line.name == "after") >= 140 / 60
+    for job in jobs.values():
+        world.commands.cancel(world.now, world.key(), job)
+        world.until(lambda job=job: world.status(job).state == "cancelled")
+        world.commands.delete(world.now, world.key(), job)
+    assert world.cost()["(expired jobs)"] == pytest.approx(sum(used.values()), abs=0.2)
+
+
+async def test_an_idle_leader_records_its_clock_while_machines_are_billed(rig, monkeypatch):
+    monkeypatch.setattr(leader, "PULSE_S", 0.1)
+    monkeypatch.setattr(
+        ClusterClock, "reading", reading := mock.create_autospec(ClusterClock.reading, side_effect=ClusterClock.reading)
+    )
+    await rig.ok("POST", "/v1/pool", {"spare_machines": 1})
+    async with asyncio.timeout(60):
+        while reading.call_count < 30:
+            await asyncio.sleep(0.05)
