@@ -180,3 +180,13 @@ async def test_the_cloud_tells_the_time_by_which_it_dates_launches(cloud):
     before = await provider.now()
     (instance,) = await provider.launch("t", 1, cloud.bootstrap)
     assert before - 1 <= instance.launched_at <= await provider.now() + 1
+
+
+async def test_the_cloud_says_how_long_ago_a_machine_ended(cloud):
+    provider, began = cloud.provider(), time.monotonic()
+    ended, running = await provider.launch("t-1", 2, cloud.bootstrap)
+    await lists(provider, [ended, running])
+    await provider.terminate([ended.id])
+    await lists(provider, [running])
+    ago_s = await provider.ended_ago_s([ended.id, running.id])
+    assert ago_s.keys() == {ended.id} and -2 <= ago_s[ended.id] <= time.monotonic() - began + 2
