@@ -4,14 +4,18 @@ A switch is on the path of every call that waits. So a global generator is swapp
 and the environment and the working directory only once some block has changed them.
 """
 
+import _locale
 import builtins
 import ctypes
+import importlib
+import locale
 import logging
 import os
 import random
 import signal
 import sys
 import threading
+import time
 import warnings
 from collections.abc import Callable
 from contextlib import AbstractContextManager, ExitStack, nullcontext
@@ -23,8 +27,10 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job.numerics import draw_entropy
+from ebbtide.job.ranks import c_settings
 
 _TWISTER_BYTES = 2500  # a Mersenne Twister's 624 words and its position
+FOLDER_SUFFIX_BYTES = 9
 _NUMBA_BYTES = 2520  # the same, and a spare normal deviate
 
 _libc = ctypes.CDLL(None)
@@ -40,6 +46,12 @@ _interned = lru_cache(maxsize=256)(lambda key: key)
 
 def memory_at(address: int, size: int) -> memoryview:
     return memoryview((ctypes.c_char * size).from_address(address)).cast("B")
+
+
+def _place_of(name: str) -> tuple[dict[str, Any], str]:
+    """The dict and the key of a builtin, or of `module:name`."""
+    module, _, key = name.rpartition(":")
+    return vars(_modules.get(module) or importlib.import_module(module)) if module else _builtins, key
 
 
 @dataclass
@@ -84,7 +96,12 @@ class Context:
         self.environ: dict[bytes, bytes] = dict(parent.environ if parent else _environ)
         self.directory: str = parent.directory if parent else ""
         self.temporary = ""  # its own folder, if it has one
-        self.builtins: dict[str, Any] = dict(parent.builtins) if parent else {}  # those that it has added or replaced
+        self.folder_suffix = bytes(FOLDER_SUFFIX_BYTES)  # what that adds to the worker's
+        self.c_settings: dict[str, Any] = parent.c_settings if parent else c_settings.read()
+        # Each greenlet has a mode of its own, so this is set and read round the job's code, and not at a switch.
+        self.float_mode: int = parent.float_mode if parent else c_settings.float_mode()
+        # Those that it has added or replaced. An attribute that it has set on a library's module is `module:name`.
+        self.builtins: dict[str, Any] = dict(parent.builtins) if parent else {}
         self.loggers: dict[str, Any] = dict(parent.loggers) if parent else _loggers.loggerDict
         self.handlers: list[logging.Handler] = list(parent.handlers) if parent else _root_logger.handlers
         self.stdout: Any = parent.stdout if parent else sys.stdout
@@ -93,6 +110,8 @@ class Context:
         self.log_level: int = parent.log_level if parent else _root_logger.level
         self.signals: dict[int, Any] = {}  # the handlers that it has set
         self.on_load: dict[str, Callable[[Region], None]] = {}  # for libraries that were restored before they load
+        self.after_load: list[Callable[[], None]] = []  # for libraries that were restored before they load
+        self._parent = parent
         self.while_current: Callable[[], AbstractContextManager[Any]] = nullcontext
         # The same object in contexts that have the same module names, streams and log level, and no `while_current`.
         self._shape = object()
@@ -108,6 +127,16 @@ class Context:
         added = [logger for name, logger in self.loggers.items() if name not in parent.loggers]
         handlers = [*self.handlers, *(one for logger in added for one in getattr(logger, "handlers", ()))]
         return [handler for handler in handlers if handler not in parent.handlers]
+
+    def bare_copy(self) -> "Context":
+        """A context with the same memory and the same folder, but none of the block's objects."""
+        bare = Context(self._parent, self.owns, self.index, self.count)
+        bare.images, bare.temporary = self.images, self.temporary
+        return bare
+
+    def forget_objects(self) -> None:
+        """The block is gone, and this context is not the current one."""
+        vars(self).update(vars(self.bare_copy()))
 
     def enter(self) -> None:
         former = process.current
@@ -126,6 +155,7 @@ class Context:
             self.install()
             return
         _modules.update(self.modules)
+        process.folder_suffix[:] = self.folder_suffix
         former.filters, warnings.filters = warnings.filters, self.filters
         _root_logger.handlers, _loggers.loggerDict, process.current = self.handlers, self.loggers, self
 
@@ -142,7 +172,8 @@ class Context:
             add_numba_generators()  # if another thread has imported it
             process.name_count = len(_modules) + len(_builtins)
         for name, first in process.first_builtins.items():
-            if (now := _builtins.get(name, ...)) is not first or name in self.builtins:
+            space, key = _place_of(name)
+            if (now := space.get(key, ...)) is not first or name in self.builtins:
                 self.builtins[name] = now
         if process.unused != process.probes:
             for name, probe, unused in list(zip(process.watched, process.probes, process.unused, strict=True)):
@@ -153,6 +184,8 @@ class Context:
         self.spare_normal, self.handlers = _python_generator.gauss_next, _root_logger.handlers
         self.stdout, self.stderr, self.filters = sys.stdout, sys.stderr, warnings.filters
         self.log_level, self._shape = _root_logger.level, object()
+        if process.must_swap:
+            self.c_settings = c_settings.read()
         if process.settings_vary:
             self.directory = os.getcwd()
             if self.environ != _environ:
@@ -162,7 +195,8 @@ class Context:
         for name in self.builtins:
             process.note_builtin(name)
         for name, value in (process.first_builtins | self.builtins).items():
-            _builtins.pop(name, None) if value is ... else _builtins.update({name: value})
+            space, key = _place_of(name)
+            space.pop(key, None) if value is ... else space.update({key: value})
         process.name_count = len(_modules) + len(_builtins)
 
     def install(self) -> None:
@@ -186,6 +220,9 @@ class Context:
             for key in _environ.keys() - self.environ.keys():
                 del os.environb[key]
             os.environb.update(self.environ.items() - _environ.items())
+        if self.c_settings != former.c_settings:
+            c_settings.change(former.c_settings, self.c_settings)
+        process.folder_suffix[:] = self.folder_suffix
         for number, handler in self.signals.items():
             if threading.current_thread() is threading.main_thread():
                 set_handler(number, handler)
@@ -216,6 +253,7 @@ class Process:
         self.first_builtins: dict[str, Any] = {}  # those of them that some block has changed; `...` for a new one
         self.thread_followers: list[Callable[[], None]] = []  # each points a region at the calling thread's memory
         self.exits = ExitStack()
+        self.folder_suffix = memoryview(bytearray(FOLDER_SUFFIX_BYTES))  # the end of the TMPDIR that C code sees
 
     def start(self, swap_all: bool) -> Context:
         """Returns the context of the caller. `swap_all` is slower, but leaves the caller's generators as they are."""
@@ -256,24 +294,36 @@ class Process:
 
     def note_builtin(self, name: str) -> None:
         """Some libraries keep their own data there, under names with two underscores."""
-        if name not in self.first_builtins and (name[:2] != "__" or name in self.builtins):
+        if ":" in name and name not in self.first_builtins:
+            space, key = _place_of(name)
+            self.first_builtins[name], self.must_swap = space.get(key, ...), True
+        elif name not in self.first_builtins and (name[:2] != "__" or name in self.builtins):
             self.first_builtins[name], self.must_swap = self.builtins.get(name, ...), True
 
     def _set_up(self) -> None:
         builtins.__class__ = _Builtins
         _add_generators()
-        for name in ("putenv", "unsetenv", "chdir", "fchdir"):  # `os.environ` calls the first two
+        for name in ("putenv", "unsetenv", "chdir", "fchdir", "umask"):  # `os.environ` calls the first two
             setattr(os, name, self._noting_change(getattr(os, name)))
+        vars(time)["tzset"] = self._noting_change(time.tzset, c_settings.note_zone)
+        vars(locale)["_setlocale"] = self._set_locale
         vars(signal)["signal"] = self._set_handler
         vars(np.random.bit_generator)["randbits"] = self._draw_entropy
 
-    def _noting_change(self, function: Callable[..., None]) -> Callable[..., None]:
+    def _noting_change(
+        self, function: Callable[..., Any], before: Callable[[], None] = lambda: None
+    ) -> Callable[..., Any]:
         @wraps(function)
-        def change(*args: Any, **kwargs: Any) -> None:
+        def change(*args: Any, **kwargs: Any) -> Any:
             self.settings_vary = self.must_swap = True
-            function(*args, **kwargs)
+            before()
+            return function(*args, **kwargs)
 
         return change
+
+    def _set_locale(self, category: int, name: str | None = None) -> str:
+        self.must_swap |= name is not None
+        return _locale.setlocale(category, name)
 
     def _set_handler(self, number: int, handler: Any) -> Any:
         former = set_handler(number, handler)
