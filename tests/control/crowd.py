@@ -13,7 +13,8 @@ from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.control.settings import PoolSettings, Settings
 from ebbtide.protocol.agent_settings import Bootstrap
 from ebbtide.protocol.control import HEARTBEAT_S, Directive, Orders, TaskOrder
-from ebbtide.store import directory, sqlite
+from ebbtide.store import marks, sqlite
+from ebbtide.store.blobs import DirectorySpec
 from ebbtide.transport.authority import Authority
 from ebbtide.transport.identity import Identity
 from ebbtide.transport.network import Network
@@ -32,6 +33,7 @@ _decode = msgspec.msgpack.Decoder(Orders | Directive).decode
 def settings_for(folder: Path, count: int, pool: PoolSettings, link_host: str = "127.0.0.1") -> list[Settings]:
     """For `count` controllers on one SQLite store. The provider is a placeholder: pass `serve` a `CrowdProvider`."""
     (folder / "authority").write_bytes(Authority.create().dump())
+    marks.mark_regardless(DirectorySpec(str(folder / "blobs")), "test")
     sockets = [listen(host) for _ in range(count) for host in ("127.0.0.1", link_host)]
     addresses = [address_of(socket) for socket in sockets]
     for socket in sockets:
@@ -46,7 +48,7 @@ def settings_for(folder: Path, count: int, pool: PoolSettings, link_host: str = 
             authority=str(folder / "authority"),
             token=TOKEN,
             records=sqlite.create(folder / "records"),
-            blobs=directory.create(folder / "blobs"),
+            blobs=DirectorySpec(str(folder / "blobs")),
             provider=SimulatedSpec("", ""),
             pool=pool,
         )

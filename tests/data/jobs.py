@@ -94,7 +94,7 @@ class Snapshots(Shipped):
 
 
 class Heavy(ebbtide.Job):
-    """A checkpoint of it takes 40 MiB."""
+    """A checkpoint of it takes 40 MiB, of which 16 are parity."""
 
     blocks = 2
 
@@ -102,7 +102,7 @@ class Heavy(ebbtide.Job):
         self.until = until
 
     def setup(self, block):
-        return np.zeros(20 << 17, np.int64)
+        return np.zeros(12 << 17, np.int64)
 
     def step(self, block, state):
         time.sleep(0.02)

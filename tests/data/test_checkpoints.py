@@ -65,7 +65,7 @@ def test_equal_variables_are_stored_once_and_read_in_one_request(checkpoints, mo
     pieces = [Piece("variables", block, memoryview(data)) for block, data in enumerate(variables)]
     pieces += [Piece("state", block, memoryview(b"state")) for block in range(4)]
     _, manifest = checkpoints.commit(Draft(1, 1, pieces, [], None, b"", False))
-    assert len(checkpoints.blobs.get(manifest.find("state").key)) == 1000 + 800 + 4 * 5 < manifest.size_bytes < 2500
+    assert len(checkpoints.blobs.get(manifest.find("state").key)) == 1000 + 800 + 4 * 5 < manifest.size_bytes / 2 < 2500
     requests, get = [], checkpoints.blobs.get
     monkeypatch.setattr(checkpoints.blobs, "get", lambda *where: requests.append(where) or get(*where))
     read = {(piece.kind, piece.block): piece.data for piece in checkpoints.read(manifest.extents)}

@@ -332,15 +332,15 @@ def test_output_that_is_damaged_in_every_copy_is_named_and_the_rest_is_delivered
 
 
 def test_a_large_value_waits_out_an_outage_and_the_status_says_why(site, tmp_path):
-    client, drafts = site.client, site.store / ".drafts"
+    client, marks = site.client, site.store / "owners"
     job = client.submit(jobs.Large, {"start": str(tmp_path / "start")}, workers=1).id
     eventually(lambda: client.job(job).state == "running")
-    drafts.rename(site.store / ".aside")
+    marks.rename(site.store / ".aside")
     try:
         (tmp_path / "start").touch()
-        assert "cannot write" in eventually(lambda: client.job(job).save_trouble)
+        assert "it lacks owners/" in eventually(lambda: client.job(job).save_trouble)
     finally:
-        (site.store / ".aside").rename(drafts)
+        (site.store / ".aside").rename(marks)
     assert client.wait(job, 120).rollbacks == 0
     assert [value[0] for _, _, value in client.outputs(job)] == [0, 1]
 

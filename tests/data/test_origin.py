@@ -52,9 +52,11 @@ def test_a_large_state_is_never_read_whole(blobs, source, monkeypatch):
 @pytest.mark.parametrize("block", [1, 2])
 def test_a_damaged_state_is_not_copied(blobs, source, block):
     extent = CheckpointStore(blobs, "old").manifest(source).find("state", block)
-    damaged = bytearray(blobs.objects[extent.key])
-    damaged[extent.offset + extent.length - 1] ^= 1
-    blobs.objects[extent.key] = bytes(damaged)
+    chunk, offset = divmod(extent.offset + extent.length - 1, CHUNK_BYTES)
+    damaged = bytearray(blobs.objects[f"{extent.key}.{chunk}"])
+    damaged[offset] ^= 1
+    blobs.objects[f"{extent.key}.{chunk}"] = bytes(damaged)
+    del blobs.objects[f"{extent.key}.p0"]
     with pytest.raises(DamagedError):
         copy_states(blobs, source, "new", "1", False)
     assert blobs.keys("jobs/new/") == []

@@ -59,11 +59,12 @@ def test_a_damaged_checkpoint_is_never_restored(damaged, start_scenario):
     eventually(lambda: scenario.status.state == "suspended")
     older, newer = (event["iteration"] for event in scenario.recorded("controller", "saved")[-2:])
     for iteration in [older, newer][-damaged:]:
-        objects = (scenario.cluster.directory / "checkpoints/jobs" / scenario.job / "state").glob(f"{iteration:012d}-*")
+        objects = scenario.cluster.directory.glob(f"checkpoints/jobs/{scenario.job}*/state/{iteration:012d}-*")
         path = max(objects, key=lambda path: path.stat().st_size)
         content = bytearray(path.read_bytes())
         content[len(content) // 2] ^= 1
-        path.write_bytes(content)
+        for suffix in "", ".copy":
+            path.with_suffix(suffix).write_bytes(content)
     scenario.injector.record("damage_checkpoint", time.time(), None, jobs=[scenario.job])
     scenario.client.resume(scenario.job)
     scenario.await_checkpoint()

@@ -156,10 +156,15 @@ def objects(cluster, job, folder):
     return sorted(found, key=lambda path: -path.stat().st_size)
 
 
+def lose_both_copies(path):
+    for suffix in "", ".copy":
+        path.with_suffix(suffix).unlink()
+
+
 def finish_with_damaged_last_states(cluster, client, **params):
     job = submit(client, iterations=30, nap_s=0.05, words=10_000, **params)
     assert client.wait(job, 100).saved == 30
-    next(path for path in objects(cluster, job, "state") if path.name.startswith(f"{30:012d}")).unlink()
+    lose_both_copies(next(path for path in objects(cluster, job, "state") if path.name.startswith(f"{30:012d}")))
     return job
 
 
@@ -228,7 +233,7 @@ def test_output_outlives_the_damaged_checkpoint_that_published_it(start_cluster,
         eventually(lambda: client.job(job).iteration > 3)
         saved, first = client.cancel(job).saved, client.outputs(job)
         assert len(first) == 2 * saved > 0
-        objects(cluster, job, "state")[0].unlink()
+        lose_both_copies(objects(cluster, job, "state")[0])
         for order, state, more in (("fail", "failed", []), (f"second {saved}", "completed", [0, 1])):
             orders.write_text(order)
             client.resume(job)

@@ -110,7 +110,7 @@ async def test_a_leader_stuck_inside_a_transaction_is_succeeded(tmp_path):
     assert await new.load("") == {"key": b"confirmed", "other": b"new"}
     await first.close()
     await second.close()
-    assert sorted(os.listdir(tmp_path)) == ["2.claim", "2.sqlite", "2.sqlite-wal", sqlite.RESERVE]
+    assert sorted(os.listdir(tmp_path)) == ["2.claim", "2.sqlite", "2.sqlite-wal", sqlite.RESERVE, sqlite.SPARE]
 
 
 async def test_a_lone_controller_does_not_wait_out_the_lease(tmp_path):

@@ -2,13 +2,14 @@
 
 import json
 import os
+import subprocess
 
 import pytest
 
 from ebbtide.base import history
 from ebbtide.base.history import History
 from ebbtide.store import sqlite
-from ebbtide.store.records import DeposedError, RecordsError, open_records
+from ebbtide.store.records import DeposedError, RecordsError, SqliteSpec, open_records
 from tests.small_disk import SmallDisk, may_mount
 
 
@@ -92,3 +93,36 @@ async def test_with_the_reserve_spent_the_cause_is_named_and_nothing_confirmed_i
     assert records.trouble is None
     assert (tmp_path / "records/reserve").stat().st_size == sqlite.RESERVE_BYTES
     await records.close()
+
+
+@may_mount
+async def test_a_standby_replaces_a_paused_leader_on_a_full_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr(sqlite, "MEASURE_S", 0)
+    disk = SmallDisk(tmp_path, 80)
+    spec = SqliteSpec(sqlite.create(tmp_path / "records").path, lease_s=0.3)
+    expected = {f"old/{number}": os.urandom(10_000) for number in range(600)}  # more than the reserve could copy
+    first, second = open_records(spec), open_records(spec)
+    paused = await first.lead("first")
+    await paused.commit(expected)
+    paused._heartbeat.cancel()
+    with disk.kept_full():
+        successor = await second.lead("second")
+        await successor.commit({"new": b"x"})
+        assert await successor.load("old/") == expected
+    await first.close()
+    await second.close()
+
+
+@may_mount
+async def test_a_new_leader_starts_on_a_disk_that_has_no_inodes_left(tmp_path):
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m,nr_inodes=200", "tmpfs", tmp_path], check=True)
+    spec = sqlite.create(tmp_path / "records")
+    for turn in range(3):
+        records = open_records(spec)
+        leadership = await records.lead("next")
+        await leadership.commit({f"turn/{turn}": b"x"})
+        assert len(await leadership.load("")) == turn + 1
+        await records.close()
+        for number in range(os.statvfs(tmp_path).f_ffree):
+            (tmp_path / f"other-{turn}-{number}").touch()
+    assert not os.statvfs(tmp_path).f_ffree

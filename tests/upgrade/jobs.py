@@ -1,6 +1,7 @@
 """The jobs in the stored cluster. Their arithmetic is exact, so every processor gives the same answers."""
 
 import time
+from pathlib import Path
 
 import numpy as np
 
@@ -60,3 +61,18 @@ class Plate(ebbtide.Job):
 
     def result(self, block, state):
         return self.grid.gather(block, state["u"])
+
+
+class Notebook(Chain):
+    """Keeps variables outside its state, and writes files. Releases before 0.4.0 stored neither."""
+
+    def __init__(self, iterations=12, nap_s=0.0):
+        super().__init__(iterations, nap_s)
+        self.steps, self.random = [], np.random.default_rng(7)
+
+    def step(self, block, state):
+        self.steps.append(int(self.random.integers(1000)))
+        state["x"] += sum(self.steps)
+        if block.index == 0 and block.iteration % 50 == 1:
+            Path(f"page-{block.iteration}.txt").write_text(f"written in iteration {block.iteration}")
+        return super().step(block, state)

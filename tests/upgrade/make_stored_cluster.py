@@ -26,10 +26,15 @@ import msgspec
 import numpy as np
 
 import ebbtide
-from ebbtide.base.tomlfile import from_table
 from ebbtide.cluster import ClusterConfig, up
 from ebbtide.cluster.processes import marked
-from ebbtide.transport.authority import Authority
+
+try:
+    from ebbtide.base.tomlfile import from_table
+    from ebbtide.transport.authority import Authority
+except ImportError:  # as they were named up to 0.4.0
+    from ebbtide.cluster.tomlfile import from_table
+    from ebbtide.net.authority import Authority
 
 JOBS = Path(__file__).with_name("jobs.py").absolute()
 # The cluster's clock is set back to this date, so that anything which deletes by age fails the test from the first day.
@@ -41,6 +46,8 @@ SETTINGS = {
     "tuning": {"cost_retain_s": 1e10, "cost_period_s": 90 * 86400},
 }
 SLOW = {"iterations": 150, "nap_s": 0.02}
+HAS_FILES = hasattr(ebbtide.Client, "files")
+ARCHIVED = 4 + HAS_FILES
 NOT_PACKED = ("log", "process.json", "start.lock")
 
 
@@ -81,7 +88,10 @@ def run_jobs(cluster, client):
     client.wait(submit("plate-archived", "Plate"))
     for name, kind in ("suspended", "Chain"), ("plate-suspended", "Plate"):
         client.suspend(once_saved(submit(name, kind, **SLOW)))
-    wait_for(lambda: count_archived(cluster) == 4)
+    if HAS_FILES:
+        client.wait(submit("notebook-archived", "Notebook"))
+        client.suspend(once_saved(submit("notebook-suspended", "Notebook", **SLOW)))
+    wait_for(lambda: count_archived(cluster) == ARCHIVED)
     client.set_pool(max_machines=9)
     end_three("")
     client.wait_scaled(client.job(submit("killed", "Chain", **SLOW)).id, client.scale("killed", 3, key="grow").key)
@@ -125,7 +135,13 @@ def placeholders(cluster):
 
 def pack(directory, private, expected, destination):
     forbidden = [value.encode() for name, value in private.items() if not name.startswith(("PORT", "CREATED"))]
-    forbidden += [base64.b64decode(private["MASTER"]), b"PRIVATE KEY", sys.prefix.encode(), bytes(JOBS.parent)]
+    forbidden += [
+        base64.b64decode(private["MASTER"]),
+        b"PRIVATE KEY",
+        sys.prefix.encode(),
+        bytes(JOBS.parent),
+        bytes(directory.parent),
+    ]
     with tarfile.open(destination, "w:gz") as archive:
 
         def add(name, content):
@@ -158,7 +174,7 @@ def make(scratch, destination):
         client = cluster.client()
         run_jobs(cluster, client)
         kill(cluster)
-        assert count_archived(cluster) == 4, "too slow: the jobs that ended last were archived too"
+        assert count_archived(cluster) == ARCHIVED, "too slow: the jobs that ended last were archived too"
         stored = Path(shutil.copytree(cluster.directory, f"{scratch}/stored"))
         cluster.start()
         expected = {

@@ -4,6 +4,7 @@ import contextlib
 import json
 import re
 import secrets
+import shutil
 import tarfile
 from pathlib import Path
 
@@ -32,7 +33,7 @@ class Stored:
         self.ended = [name for name, job in self.jobs.items() if job["status"]["state"] in ENDED]
 
 
-@pytest.fixture(scope="module", params=["0.2.0", "0.3.0"])
+@pytest.fixture(scope="module", params=["0.2.0", "0.3.0", "0.4.0"])
 def stored(request):
     return Stored(request.param)
 
@@ -124,7 +125,7 @@ def assert_all_is_there(stored, client):
 
 
 def test_ended_jobs_keep_their_status_results_logs_and_cost(stored, upgraded):
-    assert len(stored.ended) == 7
+    assert len(stored.ended) == 7 + ("notebook-archived" in stored.jobs)
     assert_all_is_there(stored, upgraded)
     assert upgraded.pool().max_machines == 9
 
@@ -143,6 +144,37 @@ def test_a_suspended_job_resumes_from_its_checkpoint(stored, upgraded, name):
     resume(upgraded, name)
     assert_whole_answer(stored, upgraded, name)
     assert any(f"from iteration {before.saved} " in line.text for line in upgraded.logs(name))
+
+
+def test_the_variables_and_files_of_0_4_0_are_kept_even_if_its_empty_folders_are_not(tmp_path):
+    stored = Stored("0.4.0")
+    with unpack(stored, tmp_path) as cluster:
+        (cluster.directory / "checkpoints/.drafts").rmdir()
+        run_command("up", "-C", cluster.directory, cwd=tmp_path)
+        with cluster.client() as client:
+            resume(client, "notebook-suspended")
+            for name, pages in ("notebook-archived", [1]), ("notebook-suspended", [1, 51, 101]):
+                assert_whole_answer(stored, client, name)
+                files = {path.name: path.read_text() for path in client.save_files(name, tmp_path / name)}
+                assert files == {f"page-{page}.txt": f"written in iteration {page}" for page in pages}
+
+
+def test_a_cluster_that_was_configured_and_never_started_gets_its_records(tmp_path):
+    with unpack(Stored("0.4.0"), tmp_path) as cluster:
+        for folder in "records", "checkpoints/jobs", "checkpoints/archive":
+            shutil.rmtree(cluster.directory / folder)
+        run_command("up", "-C", cluster.directory, cwd=tmp_path)
+        run_command(
+            "submit",
+            "ebbtide.examples.heat:Heat",
+            "-p",
+            "size=8",
+            "-p",
+            "blocks=1",
+            "-C",
+            cluster.directory,
+            cwd=tmp_path,
+        )
 
 
 @pytest.mark.parametrize("name", ["failed-archived", "failed", "cancelled-archived", "cancelled"])

@@ -14,9 +14,8 @@ from ebbtide.job.api import JobError
 from ebbtide.job.loading import shipping
 from ebbtide.protocol.control import LaunchSpec
 from ebbtide.runtime.store_io import RetryingStore
-from ebbtide.store.blobs import Objects
 from ebbtide.store.bundle import beside, read_bundle_index
-from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, SpanFile
+from ebbtide.store.chunks import CHUNK_BYTES, SpanFile
 from ebbtide.store.redundancy import DamagedError, get_checked
 from ebbtide.transport.network import Network
 
@@ -45,7 +44,7 @@ def fetch(launch: LaunchSpec, network: Network, folder: Path) -> None:
     try:
         shipping.unpack(_download(store, launch, on_trouble), staging)
         if files := read_bundle_index(staging).files:
-            archive = SpanFile(ChunkReader(store), beside(launch.code_key, files))
+            archive = SpanFile(store.chunk_reader(), beside(launch.code_key, files))
             shipping.unpack(io.BufferedReader(archive, READ_AHEAD_BYTES), staging)
     except DamagedError as error:
         raise JobError(f"the job's files are damaged: {error}") from None
@@ -57,11 +56,11 @@ def fetch(launch: LaunchSpec, network: Network, folder: Path) -> None:
     os.rename(staging, folder)
 
 
-def _download(store: Objects, launch: LaunchSpec, on_trouble: Callable[[str], None]) -> memoryview:
+def _download(store: RetryingStore, launch: LaunchSpec, on_trouble: Callable[[str], None]) -> memoryview:
     for pause_s in PAUSES_S:
         time.sleep(pause_s)
         try:
-            return get_checked(store, launch.code_key, launch.code_checksum)
+            return store.retry(lambda: get_checked(store, launch.code_key, launch.code_checksum))
         except DamagedError as error:
             on_trouble(trouble := str(error))
     raise JobError(f"the job's code, {launch.code_key},{trouble.removeprefix(launch.code_key)}")

@@ -12,9 +12,9 @@ from functools import partial
 
 import numpy as np
 
-from ebbtide.client.errors import RefusedError
+from ebbtide.client.errors import ClientError, RefusedError
 from ebbtide.client.transport import Transport
-from ebbtide.protocol.data import MISSING_STATUS, SavedCheckpoint, Upload
+from ebbtide.protocol.data import MISSING_STATUS, UNREADABLE_STATUS, SavedCheckpoint, Upload
 from ebbtide.store.blobs import BlobsError, Buffer, DirectorySpec, MissingBlobError, Objects
 from ebbtide.store.chunks import CHUNK_BYTES, in_background
 from ebbtide.store.directory import DirectoryBlobs
@@ -24,6 +24,10 @@ TURN_S = (
     600.0  # a request for an object may wait this long behind slow clients, while its controller shows that it leads
 )
 RENEW_S = 3.0  # an upload that bypasses the controller sends it one object this often, to show that it is under way
+
+
+class _UnreadableError(BlobsError, ClientError):
+    """A reader falls back on the object's copy or parity. If that fails too, the user is told."""
 
 
 def objects_to_read(transport: Transport, saved: SavedCheckpoint) -> Objects:
@@ -72,6 +76,8 @@ class ControllerObjects:
         except RefusedError as error:
             if error.status == MISSING_STATUS:
                 raise MissingBlobError(str(error)) from None
+            if error.status == UNREADABLE_STATUS:
+                raise _UnreadableError(f"the checkpoint store: {error}") from None
             raise
 
 
@@ -90,6 +96,6 @@ class _FolderObjects:
         return self._controller.put(key, parts)
 
     def get(self, key: str, offset: int = 0, length: int | None = None) -> Buffer:
-        with suppress(BlobsError):
+        with suppress(BlobsError, MissingBlobError):  # only the controller knows the mark that proves an absence
             return self._folder.get(self._prefix + key, offset, length)
         return self._controller.get(key, offset, length)

@@ -19,6 +19,7 @@ from ebbtide.protocol.api import JobState
 from ebbtide.store.checkpoint import Manifest
 
 MISSING_STATUS = 410  # the store has no such object, or a shorter one
+UNREADABLE_STATUS = 424  # the store answers, but cannot read this object; its copy or parity may do
 # What a submission names as its upload if it stored nothing because its job existed. No upload has this name, so the
 # submission is refused if that job has been deleted since.
 SKIPPED_UPLOAD = "skipped"

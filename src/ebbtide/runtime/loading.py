@@ -19,7 +19,6 @@ from ebbtide.job.tiles import Box, TiledArray
 from ebbtide.protocol.control import LaunchSpec
 from ebbtide.runtime.store_io import RetryingStore, store_waits
 from ebbtide.store.bundle import beside, read_bundle_index
-from ebbtide.store.chunks import ChunkReader
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.transport.network import Network
 
@@ -45,7 +44,7 @@ class StoredInputs:
 
     def __init__(self, launch: LaunchSpec, network: Network, folder: Path, home: Path) -> None:
         self._code_key, self._folder, self._home = launch.code_key, folder, home
-        self._reader = ChunkReader(RetryingStore(launch.blobs, network, self._note_trouble))
+        self._reader = RetryingStore(launch.blobs, network, self._note_trouble).chunk_reader()
         self.by_name = {(name, one.dataset): one for one in read_bundle_index(folder).inputs for name in one.names}
         self._trouble: str | None = None
 

@@ -24,6 +24,7 @@ from ebbtide.store.blobs import (
     open_blobs,
 )
 from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.store.chunks import ChunkReader
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.transport.network import Network
 from ebbtide.transport.pacing import UploadRate, paced
@@ -102,7 +103,10 @@ def retry_until_answered(network: Network, call: Callable[[], T], on_trouble: Ca
 
 
 class RetryingStore:
-    """A store whose reads and writes wait out any outage. It is opened when it is first used."""
+    """A store that is opened when it is first used, and whose writes wait out any outage.
+
+    A read waits only within `retry`, so that each try may fall back on the object's copy or parity.
+    """
 
     def __init__(self, spec: BlobsSpec, network: Network, on_trouble: Callable[[str], None]) -> None:
         self._spec, self._network, self._on_trouble = spec, network, on_trouble
@@ -112,10 +116,16 @@ class RetryingStore:
         return open_blobs(self._spec)
 
     def put(self, key: str, parts: Sequence[Buffer]) -> None:
-        retry_until_answered(self._network, lambda: self._blobs.put(key, parts), self._on_trouble)
+        self.retry(lambda: self._blobs.put(key, parts))
 
     def get(self, key: str, offset: int = 0, length: int | None = None) -> Buffer:
-        return retry_until_answered(self._network, lambda: self._blobs.get(key, offset, length), self._on_trouble)
+        return self._blobs.get(key, offset, length)
+
+    def retry(self, call: Callable[[], T]) -> T:
+        return retry_until_answered(self._network, call, self._on_trouble)
+
+    def chunk_reader(self) -> ChunkReader:
+        return ChunkReader(self, self.retry)
 
 
 class BackgroundStore:

@@ -9,15 +9,17 @@ The field `term` holds the number of the job's attempt. A *piece* is one block's
 says where a piece is stored, and a *manifest* lists the extents of one checkpoint. The manifest is indexed by block, so
 a job can restore it on any number of workers.
 
-Every read is verified. An extent holds its piece's checksum, and the controller's record holds the manifest's. Blocks'
-states can be recomputed from an earlier checkpoint, so they are stored once. Everything else is stored twice.
+Every read is verified. An extent holds its piece's checksum, and the controller's record holds the manifest's. An
+object of up to one chunk is stored twice, and a larger one in chunks with parity, so one damaged object loses nothing.
 
 Format 2 added the second copies, the `spares` in the chain of indexes, parts of arrays, and values stored in chunks.
 Format 3 added each block's variables, which are stored beside its state; a block without saved variables keeps those
-that it was constructed with. Format 4 added the job's files. A checkpoint of an older format reads as one that lacks
-these additions.
+that it was constructed with. Format 4 added the job's files, and the second copy or parity of the states. A checkpoint
+of an older format reads as one that lacks these additions.
 """
 
+import math
+import re
 import secrets
 import zlib
 from collections.abc import Callable, Iterator, Sequence
@@ -34,8 +36,8 @@ from ebbtide.job import values
 from ebbtide.job.output import Emitted
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.job.tiles import ReadBytes, bytes_reader
-from ebbtide.store.blobs import Blobs, Buffer, MissingBlobError, Objects, StoreFullError
-from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, Span, in_background
+from ebbtide.store.blobs import Blobs, BlobsError, Buffer, MissingBlobError, Objects, StoreFullError
+from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, Span, covering, in_background, put_chunked, with_parity
 from ebbtide.store.files import StoredFile, streams_of
 from ebbtide.store.redundancy import (
     DamagedError,
@@ -50,6 +52,7 @@ from ebbtide.store.redundancy import (
 FORMAT = 4
 READ_BYTES = 32 << 20  # adjacent pieces are fetched in one request, up to about this size
 SPARE_LINKS = 3  # this many consecutive output indexes can be lost without breaking the chain
+_NAME = re.compile(r"\d+-\d+-.+")  # as `_new_name` makes them
 _ENTRY_BYTES = 64  # about what an extent adds to the two compressed copies of a manifest
 
 Kind = Literal["state", "variables", "constant", "output", "result"]
@@ -121,8 +124,11 @@ class Manifest(Struct, frozen=True):
     @property
     def size_bytes(self) -> int:
         """About how much of the store is freed when a later checkpoint replaces this one."""
-        lengths = {(extent.key, extent.offset): extent.length for extent in self.blocks}  # some share their bytes
-        return sum(lengths.values()) + _ENTRY_BYTES * len(self.blocks)
+        ends: dict[str, int] = {}
+        for extent in self.blocks:
+            ends[extent.key] = max(ends.get(extent.key, 0), extent.offset + extent.length)
+        stored = map(with_parity, ends.values()) if self.format >= 4 else ends.values()
+        return sum(stored) + _ENTRY_BYTES * len(self.blocks)
 
     @property
     def digest(self) -> str:
@@ -190,12 +196,14 @@ class CheckpointReader:
         """Yields the pieces in storage order. One that is damaged in a combined request is read again by itself."""
         for run in _runs(extents):
             start, data = run[0].offset, memoryview(b"")
-            if len(run) > 1 and run[0].span is None:
-                with suppress(MissingBlobError):
+            if spans := [extent.span for extent in run if extent.span]:
+                data = self.chunks.read(covering(spans))
+            elif len(run) > 1:
+                with suppress(MissingBlobError, BlobsError):
                     data = memoryview(self._objects.get(run[0].key, start, run[-1].offset + run[-1].length - start))
             for extent in run:
                 part = data[extent.offset - start :][: extent.length].toreadonly()
-                intact = values.checksum([part]) == extent.checksum
+                intact = extent.span or values.checksum([part]) == extent.checksum
                 yield Piece(extent.kind, extent.block, part if intact else self.piece(extent))
 
     def piece(self, extent: Extent) -> memoryview:
@@ -296,7 +304,7 @@ class CheckpointStore(CheckpointReader):
 
     def sweep_files(self, oldest: Manifest) -> None:
         """Deletes earlier contents of files that the oldest kept checkpoint does not list. No later one lists them."""
-        listed, keys = streams_of(oldest.files), self.blobs.keys(f"{self._root}{_WRITTEN}/")
+        listed, keys = streams_of(oldest.files), self._keys_in(_WRITTEN)
         earlier = [key for key in keys if _name_of(key)[0] < oldest.iteration and _name_of(key)[1] <= oldest.term]
         self._delete([key for key in earlier if key.rpartition(".")[0] not in listed])
 
@@ -311,14 +319,19 @@ class CheckpointStore(CheckpointReader):
         """
         kept = restored.iteration + restored.final if restored else -1
         keys = [*self._keys("state"), *self._keys("output"), *([] if restored else self._keys("constant"))]
-        keys += self.blobs.keys(f"{self._root}{_WRITTEN}/")
+        keys += self._keys_in(_WRITTEN)
         self._delete([key for key in keys if _name_of(key)[0] > kept and _name_of(key)[1] < attempt])
 
     def erase(self) -> None:
         self.blobs.delete(self.blobs.keys(self._root))
 
     def _keys(self, kind: Kind) -> list[str]:
-        return self.blobs.keys(f"{self._root}{_FOLDERS[kind]}/")
+        return self._keys_in(_FOLDERS[kind])
+
+    def _keys_in(self, folder: str) -> list[str]:
+        """Passes over whatever another program has left there."""
+        keys = self.blobs.keys(f"{self._root}{folder}/")
+        return [key for key in keys if _NAME.fullmatch(key.rpartition("/")[2])]
 
     def _delete(self, keys: list[str]) -> None:
         if keys:
@@ -327,15 +340,18 @@ class CheckpointStore(CheckpointReader):
     def _put_pieces(self, blobs: Blobs, iteration: int, attempt: int, pieces: Sequence[Piece]) -> list[Extent]:
         ordered = sorted(pieces, key=lambda piece: (piece.kind, piece.block))
         extents = []
-        for kind, group in groupby(ordered, key=lambda piece: piece.kind.replace("variables", "state")):
-            extents += self._put_object(blobs, iteration, attempt, list(group), twice=kind != "state")
+        for _, group in groupby(ordered, key=lambda piece: piece.kind.replace("variables", "state")):
+            extents += self._put_object(blobs, iteration, attempt, list(group), CHUNK_BYTES)
         return extents
 
     def _put_index(self, blobs: Blobs, iteration: int, attempt: int, kind: Kind, index: Struct) -> Extent:
         data = zlib.compress(msgspec.msgpack.encode(index), 1)
-        return self._put_object(blobs, iteration, attempt, [Piece(kind, 0, memoryview(data))], twice=True)[0]
+        return self._put_object(blobs, iteration, attempt, [Piece(kind, 0, memoryview(data))], math.inf)[0]
 
-    def _put_object(self, blobs: Blobs, iteration: int, attempt: int, pieces: list[Piece], twice: bool) -> list[Extent]:
+    def _put_object(
+        self, blobs: Blobs, iteration: int, attempt: int, pieces: list[Piece], most_bytes: float
+    ) -> list[Extent]:
+        """Pieces that take more than `most_bytes` together are stored in chunks."""
         key, end, extents, parts = self.new_key(pieces[0].kind, iteration, attempt), 0, [], []
         variables_at: dict[str, int] = {}  # by checksum: blocks often have equal variables, and those are stored once
         for piece in pieces:
@@ -345,11 +361,11 @@ class CheckpointStore(CheckpointReader):
             if offset == end:
                 parts.append(piece.data)
                 end += length
-        if twice:
+        if end <= most_bytes:
             put_twice(blobs, key, parts)
-        else:
-            blobs.put(key, parts)
-        return extents
+            return extents
+        span = put_chunked(blobs, key, parts)
+        return [msgspec.structs.replace(extent, span=span.part(extent.offset, extent.length)) for extent in extents]
 
 
 def output_key(job: str, iteration: int, attempt: int) -> str:

@@ -13,8 +13,9 @@ The three sizes are part of the stored format. See journal/bulk-data.md for the 
 
 import io
 import mmap
+import operator
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from functools import lru_cache, partial
@@ -27,7 +28,7 @@ import xxhash
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from ebbtide.store.blobs import BlobsError, Buffer, MissingBlobError, Objects
+from ebbtide.store.blobs import UPLOADS_AT_ONCE, BlobsError, Buffer, MissingBlobError, Objects
 from ebbtide.store.redundancy import DamagedError
 
 PAGE_BYTES = 256 << 10
@@ -70,6 +71,60 @@ def with_parity(size: int) -> int:
     """How much a stream of this many bytes takes in the store."""
     stripes, rest = divmod(size, STRIPE_CHUNKS * CHUNK_BYTES)
     return size + stripes * CHUNK_BYTES + min(rest, CHUNK_BYTES)
+
+
+def covering(spans: Sequence[Span]) -> Span:
+    """One span for these spans of one stream, which are in order and have no gap between them."""
+    first, checksums = spans[0], b""
+    for span in spans:
+        known = len(checksums) - (span.offset // PAGE_BYTES - first.offset // PAGE_BYTES) * _SUM_BYTES
+        checksums += span.checksums[known:]
+    length = max(span.offset + span.length for span in spans) - first.offset
+    return Span(first.key, first.stream_bytes, first.offset, length, checksums)
+
+
+def put_chunked(objects: Objects, key: str, parts: Sequence[Buffer]) -> Span:
+    """Stores the parts end to end. They are in memory already, so unlike `ChunkWriter` it copies none of them."""
+    checksums, size, storing = bytearray(), 0, deque[Future[None]]()
+    with ThreadPoolExecutor(UPLOADS_AT_ONCE) as threads:
+
+        def store(name: str, data: Sequence[Buffer]) -> None:
+            if len(storing) >= UPLOADS_AT_ONCE:
+                storing.popleft().result()
+            storing.append(threads.submit(objects.put, f"{key}.{name}", data))
+
+        chunks = list(_cut(parts, CHUNK_BYTES))
+        for first in range(0, len(chunks), STRIPE_CHUNKS):
+            parity = np.zeros(sum(map(len, chunks[first])), np.uint8)
+            for number, chunk in enumerate(chunks[first : first + STRIPE_CHUNKS], first):
+                store(str(number), chunk)
+                at = 0
+                for view in chunk:
+                    parity[at : at + len(view)] ^= np.frombuffer(view, np.uint8)
+                    at += len(view)
+                for page in _cut(chunk, PAGE_BYTES):
+                    checksums += _checksums(page[0] if len(page) == 1 else memoryview(b"".join(page)))
+                size += at
+            store(f"p{first // STRIPE_CHUNKS}", [parity.data])
+        for stored in storing:
+            stored.result()
+    return Span(key, size, 0, size, bytes(checksums))
+
+
+def _cut(parts: Iterable[Buffer], size: int) -> Iterator[list[memoryview]]:
+    """The parts end to end, in groups of `size` bytes. The last may be shorter."""
+    group: list[memoryview] = []
+    room = size
+    for part in parts:
+        rest = np.frombuffer(part, np.uint8).data
+        while len(rest):
+            group.append(rest[:room])
+            rest, room = rest[room:], room - len(group[-1])
+            if not room:
+                yield group
+                group, room = [], size
+    if group:
+        yield group
 
 
 def as_reference(span: Span) -> bytes:
@@ -184,10 +239,15 @@ class ChunkWriter:
 
 
 class ChunkReader:
-    """Reads spans, from any thread. Raises `DamagedError` only for a page that its stripe cannot rebuild."""
+    """Reads spans, from any thread. Raises `DamagedError` only for a page that its stripe cannot rebuild.
 
-    def __init__(self, objects: Objects) -> None:
-        self._objects = objects
+    `retry` makes the call that reads one chunk or its parity, and may repeat it while the store is down.
+    """
+
+    def __init__(
+        self, objects: Objects, retry: Callable[[Callable[[], memoryview]], memoryview] = operator.call
+    ) -> None:
+        self._objects, self._retry = objects, retry
         # Many small values share a page, and are usually read one after another.
         self._cached_pages = lru_cache(_CACHED_PAGES)(self._checked_pages)
 
@@ -213,7 +273,8 @@ class ChunkReader:
         start = span.offset - skipped
         length = min(len(span.checksums) // _SUM_BYTES * PAGE_BYTES, span.stream_bytes - start)
         fetch = self._cached_pages if length <= PAGE_BYTES else self._checked_pages
-        return fetch(Span(span.key, span.stream_bytes, start, length, span.checksums))[skipped : skipped + span.length]
+        pages = Span(span.key, span.stream_bytes, start, length, span.checksums)
+        return self._retry(partial(fetch, pages))[skipped : skipped + span.length]
 
     def _checked_pages(self, pages: Span) -> memoryview:
         """`pages` is a run of whole pages within one chunk."""
@@ -247,7 +308,9 @@ class ChunkReader:
                     rebuilt[:length] ^= np.frombuffer(self._objects.get(f"{page.key}.{name}", offset, length), np.uint8)
             if _checksums(rebuilt.data) == page.checksums:
                 return rebuilt.data.toreadonly()
-        raise DamagedError(f"{page.key}.{chunk} is damaged near byte {offset}, and its parity cannot rebuild it")
+        raise DamagedError(
+            f"{page.key}.{chunk} is missing or damaged near byte {offset}, and its parity cannot rebuild it"
+        )
 
 
 class SpanFile(io.RawIOBase):

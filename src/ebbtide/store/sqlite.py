@@ -6,12 +6,13 @@ leader term writes a database of its own, which starts as a copy of the previous
     N.claim    created by the winner of leader term N; locked while that process lives, and rewritten as its heartbeat
     N.sqlite   the records, twice over (see `record_checks`); complete once the file has this name
     reserve    no data: disk space set aside, so that commits and a change of leader go on when the disk is full
+    spare/     no data: inodes set aside likewise, and room for one copy of the database
 
 A successor claims first and copies afterwards. A leader commits first, and afterwards checks that its claim is still
 the highest. So every confirmed write is in the copy, and a late write lands in a file that nobody reads again.
 
-A full disk has no room for a copy. So if no process has the previous database open, as after a crash or a restart, the
-successor links that file under the new name instead.
+If no process has the previous database open, as after a crash or a restart, the successor needs no copy, and links that
+file under the new name.
 """
 
 import asyncio
@@ -24,10 +25,11 @@ import time
 import uuid
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from ebbtide.base.diskspace import Reserve, is_full
+from ebbtide.base.diskspace import Reserve, is_full, lacks_room
 from ebbtide.store import disk
 from ebbtide.store.record_checks import DIGEST, CheckedTerm
 from ebbtide.store.records import DeposedError, Leadership, RecordsError, SqliteSpec, Step
@@ -35,7 +37,10 @@ from ebbtide.store.records import DeposedError, Leadership, RecordsError, Sqlite
 FORMAT = 2  # 1 had one table, and no checksums
 TABLES = ("records", "copies")
 POLL_S = 0.1
+MEASURE_S = 1.0  # between checks that there is room for a copy
 RESERVE = "reserve"
+SPARE = "spare"
+_ROOM_FOR_COPY = f"{SPARE}/copy"
 RESERVE_BYTES = 4 << 20
 
 T = TypeVar("T")
@@ -69,7 +74,7 @@ def check_folder(folder: Path) -> None:
 
 def reserve_in(folder: Path) -> Reserve:
     """The space that this store has set aside. A leader refills it as soon as the disk has room."""
-    return Reserve(folder / RESERVE, RESERVE_BYTES, _means_full)
+    return Reserve(folder / RESERVE, RESERVE_BYTES, partial(_means_full, folder), folder / SPARE)
 
 
 class SqliteRecords:
@@ -143,6 +148,7 @@ class _LeaderTerm(CheckedTerm):
         self._claim = self._reserve.spend_on(lambda: _claim(folder, number))
         self._over = asyncio.Event()
         self._resigned = False
+        self._measure_at = 0.0
         self._database: sqlite3.Connection | None = None
         # One thread, so that a cancelled commit still lands before the next.
         self._thread = ThreadPoolExecutor(1, "records")
@@ -222,7 +228,7 @@ class _LeaderTerm(CheckedTerm):
         elif self._reserve.spend_on(lambda: _is_abandoned(source)):
             self._reserve.spend_on(lambda: os.link(source, self._path))
         else:
-            _copy(source, self._path)
+            self._reserve.spend_on(lambda: _copy(source, self._path))
         self._reserve.fill()
         disk.sync(self._folder)
         self._database = database = _open(self._path)
@@ -230,6 +236,17 @@ class _LeaderTerm(CheckedTerm):
         self._reserve.spend_on(lambda: _make_tables(database))  # also opens the log
         self._check_highest()
         self._delete_older()
+
+    def _keep_room_for_copy(self, database: sqlite3.Connection) -> None:
+        """The room is an empty database with a long tail, so that a copy can overwrite it without ever freeing it."""
+        (size,) = database.execute("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size").fetchone()
+        room = self._folder / _ROOM_FOR_COPY
+        with contextlib.suppress(OSError, sqlite3.Error):
+            if not room.exists():
+                with _new_database(self._folder / f"{self.number}.room") as empty:
+                    empty.execute("PRAGMA user_version = 0")
+                (self._folder / f"{self.number}.room").rename(room)
+            Reserve(room, size + size // 8, is_full).fill()
 
     def _delete_older(self, keep: str | None = None) -> None:
         for old in self._folder.iterdir():
@@ -243,13 +260,16 @@ class _LeaderTerm(CheckedTerm):
         try:
             _transact(database, steps)
         except sqlite3.Error as error:
-            if not _means_full(error):
+            if not _means_full(self._folder, error):
                 raise
             # Once the write-ahead log is merged into the database, SQLite reuses the space that the log has.
             # So the reserve is spent on the merge first, or the log would grow until it had used the whole reserve.
             self._reserve.spend_on(lambda: database.execute("PRAGMA wal_checkpoint").fetchall())
             self._reserve.spend_on(lambda: _transact(database, steps))
         self._reserve.fill()
+        if time.monotonic() >= self._measure_at:
+            self._measure_at = time.monotonic() + MEASURE_S
+            self._keep_room_for_copy(database)
 
     def _release(self) -> None:
         try:
@@ -344,10 +364,14 @@ def _new_database(path: Path) -> Iterator[sqlite3.Connection]:
     """Yields an empty database, which gets its name once it is filled. If that fails, no file is left."""
     draft = path.with_suffix(".draft")
     try:
+        with contextlib.suppress(FileNotFoundError):
+            (path.parent / _ROOM_FOR_COPY).rename(draft)
         with contextlib.closing(sqlite3.connect(draft)) as database:
+            database.execute("PRAGMA journal_mode = OFF")
             yield database
             database.commit()
-            database.execute("PRAGMA journal_mode = WAL")
+            if path.suffix == ".sqlite":
+                database.execute("PRAGMA journal_mode = WAL")
         disk.sync(draft)
         draft.rename(path)
     finally:
@@ -355,10 +379,12 @@ def _new_database(path: Path) -> Iterator[sqlite3.Connection]:
             leftover.unlink(missing_ok=True)
 
 
-def _means_full(error: BaseException) -> bool:
-    """SQLite reports an exhausted quota as a failed write, and no room for the log's index with a code of its own."""
-    codes = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE, sqlite3.SQLITE_IOERR_WRITE)
-    return is_full(error) or getattr(error, "sqlite_errorcode", None) in codes
+def _means_full(folder: Path, error: BaseException) -> bool:
+    """SQLite reports an exhausted quota as a failed write, and a lack of inodes as a file that it cannot open."""
+    code = getattr(error, "sqlite_errorcode", None)
+    if code in (sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_IOERR_SHMOPEN):
+        return lacks_room(folder)
+    return is_full(error) or code in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE, sqlite3.SQLITE_IOERR_WRITE)
 
 
 def _open(path: Path) -> sqlite3.Connection:

@@ -119,9 +119,8 @@ class FileCopier:
             files.append(structs.replace(entry, seat=task, term=attempt, checksum=whole, spans=spans))
         return [structs.replace(file, seat=task) for file in files]
 
-    def fetch(self, objects: Objects, files: list[StoredFile]) -> list[memoryview | None]:
+    def fetch(self, reader: ChunkReader, files: list[StoredFile]) -> list[memoryview | None]:
         """The contents of each file, or None for one that is damaged beyond repair."""
-        reader = ChunkReader(objects)
 
         def read(file: StoredFile) -> memoryview | None:
             try:

@@ -15,11 +15,12 @@ from ebbtide.control.core.commands import InvalidError, UnknownError
 from ebbtide.control.shell.call import Call
 from ebbtide.control.shell.routes.transfers import SMALL_BYTES, slot, while_moving
 from ebbtide.protocol import api
-from ebbtide.protocol.data import MISSING_STATUS, SavedCheckpoint
-from ebbtide.store.blobs import Buffer, DirectorySpec, MissingBlobError, check_key
+from ebbtide.protocol.data import MISSING_STATUS, UNREADABLE_STATUS, SavedCheckpoint
+from ebbtide.store.blobs import BlobsError, Buffer, DirectorySpec, MissingBlobError, check_key
 from ebbtide.store.checkpoint import CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES
 from ebbtide.store.files import StoredFiles, list_files
+from ebbtide.store.marks import check_mark
 from ebbtide.store.redundancy import DamagedError
 
 _MOST_OFFSET = 1 << 50
@@ -66,16 +67,22 @@ async def read_object(call: Call) -> web.StreamResponse:
     if not 0 <= length <= CHUNK_BYTES or offset > _MOST_OFFSET:
         raise InvalidError(f"give an offset within the object, and a length of at most {CHUNK_BYTES} bytes")
 
-    def read() -> Buffer | MissingBlobError:
+    resources = call.leader.resources
+
+    def read() -> Buffer | MissingBlobError | BlobsError:
         try:
-            return call.leader.resources.blobs.get(key, offset, length)
+            return resources.blobs.get(key, offset, length)
         except MissingBlobError as error:
+            return error
+        except BlobsError as error:
+            check_mark(resources.blobs, resources.settings.deployment)  # raises if the whole store is down
             return error
 
     async with slot("small" if length <= SMALL_BYTES else "chunk"):
         data = await call.stored(read)
-        if isinstance(data, MissingBlobError):
-            return web.json_response(msgspec.to_builtins(api.Problem(str(data))), status=MISSING_STATUS)
+        if isinstance(data, Exception):
+            status = MISSING_STATUS if isinstance(data, MissingBlobError) else UNREADABLE_STATUS
+            return web.json_response(msgspec.to_builtins(api.Problem(str(data))), status=status)
         response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
         response.content_length = length
         with suppress(ConnectionError):  # the client has gone
