@@ -1,5 +1,6 @@
 """Small jobs, each with one way of keeping variables that a move once got wrong. See `moving.py`."""
 
+import ctypes
 import functools
 import importlib.util
 import os
@@ -205,6 +206,63 @@ class SeededByTheProcess(Carried):
         return (self.field == np.random.default_rng(self.seed).random(10_000)).all()
 
 
+class SetByConstant(Carried):
+    def constant(self, block):
+        self.dt, self.mesh = 0.5 + block.index, Path(tempfile.mkdtemp(), "mesh")
+        self.mesh.write_text("cells")
+        os.environ["CELLS"] = "7"
+
+    def cache(self, block):
+        return factors([self.dt])
+
+    def see(self, block):
+        return block.cache.solve(np.ones(1)), self.mesh.read_text(), os.environ["CELLS"]
+
+
+def factors(diagonal):
+    import scipy.sparse.linalg
+
+    return scipy.sparse.linalg.splu(scipy.sparse.diags_array(np.array(diagonal)).tocsc())
+
+
+class CachesADraw(Carried):
+    def build(self):
+        self.diagonal = 1 + np.random.default_rng().random(2000)
+
+    def cache(self, block):
+        return factors(self.diagonal)
+
+    def see(self, block):
+        return np.allclose(block.cache.solve(self.diagonal), 1)
+
+
+class CacheOverwritesConstant(Carried):
+    def constant(self, block):
+        return np.asfortranarray([[1.0, 2.0], [3.0, 5.0]])
+
+    def cache(self, block):
+        import scipy.linalg
+
+        return scipy.linalg.lu_factor(block.constant, overwrite_a=True)
+
+    def see(self, block):
+        return block.cache[0], np.array(block.constant)
+
+
+class AlignedBuffers(Carried):
+    """Each view's address is kept where only the build can know it, as compiled code would keep it."""
+
+    def build(self):
+        raws = [np.zeros(200 + 16 * n, np.uint8) for n in range(12)]
+        self.fields = [raw[-raw.ctypes.data % 64 :][:64] for raw in raws]
+        self.pointers = [ctypes.c_void_p(field.ctypes.data) for field in self.fields]
+
+    def see(self, block):
+        for field in self.fields:
+            field[block.iteration] = block.iteration + 1
+        return [ctypes.string_at(pointer, 8) for pointer in self.pointers]
+
+
 class Cursor(Lost):
     named, build = "self.cursor holds a cursor", CursorThatExecutesAgain.build
 
@@ -259,10 +317,8 @@ class FactorisesADraw(Lost):
     named = "self.factors holds a factorisation"
 
     def build(self):
-        import scipy.sparse.linalg
-
         self.diagonal = 1 + np.random.default_rng().random(4)
-        self.factors = scipy.sparse.linalg.splu(scipy.sparse.diags_array(self.diagonal).tocsc())
+        self.factors = factors(self.diagonal)
 
     def see(self, block):
         return np.allclose(self.factors.solve(self.diagonal), 1)

@@ -168,7 +168,11 @@ def test_checkpoints_are_spaced_by_the_cpu_that_both_copying_and_storing_take(mo
 
 
 def test_a_blocks_first_save_does_not_count_towards_the_gap_before_the_next_checkpoint():
-    held = {0: HeldBlock(None, None, None, [], SimpleNamespace(save=lambda *_: [str(sum(range(10**5))).encode()]))}
+    held = {
+        0: HeldBlock(
+            None, None, None, [], SimpleNamespace(make_readable=id, save=lambda *_: [str(sum(range(10**5))).encode()])
+        )
+    }
     first, second = (order_copy(held, [0], False, 0).cpu_s for _ in range(2))
     assert first == 0 < second
 

@@ -1,6 +1,7 @@
 """Shares out the nodes of a sparse graph, or the rows of a sparse matrix, and fetches the values that they read."""
 
 import math
+import weakref
 from types import SimpleNamespace
 from typing import Any
 
@@ -10,6 +11,10 @@ from numpy.typing import NDArray
 from ebbtide.job.api import Block
 from ebbtide.job.casting import concatenate
 from ebbtide.job.grid import ROUND_CELLS, gather_regions
+
+# A pattern wrongly taken for symmetric could deliver the right number of values for the wrong nodes. So the first
+# exchange of each piece in a process names the nodes that it sends. These are the `ghosts` of the pieces that have.
+_introduced: weakref.WeakValueDictionary[int, NDArray[Any]] = weakref.WeakValueDictionary()
 
 
 class Graph:
@@ -65,12 +70,19 @@ class Graph:
         """Given a value (or a row) for each of the block's nodes, return them followed by those of its ghosts."""
         if len(values) != piece.matrix.shape[0]:
             raise ValueError(f"block {block.index} has {piece.matrix.shape[0]} nodes, not {len(values)}")
-        if block.iteration <= 0:
-            # A pattern wrongly taken for symmetric could deliver the right number of values for the wrong nodes.
-            nodes = self._fetch(block, piece, self.nodes(block))
-            if not np.array_equal(nodes[len(values) :], piece.ghosts):
-                raise ValueError("the graph is not symmetric: pass the rows of its transpose to split(), as `readers`")
-        return self._fetch(block, piece, values)
+        outgoing: dict[int, Any] = {partner: values[nodes] for partner, nodes in piece.sends.items()}
+        if id(piece.ghosts) not in _introduced:
+            _introduced[id(piece.ghosts)], first = piece.ghosts, self.region(block).start
+            outgoing = {partner: (outgoing[partner], first + nodes) for partner, nodes in piece.sends.items()}
+        received = block.exchange(outgoing, piece.sources)
+        for source, message in received.items():
+            if type(message) is tuple:
+                received[source], nodes = message
+                if not np.array_equal(nodes, piece.ghosts[self._owners(piece.ghosts) == source]):
+                    raise ValueError(
+                        "the graph is not symmetric: pass the rows of its transpose to split(), as `readers`"
+                    )
+        return concatenate([values, *received.values()])
 
     def gather(self, block: Block, values: NDArray[Any], root: int = 0) -> NDArray[Any] | None:
         """Every node's value, in block `root`; None in the others."""
@@ -87,8 +99,3 @@ class Graph:
 
     def _owners(self, nodes: NDArray[Any]) -> NDArray[np.intp]:
         return np.searchsorted(self._starts, nodes, side="right") - 1
-
-    @staticmethod
-    def _fetch(block: Block, piece: SimpleNamespace, values: NDArray[Any]) -> NDArray[Any]:
-        received = block.exchange({partner: values[nodes] for partner, nodes in piece.sends.items()}, piece.sources)
-        return concatenate([values, *received.values()])

@@ -125,7 +125,7 @@ def _run(engine: Engine, max_iterations: int | None) -> Outcome:
             for index in blocks:
                 encode_state(engine.held[index].state, index, 0)
         iterations += 1
-    encoded = [encode_state(engine.held[index].state, index, iterations - 1) for index in blocks]
+    encoded = [encode_state(engine.held[index].readable_state, index, iterations - 1) for index in blocks]
     digest = values.digest(values.checksum([state]) for state in encoded)
     perform(Stage.RESULT, iterations, engines)
     assert engine.result is not None

@@ -24,13 +24,13 @@ from ebbtide.job.engine.fiber import Fiber, OutgoingMessage, SharedState
 from ebbtide.job.engine.local_group import LocalGroup
 from ebbtide.job.engine.mailbox import ALLTOALL, KIND_MASK, SOURCE_MASK
 from ebbtide.job.engine.rendezvous import RendezvousMessage
-from ebbtide.job.frozen import freeze, thawed
+from ebbtide.job.frozen import thawed
 from ebbtide.job.output import ArrayPart, Emitted
 from ebbtide.job.process.position import BLOCK, tracker
-from ebbtide.job.ranks import losses
+from ebbtide.job.ranks import constants, losses
 from ebbtide.job.ranks.rank import Rank, Ranks
 from ebbtide.job.spec import Variables
-from ebbtide.job.values import Parts, dump_parts, dump_state, dumps, reloaded
+from ebbtide.job.values import Parts, dump_state, dumps
 
 SLICE_S = 0.001
 MAX_PHASES = 64
@@ -49,15 +49,21 @@ class HeldBlock:
     """All that a worker holds of one block between iterations."""
 
     state: Any
-    constant: Any
+    constant: Any  # as it is stored and sent
     cache: Any
     outputs: list[Emitted]
     rank: Rank
+    own_constant: Any = None  # as the job sees it
     was_saved: bool = False  # on this worker
 
     def save_variables(self) -> Parts:
         self.was_saved = True
         return self.rank.save(self.state, self.cache)
+
+    @property
+    def readable_state(self) -> Any:
+        """The state, or a copy of it if it lies in memory that the blocks take turns with."""
+        return self.rank.make_readable(self.state)
 
 
 def _vote(stop: object) -> bool:
@@ -201,7 +207,7 @@ class Engine:
         if self.stage is Stage.SETUP:
             rank = self.ranks.build(index, again=False)
             fiber.leave()  # under MPI the ranks would be built side by side, so that is not counted here
-            self.held[index] = self._with_cache(rank, self._make_constant(rank))
+            self.held[index] = self._held(rank, constants.build_first(rank))
             self.shared.resumed += rank.overhead_s
         held = self.held[index]
         rank, block = held.rank, held.rank.block
@@ -210,7 +216,7 @@ class Engine:
             fiber.block, fiber.context, fiber.greenlet.gr_context = block, rank.context, rank.contextvars
             if rank.context:
                 rank.context.enter()
-        block.constant, block.cache, block.iteration = held.constant, held.cache, self.iteration
+        block.constant, block.cache, block.iteration = held.own_constant, held.cache, self.iteration
         if self.stage is Stage.SETUP:
             returned = rank.job.setup(block)
         else:
@@ -246,14 +252,8 @@ class Engine:
         self.shared.hub.switch()
 
     @staticmethod
-    def _make_constant(rank: Rank) -> Any:
-        """The constant is encoded and decoded, so that it is the same before and after a move."""
-        return reloaded(dump_parts(rank.make_constant(), "constant"))
-
-    @staticmethod
-    def _with_cache(rank: Rank, constant: Any) -> HeldBlock:
-        constant = freeze(constant)
-        return HeldBlock(None, constant, rank.make_cache(constant), [], rank)
+    def _held(rank: Rank, built: constants.Built) -> HeldBlock:
+        return HeldBlock(None, built.stored, built.cache, [], rank, built.constant)
 
     def build(self, index: int, constant: Any, new_constant: bool = False) -> HeldBlock:
         """Builds a block for a move or a restore. One whose state comes from another job needs a `new_constant`."""
@@ -261,10 +261,10 @@ class Engine:
         doing = ""
         try:
             rank = self.ranks.build(index, again=not new_constant)
-            doing = "in constant"
-            constant = self._make_constant(rank) if new_constant else constant
-            doing = "to rebuild its cache"
-            return self._with_cache(rank, constant)
+            doing = "in constant or cache" if new_constant else "to rebuild its cache"
+            return self._held(
+                rank, constants.build_first(rank) if new_constant else constants.build_again(rank, constant)
+            )
         except BaseException as error:
             if isinstance(error, JobError) and not doing:
                 raise  # the import or the constructor has failed, as its text says

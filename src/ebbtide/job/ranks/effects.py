@@ -17,9 +17,13 @@ from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks import inventory, objects, sharing
 from ebbtide.job.ranks.objects import Fingerprint, Kind
 
-Entries = dict[Any, Any]  # as in `objects.entries`. In a difference, `...` stands for an entry that is absent
+Entries = dict[Any, Any]  # as in `objects.entries`. In a difference, `Absent` stands for an entry that is absent
 GENERATORS = {"random": random._inst, "numpy.random": np.random.mtrand._rand}
 SWAPPED = (sys, builtins, os.environ, *GENERATORS.values())  # never copied: a block's context has their contents
+
+
+class Absent:
+    """Stands for an entry that an object does not have. Any value, `...` included, may be an entry."""
 
 
 def is_users(module: Any) -> bool:
@@ -39,7 +43,7 @@ def read(obj: Any) -> Entries:
 
 
 def difference(old: Entries, new: Entries) -> Entries:
-    pairs = ((label, old.get(label, ...), new.get(label, ...)) for label in old | new)
+    pairs = ((label, old.get(label, Absent), new.get(label, Absent)) for label in old | new)
     return {label: now for label, was, now in pairs if not inventory.is_same(was, now)}
 
 
@@ -48,11 +52,10 @@ def write(obj: Any, changes: Entries) -> None:
         objects.bytes_of(obj)[:] = np.frombuffer(changes[()], np.uint8)
     elif obj is os.environ:
         for name, value in changes.items():
-            obj.pop(name, None) if value is ... else obj.update({name: value})
+            obj.pop(name, None) if value is Absent else obj.update({name: value})
     elif changes:
         old = read(obj)
-        # An unchanged entry may itself hold `...`, as the builtins do.
-        kept = {label: value for label, value in (old | changes).items() if changes.get(label) is not ...}
+        kept = {label: value for label, value in (old | changes).items() if value is not Absent}
         objects.assign(obj, old, kept)
 
 

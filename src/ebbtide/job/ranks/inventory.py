@@ -4,6 +4,7 @@ Two builds of a block give the same paths. So a saved block can name an object t
 a restored block can be written into the objects of its new build, which files and compiled code may already refer to.
 """
 
+import ctypes
 import gc
 import io
 import marshal
@@ -22,7 +23,7 @@ from typing import Any
 import numpy as np
 from xxhash import xxh3_128_digest
 
-from ebbtide.job.ranks import native, objects, resources, sharing, sources, temporary
+from ebbtide.job.ranks import native, objects, resources, sharing, sources, structures, temporary
 from ebbtide.job.ranks.context import memory_at
 from ebbtide.job.ranks.objects import SMALL_BYTES, Array, Fingerprint, Kind
 
@@ -66,11 +67,16 @@ class Item:
     first_contents: bytes = b""  # a hash of `resources.contents_of` a handle
     inner: list[Any] = field(default_factory=list)  # `inner_parts` of a long collection, as they first were
     probe: bytes | None = None  # `memos.probe_of` an object that cannot be saved, once that is known
+    is_late: bool = False  # it belongs to a module that a hook has imported
+    offsets: tuple[int, ...] | None = ()  # where the views of an array begin; None if a variable holds the array itself
+    fields: dict[structures.Path, bytes] = field(default_factory=dict)  # a hash of each first field of a structure
 
     @property
     def can_be_rebuilt(self) -> bool:
         """Whether another build would give the same contents: by the cache hook's contract, or since two builds did."""
-        return self.checksum is not None and (self.reproducible or _builds[self.path, self.checksum] > 1)
+        if self.checksum is None or self.is_late:
+            return False
+        return self.reproducible or _builds[self.path, self.checksum] > 1
 
 
 def path_of(holder: str, label: Any, place: int) -> str:
@@ -86,6 +92,13 @@ def is_memo(path: str) -> bool:
 
 def is_same(old: Any, new: Any) -> bool:
     return old is new or (type(old) is type(new) and type(new) in (*SCALARS, bytes) and old == new)
+
+
+def is_setting(value: Any) -> bool:
+    """Whether it is so small and plain that its first value can be noted, and compared with another job's."""
+    if type(value) is tuple:
+        return len(value) <= _MOST_FIELDS and all(map(is_setting, value))
+    return type(value) in SCALARS or issubclass(type(value), complex | np.number | np.bool_)
 
 
 def is_long(obj: Any) -> bool:
@@ -165,11 +178,26 @@ class Inventory:
         self._path_uses: Counter[str] = Counter()
         self.native_spans: Callable[[], dict[Any, tuple[int, int]]] = dict  # of the native memory that travels, by name
         self.has_long_chains = False  # of objects that hooks have made, too long to pickle by recursion
+        self.is_trusting = False
+        self._counted: list[tuple[str, bytes]] = []  # in `_builds`
         self._can_get_descriptors = True
         self.descriptors: set[int] = set()  # that the build has opened
         self.pointers: dict[str, int] = {}  # the addresses that it has left in variables, by path
         self.numbers: dict[str, tuple[int, bool]] = {}  # each int that it has made, and whether `_is_local`, by path
         self.folders = {"<job>": folder} | ({"<tmp>": os.path.dirname(tmp), "<own>": tmp} if tmp else {})
+
+    def trust(self, large_values: bool) -> None:
+        """For a save that is a part of the build, which takes the next build's word for all that cannot be saved."""
+        self.is_trusting = True
+        for item in self.items.values():
+            item.reproducible |= large_values
+
+    def successor(self) -> "Inventory":
+        """An empty inventory of the same build, which must not count as a second build that agrees with this one."""
+        _builds.subtract(self._counted)
+        inventory = Inventory(self.own, self.folders["<job>"], self.folders.get("<own>", ""))
+        inventory.descriptors, inventory.has_long_chains = self.descriptors, self.has_long_chains
+        return inventory
 
     def name_of(self, obj: Any) -> str | None:
         return item.path if (item := self.items.get(id(obj))) and item.kind is not Kind.OTHER else None
@@ -201,6 +229,7 @@ class Inventory:
         self._can_get_descriptors = sources.can_get_descriptors(self.own.values())
         while queue:
             path, obj = queue.popleft()
+            met = obj
             if id(obj) not in self.items and (kind := self._kind_of(obj, path)):
                 if kind is Kind.ARRAY:
                     queue += self._numbered(path, objects.parts(obj))
@@ -212,15 +241,23 @@ class Inventory:
                     self.items[id(obj)] = self.by_path[item.path] = self.by_former_path[path] = item
                     queue += self._look_into(item, path)
                     new.append(item)
+            if issubclass(type(met), np.ndarray):
+                self._note_view(met)
         is_evidence = not sources.seeds_from_clock(self.own.values())
         for item in new:
             if item.kind is Kind.OTHER:
                 item.checksum = Fingerprint(item.obj, self.own, self.name_of).digest
             if item.checksum and is_evidence:
                 _builds[item.path, item.checksum] += 1
+                self._counted.append((item.path, item.checksum))
                 if item.kind is Kind.ARRAY and _builds[item.path, item.checksum] > 1 and not reproducible:
                     sharing.share_pages(item.obj, item.checksum)
         return new
+
+    def _note_view(self, array: Array) -> None:
+        root = objects.root_of(array)
+        if (item := self.items.get(id(root))) and item.offsets is not None and len(item.offsets) < _MOST_FIELDS:
+            item.offsets = None if array is root else (*item.offsets, array.ctypes.data - root.ctypes.data)
 
     def _unique(self, path: str) -> str:
         """A module and an attribute of its package have one path, as have the old and the new value of a variable."""
@@ -249,7 +286,7 @@ class Inventory:
         """None for an object that needs no item."""
         kind = objects.kind_of(obj, self.own)
         if kind is not Kind.ATOM:
-            return None if kind is Kind.GLOBAL else kind
+            return None if kind is Kind.GLOBAL or type(obj) is objects.Lost else kind
         if type(obj) is resources.Descriptor:
             return Kind.HANDLE
         if objects.has_memory(obj):  # a record, which is a view
@@ -311,6 +348,8 @@ class Inventory:
             return self._numbered(path, [] if item.checksum else members_of(obj))
         elif item.kind is Kind.MUTABLE:
             item.first = {}
+            if isinstance(obj, ctypes.Structure):
+                item.fields = {name: structures.checksum_of(one) for name, one in structures.fields_of(obj).items()}
             others = [*([] if isinstance(obj, type | FunctionType) else [type(obj)]), *objects.code_parts(obj)]
             held = [*self._note_entries(item, path, objects.entries(obj)), *self._numbered(path, others)]
             if path.startswith(CONSTANT):

@@ -4,6 +4,7 @@ import contextvars
 import copy
 import gc
 import importlib
+import inspect
 import marshal
 import os
 import signal
@@ -17,6 +18,8 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
+import numpy as np
+
 from ebbtide.job.api import Job, JobError, count_blocks
 from ebbtide.job.engine.fiber import IsolatedBlock, LiveBlock
 from ebbtide.job.loading.import_hooks import after_import
@@ -25,6 +28,7 @@ from ebbtide.job.loading.user_code import is_own_installation, is_users_file
 from ebbtide.job.ranks import (
     background,
     construction,
+    late_imports,
     losses,
     memos,
     native,
@@ -34,16 +38,18 @@ from ebbtide.job.ranks import (
     rewriting,
     saving,
     sharing,
+    sources,
     temporary,
 )
 from ebbtide.job.ranks.context import Context, process
-from ebbtide.job.ranks.inventory import CACHE, CONSTANT, Inventory, checksum_of
-from ebbtide.job.ranks.restoring import InheritingRestorer, Restorer
+from ebbtide.job.ranks.inheriting import InheritingRestorer
+from ebbtide.job.ranks.inventory import CACHE, CONSTANT, Inventory, Item, checksum_of
+from ebbtide.job.ranks.restoring import Restorer, TrustingRestorer
 from ebbtide.job.ranks.saving import Saver
 from ebbtide.job.ranks.settings import Settings
 from ebbtide.job.ranks.snapshot import LastSave
 from ebbtide.job.spec import Variables
-from ebbtide.job.values import Parts
+from ebbtide.job.values import Parts, dump_state, reloaded, stays_put
 
 _NAMES_LOGGED = 12
 _COLLECT_BYTES = 64 << 20
@@ -79,6 +85,21 @@ class Rank:
     def make_constant(self) -> Any:
         with self.entered():
             return self.contextvars.run(self.job.constant, IsolatedBlock(self.block.index, self.block.count, None))
+
+    def make_constant_and_save(self) -> tuple[Any, bytes]:
+        """Also returns the variables, if another build would not have them so when it calls the cache hook."""
+        return self.make_constant(), b""
+
+    def restore_before_cache(self, data: memoryview) -> None:
+        """Takes the variables from `make_constant_and_save`."""
+
+    def make_readable(self, state: Any) -> Any:
+        """A state that views a library's static variables is copied while those are the block's own."""
+        arrays = (part for part in saving.state_parts(state) if isinstance(part, np.ndarray))
+        if not self.context or not native.libraries() or all(map(stays_put, arrays)):
+            return state
+        with self.entered():
+            return reloaded(dump_state(state))
 
     def make_cache(self, constant: Any) -> Any:
         with self.entered():
@@ -129,14 +150,50 @@ class MovableRank(Rank):
         self._resources: list[Any] = []
         self._last_save = LastSave(self._built)
         self._lacks_variables = False  # it once went on without them, which is right only if they never change
-        variables = contextvars.copy_context()
+        variables, draws = contextvars.copy_context(), process.entropy_draws
         with self._building():
             job = variables.run(ranks.construct)
         super().__init__(job, index, ranks.blocks, context)
         self.contextvars = variables
+        self._has_drawn = draws != process.entropy_draws or sources.seeds_from_clock(context.modules.values())
+        self._defaults = ranks.defaults_of(job)
+        self._list_variables()
+
+    def _list_variables(self) -> None:
         with self.entered():
             self._built.add_modules()
-            self._built.add([("self", job), ("builtins", context.builtins)])
+            self._built.add([("self", self.job), ("builtins", self.context.builtins)])
+
+    def _has_hook(self, name: str) -> bool:
+        return getattr(getattr(self.job, name), "__func__", None) is not getattr(Job, name)
+
+    def make_constant_and_save(self) -> tuple[Any, bytes]:
+        may_differ = self._has_drawn and self._has_hook("cache")
+        if not may_differ and not self._has_hook("constant"):
+            return None, b""
+        began = time.perf_counter()
+        self._note_surroundings()
+        self._built.trust(large_values=not self._has_drawn)
+        before = b"" if may_differ else b"".join(self.save(None, None))
+        began -= time.perf_counter()
+        constant = self.make_constant()
+        began += time.perf_counter()
+        after = b"".join(self.save(None, None))
+        self._count_as_built()
+        self.overhead_s += time.perf_counter() - began
+        return constant, b"" if after == before else after
+
+    def restore_before_cache(self, data: memoryview) -> None:
+        self._note_surroundings()
+        self._restore(TrustingRestorer(self._built, data, self.block, None, None), None)  # a later restore checks
+        self._count_as_built()
+
+    def _count_as_built(self) -> None:
+        """Takes the variables as they are now for those that the constructor left."""
+        late_imports.listen(self.context, None)
+        self._built = self._built.successor()
+        self._last_save = LastSave(self._built)
+        self._list_variables()
 
     @contextmanager
     def _building(self) -> Iterator[None]:
@@ -163,7 +220,7 @@ class MovableRank(Rank):
         built, context, cache, began = self._built, self.context, None, time.perf_counter()
         with self.entered():
             built.add([(CONSTANT, constant)])
-            if getattr(self.job.cache, "__func__", None) is not Job.cache:
+            if self._has_hook("cache"):
                 context.capture()
                 before, drawn = built.snapshot(), (self._generators(), process.entropy_draws)
                 with self._building():
@@ -174,6 +231,15 @@ class MovableRank(Rank):
                 built.add_changes(before)
                 built.add([(CACHE, cache)], reproducible=drawn == (self._generators(), process.entropy_draws))
             self.rewrites.close()
+            self._note_surroundings()
+        self.overhead_s += time.perf_counter() - began
+        return cache
+
+    def _note_surroundings(self) -> None:
+        """Saves count changes to these from now on."""
+        built, context = self._built, self.context
+        late_imports.listen(context, self._list_import)
+        with self.entered():
             context.capture()
             arrays = {array.ctypes.data for array in built.arrays()}
             self._native = native.NativeVariables(context, built.pointers, arrays)
@@ -183,22 +249,28 @@ class MovableRank(Rank):
             self._late_modules: list[str] = []
             self._first_files = temporary.checksums(context.temporary)
             self._resources = [item.obj for item in built.items.values() if item.kind is objects.Kind.HANDLE]
-        self.overhead_s = time.perf_counter() - began
-        return cache
+
+    def _list_import(self) -> list[Item]:
+        """Lists the modules that a hook has imported. When it did so may have decided their values."""
+        self.context.capture()
+        names = {id(module): name for name, module in self.context.modules.items()}
+        for item in (items := self._built.add_modules()):
+            item.is_late = True
+            self._late_modules += [names[id(item.obj)]] if id(item.obj) in names else []
+        return items
 
     def _generators(self) -> dict[str, list[bytes]]:
         libraries = {library.name for library in native.libraries()}
         return {name: image for name, image in self.context.images.items() if name not in libraries}
 
     def save(self, state: Any, cache: Any) -> Parts:
-        context, built = self.context, self._built
+        context = self.context
         with self.entered():
             background.wait()
             context.capture()
-            for item in built.add_modules():  # a hook has imported them, and may have changed them since
+            for item in self._list_import():  # it went unnoticed, so the hook may have changed them since
                 item.checksum = item.members = None
                 item.changed = dict.fromkeys((item.first or {}).keys() - item.kept, ...)
-                self._late_modules += [name for name, module in context.modules.items() if module is item.obj]
             settings, files = self._current_settings(), temporary.changes(context.temporary, self._first_files)
             roots = [*context.modules.values(), self.job, context.builtins]
             # Settings are read afresh each time, so they are compared by value, if they are plain data.
@@ -216,6 +288,7 @@ class MovableRank(Rank):
         context, generators = self.context, self._generators()
         return {
             "lacks_variables": self._lacks_variables,
+            "defaults": self._defaults,
             "generators": generators,
             "drawn": [name for name in generators if generators[name] != self._first_generators.get(name)],
             "spare_normal": context.spare_normal,
@@ -259,9 +332,14 @@ class MovableRank(Rank):
     def restore(self, data: memoryview, state: Any, cache: Any, inherits: Variables | None) -> tuple[Any, Any]:
         if inherits == "new":
             return state, cache
-        self._last_save = LastSave(self._built)
-        context, arguments = self.context, (self._built, data, self.block, state, cache)
+        arguments = self._built, data, self.block, state, cache
         restorer = InheritingRestorer(inherits, *arguments) if inherits else Restorer(*arguments)
+        self._restore(restorer, inherits)
+        self.saved_bytes = len(data)
+        return restorer.state, restorer.cache
+
+    def _restore(self, restorer: Restorer, inherits: Variables | None) -> None:
+        context, self._last_save = self.context, LastSave(self._built)
         with self.entered():
             try:
                 settings = self.contextvars.run(restorer.restore, self._import)
@@ -273,7 +351,8 @@ class MovableRank(Rank):
                 if inherits or isinstance(error, _PASSING_ERRORS):
                     raise failure from error
                 raise failure from losses.LostError(f"{where}: {error!r}")
-            self.lost, self._lacks_variables = restorer.losses, not inherits and settings.get("lacks_variables", False)
+            self.lost += restorer.losses
+            self._lacks_variables = not inherits and settings.get("lacks_variables", False)
             context.install_builtins()
             taken = settings["drawn"] if inherits else settings["generators"]
             for name in taken:
@@ -302,8 +381,9 @@ class MovableRank(Rank):
             others = [*settings["environ"], *settings["native"], *(f"the generator of {name}" for name in taken)]
             self._ranks.report("taken from the saved job, in which they had changed", restorer.taken + others)
             self._ranks.report("built anew, though the saved job had changed them", restorer.left)
-        self.saved_bytes = len(data)
-        return restorer.state, restorer.cache
+            for name, former in settings.get("defaults", {}).items():
+                if (now := self._defaults.get(name, former)) != former:
+                    self._ranks.warn(f"the default of {name} was {former} in the saved job, and is {now} in this one")
 
     def restore_without_variables(self) -> None:
         self._lacks_variables = True
@@ -316,9 +396,9 @@ class MovableRank(Rank):
             raise JobError(f"block {self.block.index} cannot go on: {loss}") from loss
 
     def _import(self, names: list[str]) -> None:
-        self._late_modules = [importlib.import_module(name).__name__ for name in names]
-        self.context.capture()
-        self._built.add_modules()
+        for name in names:
+            importlib.import_module(name)
+        self._list_import()
 
     def close(self) -> None:
         self._ranks.left_bytes += sum(array.nbytes for array in self._built.arrays())
@@ -376,6 +456,12 @@ class ProgramRanks(Ranks):
         self.build_s = time.perf_counter() - began
         return job
 
+    def defaults_of(self, job: Job) -> dict[str, str]:
+        """The values of the parameters that the job was not given, as text."""
+        parameters = inspect.signature(type(job)).parameters.values()
+        defaults = {one.name: one.default for one in parameters if one.name not in self._params}
+        return {name: f"{value!r:.100}" for name, value in defaults.items() if checksum_of(value)}
+
     def owns(self, module: ModuleType) -> bool:
         file = vars(module).get("__file__") if isinstance(module, ModuleType) else ""
         if file is None:  # the job's `__main__`, or a package that is a mere folder
@@ -401,6 +487,7 @@ class ProgramRanks(Ranks):
 def adapt_libraries() -> None:
     """Called once `process` has started, in any process whose blocks have contexts."""
     memos.replace_lru_cache()
+    late_imports.install()
     SourceFileLoader.source_to_code = _compiling_once(SourceFileLoader.source_to_code)  # type: ignore[method-assign]
     after_import("numba", sharing.adapt_numba)
     for name, opener in (("ctypes", "_dlopen"), ("_cffi_backend", "load_library")):

@@ -1,25 +1,23 @@
 """Writes a block's saved variables over a new build of it. `saving` describes the format."""
 
 import io
+import mmap
 import os
 import pickle
 import sqlite3
 import sys
-import time
 from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
-from ebbtide.job.api import Block, JobError
+from ebbtide.job.api import Block
 from ebbtide.job.ranks import frames, inventory, memory, memos, objects, readers, resources, sets, temporary
-from ebbtide.job.ranks.inventory import CACHE, SCALARS, Inventory, Item
+from ebbtide.job.ranks.inventory import Inventory, Item
 from ebbtide.job.ranks.objects import Array, Kind, Lost, LostError
 from ebbtide.job.ranks.saving import Keep, KeepIfLocal, state_parts, unpack
-from ebbtide.job.spec import Variables
 
-_YEAR_S = 365 * 86400
-_CHOICE = "Say which is wanted, with `submit --from JOB --variables saved` or `--variables new`"
+_ALIGNMENT = 32  # of the narrowest vectors that `malloc` does not align
 
 
 class Restorer(pickle.Unpickler):
@@ -38,6 +36,8 @@ class Restorer(pickle.Unpickler):
         self._by_path = built.by_path if self.version > 2 else built.by_former_path
         self._found: dict[Any, Any] = {}
         self._written: set[int] = set()  # the ids of the build's objects that have been given their saved contents
+        self._filled: set[int] = set()  # the same, of arrays
+        self._shifts: dict[int, int] = {}  # by the id of an array: how far its views lie from where they were
         self.losses: list[Lost] = []
 
     def restore(self, import_modules: Callable[[list[str]], None]) -> Any:
@@ -206,12 +206,34 @@ class Restorer(pickle.Unpickler):
         else:
             array = np.ndarray(shape, dtype, strides=strides)
         if source is not None:
+            self._filled.add(id(array))
             saved = self._arrays[source] if type(source) is slice else objects.bytes_of(self._state_parts[source]).data
             if array.flags.writeable or array.flags.owndata or objects.bytes_of(array).data != saved:
                 _set_writeable(array, True)
                 objects.bytes_of(array)[:] = np.frombuffer(saved, np.uint8)
         _set_writeable(array, writeable)
         return array
+
+    def view(self, offsets: tuple[int, ...], root: Array, offset: int, *layout: Any) -> Array:
+        """A view of an array that the build holds only through views, which began at `offsets` when it was saved.
+
+        Each build places an aligned buffer by its address, and compiled code may know that place. So the contents move.
+        """
+        item = self._built.items.get(id(root))
+        if item and id(root) not in self._shifts:
+            shifts = {new - old for new, old in zip(item.offsets or (), offsets, strict=False)}
+            first = root.ctypes.data + (item.offsets or (1,))[0]
+            is_aligned = len(shifts) == 1 and first % _ALIGNMENT == 0 and abs(min(shifts)) < mmap.PAGESIZE
+            self._shifts[id(root)] = shift = shifts.pop() if is_aligned else 0
+            item.offsets = item.offsets if is_aligned else offsets
+            if shift and id(root) in self._filled:
+                objects.bytes_of(root)[:], item.checksum = np.roll(objects.bytes_of(root), shift), None
+        return objects.view_of(root, offset + self._shifts.get(id(root), 0), *layout)
+
+    def changed_fields(self, obj: Any, fields: dict[Any, tuple[bytes, Any]]) -> None:
+        """Of a ctypes structure, whose entries follow: a hash of each one's first value, and its value."""
+        if item := self._built.items.get(id(obj)):
+            item.fields |= {name: first for name, (first, _) in fields.items()}
 
     def _write_once(self, item: Item) -> None:
         if id(item.obj) in self._written and self.version < 3:
@@ -256,86 +278,14 @@ class Restorer(pickle.Unpickler):
                 )
 
 
-class InheritingRestorer(Restorer):
-    """Restores a block for `submit --from`, which starts from another job whose code and parameters may differ.
-
-    Only what that job had changed since its build is taken. Its memos are left, and by default its cache too.
-    """
-
-    def __init__(self, choice: Variables, *arguments: Any) -> None:
-        super().__init__(*arguments)
-        self.taken: list[str] = []
-        self.left: list[str] = []
-        self._choice = choice
-
-    def _takes(self, holder: str, name: str, conflict: str = "") -> bool:
-        item = self._by_path.get(holder)
-        if inventory.is_memo(name):
-            return False
-        if self._choice != "saved" and holder.startswith(CACHE):
-            self.left.append(name)
-            return False
-        if conflict and item and self._choice != "saved":
-            raise JobError(f"{name} had changed in the saved job, but {conflict}. {_CHOICE}")
-        self.taken.append(name)
-        return True
-
-    def set_cache(self, cache: Any) -> None:
-        if self._choice == "saved" and id(cache) not in self._built.items and type(cache) not in SCALARS:
-            self.cache = cache
-
-    def handle(self, path: str, position: Any) -> Any:
-        reads = position and position[1] is None and not getattr(super().handle(path, None), "writable", bool)()
-        self.left += [path] if position and position[1] else []  # a temporary file or a database in memory
-        self._found.pop(path, None)
-        return super().handle(path, position if reads else None)
+class TrustingRestorer(Restorer):
+    """Takes the build's object for each that was not saved, without checking that the two are equal."""
 
     def same(self, path: str, checksum: bytes) -> Any:
         return self.handle(path, None)
 
-    factors = same  # type: ignore[assignment]
-
-    def array(self, path: str | None, checksum: bytes | None, source: Any, scratch: bool, *layout: Any) -> Array:
-        item = self._by_path.get(path or "")
-        if item and path and item.kind is Kind.ARRAY and type(source) is not int:
-            fits = (item.obj.shape, item.obj.dtype, item.obj.strides) == layout[:3]
-            if (
-                checksum
-                or source is None
-                or not self._takes(path, path, "" if fits else "has another shape in this one")
-            ):
-                return item.obj if fits else super().array(None, None, source, scratch, *layout)
-        return super().array(path, checksum, source, scratch, *layout)
-
-    def set_contents(self, obj: Any, contents: Any, changed: bool) -> None:
-        item = self._built.items.get(id(obj))
-        if item and changed and not resources.is_kernel(obj) and self._takes(item.path, item.path):
-            super().set_contents(obj, contents, changed)
-
-    def set_members(self, obj: Any, members: Any, changed: bool) -> None:
-        item = self._built.items.get(id(obj))
-        if not item or (changed and self._takes(item.path, item.path)):
-            super().set_members(obj, members, changed)
-
-    def set_entries(self, obj: Any, entries: dict[Any, Any], changed: dict[Any, Any]) -> None:
-        if not (item := self._built.items.get(id(obj))):
-            super().set_entries(obj, entries, changed)
-            return
-        if not isinstance(obj, dict) and any(type(label) is tuple for label in changed):  # a sequence is one value
-            if self._takes(item.path, item.path):
-                super().set_entries(obj, entries, changed)
-            return
-        built, taken = objects.entries(obj), {}
-        new: dict[Any, Any] = dict.fromkeys(built, Keep)
-        for place, (label, first) in enumerate(changed.items()):
-            here = built.get(label, first)
-            differs = first is not ... and type(here) in SCALARS and here != first and not _are_times(first, here)
-            conflict = f"starts at {here!r:.60} in this one, not at {first!r:.60}" if differs else ""
-            if self._takes(item.path, inventory.path_of(item.path, label, place), conflict):
-                taken[label] = here if type(here) in SCALARS else ...
-                new[label] = entries.get(label, Keep)
-        deleted = taken.keys() - entries.keys()
-        super().set_entries(obj, {label: value for label, value in new.items() if label not in deleted}, taken)
+    def factors(self, path: str, probe: bytes) -> Any:
+        return self.handle(path, None)
 
 
 def _names(name: Any, code: Any) -> bool:
@@ -349,8 +299,3 @@ def _is_new_in_format_3(label: Any) -> bool:
 def _set_writeable(array: Array, writeable: bool) -> None:
     if array.flags.writeable != writeable:  # NumPy may refuse even to set the value that it has
         array.flags.writeable = writeable
-
-
-def _are_times(*values: Any) -> bool:
-    """Readings of the clock differ between any two builds, whatever their parameters."""
-    return all(type(value) is float and abs(value - time.time()) < _YEAR_S for value in values)

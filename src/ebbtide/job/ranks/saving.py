@@ -31,7 +31,18 @@ import numpy as np
 
 from ebbtide.job import numerics
 from ebbtide.job.api import Block, Group, JobError
-from ebbtide.job.ranks import frames, inventory, memory, native, objects, readers, resources, sets, temporary
+from ebbtide.job.ranks import (
+    frames,
+    inventory,
+    memory,
+    native,
+    objects,
+    readers,
+    resources,
+    sets,
+    structures,
+    temporary,
+)
 from ebbtide.job.ranks.inventory import SCALARS, Inventory, Item
 from ebbtide.job.ranks.memos import Recomputable, probe_of
 from ebbtide.job.ranks.objects import SMALL_BYTES, Array, Fingerprint, Kind, Lost
@@ -333,16 +344,18 @@ class Saver(pickle.Pickler):
             self._queue += [item] * (objects.wraps_others(obj) or resources.has_contents(obj, self._built.own))
             if resources.is_private_hdf5(obj):
                 return "lost", self._lose("an HDF5 file that is in memory or temporary")[1][0]
-            if isinstance(obj, sqlite3.Cursor):
+            is_checked = not self._built.is_trusting and id(obj) not in objects.shared
+            if is_checked and isinstance(obj, sqlite3.Cursor):
                 return "cursor", path, readers.has_rows(obj)
-            if id(obj) not in objects.shared and readers.would_start_again(obj, self._handles):
+            if is_checked and readers.would_start_again(obj, self._handles):
                 self.lost.append(f"{path} holds a {type(obj).__name__} that is being read")
                 return "lost", self.lost[-1]
             closed = type(obj) is resources.Descriptor and obj not in self._built.descriptors
             return "handle", path, None if closed else resources.position_of(obj)
         if item.kind is Kind.OTHER:
             now = Fingerprint(obj, self._built.own, self._built.name_of)
-            item.checksum = item.checksum if now.digest == item.checksum and not now.opaque else None
+            if now.digest != item.checksum or (now.opaque and not self._built.is_trusting):
+                item.checksum = None
             if item.checksum and (not now.savable or (now.size > SMALL_BYTES and item.can_be_rebuilt)):
                 self._queue.append(item)
                 item.probe = item.probe or (probe_of(obj) if now.has_factors else None)
@@ -411,13 +424,19 @@ class Saver(pickle.Pickler):
                 changed.append(label)
         for label in changed:
             old = first.pop(label, ...)
-            item.changed.setdefault(label, old if type(old) in SCALARS else ...)
+            item.changed.setdefault(label, old if inventory.is_setting(old) else ...)
         for label in [label for label in item.changed if label not in entries and type(label) is tuple][8:]:
             del item.changed[label]  # or a dict whose keys come and go would leave a longer list at each save
         self.where = item.path
         for part in objects.code_parts(obj):
             self.persistent_id(part)
         self.persistent_id(type(obj))
+        if item.fields and item.changed:
+            now = structures.fields_of(obj).items()
+            fields = {
+                name: (item.fields[name], one) for name, one in now if structures.checksum_of(one) != item.fields[name]
+            }
+            self.dump(("changed_fields", obj, fields))
         if item.changed or any(value is not Keep for value in entries.values()):
             self.dump(("set_entries", obj, entries, item.changed))
 
@@ -464,7 +483,9 @@ class Saver(pickle.Pickler):
             self.resources.append(obj)
             return resources.recipe(obj) or self._lose(f"a {cls.__module__}.{cls.__qualname__}")
         findable = id(cls) in self._items or ("<locals>" not in cls.__qualname__ and self._is_importable(cls))
-        if findable and kind is Kind.MUTABLE and objects.is_plain(cls) and cls.__getstate__ is not object.__getstate__:
+        # The `__reduce__` of a class that the build has made, such as one registry's quantity, may name another class.
+        saves_itself = cls.__getstate__ is not object.__getstate__ if kind is Kind.MUTABLE else id(cls) in self._items
+        if findable and saves_itself and kind in (Kind.MUTABLE, Kind.OTHER) and objects.is_plain(cls):
             attributes = objects.entries(obj)  # its own `__getstate__` may drop some, so it is used only if it must be
             if Fingerprint(attributes, self._built.own, self._built.name_of).savable:
                 return objects.by_attributes(obj)
@@ -525,14 +546,12 @@ class Saver(pickle.Pickler):
             return self._memory(root)
         whole = root if type(root) is np.ndarray else self._memories.setdefault(id(root), _Memory(root))
         attributes = None if isinstance(array, np.memmap) else getattr(array, "__dict__", None)
-        return (
-            objects.view_of,
+        view, offsets = (
             (whole, *objects.describe_view(array, root)),
-            attributes or None,
-            None,
-            None,
-            objects.fill,
+            (item := self._items.get(id(root))) and item.offsets,
         )
+        made = (call, (RESTORER, "view", offsets, *view)) if offsets else (objects.view_of, view)
+        return *made, attributes or None, None, None, objects.fill
 
     def _memory(self, root: Array) -> Any:
         key, item = id(root), self._items.get(id(root))

@@ -15,9 +15,8 @@ from pathlib import Path
 from msgspec import Struct
 
 from ebbtide.job import values
-from ebbtide.job.frozen import freeze
 from ebbtide.job.process.position import tracker
-from ebbtide.job.ranks import sharing
+from ebbtide.job.ranks import constants, sharing
 from ebbtide.job.ranks.context import add_numba_generators
 from ebbtide.job.ranks.rank import MovableRank, ProgramRanks
 from ebbtide.runtime.context import TaskContext
@@ -68,8 +67,8 @@ def warm_up(ranks: ProgramRanks, context: TaskContext, recording: Recording) -> 
 def _replay(ranks: ProgramRanks, recording: Recording, private: Path) -> None:
     rank = MovableRank(ranks, recording.block, again=True)
     try:
-        block, constant = rank.block, freeze(values.loads_apart(recording.constant))
-        state, cache = values.loads_apart(recording.state), rank.make_cache(constant)
+        _, constant, cache = constants.build_again(rank, values.loads_apart(recording.constant))
+        block, state = rank.block, values.loads_apart(recording.state)
         state, block.cache = rank.restore(memoryview(recording.variables), state, cache, None)
         block.constant, block.iteration = constant, recording.iteration
         attach(block, Player(recording.replies))

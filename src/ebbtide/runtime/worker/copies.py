@@ -70,7 +70,7 @@ def order_copy(held: Mapping[int, HeldBlock], blocks: Sequence[int], constants: 
             cpu_s += time.thread_time() - began if is_typical else 0.0
             originals.append(("variables", block, variables))
             state_bytes += size_of(variables)
-        originals.append(("state", block, held[block].state))
+        originals.append(("state", block, held[block].readable_state))
     if constants:
         originals += (("constant", block, one.constant) for block, one in held.items() if one.constant is not None)
     return Copy(originals, bulk=state_bytes >= JOIN_BELOW_BYTES * len(blocks), cpu_s=cpu_s)

@@ -128,11 +128,12 @@ class Migration:
         self._given_at[iteration] = self._clock()
         kept = self._unacknowledged[iteration] = {block: self._engine.remove(block) for block in owners}
         variables = {block: held.save_variables() for block, held in kept.items()}
+        states = {block: held.readable_state for block, held in kept.items()}
         files = self._files.take(kept, self._engine.held)
         for block, task in owners.items():
             belongings = msgspec.msgpack.encode((kept[block].outputs, files.pop(block, BlockFiles())))
             head = Move(iteration, block, len(belongings), size_of(variables[block]), imports.unused())
-            parts = [*dump_block(block, kept[block].state), *variables[block], belongings]
+            parts = [*dump_block(block, states[block]), *variables[block], belongings]
             self._out.append(SendPayload(task, head, parts, size_of(parts) > BULK_BYTES))
 
     def acknowledged(self, sender: int, ack: Acknowledge) -> Cleared | None:

@@ -1,0 +1,149 @@
+"""What a block takes from a checkpoint of another job, or of a release that saved no variables."""
+
+import json
+import os
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+import pytest
+
+RUN = """
+import json, sys
+from moving import *
+
+def first(file):
+    engine = Engine(ProgramRanks(Program(file.parent, "job.py:Job").__enter__(), {}), time.time)
+    perform(Stage.SETUP, -1, {engine: [0]})
+    perform(Stage.STEP, 0, {engine: [0]})
+    held = engine.held[0]
+    return values.dumps(held.constant), values.dumps(held.state), b"".join(held.save_variables())
+
+def second(file, how, constant, state, variables):
+    engine = Engine(ProgramRanks(Program(file.parent, "job.py:Job").__enter__(), {}), time.time)
+    try:
+        if how == "old":
+            engine.adopt(engine.build(0, None), values.loads_apart(state), None)
+        else:
+            engine.adopt(engine.build(0, None, True), values.loads_apart(state), memoryview(variables), inherits=how)
+        perform(Stage.STEP, 1, {engine: [0]})
+        engine.held[0].save_variables()
+    except ebbtide.JobError as error:
+        return f"lost: {loss}" if (loss := engine.loss_behind(error)) else str(error)
+    return float(engine.held[0].state["u"][0])
+
+old, new, how = sys.argv[1:]
+print(json.dumps(forked(second, Path(new), how, *forked(first, Path(old)))))
+"""
+HEAD = """
+import ctypes, functools, numpy as np, ebbtide
+class Base(ebbtide.Job):
+    blocks = 1
+    def setup(self, block): return {"u": np.zeros(1)}
+"""
+
+
+def go_on(tmp_path, source, old=1, new=1, how="changed", physics=""):
+    """One step with `X` as `old`, and one in a block that has it as `new`. Returns the state or the error, and the log."""
+    for name, value in (("old", old), ("new", new)):
+        (tmp_path / name).mkdir(exist_ok=True)
+        (tmp_path / name / "job.py").write_text(HEAD + textwrap.dedent(source).replace("X", str(value)))
+        (tmp_path / name / "physics.py").write_text(physics.replace("X", str(value)))
+    words = [sys.executable, "-B", "-c", RUN, tmp_path / "old/job.py", tmp_path / "new/job.py", how]
+    environment = {**os.environ, "PYTHONPATH": str(Path(__file__).parent), "TMPDIR": str(tmp_path)}
+    done = subprocess.run(words, env=environment, capture_output=True, text=True, check=True)
+    return json.loads(done.stdout), done.stderr
+
+
+def test_a_state_that_is_a_part_of_the_cache_keeps_its_values(tmp_path):
+    source = """
+    class Job(Base):
+        def cache(self, block): return np.zeros(3)
+        def setup(self, block): return {"u": block.cache[1:-1]}
+        def step(self, block, state): block.cache += 1
+    """
+    assert go_on(tmp_path, source)[0] == 2
+
+
+def test_a_module_that_a_hook_imports_has_its_new_constants_and_its_saved_counters(tmp_path):
+    source = """
+    class Job(Base):
+        def step(self, block, state):
+            import physics
+            physics.calls += 1
+            state["u"] += physics.GRAVITY * physics.TABLE[0] + 1000 * physics.calls
+    """
+    physics = "import numpy as np\nGRAVITY, TABLE, calls = X, np.full(2, X), 0"
+    assert go_on(tmp_path, source, 1, 10, physics=physics)[0] == 1001 + 2100
+
+
+def test_what_constant_sets_is_the_new_jobs(tmp_path):
+    source = """
+    class Job(Base):
+        def constant(self, block): self.gain = X
+        def step(self, block, state): state["u"] += self.gain
+    """
+    assert go_on(tmp_path, source, 1, 10)[0] == 11
+
+
+@pytest.mark.parametrize("value", ["np.float64(X)", "np.int32(X)", "(X, 2.0)", "X + 0j"])
+def test_a_number_of_any_type_that_had_changed_and_starts_elsewhere_is_a_conflict(tmp_path, value):
+    source = f"""
+    class Job(Base):
+        def __init__(self): self.dt = {value}
+        def step(self, block, state): self.dt = self.dt * 2
+    """
+    assert "--variables" in go_on(tmp_path, source, 1, 10)[0] and go_on(tmp_path, source, 1, 1)[0] == 0
+
+
+STRUCTURE = """
+class Settings(ctypes.Structure):
+    _fields_ = [("calls", ctypes.c_int)] * (X == 7) + [("sweeps", ctypes.c_int), ("done", ctypes.c_int)]
+class Job(Base):
+    def __init__(self): self.settings = Settings(sweeps=X, done=X == 9)
+    def step(self, block, state):
+        self.settings.done += self.settings.sweeps
+        state["u"][0] = self.settings.done
+"""
+
+
+def test_a_structure_is_taken_by_the_names_of_its_fields(tmp_path):
+    assert [go_on(tmp_path, STRUCTURE, 1, new)[0] for new in (5, 7)] == [6, 8]
+    assert "self.settings.done had changed" in go_on(tmp_path, STRUCTURE, 1, 9)[0]
+
+
+def test_an_edited_default_is_announced(tmp_path):
+    source = """
+    class Job(Base):
+        def __init__(self, gain=X, size=3): self.gain = gain
+        def step(self, block, state): state["u"] += self.gain
+    """
+    total, log = go_on(tmp_path, source, 1, 10)
+    assert total == 11 and "the default of gain was 1 in the saved job, and is 10" in log and "size" not in log
+
+
+@pytest.mark.parametrize(
+    ("step", "named"),
+    [
+        ("self.t += 1", "self.t"),
+        ("if block.iteration == 0: self.t = 5", "self.t"),
+        ("if block.iteration == 0: self.note()", "SEEN"),
+        ("np.add(self.work, 1, out=self.work)", "self.work"),
+        ("np.random.rand()", "numpy.random"),
+        ("state['u'] += weights(3).sum() + self.t", None),
+    ],
+)
+def test_a_checkpoint_without_variables_is_a_loss_only_for_a_job_that_changes_some(tmp_path, step, named):
+    source = f"""
+    SEEN = []
+    @functools.lru_cache
+    def weights(n): return np.ones(n)
+    class Job(Base):
+        def __init__(self): self.t, self.work = 0, np.zeros(3)
+        def note(self): SEEN.append(1)
+        def step(self, block, state):
+            {step}
+    """
+    found = go_on(tmp_path, source, how="old")[0]
+    assert found.startswith(f"lost: the job changes {named}") if named else found == 6
