@@ -45,7 +45,7 @@ class Base(ebbtide.Job):
 
 
 def go_on(tmp_path, source, old=1, new=1, how="changed", physics=""):
-    """One step with `X` as `old`, and one in a block that has it as `new`. Returns the state or the error, and the log."""
+    """One step with `X` as `old`, and one with it as `new`. Returns the state or the error, and the log."""
     for name, value in (("old", old), ("new", new)):
         (tmp_path / name).mkdir(exist_ok=True)
         (tmp_path / name / "job.py").write_text(HEAD + textwrap.dedent(source).replace("X", str(value)))

@@ -77,13 +77,13 @@ MUTANTS = [
         "inherited-descriptor-moved",
         "A descriptor stays known for one in a job that started from another",
         "tests/ranks/test_saving.py::test_a_descriptor_is_still_renewed_at_a_move_after_the_job_started_from_another",
-        ("job/ranks/restoring.py", "= dict.fromkeys(built, Keep)", "= dict(built)"),
+        ("job/ranks/inheriting.py", "= dict.fromkeys(built, Keep)", "= dict(built)"),
     ),
     mutant(
         "random-array-left",
         "A large array from the constructor is left behind only if two builds agree on it",
         LIKE_A_RANK + "each_block_draws_for_itself_and_keeps_what_it_drew",
-        ("job/ranks/inventory.py", "self.checksum] > 1)", "self.checksum] > 0)"),
+        ("job/ranks/inventory.py", "self.checksum] > 1", "self.checksum] > 0"),
     ),
     mutant(
         "statics-left",

@@ -16,6 +16,11 @@ it. A block that moves is built again on its new worker, and its saved variables
     objects     sorts Python objects by how they can be saved; `resources` deals with files, pools and the like
     inventory   notes what a build has made; `saving` and `restoring` carry the variables from one build to another
     snapshot    proves that the variables have not changed since they were last saved
-    sets        keeps the order of a set
-    sharing     work and memory that the blocks of a process can share unnoticed; `memos` is their `lru_cache`
+    memory, frames, sets, structures, readers      shared memory, pandas, sets, ctypes structures, cursors and pipes
+    losses      what stands for a variable that could not be carried
+    constants   builds a block from its constant, with the variables as the cache hook first saw them
+    inheriting, older_releases      restore a block from another job, or from a checkpoint that has no variables
+    late_imports, sources      modules that a hook imports; what the user's source says about seeds and descriptors
+    sharing     work and memory that the blocks of a process can share unnoticed, under the exact keys of `keys`
+    memos, kernels      the blocks' `lru_cache` and Numba kernels
 """
