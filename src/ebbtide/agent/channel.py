@@ -37,6 +37,7 @@ class JobSettings(Struct, frozen=True):
     cores: Cores
     network: str  # as in the agent's settings
     lifeline: int = -1  # the inherited descriptor of `lifeline.create`
+    store_file: str | None = None  # see `runtime.store_settings`
 
 
 class Announce(Struct, frozen=True, tag=True):

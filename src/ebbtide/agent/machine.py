@@ -19,6 +19,7 @@ from ebbtide.job.process.position import Position
 from ebbtide.protocol.agent_settings import Timeouts
 from ebbtide.protocol.control import HEARTBEAT_S, Blame, LaunchSpec, Orders, TaskOrder, TaskStatus
 from ebbtide.runtime.core_table import WORKERS_PER_CORE
+from ebbtide.store.blobs import S3Spec
 
 MAX_TRIES = 3  # one death may be bad luck, but three in a row are a fault of the code or the machine
 REMEMBERED_TASKS = 4096  # that have run and been dismissed, in case a late order names one again
@@ -193,6 +194,7 @@ class TaskManager:
         self._suspended_s: Mapping[int, float] = {}  # by pid, as of the last tick
         self._lease = Lease(timeouts, now, age_s)
         self._actions: list[Action] = []
+        self.newer_store: S3Spec | None = None  # the checkpoint store's settings, once they differ from a job's
         self.changed = False  # a report to the controller is due
 
     def tasks(self) -> list[TaskStatus]:
@@ -228,6 +230,8 @@ class TaskManager:
             return []
         self._newest, self.changed = stamp, True  # the controller waits for an answer to new orders
         self._gathering_since = now
+        if orders.store and (self.newer_store or any(job.launch.blobs != orders.store for job in self._jobs.values())):
+            self.newer_store = orders.store
         for name, launch in orders.launch_specs.items():
             self._jobs.setdefault(name, _Job(launch, now))
         wanted = {(order.job, order.task): order for order in orders.tasks}

@@ -1,6 +1,7 @@
 """The agent's shell: it feeds `TaskManager` what happens, carries out its actions and reports to the controller."""
 
 import asyncio
+import contextlib
 import logging
 import mmap
 import os
@@ -24,6 +25,8 @@ from ebbtide.protocol.agent_settings import ENLISTED_FILE, LEASE_FILE, LEASE_FOR
 from ebbtide.protocol.control import HEARTBEAT_S, MachineReport, Orders
 from ebbtide.runtime.core_table import Cores, CoreTable
 from ebbtide.runtime.mesh import AGENT, target_name
+from ebbtide.store import disk
+from ebbtide.store.blobs import S3Spec
 from ebbtide.transport import sockets
 from ebbtide.transport.link import DialledLink
 from ebbtide.transport.uplink import Uplink
@@ -72,6 +75,8 @@ class Agent:
         self._log_owners: dict[int, tuple[str, int]] = {}  # by process, the job and task in whose log its output goes
         # By job; one that returns gets a new folder, as the old may still be being removed.
         self._folders: dict[str, Path] = {}
+        self._store_file = self._directory / "jobs" / f"store-{self._incarnation}"
+        self._store_written: S3Spec | None = None
         self._arithmetic = probes.measure()
         self._uplink: Uplink | None = None
         self._serial = self._heartbeats = 0
@@ -147,6 +152,13 @@ class Agent:
                 self._uplink.set_report_every(orders.report_every)
             # An OSError raised from here would only close the link, and would leave the orders half carried out.
             self._loop.call_soon(lambda: self._act(self._machine.apply_orders(orders, time.monotonic())))
+            self._loop.call_soon(self._pass_on_store)
+
+    def _pass_on_store(self) -> None:
+        if (store := self._machine.newer_store) != self._store_written:
+            with contextlib.suppress(OSError):  # the orders come again
+                disk.replace(self._store_file, msgspec.msgpack.encode(store))
+                self._store_written = store
 
     def _crash(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         """Powers off, since reports cannot be trusted with an action half done. Losing a machine is always safe."""
@@ -195,6 +207,7 @@ class Agent:
                     cores=self._cores,
                     network=settings.network,
                     lifeline=self._lifeline,
+                    store_file=os.path.abspath(self._store_file),
                 )
                 self._children.start_template(process, base, job_settings)
             case machine.StartTask(process, template, order):

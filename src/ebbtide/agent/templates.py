@@ -44,7 +44,7 @@ from ebbtide.job.loading import shipping
 from ebbtide.job.process import crashes, supervisor
 from ebbtide.job.ranks.rank import Ranks
 from ebbtide.protocol.control import HEARTBEAT_S
-from ebbtide.runtime import loading
+from ebbtide.runtime import loading, store_settings
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.store_io import store_waits
 from ebbtide.runtime.worker.workdir import CODE_FOLDER, WorkingDirectory
@@ -80,6 +80,8 @@ def _run_template(channel: socket.socket, settings_file: int, entry: Entry) -> N
             settings = msgspec.msgpack.decode(file.read(), type=JobSettings)
         if settings.history:
             os.environ[history.DIRECTORY_VARIABLE] = settings.history
+        if settings.store_file:
+            store_settings.follow(Path(settings.store_file))
         _preload(settings)
         network = pkgutil.resolve_name(settings.network)()
         Path(settings.folder).parent.mkdir(exist_ok=True)

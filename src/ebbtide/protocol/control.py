@@ -18,7 +18,7 @@ from msgspec import Struct
 
 from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
 from ebbtide.model.load import Load
-from ebbtide.store.blobs import BlobsSpec
+from ebbtide.store.blobs import BlobsSpec, S3Spec
 from ebbtide.transport.identity import Identity
 
 HEARTBEAT_S = 1.0
@@ -67,6 +67,7 @@ class Orders(Struct, frozen=True, tag=True):
     # Whether this renews the machine's lease for `ABANDONED_S`. If not, the machine stays on only while orders arrive.
     renews: bool = True
     released: bool = False  # power off. A release is final, so it holds whatever the agent's incarnation
+    store: S3Spec | None = None  # with any tasks: it may have changed since their launch specs were sent
 
 
 class TaskStatus(Struct, frozen=True, array_like=True, gc=False):

@@ -7,6 +7,7 @@ from ebbtide.control.core.failure_detector import Heartbeats
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import AgentRecord
 from ebbtide.protocol.control import LaunchSpec, MachineReport, Orders, TaskOrder, TaskStatus
+from ebbtide.store.blobs import BlobsSpec, S3Spec
 
 TaskKey = tuple[str, int]  # a job's full id, and the number of one of its tasks
 _RETIRED_KEPT = 16
@@ -131,7 +132,7 @@ class Agents:
             del self.released[machine]
             self._outbox.send(machine, None)
 
-    def orders(self, machine: str, launch_spec_of: Callable[[str], LaunchSpec]) -> Orders | None:
+    def orders(self, machine: str, launch_spec_of: Callable[[str], LaunchSpec], blobs: BlobsSpec | None = None) -> Orders | None:
         agent = self.known.get(machine)
         if agent is None or agent.launch_specs is None:
             return None
@@ -140,7 +141,8 @@ class Agents:
         launch_specs = {job: launch_spec_of(job) for job in lacking}
         stamp = self._outbox.leader, self._outbox.serial()
         renews = self._keeps_idle or bool(tasks)
-        return Orders(*stamp, agent.record.incarnation, tasks, launch_specs, self._heartbeats.machines, renews)
+        store = blobs if tasks and isinstance(blobs, S3Spec) else None
+        return Orders(*stamp, agent.record.incarnation, tasks, launch_specs, self._heartbeats.machines, renews, store=store)
 
 
 class LingeringTasks:

@@ -467,7 +467,7 @@ class Controller:
         machines, jobs = outbox.take_stale()
         for machine in machines:
             with outbox.containing(f"machine {machine}"):
-                if orders := self.agents.orders(machine, self._launch_spec):
+                if orders := self.agents.orders(machine, self._launch_spec, self.setup.blobs):
                     outbox.send(machine, orders)
             yield
         for id in filter(self.active.__contains__, jobs):

@@ -1,0 +1,49 @@
+"""A new S3 key travels from the controller to tasks that are already running."""
+
+import dataclasses
+from types import SimpleNamespace
+
+import msgspec
+
+from ebbtide.agent.machine import TaskManager
+from ebbtide.protocol.agent_settings import Timeouts
+from ebbtide.runtime import store_settings
+from ebbtide.runtime.store_io import RetryingStore
+from ebbtide.store.blobs import BlobsError, S3Spec
+from tests.control.world import World
+
+OLD, NEW = (S3Spec(["https://store.invalid"], "bucket", key, "secret") for key in ("old", "new"))
+
+
+def test_an_agent_learns_of_a_new_key_from_the_next_leader():
+    world, manager = World(), TaskManager("first", 4, Timeouts(), 0.0)
+    job = None
+    for spec, newer in (OLD, None), (NEW, NEW), (OLD, OLD):
+        world.setup = dataclasses.replace(world.setup, blobs=spec)
+        world.take_over()
+        job = job or world.start()
+        world.run(2)
+        orders = world._frames[world.tasks(job)[0].machine]
+        launch_specs = {} if manager.launch_specs() else {job: world.core._launch_spec(job)}
+        manager.apply_orders(msgspec.structs.replace(orders, launch_specs=launch_specs), 0.0)
+        assert manager.newer_store == newer
+
+
+def test_a_call_that_is_refused_is_retried_with_the_new_key(tmp_path, monkeypatch):
+    def opened(spec):
+        def get(*_):
+            if spec.access_key != "new":
+                raise BlobsError("the key is revoked")
+            return b"data"
+
+        return SimpleNamespace(get=get)
+
+    def on_trouble(cause):
+        seen.append(cause)
+        assert len(seen) <= 2, "it does not take the new key"
+        (tmp_path / "store").write_bytes(msgspec.msgpack.encode(NEW))
+
+    seen = []
+    monkeypatch.setattr(store_settings, "open_blobs", opened)
+    monkeypatch.setattr(store_settings, "_file", tmp_path / "store")
+    assert RetryingStore(OLD, SimpleNamespace(call_store=lambda call: call()), on_trouble).get("key") == b"data"
