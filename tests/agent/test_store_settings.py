@@ -46,4 +46,5 @@ def test_a_call_that_is_refused_is_retried_with_the_new_key(tmp_path, monkeypatc
     seen = []
     monkeypatch.setattr(store_settings, "open_blobs", opened)
     monkeypatch.setattr(store_settings, "_file", tmp_path / "store")
-    assert RetryingStore(OLD, SimpleNamespace(call_store=lambda call: call()), on_trouble).get("key") == b"data"
+    store = RetryingStore(OLD, SimpleNamespace(call_store=lambda call: call()), on_trouble)
+    assert store.retry(lambda: store.get("key")) == b"data"

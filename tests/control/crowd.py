@@ -80,6 +80,10 @@ class CrowdProvider:
         for machine in ids:
             self._post(machine, "stop", machine)
 
+    async def ended_ago_s(self, ids: Sequence[str]) -> dict[str, float]:
+        await self._answer()
+        return {id: time.time() - self.cloud.ended_at[id] for id in ids if id in self.cloud.ended_at}
+
     async def now(self) -> float:
         await self._answer()
         return time.time()

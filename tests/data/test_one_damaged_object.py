@@ -69,7 +69,7 @@ def test_an_unreadable_object_whose_copy_is_lost_is_waited_for(checkpoints):
 def test_a_task_that_waits_out_outages_reads_past_an_unreadable_chunk(checkpoints, monkeypatch):
     blobs, data = checkpoints.blobs, os.urandom(9 * CHUNK_BYTES + 5)
     span = put_chunked(blobs, "jobs/j/input", [data[:77], data[77:]])
-    monkeypatch.setattr(store_io, "open_blobs", lambda spec: blobs)
+    monkeypatch.setattr(store_io, "open_store", lambda spec: blobs)
     blobs.fault = "unreadable"
     for blobs.bad in "jobs/j/input.3", "jobs/j/input.9":
         assert store_io.RetryingStore(None, Network(), pytest.fail).chunk_reader().read(span) == data

@@ -13,6 +13,7 @@ from typing import ParamSpec, TypeVar
 from ebbtide.job.process.position import tracker
 from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime.context import TaskContext
+from ebbtide.runtime.store_settings import open_store
 from ebbtide.store.blobs import (
     UPLOADS_AT_ONCE,
     Blobs,
@@ -21,7 +22,6 @@ from ebbtide.store.blobs import (
     Buffer,
     S3Spec,
     StoreFullError,
-    open_blobs,
 )
 from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.chunks import ChunkReader
@@ -113,7 +113,7 @@ class RetryingStore:
 
     @functools.cached_property
     def _blobs(self) -> Blobs:
-        return open_blobs(self._spec)
+        return open_store(self._spec)
 
     def put(self, key: str, parts: Sequence[Buffer]) -> None:
         self.retry(lambda: self._blobs.put(key, parts))
@@ -181,7 +181,7 @@ class BackgroundStore:
 
     @functools.cached_property
     def _checkpoints(self) -> CheckpointStore:
-        return CheckpointStore(open_blobs(self._context.launch.blobs), self._context.order.job)
+        return CheckpointStore(open_store(self._context.launch.blobs), self._context.order.job)
 
     def _run(self, call: Callable[[CheckpointStore], None]) -> None:
         try:

@@ -132,7 +132,9 @@ class Agents:
             del self.released[machine]
             self._outbox.send(machine, None)
 
-    def orders(self, machine: str, launch_spec_of: Callable[[str], LaunchSpec], blobs: BlobsSpec | None = None) -> Orders | None:
+    def orders(
+        self, machine: str, launch_spec_of: Callable[[str], LaunchSpec], blobs: BlobsSpec | None = None
+    ) -> Orders | None:
         agent = self.known.get(machine)
         if agent is None or agent.launch_specs is None:
             return None
@@ -142,7 +144,9 @@ class Agents:
         stamp = self._outbox.leader, self._outbox.serial()
         renews = self._keeps_idle or bool(tasks)
         store = blobs if tasks and isinstance(blobs, S3Spec) else None
-        return Orders(*stamp, agent.record.incarnation, tasks, launch_specs, self._heartbeats.machines, renews, store=store)
+        return Orders(
+            *stamp, agent.record.incarnation, tasks, launch_specs, self._heartbeats.machines, renews, store=store
+        )
 
 
 class LingeringTasks:
