@@ -1,5 +1,6 @@
 """Whatever ends machines is itself watched, and takes no silence or gap in a listing for proof."""
 
+import asyncio
 import json
 import os
 import signal
@@ -7,12 +8,14 @@ import struct
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from ebbtide.base import linux
 from ebbtide.cloud.provider import CloudError
 from ebbtide.cloud.watchdog import GRACE_S, POLL_S, Watchdog
+from ebbtide.cluster import shutdown
 from ebbtide.cluster.processes import marked
 from ebbtide.protocol.agent_settings import LEASE_FILE, LEASE_FORMAT
 from ebbtide.scheduler.ledger import PURGED_AFTER_S, Ledger
@@ -163,3 +166,17 @@ def test_a_machine_whose_agent_alone_hangs_is_powered_off_when_its_lease_ends(st
     with open(lease, "r+b") as file:  # as if the agent had noted, before it hung, that its lease was about to end
         file.write(struct.pack(LEASE_FORMAT, 1 << 40, -GRACE_S))
     assert agent.wait(40)
+
+
+def test_down_ends_or_names_a_machine_that_ec2_does_not_list_yet(ec2, monkeypatch):  # noqa: F811
+    async def launch():
+        async with opened(ec2.spec()) as provider:
+            return [instance.id for instance in await provider.launch("t", 1, BOOTSTRAP)]
+
+    ids = asyncio.run(launch())
+    cluster = SimpleNamespace(name="ours", provider=ec2.spec(), config=SimpleNamespace(speed=100))
+    ec2.errors["DescribeInstances"] += ["lagging"] * 6
+    with monkeypatch.context() as patch:
+        patch.setattr(shutdown, "SWEEP_S", 0)
+        assert shutdown.sweep_machines(cluster, ids) == ([], [f"machines {ids[0]}"])
+    assert shutdown.sweep_machines(cluster, ids) == (ids, [])

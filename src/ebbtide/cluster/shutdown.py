@@ -3,7 +3,7 @@
 import contextlib
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
@@ -48,7 +48,7 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
 
     # A simulated cloud on this host takes its machines with it when it ends. Any other has to be asked.
     own_cloud = any(service.kind == "cloud" for service in local)
-    confirmed = False
+    known: list[str] | None = None  # the machines that a controller has yet to see end
     if any(service.running or service in elsewhere for service in cluster.services("controller")):
         with contextlib.suppress(ClientError), cluster.client(LEADER_S) as client:
             _stop_jobs(client, not erase, report, outcome)
@@ -56,14 +56,14 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
             if own_cloud:
                 _await_terminations(client)
             else:
-                confirmed = not client.teardown(TEARDOWN_S).machines_left
+                known = client.teardown(TEARDOWN_S).machines_left
 
     # Controllers stop before the cloud is swept, or one would replace the machines as they went.
     report("stopping the controllers")
     stop_all(cluster.services("controller"))
-    if not confirmed and not own_cloud and cluster.services("reaper"):  # without one, no service was ever written
+    if known != [] and not own_cloud and cluster.services("reaper"):  # without one, no service was ever written
         report("terminating machines")
-        outcome.terminated, left = sweep_machines(cluster)
+        outcome.terminated, left = sweep_machines(cluster, known or ())
 
     report("stopping the other services")
     with contextlib.suppress(ClusterError):  # the next step names whatever is left
@@ -134,8 +134,11 @@ def _await_terminations(client: Client) -> None:
         time.sleep(0.05)
 
 
-def sweep_machines(cluster: "Cluster") -> tuple[list[str], list[str]]:
-    """Terminates the deployment's machines through the cloud alone. Returns their ids, and what may be left."""
+def sweep_machines(cluster: "Cluster", known: Iterable[str] = ()) -> tuple[list[str], list[str]]:
+    """Terminates the deployment's machines through the cloud alone. Returns their ids, and what may be left.
+
+    `known` is a teardown's `machines_left`. Each machine in it is waited for, though the cloud may not list it yet.
+    """
     import asyncio
 
     from ebbtide.cloud.provider import CloudError
@@ -148,14 +151,14 @@ def sweep_machines(cluster: "Cluster") -> tuple[list[str], list[str]]:
     async def sweep() -> list[str]:
         provider = open_provider(cluster.provider, cluster.name)
         began = empty_since = heard = time.monotonic()
+        unlisted = [machine for machine in known if " " not in machine]  # the others are unanswered launches
         try:
             while True:
                 try:
-                    ids = [instance.id for instance in await provider.instances()]
-                    if ids:
-                        await provider.terminate(ids)
+                    ids = list(dict.fromkeys([*(instance.id for instance in await provider.instances()), *unlisted]))
+                    unlisted = await provider.terminate(ids) if ids else []
                     heard = time.monotonic()
-                    terminated.update(ids)
+                    terminated.update(set(ids) - set(unlisted))
                     left = [f"machines {', '.join(ids)}"] if ids else []
                 except CloudError as error:
                     left = [f"any machines tagged {cluster.name}, since the cloud cannot be asked ({error})"]
