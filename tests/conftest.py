@@ -63,6 +63,12 @@ def eventually(look: Callable[[], T], timeout_s: float = 40.0) -> T:
     return found
 
 
+def found_under(folder: Path, pattern: str) -> list[Path]:
+    """The paths whose last parts match. Unlike `rglob`, this does not fail on a folder that is deleted meanwhile."""
+    paths = (Path(parent, name) for parent, folders, files in os.walk(folder) for name in [*folders, *files])
+    return [path for path in paths if path.match(pattern)]
+
+
 def run_command(*words: object, cwd: Path, status: int | None = 0) -> subprocess.CompletedProcess[str]:
     """Runs `ebbtide WORDS` as a user would, and insists on its exit status."""
     command = [sys.executable, "-m", "ebbtide", *map(str, words)]

@@ -27,6 +27,7 @@ def test_the_cloud_holds_the_fixed_sizes_and_no_more_cores_than_were_given(cores
     assert sum(solver.workers for solver in plan.solvers) <= machines * cloud.slots_per_machine <= cores
 
 
+@pytest.mark.alone
 def test_the_default_policy_grows_and_shrinks_the_job_of_a_four_core_demo(tmp_path):
     """The job is sized to this host by a pilot, as in the demo, and is followed only until it has done both."""
     seconds = next(option.default for option in demo.params if option.name == "seconds")

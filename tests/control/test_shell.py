@@ -15,6 +15,7 @@ from ebbtide.store import sqlite
 from ebbtide.transport.authority import Authority
 from ebbtide.transport.identity import client_context
 from ebbtide.transport.sockets import split_address
+from tests.conftest import found_under
 from tests.control.crowd import TOKEN
 from tests.control.served import SUBMISSION, Rig
 
@@ -100,7 +101,7 @@ async def test_a_log_is_followed_to_its_end_and_read_again_from_the_archive(rig:
     (line,) = (await following)["lines"]
     assert line["text"].startswith("cancelled")
     async with asyncio.timeout(30):
-        while not list(tmp_path.rglob("ended-*")):
+        while not found_under(tmp_path, "ended-*"):
             await asyncio.sleep(0.1)
     await asyncio.sleep(0.5)
     whole = await rig.ok("GET", "/v1/jobs/plume/logs?wait=30")

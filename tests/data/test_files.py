@@ -15,7 +15,7 @@ from ebbtide.store.chunks import Span
 from ebbtide.store.directory import DirectoryBlobs, DirectorySpec
 from ebbtide.store.files import INDEX_SUFFIX, StoredFile, with_distinct_names
 from ebbtide.store.redundancy import write_document
-from tests.conftest import eventually, run_command
+from tests.conftest import eventually, found_under, run_command
 from tests.data import writers
 
 
@@ -80,7 +80,7 @@ def test_files_are_named_fetched_counted_and_deleted(cluster, client, tmp_path, 
     with pytest.raises(ClientError, match="outside"):
         client.save_files(job, got)
     client.delete(job)
-    eventually(lambda: not any(path.is_file() for path in store.glob(f"jobs/{job}.*/**/*")))
+    eventually(lambda: not any(path.is_file() for path in found_under(store, "*") if f"/jobs/{job}." in str(path)))
 
 
 def test_no_line_is_lost_to_a_shrink_a_suspension_down_a_cancellation_or_a_typo(start_cluster, tmp_path):

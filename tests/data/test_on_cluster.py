@@ -21,7 +21,7 @@ from ebbtide.client.access import read_access
 from ebbtide.client.errors import DamagedDataError
 from ebbtide.client.submission import JobConfig, as_target, prepare
 from ebbtide.job import values
-from tests.conftest import eventually, quick_cluster, run_command
+from tests.conftest import eventually, found_under, quick_cluster, run_command
 from tests.data import jobs
 from tests.docs.pages import listings, shell
 
@@ -55,8 +55,9 @@ def site(tmp_path_factory, request):
             with urllib.request.urlopen(request) as response:
                 return response.read()
 
-        def objects(self, job, pattern="**/*"):
-            return sorted(path for path in self.store.glob(f"jobs/{job}.*/{pattern}") if path.is_file())
+        def objects(self, job, pattern="*"):
+            found = found_under(self.store / "jobs", pattern)
+            return sorted(path for path in found if f"/jobs/{job}." in str(path) and path.is_file())
 
     site = Site()
     np.save(site.field, np.random.default_rng(1).random((300, 401)))
@@ -64,7 +65,7 @@ def site(tmp_path_factory, request):
     patches.setattr(relay, "own_folder", lambda path, key: None)
     request.addfinalizer(patches.undo)
     with quick_cluster(site.folder, tuning={"save_every_s": 0.3}) as cluster, cluster.client() as site.client:
-        site.store = next((site.folder / "cluster").rglob(".drafts")).parent
+        site.store = found_under(site.folder / "cluster", ".drafts")[0].parent
         yield site
 
 
@@ -297,7 +298,7 @@ def test_a_job_resumes_with_its_code_input_and_constants_damaged(site):
     victims = [*site.objects(job, "code*.zip"), *site.objects(job, "code*/*.0"), site.objects(job, "constant/*")[0]]
     for path in victims:
         flip(path)
-    eventually(lambda: not any((site.folder / "cluster").rglob(f"*{job}*/code")))
+    eventually(lambda: not found_under(site.folder / "cluster/services", "disk/jobs/*/code"))
     client.resume(job)
     status = client.wait(job, 120)
     assert (len(victims), status.state, status.rollbacks) == (3, "completed", 0)

@@ -14,7 +14,7 @@ import pytest
 
 import ebbtide
 from ebbtide.job.check import check
-from tests.conftest import eventually
+from tests.conftest import eventually, found_under
 from tests.job.rig import each_block
 from tests.ranks import jobs
 from tests.ranks.rig import JOBS, log_of, submit
@@ -119,7 +119,7 @@ def test_files_that_the_build_opens_are_written_whole(client, folder):
 def test_tables_and_scratch_space_are_not_saved(client, shared_cluster, folder):
     job = client.wait(submit(client, "Tables", folder), timeout_s=100)
     assert job.state == "completed", job.error
-    stored = [file.stat().st_size for file in shared_cluster.directory.rglob(f"{job.id}*/state/*")]
+    stored = [file.stat().st_size for file in found_under(shared_cluster.directory, f"{job.id}*/state/*")]
     assert stored and max(stored) < 50_000
 
 

@@ -221,7 +221,11 @@ def test_an_orphan_that_the_cloud_will_not_end_is_told_to_power_off(monkeypatch)
         world.finish()
 
 
-def test_a_controller_that_dies_whenever_it_takes_over_keeps_no_idle_machine():
+@pytest.mark.parametrize("ending", ["terminated", "powered off"])
+def test_a_controller_that_dies_whenever_it_takes_over_keeps_no_idle_machine(ending, monkeypatch):
+    """A successor releases the machine. If none gets that far, the machine ends itself."""
+    if ending == "powered off":
+        monkeypatch.setattr("ebbtide.scheduler.ledger.HURRY_S", 0.0)
     with World(0, speed=1, controllers=1).running() as world:
         job = start(world, 2, 5)
         world.until(lambda: record(world, job).state == "completed")
@@ -232,7 +236,7 @@ def test_a_controller_that_dies_whenever_it_takes_over_keeps_no_idle_machine():
             world.until(lambda: world.records.holder and world.records.holder.alive)
             world.run(2)
         world.finish()
-    assert [facts["why"] for facts in world.told("ended") if "why" in facts] == ["powered off"]
+    assert [facts["why"] for facts in world.told("ended") if "why" in facts] == [ending]
 
 
 def test_an_idle_machine_does_not_outlast_by_long_a_leader_that_was_cut_off_from_the_cloud():

@@ -1,0 +1,32 @@
+# Machines were billed past two minutes
+
+Status: partly fixed
+
+**Found by** independent testers (models). The manual admitted several of the cases.
+
+**A hung agent** could not see its own lease run out. It now notes what is left of the lease in a file, and whatever started it
+counts that down (`cloud/watchdog.py`). This also ends a simulated machine that is paused. A machine that stutters gets its grace
+after a thaw only once.
+
+**A dead reaper** was restarted by nothing under `up`. It now keeps an understudy, which takes over if it is killed. Sweeping from
+every controller too was not built: a leader already ends such machines, and a lost host has a standby.
+
+**A controller that kept crashing** renewed an idle machine in each life, and was dead in the last three seconds of each paid
+minute, when it would have released it. A leader now records that it is new, and the successor of one that never got old releases
+empty machines at once. Doing so after every takeover would have given up machines that had just booted for a growth.
+
+**A leader without the cloud** kept empty machines for a waiting job for as long as any other job ran. It now lets them go after
+75 s.
+
+**A lagging EC2 listing** made `terminate` pass a new machine over, which the ledger and `down` took for its end. The call now
+names such machines, and they are ended again until EC2 knows them, or for ten minutes. The reaper ages a machine by EC2's own
+clock, and not from when it was first listed.
+
+**A stalled job** is in [the entry on healthy machines](p5-healthy-machines-lost.md).
+
+**Open.** A machine whose healthy boot may take over 100 s cannot be told from a dead one within two minutes; ending it sooner
+would end sound machines. On EC2 a frozen machine's watchdog is frozen too, and only EC2's status check sees it. With no
+controller, `down` knows no ids, and trusts a listing that has been empty for 15 s.
+
+**Tests.** `tests/cloud/test_leaks.py` and `tests/cloud/test_reaper.py`; the open cases are in
+`tests/known_issues/test_machines.py`.

@@ -1,0 +1,10 @@
+# Tests walked folders that were being deleted
+
+Status: fixed
+
+**Found by** an independent tester (a model), as a `FileNotFoundError` in a full run.
+
+**Cause.** `Path.rglob` fails if a folder goes while it walks. Another test let the system choose a port and then let it go, so
+that a parallel test could take it.
+
+**Fix.** Tests search live folders with `tests/conftest.py: found_under`, and draw ports from their own range.
