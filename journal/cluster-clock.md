@@ -38,6 +38,8 @@ its clock can step too. Hence the leader adds only the difference, and never beg
 with the cloud only when no machine is on record. Since the two clocks may then differ, the ledger holds each launch time between
 the moment at which it asked and the present.
 
+A gap that was measured is not yet a gap that is charged: see [outages charged as use](bugs/f1-outages-charged-as-use.md).
+
 ## What is left
 
 - A controller that has never reached the cloud measures the gap on its wall clock. That is right for a step that the last

@@ -1,14 +1,16 @@
 """Archived jobs, deletion and the room in the store, through the HTTP API."""
 
 import asyncio
+from unittest import mock
 
 import msgspec
 import pytest
 
 from ebbtide.base.history import DIRECTORY_VARIABLE
+from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.core import archiver, garbage
 from ebbtide.protocol import api
-from ebbtide.store.blobs import Space
+from ebbtide.store.blobs import BlobsError, Space
 from ebbtide.store.directory import DirectoryBlobs
 from tests.control.served import SUBMISSION
 
@@ -100,3 +102,12 @@ async def test_a_nearly_full_store_refuses_new_jobs_and_names_what_could_go(rig,
     status, problem = await rig.ask("POST", "/v1/jobs", SUBMISSION)
     assert status == 409 and all(word in problem["error"] for word in ("4.0 MiB is free", "ebbtide delete", job))
     assert (await rig.ok("POST", "/v1/jobs", SUBMISSION, key="run-0"))["id"] == job
+
+
+async def test_a_resumed_job_is_steered_by_name_without_the_store_unless_it_has_a_later_namesake(rig, tmp_path):
+    older, newest = await archived(rig, tmp_path, 2)
+    await rig.ok("POST", f"/v1/jobs/{older}/resume")
+    assert (await rig.ok("GET", "/v1/jobs/plume"))["id"] == newest
+    await rig.ok("POST", f"/v1/jobs/{newest}/resume")
+    with mock.patch.object(Catalogue, "find", side_effect=BlobsError("it is down")):
+        assert (await rig.ok("POST", "/v1/jobs/plume/suspend"))["id"] == newest

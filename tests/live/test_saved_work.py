@@ -148,6 +148,18 @@ def test_a_submission_id_is_refused_with_another_source_or_mode(start_cluster, t
                 submit("once", **request | change)
 
 
+def test_a_deleted_jobs_id_makes_a_job_that_runs_undisturbed_and_passes_the_audit(start_cluster):
+    cluster = start_cluster(pool={"max_machines": 1, "spare_machines": 1})
+    with cluster.client() as client:
+        for factor in 31, 7:
+            options = {"workers": 2, "policy": "fixed", "submission_id": "nightly"}
+            job = client.with_patience(200).submit(CHAIN, {"factor": factor}, **options).id
+            assert result(client, job) == answer(*[factor] * 30)
+            assert client.job(job).term == 1
+            client.delete(job)
+    assert_clean(cluster)
+
+
 def objects(cluster, job, folder):
     """Largest first."""
     # Unlike `glob`, `os.walk` does not fail on a worker's folder that is deleted meanwhile.

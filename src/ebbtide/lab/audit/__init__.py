@@ -4,6 +4,7 @@ A history is a directory of JSON-lines files, one for each process. The audit im
 so a bug in the system cannot hide itself by also being in the audit.
 
     reading, records, attempts   read the files, and index the controllers' lines and each attempt's lines
+    incarnations                 tells apart jobs that had one id
     membership                   promise 1: one member set and one partition map for each iteration
     saving                       promise 2: checkpoints and rollbacks
     handoff, machines            promise 3: no worker or machine is released too early

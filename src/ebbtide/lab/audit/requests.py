@@ -23,7 +23,7 @@ def judge_keys(checks: Checks, records: list[Event], clients: list[Event]) -> No
         key = event.get("key", "")
         if event["e"] == "request":
             fresh = key not in known or (key in effects and event["t"] - effects[key]["t"] > KEYS_KEPT_S)
-            # A drain keeps no record of its key, since draining twice is the same as draining once.
+            # Before 0.5.0 a drain kept no record of its key. Draining twice is the same as draining once.
             expect(fresh or event["action"].startswith("drain "), "the key %r took effect twice", key)
             effects[key] = event
             outcomes.pop(key, None)
@@ -65,7 +65,10 @@ def count_resumes(job: str, record: JobRecord, sent: list[Event]) -> int:
     The clients' lines count too, since a leader may carry out a request and die before it writes its own line.
     """
     actions = {event["key"]: event["action"] for event in record.events if event["e"] == "request"}
-    names = {job, *(action.removeprefix("submit ") for action in actions.values() if action.startswith("submit "))}
+    names = {
+        job.partition("#")[0],
+        *(action.removeprefix("submit ") for action in actions.values() if action.startswith("submit ")),
+    }
     keys = {key for key, action in actions.items() if action.startswith("resume ")}
     return len(keys | {event["key"] for event in sent if unquote(event["path"].split("/")[-2]) in names})
 

@@ -14,6 +14,7 @@ from . import answers, capacity, faults, handoff, machines, membership, records,
 from .attempts import Attempt, Worker
 from .checks import Verdict, new_checks
 from .cores import CoreUse
+from .incarnations import Incarnations
 from .reading import Event, File, HistoryFiles
 
 
@@ -55,6 +56,8 @@ class _Audit:
         controllers, clouds, clients = self._read("controller"), self._read("cloud"), self._read("client")
         committed, cloud_lines, client_lines = records.in_order(controllers), _joined(clouds), _joined(clients)
         agents, injector_lines = self._read("agent"), _joined(self._read("injector"))
+        tasks = (file.head for role in ("coordinator", "worker") for file in self._history.by_role[role])
+        Incarnations(committed).rename([*tasks, *_joined(agents), *client_lines])
         self._jobs = records.by_job(committed)
         self._injected = [event for event in injector_lines if event["e"] == "fault"]
         self._judge_jobs(committed, cloud_lines, client_lines, _joined(agents), injector_lines)

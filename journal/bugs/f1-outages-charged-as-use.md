@@ -1,0 +1,22 @@
+# Outages were charged as time and cost, and jobs vanished from `cost`
+
+Status: fixed
+
+**Found by** independent testers (models). After 40 s with the whole cluster off, a job that had run for 2 s was suspended at its limit of
+40. The bill grew for as long as a cluster was down. After `cost_period_s` was raised, a job had no line.
+
+**Cause.** A new leader metered every recorded task and machine up to its own present. Jobs were metered by the setting, and the bill by its
+records.
+
+**Fix.** A leader records its clock every 5 s while machines are billed. After a gap of 15 s or more, each meter stands at that time. It
+goes on when the job or machine is heard from or listed. Otherwise it moves only to the time of an adopted checkpoint, or to the end that
+the cloud states; a machine of which the cloud cannot say is given its lease of 90 s. The period of the bill is not closed meanwhile. Each
+period records its end, and jobs are metered by the recorded periods. A job's time against its stretch still includes outages, as the manual
+says.
+
+**Cost.** One small commit each 5 s from an idle leader that holds machines.
+
+**Test.** `tests/control/test_outages.py`, and `test_the_cloud_says_how_long_ago_a_machine_ended` in `tests/cloud/test_contract.py`.
+
+**Left.** EC2's end times were tried only against moto. A job that dies in an outage is not charged for the time after its last checkpoint.
+If the wall clock steps forward while everything is off, jobs and keys expire as if that time had passed; nothing can tell the two apart.

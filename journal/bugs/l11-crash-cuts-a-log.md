@@ -1,0 +1,20 @@
+# A leader's crash cut a log to 8 KiB
+
+Status: fixed
+
+**Found by** an independent tester (a model), who cancelled an archived job and killed the leader. The documents admitted it for running
+jobs.
+
+**Cause.** Only an orderly stop recorded a whole log. A request that changed nothing took a job out of the archive, and only the log's end
+came along.
+
+**Fix.** The whole log is recorded whenever the recorded end no longer reaches back to it: each minute, at an event, and before `logs`
+answers. A request that changes nothing leaves the archive alone, and a job that does leave it brings its log. Whole logs once used up the
+reserve of a full disk, so they are skipped while SQLite's disk has under 32 MiB free.
+
+**Cost.** A job that prints over 8 KiB a minute writes up to 256 KiB, compressed, each minute, and for each answer while its log is
+followed. `logs` waits for that commit.
+
+**Test.** `tests/control/test_logs.py`.
+
+**Left.** A crash can lose up to a minute of lines that nobody has read; and on a full disk, lines that were read.

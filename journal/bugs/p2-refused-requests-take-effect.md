@@ -1,0 +1,20 @@
+# A refused request took effect later
+
+Status: fixed
+
+**Found by** independent testers (models). A refused `limits`, `pool` or `delete` was carried out when its key came again. A refused `scale`
+left its pin. A repeated drain was refused, and its key could drain another machine. `resume --all` ran a job that its owner had suspended
+after `down`. `down` stopped a job that came during its wait without saving it.
+
+**Cause.** Each command recorded its own key, and only some refusals. The pin was set when a request was queued, and nothing took it back.
+
+**Fix.** `Commands._once` records every outcome but a 503. Refused submissions are not recorded, since users retry them after making room.
+The record holds the answer for when the job or machine is gone. A job keeps its last granted pin, which returns at a refusal. A request
+replaces a shutdown as the cause of a suspension. `down` repeats its teardown until no job has workers, and hurries only the jobs that it
+names.
+
+**Cost.** A refusal is a write. A key now takes up to about 1 KiB, and each submission has one for 7 days. A request id that was refused
+cannot be used for a corrected request.
+
+**Test.** `tests/control/test_requests.py` and `tests/live/test_late_jobs.py`. `tests/upgrade` repeats submissions of 0.2.0, which had been
+mended before.
