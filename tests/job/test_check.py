@@ -17,7 +17,7 @@ vars(np).setdefault("seen", [])  # as if the package kept it
 class Solver(ebbtide.Job):
     blocks = 12
     def cache(self, block): return []
-    def setup(self, block): return {{"u": np.zeros((2, 3)), "chance": np.random.default_rng(block.index)}}
+    def setup(self, block): {setup}; return {{"u": np.zeros((2, 3)), "chance": np.random.default_rng(block.index)}}
     def step(self, block, state):
         u, mine = state["u"], block.index == 5 and block.iteration >= 2
         {step}
@@ -28,16 +28,16 @@ class Solver(ebbtide.Job):
 
 @pytest.fixture
 def checked(tmp_path):
-    def run(step, result="None", **options):
+    def run(step, result="None", setup="pass", **options):
         (tmp_path / "check_tally.py").write_text("seen = []")
-        (tmp_path / "solver.py").write_text(TEMPLATE.format(step=step, result=result))
+        (tmp_path / "solver.py").write_text(TEMPLATE.format(step=step, result=result, setup=setup))
         return check(f"{tmp_path}/solver.py:Solver", **options)
 
     return run
 
 
 def test_each_copy_of_a_job_may_set_the_start_method(tmp_path):
-    source = TEMPLATE.format(step="assert multiprocessing.get_start_method() == 'spawn'", result="None")
+    source = TEMPLATE.format(step="assert multiprocessing.get_start_method() == 'spawn'", result="None", setup="pass")
     (tmp_path / "solver.py").write_text(f"import multiprocessing\nmultiprocessing.set_start_method('spawn')\n{source}")
     assert check(f"{tmp_path}/solver.py:Solver").ok
 
@@ -115,3 +115,34 @@ def test_faults_of_the_plain_run_are_raised(checked, tmp_path, monkeypatch):
 def test_an_array_that_the_result_hook_writes_is_compared(checked):
     report = checked("np.seen.append(1)", "block.write('n', [len(np.seen)], slice(block.index, block.index + 1), 12)")
     assert "Block 0 differs in the result: output" in report.summary
+
+
+@pytest.mark.parametrize(
+    ("step", "hint"),
+    [
+        ("u += random.random()", "Two plain runs differ too"),
+        ("np.seen.append(1); u += len(np.seen)", "even if no block moves"),
+        ("np.seen.append(block.index); u += np.seen.count(block.index)", "does not move with the block"),
+        ("self.n = getattr(self, 'n', (n for n in range(9))); u += next(self.n)", "start again"),
+    ],
+)
+def test_the_summary_names_the_kind_of_cause(checked, step, hint):
+    assert hint in checked(step).summary
+
+
+def test_a_once_value_that_depends_on_who_computes_it_is_found(checked):
+    step = "np.seen[:] = [block.index in (0, 7)]; u += ebbtide.once(lambda: np.seen[0])"
+    assert checked(step).difference.block == 1  # blocks 0 and 7 are the first to run, plain and moved
+
+
+def test_a_difference_between_blocks_that_have_moved_and_blocks_that_have_not_is_found(checked):
+    step = "assert block.allreduce(len({type(one) for one in block.allgather(0 if id(self) in np.seen else '')})) == 12"
+    assert "only the moved run fails" in checked(step, setup="np.seen.append(id(self)); np.seen.append(self)").summary
+
+
+def test_files_are_carried_and_compared(checked):
+    adds = "with open(f'{block.index}.log', 'a') as file: file.write('x')"
+    report = checked(f"{adds}\n        u += len(open(f'{{block.index}}.log').read())")
+    assert report.ok and not report.advice
+    report = checked("np.seen.append(1); open('count', 'w').write(str(len(np.seen)))")
+    assert report.advice == ["the moved run leaves other contents in the file count."]

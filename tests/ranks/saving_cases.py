@@ -6,6 +6,7 @@
 import array
 import collections
 import json
+import marshal
 import os
 import random
 import sys
@@ -183,6 +184,16 @@ def restore_kept_call():
     held.rank.job.total = held.rank.block.allreduce
     engine.adopt(new := engine.build(0, None), {}, memoryview(b"".join(held.save_variables())))
     return new.rank.job.total == new.rank.block.allreduce
+
+
+def restore_kept_method():
+    """Also as format 2 saved one: the code of a method whose class is no longer in its module."""
+    ranks = ProgramRanks(Program(Path(__file__).parent, "saving_cases.py:Settled").__enter__(), {})
+    held = (engine := started(ranks)).held[0]
+    method = held.rank.job.total = type(held.rank.block).allreduce
+    engine.adopt(new := engine.build(0, None), {}, memoryview(b"".join(held.save_variables())))
+    code = marshal.dumps((lambda: 0).__code__.replace(co_name="allreduce", co_qualname="Gone.allreduce"))
+    return new.rank.job.total is method is saving._function(code, sys.modules[method.__module__], None)
 
 
 class Numbers(ebbtide.Job):

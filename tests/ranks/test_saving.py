@@ -34,6 +34,10 @@ def test_a_call_that_a_block_has_kept_is_restored_as_this_versions_code(tmp_path
     assert seen_by(tmp_path, "restore_kept_call") is True
 
 
+def test_a_method_of_ebbtides_that_a_block_has_kept_is_restored_as_this_versions_code(tmp_path):
+    assert seen_by(tmp_path, "restore_kept_method") is True
+
+
 @pytest.mark.parametrize("module", ["calls", "fiber", "messages"])
 def test_a_module_that_such_a_call_was_once_saved_under_can_be_imported(module):
     assert importlib.import_module(f"ebbtide.job.{module}").__name__.startswith("ebbtide.job.engine.")

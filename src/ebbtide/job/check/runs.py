@@ -1,7 +1,8 @@
 """Finds what a move would change in a job's answer, before a resize does: above all, state inside a library.
 
-The plain run keeps all blocks where they are. In the moved run they are spread over workers, and run in reverse.
-They are saved, built again and restored as often as is affordable, and now and then they go to a fresh process.
+The plain run keeps all blocks where they are, and the first few share no work with the others. In the moved run they
+are spread over workers, and run in reverse. They are saved, built again and restored as often as is affordable, and now
+and then they go to a fresh process. A short third run moves only half of them.
 """
 
 import re
@@ -21,6 +22,7 @@ from msgspec import Struct, structs
 
 from ebbtide.job import local, values
 from ebbtide.job.api import JobError
+from ebbtide.job.check import files
 from ebbtide.job.check.advice import advise
 from ebbtide.job.engine.collectives import when
 from ebbtide.job.engine.core import Engine, HeldBlock, Stage
@@ -29,12 +31,28 @@ from ebbtide.job.loading import first_build, project, shipping
 from ebbtide.job.loading.program import Program
 from ebbtide.job.mpi_guard import refuse_mpi
 from ebbtide.job.process import fresh
+from ebbtide.job.ranks import keys, losses
 from ebbtide.job.ranks.rank import ProgramRanks
 
 WORKERS = 8
 DEFAULT_ITERATIONS, DEFAULT_S = 10_000, 20.0  # whichever the plain run reaches first
 FIRST_ITERATIONS = 20  # so many are checked however long they take, each after a move
 MOVING_SHARE = 0.5  # of the moved run's time, after those
+MIXED_ITERATIONS = 3  # in which blocks that have moved work with blocks that never have
+UNSHARING_BLOCKS = 4  # each compiles its own kernels, so all blocks would take too long
+
+_NOT_REPEATABLE = (
+    "Two plain runs differ too, so no move is to blame: look for the clock, or for random numbers that are not seeded."
+)
+_SHARED = (
+    "It differs even if no block moves, so the blocks of one process affect each other: look for state inside an "
+    "installed package, in a file that they share, or in a value of `ebbtide.once`."
+)
+_LEFT_BEHIND = (
+    "Something that does not move with the block affects it: look for state inside an installed package, in a file "
+    "or in a scratch array."
+)
+_LOST = "On a cluster the job would start again after its first move, and then keep one size."
 
 Saved = dict[int, tuple[bytes, bytes, bytes]]  # by block: its constant, state and variables
 Produced = list[tuple[int | None, str, bytes]]  # by one round: the block, a name, and the encoded value
@@ -75,6 +93,8 @@ class _Segment:
     last: float = float("inf")
     saved: Saved = field(default_factory=dict)  # as they were before round `first`
     expected: list[str] | None = None  # for the moved run: the plain run's checksum of each round
+    moving: slice = field(default_factory=lambda: slice(None))  # the blocks that the moved run moves
+    former_folder: Path | None = None  # of the segment before
 
 
 @dataclass
@@ -87,6 +107,8 @@ class _Outcome:
     stopped: bool = False
     saved: Saved = field(default_factory=dict)
     advice: list[str] = field(default_factory=list)
+    is_loss: bool = False  # `failure` comes from a variable that a move has lost
+    folder: Path | None = None  # its working directory
 
 
 class _Run:
@@ -98,7 +120,11 @@ class _Run:
         shipping.copy_for_one_process(segment.shipped, folder)
         program = Program(folder, chosen.entry)
         use_source(FilesBesideOriginal([chosen.file.parent, Path.cwd()], program.file.parent, segment.inputs))
+        keys.unsharing_blocks.update(range(UNSHARING_BLOCKS) if segment.expected is None else ())
         ranks = ProgramRanks(program.__enter__(), segment.params, segment.blocks)
+        if segment.former_folder:
+            files.carry(segment.former_folder, segment.shipped, folder)
+        self.folder = folder
         self.advice, blocks = advise(ranks.job), range(segment.blocks)
         workers = range(min(WORKERS, segment.blocks))
         shares = [blocks] if segment.expected is None else [blocks[one :: len(workers)][::-1] for one in workers][::-1]
@@ -107,16 +133,17 @@ class _Run:
     def held(self) -> list[tuple[int, HeldBlock]]:
         return sorted(item for engine in self._engines for item in engine.held.items())
 
-    def save_blocks(self) -> Saved:
+    def save_blocks(self, moving: slice = slice(None)) -> Saved:
         saved = {}
-        for index, held in self.held():
-            saved[index] = values.dumps(held.constant), values.dumps(held.state), b"".join(held.save_variables())
+        for index, held in self.held()[moving]:
+            variables = b"".join(held.save_variables())
+            saved[index] = values.dumps(held.constant), values.dumps(held.readable_state), variables
             held.rank.close()
         return saved
 
     def restore_blocks(self, saved: Saved) -> None:
         for engine, share in self._engines.items():
-            for index in share:
+            for index in filter(saved.__contains__, share):
                 constant, state, variables = saved.pop(index)
                 held = engine.build(index, values.loads_apart(constant))
                 engine.adopt(held, values.loads_apart(state), memoryview(variables))
@@ -126,9 +153,9 @@ class _Run:
         produced: Produced = [(0, "result", engine.result) for engine in self._engines if engine.result]
         for index, held in self.held():
             if stage is Stage.SETUP:
-                produced.append((index, "constant", values.dumps(held.constant)))
+                produced.append((index, "constant", values.dumps(held.own_constant)))
             if stage is not Stage.RESULT:
-                produced.append((index, "state", bytes(local.encode_state(held.state, index, iteration))))
+                produced.append((index, "state", bytes(local.encode_state(held.readable_state, index, iteration))))
             places = [item.part and structs.astuple(item.part) for item in held.outputs]
             produced.append((index, "output", values.dumps([values.loads(item.value) for item in held.outputs])))
             produced.append((index, "place of output", values.dumps(places)))
@@ -142,14 +169,14 @@ def _run(segment: _Segment, progress: fresh.Progress) -> _Outcome:
     began, moving_s = time.perf_counter(), 0.0
     try:
         run = _Run(segment)
-        outcome.advice = run.advice
+        outcome.advice, outcome.folder = run.advice, run.folder
         if segment.saved:
             run.restore_blocks(segment.saved)
         while iteration <= min(end, segment.last):
             now = time.perf_counter()
             affordable = iteration < FIRST_ITERATIONS or moving_s < MOVING_SHARE * (now - began)
             if expected is not None and iteration > segment.first and affordable:
-                run.restore_blocks(run.save_blocks())
+                run.restore_blocks(run.save_blocks(segment.moving))
                 moving_s += time.perf_counter() - now
             stage = Stage.SETUP if iteration < 0 else Stage.RESULT if iteration == end else Stage.STEP
             stop, outcome.produced = run.perform(stage, iteration)
@@ -167,7 +194,7 @@ def _run(segment: _Segment, progress: fresh.Progress) -> _Outcome:
     except JobError as error:
         if expected is None:
             raise
-        outcome.failure = error
+        outcome.failure, outcome.is_loss = error, losses.behind(error, ()) is not None
     return outcome
 
 
@@ -204,6 +231,64 @@ def _locate(where: str, plain: Any, moved: Any) -> str:
     return f"{where} is {plain!r:.200} in the plain run, but {moved!r:.200} in the moved one"
 
 
+class _Comparison:
+    """Runs the job in the other ways, and compares each with the plain run. `whole` describes that run."""
+
+    def __init__(self, whole: _Segment, plain: _Outcome, progress: Callable[[int], None] | None) -> None:
+        self._whole, self._plain, self._progress, self._end = whole, plain, progress, int(whole.end)
+        self._moved = _Outcome()
+        self.hint = ""  # what may cause the difference
+
+    def _call(self, progress: Callable[[int], None] | None = None, **changes: Any) -> _Outcome:
+        return _in_fresh_process(_run_quietly, replace(self._whole, **changes), progress)
+
+    def first_difference(self) -> Difference | None:
+        iteration, end, expected = -1, self._end, self._plain.checksums
+        while iteration <= end:
+            # Fresh processes begin at iterations 0, 1, 4, 16 and so on, and at the result.
+            last = end if iteration == end else min(max(4 * iteration - 1, iteration), end - 1)
+            former = {"saved": self._moved.saved, "former_folder": self._moved.folder}
+            moved = self._moved = self._call(self._progress, first=iteration, last=last, expected=expected, **former)
+            iteration += len(moved.checksums)
+            if moved.failure or iteration <= last:
+                return self._explain(moved, iteration)
+        last = min(MIXED_ITERATIONS, end) - 1
+        mixed = self._call(last=last, expected=expected, moving=slice(1, None, 2))
+        iteration = len(mixed.checksums) - 1
+        return self._explain(mixed, iteration) if mixed.failure or iteration <= last else None
+
+    def _explain(self, moved: _Outcome, iteration: int) -> Difference:
+        expected = self._plain.checksums
+        again = moved if moved.is_loss else self._call(last=iteration)
+        if moved.is_loss:
+            self.hint = _LOST
+        elif again.checksums != expected[: iteration + 2]:
+            self.hint = _NOT_REPEATABLE
+        elif self._call(last=iteration, expected=expected, moving=slice(0)).checksums != again.checksums:
+            self.hint = _SHARED
+        else:
+            self.hint = _LEFT_BEHIND
+        if moved.failure:
+            return Difference(moved.failure.block, iteration, f"only the moved run fails: {moved.failure}")
+        return _first_difference(iteration, again.produced, moved.produced)
+
+    def warnings_about_files(self) -> list[str]:
+        """A file that differs between two plain runs, as one with the time in it does, is left out."""
+
+        def written(outcome: _Outcome) -> dict[str, str]:
+            return files.checksums(outcome.folder, self._whole.shipped) if outcome.folder else {}
+
+        changed = written(self._plain).items() - written(self._moved).items()
+        steady = changed and changed & written(self._call()).items()
+        return [f"the moved run leaves other contents in the file {name}." for name, _ in sorted(steady)]
+
+
+def _in_fresh_process(
+    run: Callable[[_Segment, fresh.Progress], _Outcome], segment: _Segment, progress: Callable[[int], None] | None
+) -> _Outcome:
+    return fresh.call(partial(run, segment), rf"{re.escape(str(segment.shipped.parent))}/[^/]+", progress)
+
+
 def check(
     target: str,
     params: Mapping[str, Any] | None = None,
@@ -222,39 +307,21 @@ def check(
             shipping.write(chosen, archive)
             shipping.unpack(archive, shipped)
 
-        def in_fresh_process(run: Callable[[_Segment, fresh.Progress], _Outcome], segment: _Segment) -> _Outcome:
-            return fresh.call(partial(run, segment), rf"{re.escape(scratch)}/[^/]+", progress)
-
         as_sent = values.loads(values.dumps(dict(params or {})))
         whole = _Segment(shipped, chosen, as_sent, built.inputs, built.blocks, iterations or float("inf"))
-        plain = in_fresh_process(
-            _run, replace(whole, end=DEFAULT_ITERATIONS, for_s=DEFAULT_S) if iterations is None else whole
-        )
+        limited = replace(whole, end=DEFAULT_ITERATIONS, for_s=DEFAULT_S) if iterations is None else whole
+        plain = _in_fresh_process(_run, limited, progress)
         end = len(plain.checksums) - 2
-        whole, iteration, moved, difference = replace(whole, end=end), -1, _Outcome(), None
-        while iteration <= end and not difference:
-            # Fresh processes begin at iterations 0, 1, 4, 16 and so on, and at the result.
-            last = end if iteration == end else min(max(4 * iteration - 1, iteration), end - 1)
-            segment = replace(whole, first=iteration, last=last, saved=moved.saved, expected=plain.checksums)
-            moved = in_fresh_process(_run_quietly, segment)
-            iteration += len(moved.checksums)
-            if moved.failure:
-                difference = Difference(moved.failure.block, iteration, f"only the moved run fails: {moved.failure}")
-            elif iteration <= last:
-                again = in_fresh_process(_run_quietly, replace(whole, last=iteration))
-                difference = _first_difference(iteration, again.produced, moved.produced)
-    done = max(0, min(iteration, end))
+        comparison = _Comparison(replace(whole, end=end), plain, progress)
+        difference = comparison.first_difference()
+        advice = plain.advice + ([] if difference else comparison.warnings_about_files())
+    done = max(0, min(difference.iteration, end)) if difference else end
     if difference is None:
         extent = f"all {done}" if plain.stopped else f"the first {done}"
         summary = f"Same bits, plain and moved, for {built.blocks} blocks through {extent} iterations."
     else:
-        summary = (
-            f"{'The job' if difference.block is None else f'Block {difference.block}'} differs in "
-            f"{'the result' if iteration == end else when(iteration)}: {difference.detail}\nSomething that does not "
-            "move with the block affects it: look for state inside an installed package, in a file or in a scratch "
-            "array, for the clock, or for random numbers that are not seeded."
-        )
-    summary = "\n".join([summary, *(f"Warning: {line}" for line in plain.advice)])
-    return Report(
-        difference is None, built.blocks, done, plain.stopped and done == end, difference, plain.advice, summary
-    )
+        where = "the result" if difference.iteration == end else when(difference.iteration)
+        who = "The job" if difference.block is None else f"Block {difference.block}"
+        summary = f"{who} differs in {where}: {difference.detail}\n{comparison.hint}"
+    summary = "\n".join([summary, *(f"Warning: {line}" for line in advice)])
+    return Report(difference is None, built.blocks, done, plain.stopped and done == end, difference, advice, summary)

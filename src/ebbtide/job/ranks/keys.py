@@ -12,12 +12,14 @@ import numpy as np
 from xxhash import xxh3_128_digest
 
 from ebbtide.job.ranks import objects
+from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.objects import Fingerprint, Kind, operands
 
 FROZEN = "<frozen>"  # the attribute in which a function notes what Numba has frozen; it is no input
 _READ_ANY_GLOBAL = frozenset({"eval", "exec", "globals", "__import__", "import_module"})
 _READ_ANY_ATTRIBUTE = frozenset({"getattr", "vars", "__dict__"})
 _classes: dict[int, type] = {}  # those that a key names by id, which must not pass to another class
+unsharing_blocks: set[int] = set()  # for `check`: these get no keys, and so do all their own work
 
 
 def names_in(code: CodeType) -> set[str]:
@@ -36,7 +38,8 @@ class Key(Fingerprint):
         self.globals: dict[str, Any] = {}  # the data that it reads, by qualified name
         self._modules, self._same_classes, self._roots = own, same_classes, set[int]()
         super().__init__([value], own, _by_identity)
-        self.exact = self.digest if self.savable and self.names.isdisjoint(_READ_ANY_GLOBAL) else None
+        is_exact = self.savable and self.names.isdisjoint(_READ_ANY_GLOBAL)
+        self.exact = self.digest if is_exact and process.current.index not in unsharing_blocks else None
 
     def ids(self) -> set[int]:
         """Those of the objects that it describes. An array counts as the array that owns its memory."""

@@ -31,6 +31,7 @@ import numpy as np
 
 from ebbtide.job import numerics
 from ebbtide.job.api import Block, Group, JobError
+from ebbtide.job.engine.fiber import LiveBlock
 from ebbtide.job.ranks import (
     frames,
     inventory,
@@ -115,7 +116,12 @@ def state_parts(state: Any) -> Iterator[Any]:
 
 def _function(code: bytes, home: Any, cells: Any) -> Any:
     """`home` is its module, or else its globals."""
-    return FunctionType(marshal.loads(code), home if type(home) is dict else vars(home), closure=cells)
+    function = FunctionType(marshal.loads(code), home if type(home) is dict else vars(home), closure=cells)
+    owner, _, name = function.__qualname__.rpartition(".")
+    if type(home) is dict or not home.__name__.startswith("ebbtide.job.") or "<" in function.__qualname__:
+        return function
+    # Up to format 2, Ebbtide's own methods were saved as code. The classes that make up a block have changed since.
+    return getattr(getattr(home, owner, LiveBlock), name, function)
 
 
 def _cell() -> Any:
@@ -473,6 +479,10 @@ class Saver(pickle.Pickler):
         if kind is Kind.GLOBAL or issubclass(cls, type | np.ufunc):
             return self._global(obj)
         if cls is FunctionType:
+            if not objects.has_loose_globals(obj) and obj.__globals__["__name__"] not in self._built.own:
+                with suppress(pickle.PicklingError, AttributeError):  # a library's method is saved by its name
+                    pickle.dumps(obj)
+                    return NotImplemented
             if (home := self._home_of(obj)) is None:
                 return self._lose("a function of a module that has been replaced")
             made = marshal.dumps(obj.__code__), home, obj.__closure__
