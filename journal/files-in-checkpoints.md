@@ -12,7 +12,8 @@ that were shown as saved and would never run again. Now the manifest lists the f
   until the job is deleted.
 - **The time for new bytes does not space checkpoints.** It grows with the gap, so the gap would grow without end.
 - **A file goes with the block that opened it,** which an audit hook sees. Copying all files to every new owner would double the lines
-  of a shared log. inotify would see compiled code too, but a user gets only 128 instances. Fetching a file when it is opened would
+  of a shared log. inotify sees compiled code and child programs too, and is read at each switch between blocks. A user gets only 128
+  instances, so it is used only once a job loads its own library or starts a program. Fetching a file when it is opened would
   hide it from `os.path.exists` and from C.
 - **Old output stays behind,** or each move of a long run would be slower than the last. A block that then asks for it raises the
   error of a lost variable, and the job gets the right answer at a fixed size.

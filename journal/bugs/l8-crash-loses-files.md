@@ -12,7 +12,11 @@ both copies of a manifest are lost, `result --files` gives the files of the one 
 The same change stores `../a`, which lay outside the folder that was searched. A fetch no longer takes a job's `.a.partial` for a draft,
 and a file named like another worker's folder gets another name.
 
+**Still open.** A file that compiled code holds open is stored whole up to the saved iteration, but is not given back: that code would write
+over its start. The job goes on in a second file of that name, and both are fetched (`tests/known_issues/test_runtime.py`).
+
 **Cost.** Each checkpoint searches the working directory and stores what has changed. A move carries up to 16 MiB of a block's old
-files, and those that it is using. The audit hook adds a Python call to each audited event, `id()` included.
+files, and those that it is using. The audit hook adds a Python call to each audited event, `id()` included. A job with its own compiled code
+or child programs makes a system call at each switch between blocks.
 
 **Test.** `tests/data/test_files_in_checkpoints.py`, `tests/runtime/test_files.py`, `tests/data/test_files.py`.

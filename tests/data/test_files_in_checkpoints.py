@@ -78,11 +78,29 @@ def test_replaced_contents_leave_the_store(saving_often, tmp_path):
     assert found == {f"note-{k}": str(k).encode() for k in range(status.saved)}
 
 
-def test_a_block_that_looks_for_files_that_stayed_behind_still_gives_the_right_answer(saving_often, tmp_path):
+@pytest.mark.parametrize("lists", [True, False])
+def test_a_block_that_looks_for_files_that_stayed_behind_still_gives_the_right_answer(saving_often, tmp_path, lists):
     _, client = saving_often
-    job = client.submit(writers.Collector, {"until": str(tmp_path / "until")}, workers=1, policy="fixed").id
+    params = {"until": str(tmp_path / "until"), "lists": lists}
+    job = client.submit(writers.Collector, params, workers=1, policy="fixed").id
     save_again(client, job)
     client.wait_scaled(job, client.scale(job, 2).key, 60)
     (tmp_path / "until").touch()
     assert client.wait(job, 100).state == "completed"
     assert client.result(job) == 6 and len(client.files(job)) == 6
+
+
+@pytest.mark.parametrize("helper", ["shell", "thread"])
+def test_a_file_that_only_a_program_or_a_thread_opens_goes_with_its_block(saving_often, tmp_path, helper):
+    _, client = saving_often
+    params = {"until": str(tmp_path / "until"), "helper": helper}
+    job = client.submit(writers.Delegates, params, workers=1, policy="fixed").id
+    save_again(client, job)
+    client.wait_scaled(job, client.scale(job, 2).key, 60)
+    save_again(client, job)
+    kill_a_worker(client, job)
+    save_again(client, job)
+    (tmp_path / "until").touch()
+    status = client.wait(job, 100)
+    assert (client.result(job), status.rollbacks) == (0, 1)
+    assert client.files(job) == {f"made/for/it/lines-{block}": status.iteration for block in range(2)}

@@ -3,8 +3,10 @@
 import ctypes
 import gzip
 import os
+import subprocess
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import h5py
@@ -125,8 +127,8 @@ class Collector(ebbtide.Job):
 
     blocks = 2
 
-    def __init__(self, until):
-        self.until = until
+    def __init__(self, until, lists):
+        self.until, self.lists = until, lists
 
     def setup(self, block):
         os.mkdir(f"frames-{block.index}")
@@ -139,4 +141,38 @@ class Collector(ebbtide.Job):
         return block.allreduce(os.path.exists(self.until), "max")
 
     def result(self, block, state):
-        return block.allreduce(len(os.listdir(f"frames-{block.index}")))
+        folder = f"frames-{block.index}"
+        found = os.listdir(folder) if self.lists else [n for n in range(3) if os.path.exists(f"{folder}/{n}")]
+        return block.allreduce(len(found))
+
+
+class Delegates(ebbtide.Job):
+    """Each block has a shell, or else a thread, append to a file of its own, and then counts the lines."""
+
+    blocks = 2
+
+    def __init__(self, until, helper):
+        self.until, self.helper = until, helper
+
+    def setup(self, block):
+        return {}
+
+    def step(self, block, state):
+        def append():
+            os.makedirs("made/for/it", exist_ok=True)
+            with open(name, "a") as file:
+                print(file=file)
+
+        time.sleep(0.02)
+        name = f"made/for/it/lines-{block.index}"
+        if self.helper == "shell":
+            lines = subprocess.check_output(f"mkdir -p made/for/it; echo >> {name}; wc -l < {name}", shell=True)
+        else:
+            with ThreadPoolExecutor(1) as thread:
+                thread.submit(append)
+            lines = os.path.getsize(name)
+        state["missing"] = block.iteration + 1 - int(lines)
+        return block.allreduce(os.path.exists(self.until), "max")
+
+    def result(self, block, state):
+        return block.allreduce(state["missing"])

@@ -1,7 +1,8 @@
 """Known issues of workers, coordinators and agents."""
 
+import ctypes
 import os
-import subprocess
+import time
 
 import pytest
 
@@ -15,34 +16,31 @@ def test_a_job_with_silent_steps_of_200_s_keeps_its_machines_with_no_controller(
     assert machines_kept_s({now: now == 200 for now in range(1, 201)}, iteration_s=200) > 200
 
 
-class CountsInAChild(ebbtide.Job):
-    """Each block has a shell append to a file of its own, and then count the lines."""
-
-    blocks = 2
+class LogsFromC(ebbtide.Job):
+    blocks = 1
 
     def __init__(self, until):
-        self.until = until
+        self.until, self.libc = until, ctypes.CDLL(None)
+        self.log = self.libc.creat(b"log.txt", 0o644)
 
     def setup(self, block):
         return {}
 
     def step(self, block, state):
-        name = f"lines-{block.index}"
-        lines = subprocess.check_output(f"sleep 0.02; echo >> {name}; wc -l < {name}", shell=True)
-        state["missing"] = block.iteration + 1 - int(lines)
-        return block.allreduce(os.path.exists(self.until), "max")
-
-    def result(self, block, state):
-        return block.allreduce(state["missing"])
+        time.sleep(0.02)
+        self.libc.write(self.log, b"x", 1)
+        return os.path.exists(self.until)
 
 
-@pytest.mark.xfail(reason="nothing says which block a file belongs to that only a child program opens", strict=True)
-def test_a_file_of_a_child_program_follows_its_block(client, tmp_path):
-    job = client.submit(CountsInAChild, {"until": str(tmp_path / "until")}, workers=1, policy="fixed").id
+@pytest.mark.xfail(reason="compiled code would not find its place in the file again, so it begins another", strict=True)
+def test_a_file_that_compiled_code_holds_open_goes_on_after_a_suspension(client, tmp_path):
+    job = client.submit(LogsFromC, {"until": str(tmp_path / "until")}, policy="fixed").id
     try:
         eventually(lambda: client.job(job).iteration > 2)
-        client.wait_scaled(job, client.scale(job, 2).key, 60)
+        client.suspend(job)
+        eventually(lambda: client.job(job).state == "suspended")
+        client.resume(job)
     finally:
         (tmp_path / "until").touch()
-    client.wait(job, 100)
-    assert client.result(job) == 0
+    iterations = client.wait(job, 100).iteration
+    assert client.files(job) == {"log.txt": iterations}

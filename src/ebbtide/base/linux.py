@@ -24,6 +24,14 @@ def memfd_create(name: str) -> int:
     return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
 
 
+def inotify_init() -> int:
+    return _checked(_libc.inotify_init1(os.O_CLOEXEC | os.O_NONBLOCK))
+
+
+def inotify_add_watch(descriptor: int, path: str, mask: int) -> int:
+    return _checked(_libc.inotify_add_watch(descriptor, os.fsencode(path), mask))
+
+
 def pidfd_open(pid: int) -> int:
     return _syscall(_PIDFD_OPEN, pid, 0)
 

@@ -75,12 +75,26 @@ class OtherWriters:
                 fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_UNLCK)
 
 
-def _take_lease(file: int) -> None:
+def may_have_writer(path: str) -> bool:
+    """False only if it is certain that no process has the file open for writing."""
+    try:
+        with open(path, "rb") as file:
+            _lease_now(file.fileno())
+    except OSError:
+        return True
+    return False
+
+
+def _lease_now(file: int) -> None:
     fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # which is ignored, where SIGIO would kill this process
+    fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+
+
+def _take_lease(file: int) -> None:
     deadline = time.monotonic() + CLOSING_S
     while True:
         try:
-            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+            _lease_now(file)
             return
         except BlockingIOError:
             if time.monotonic() > deadline:

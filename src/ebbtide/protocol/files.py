@@ -9,7 +9,7 @@ from msgspec import Struct
 # What one block takes along: first the files that it is using, and then its newest others.
 IN_USE_BYTES, OTHER_BYTES = 1 << 30, 16 << 20
 MOST_FILES = 10_000
-MOST_UNOWNED = 1000  # a block is told of this many files, the newest, that no block is known to have written
+MOST_UNOWNED = 1000  # a block is told of this many files, the newest, that are not known to be one block's
 
 
 class CarriedFile(Struct, frozen=True, array_like=True):
@@ -27,7 +27,7 @@ class LeftBehind(Struct, frozen=True, array_like=True):
     """The paths of files that a block could see before it moved or was restored, and that have not come with it."""
 
     own: list[bytes] = []
-    unowned: list[bytes] = []  # written by compiled code, a thread or a child program, perhaps for this block
+    unowned: list[bytes] = []  # those that it has shared with other blocks, or whose user is not known
 
 
 class BlockFiles(Struct, frozen=True, array_like=True):

@@ -142,6 +142,8 @@ class Context:
         former = process.current
         if former is self:
             return
+        if process.before_switch:
+            process.before_switch()
         if (
             process.must_swap
             or former._shape is not self._shape
@@ -252,6 +254,7 @@ class Process:
         self.builtins: dict[str, Any] = {}  # as they were when no block was running
         self.first_builtins: dict[str, Any] = {}  # those of them that some block has changed; `...` for a new one
         self.thread_followers: list[Callable[[], None]] = []  # each points a region at the calling thread's memory
+        self.before_switch: Callable[[], None] | None = None  # called while the block that has run is still current
         self.exits = ExitStack()
         self.folder_suffix = memoryview(bytearray(FOLDER_SUFFIX_BYTES))  # the end of the TMPDIR that C code sees
 

@@ -47,10 +47,10 @@ class FileList:
                 given.add(id(file))
         own: defaultdict[int, list[bytes]] = defaultdict(list)
         for file in self.files:
-            for block in file.blocks:
-                if file.path not in carried[owners[block]]:
-                    own[block].append(file.path)
-        unowned = [file.path for file in newest_unowned(file for file in self.files if not (file.blocks or file.stray))]
+            if len(file.blocks) == 1 and file.path not in carried[owners[file.blocks[0]]]:
+                own[file.blocks[0]].append(file.path)
+        others = (file for file in self.files if len(file.blocks) != 1 and stat.S_ISREG(file.mode) and not file.stray)
+        unowned = [file.path for file in newest_unowned(others)]
         self.files = [file for file in self.files if id(file) not in given]
         self.files += (file for files in carried.values() for file in files.values())
         behind: defaultdict[int, dict[int, list[bytes]]] = defaultdict(dict)

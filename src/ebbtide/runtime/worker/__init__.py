@@ -4,6 +4,7 @@ core.py              the state machine; shell.py connects it to I/O, and driver.
 migration.py         moves blocks in a handoff; builder.py builds them ahead, and bulk_channel.py sends large ones
 copies.py            copies blocks for a checkpoint; spool.py stores large output
 workdir.py           the job's files; file_users.py finds their blocks, and open_files.py flushes them
+file_events.py       the kernel's reports of which of them are opened
 file_copies.py       copies those files for a checkpoint, and stores them
 traffic.py           carries the blocks' messages and collectives; rendezvous.py carries the large messages
 shared_memory.py     does that within a machine; shared_allreduce.py is a faster path for sums of one number

@@ -1,7 +1,8 @@
 """Notes which block opens which file of the working directory, so that the file can go with that block.
 
-Only Python's own calls on the main thread, h5py and sqlite3 are seen. A file that only compiled code, another thread or
-a child program has opened has no user, and stays where it is.
+Python's own calls, h5py and sqlite3 are seen as they are made, and a thread's are put down to the block that made it.
+Once the job loads compiled code of its own or starts a program, the kernel reports all other openings, and they are put
+down to the block that was running.
 """
 
 import itertools
@@ -9,16 +10,27 @@ import os
 import sys
 import threading
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable, Iterator
+from contextlib import contextmanager
+from functools import wraps
+from time import perf_counter
 from typing import Any
 from weakref import WeakKeyDictionary
 
 from ebbtide.job.loading.import_hooks import after_import
+from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.process.position import tracker
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.objects import LostError
+from ebbtide.runtime.worker.file_events import FileEvents
 
 _EVENTS = frozenset({"open", "sqlite3.connect", "os.mkdir", "os.rename", "os.remove", "os.listdir", "os.scandir"})
+_STARTS = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"})
+_LOADS = frozenset({"ctypes.dlopen", "import"})
+_THREADS = frozenset({"_thread.start_new_thread", "_thread.start_joinable_thread"})
+_WATCHED = _EVENTS | _STARTS | _LOADS | _THREADS
+_WRITING_MODULES = frozenset({"_cffi_backend", "netCDF4", "tables"})
+_BRIEF_S = 5e-6  # a block that has run for less has opened nothing, so the kernel is not asked
 
 
 class FileUsers:
@@ -28,18 +40,35 @@ class FileUsers:
         self._root = f"{root}/"
         self._users: defaultdict[str, set[int]] = defaultdict(set)
         self._opens: Counter[str] = Counter()
+        self._events: FileEvents | None = None
+        self._has_asked_kernel = self._is_own_work = False
+        self._switched_at = 0.0
+        self._inferred: defaultdict[str, set[int]] = defaultdict(set)  # users, from the kernel's reports
+        self._held_open: Container[str] = ()
         self._numbers: WeakKeyDictionary[Context, int] = WeakKeyDictionary()
+        self._threads: WeakKeyDictionary[threading.Thread, int] = WeakKeyDictionary()
         self._counter = itertools.count()
         # By user, the files that it has left on other workers, and whether each is known to be its own.
         self.behind: dict[int, dict[str, bool]] = {}
+        self._watches_stat = False
 
     def watch(self) -> None:
         """Begins to watch this process, for good."""
         main = threading.get_ident()
 
         def on_event(event: str, args: tuple[Any, ...]) -> None:
-            if event in _EVENTS and tracker.in_job and threading.get_ident() == main:
+            if event not in _WATCHED:
+                return
+            if threading.get_ident() != main:
+                self._on_event_in_thread(event, args)
+            elif not tracker.in_job or self._is_own_work:
+                return
+            elif event in _EVENTS:
                 self._on_event(event, args)
+            elif event in _THREADS:
+                self._note_thread(args[0], self.number(process.current))
+            elif not self._has_asked_kernel and (event in _STARTS or _may_open_files(event, args)):
+                self._ask_kernel()
 
         sys.addaudithook(on_event)
         after_import("h5py", _audit_hdf5)
@@ -52,10 +81,31 @@ class FileUsers:
         return self._numbers[context]
 
     def of(self, path: str) -> set[int]:
-        return self._users.get(path, set())
+        """Compiled code that holds a file open would not find its place in it again, so that file has no user."""
+        return self._users.get(path) or (self._inferred.get(path, set()) if path not in self._held_open else set())
+
+    def is_certain(self, path: str) -> bool:
+        """Whether it has users that were seen to open it, and not only to be running when it was opened."""
+        return bool(self._users.get(path))
+
+    def remove(self, path: str, user: int) -> None:
+        for users in (self._users, self._inferred):
+            users.get(path, set()).discard(user)
+
+    @contextmanager
+    def handling_files(self, held_open: Container[str]) -> Iterator[None]:
+        """Surrounds Ebbtide's own work in the folder, which is put down to no block."""
+        self._catch_up()
+        self._held_open, process.before_switch = held_open, None
+        try:
+            yield
+        finally:
+            if self._events:
+                self._catch_up(discard=True)
+                process.before_switch = self._before_switch
 
     def paths(self, user: int) -> list[str]:
-        return [path for path, users in self._users.items() if user in users]
+        return [path for path in {*self._users, *self._inferred} if user in self.of(path)]
 
     def reopened(self, path: str) -> bool:
         return self._opens[path] > 1
@@ -66,7 +116,75 @@ class FileUsers:
 
     def forget(self, path: str) -> None:
         self._users.pop(path, None)
+        self._inferred.pop(path, None)
         del self._opens[path]
+
+    def _ask_kernel(self) -> None:
+        self._has_asked_kernel = True
+        try:
+            self._is_own_work = True
+            self._events = FileEvents(self._root.removesuffix("/"))
+        except OSError as error:
+            what = "files that compiled code or programs open will not move with their blocks"
+            print(f"ebbtide: {what}: {error.strerror} (fs.inotify.max_user_instances)", file=sys.stderr)
+        else:
+            process.before_switch = self._before_switch
+        finally:
+            self._is_own_work = False
+
+    def _before_switch(self) -> None:
+        before, self._switched_at = self._switched_at, perf_counter()
+        if self._switched_at - before > _BRIEF_S:
+            self._catch_up()
+
+    def _catch_up(self, discard: bool = False) -> None:
+        self._is_own_work = True
+        for path in self._events.take() if self._events else ():
+            if not (discard or self._users.get(path)) and process.current.index >= 0:
+                self._infer(path, self.number(process.current))
+        self._is_own_work = False
+
+    def _infer(self, path: str, user: int) -> None:
+        self._opens[path] += 1
+        while path.startswith(self._root) and user not in self._inferred[path]:
+            self._inferred[path].add(user)
+            path = os.path.dirname(path)
+
+    def _note_thread(self, function: object, user: int) -> None:
+        if isinstance(thread := getattr(function, "__self__", None), threading.Thread):
+            self._threads[thread] = user
+
+    def _on_event_in_thread(self, event: str, args: tuple[Any, ...]) -> None:
+        """Several blocks may share the thread, so its user is only inferred."""
+        if (user := self._threads.get(threading.current_thread())) is None:
+            return
+        if event in _THREADS:
+            self._note_thread(args[0], user)
+        elif event in ("open", "os.mkdir", "os.rename") and (path := self._within(args[event == "os.rename"])):
+            self._infer(path, user)
+
+    def leave_behind(self, user: int, paths: dict[str, bool]) -> None:
+        self.behind[user] = paths
+        if any(paths.values()) and not self._watches_stat:
+            self._watches_stat = True
+            self._watch_stat()
+
+    def _watch_stat(self) -> None:
+        """`os.path.exists` and its like raise no audit event."""
+        real_stat = os.stat
+
+        @wraps(real_stat)
+        def stat(path: Any, **options: Any) -> os.stat_result:
+            try:
+                return real_stat(path, **options)
+            except FileNotFoundError:
+                if tracker.in_job and not self._is_own_work and (within := self._within(path)):
+                    self._need([within] * self.behind.get(self.number(process.current), {}).get(within, False))
+                raise
+
+        for supported in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks):
+            supported.add(stat)
+        vars(os)["stat"] = stat
 
     def _on_event(self, event: str, args: tuple[Any, ...]) -> None:
         if (path := self._within(args[0] if args[0] is not None else ".")) is None:
@@ -107,6 +225,13 @@ class FileUsers:
                     f"the file {os.path.relpath(path)} did not come with its block at a move or a restore. "
                     "Keep data that the job reads back in `state`"
                 )
+
+
+def _may_open_files(event: str, args: tuple[Any, ...]) -> bool:
+    """Whether what is being loaded is compiled code of the user's, or a library that is known to write files."""
+    if event == "import":
+        return args[0] in _WRITING_MODULES or (bool(args[1]) and is_users_file(args[1]))
+    return not args[0] or "/" not in (name := os.fsdecode(args[0])) or is_users_file(os.path.abspath(name))
 
 
 def _audit_hdf5(h5py: Any) -> None:

@@ -15,6 +15,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from ebbtide.base.other_writers import may_have_writer
 from ebbtide.job.api import JobError
 from ebbtide.job.engine.core import HeldBlock
 from ebbtide.job.ranks import writers
@@ -70,7 +71,7 @@ class WorkingDirectory(Files):
         self.users = FileUsers(str(self._root))
         self.copier = FileCopier(self._scratch)
         self._left: set[str] = set()  # written by blocks that have left
-        self._given: dict[str, tuple[int, int, int]] = {}  # gone with a block, but still open here
+        self._given: dict[str, tuple[int, int, int]] = {}  # gone with a block but still open, and stored if they change
         self._aside: dict[str, str] = {}  # where each version that is set aside is, and where it was
         self._numbers = itertools.count()
         self._had_files = False
@@ -78,17 +79,21 @@ class WorkingDirectory(Files):
     def copy(self, held: Held, closing: bool = False) -> FileCopy | None:
         began = time.thread_time()
         writers.settle(self._root, closing)
+        with self.users.handling_files(opened := self._opened()):
+            return self._copy(held, opened, began)
+
+    def _copy(self, held: Held, opened: set[str], began: float) -> FileCopy | None:
         written = dict(self._written())
         if not (written or self._had_files):
             return None
         self._had_files, blocks = True, self._blocks_by_user(held)
-        opened, endings, sources = self._opened(), open_files.endings(self._root), []
+        endings, sources = open_files.endings(self._root), []
         for path, status in written.items():
             users, ending = self.users.of(path), endings.get(path, [])
             its_blocks = sorted(blocks[user] for user in users if user in blocks)
             if not its_blocks and stat.S_ISDIR(status.st_mode):
                 continue
-            stray = bool(users) and not (its_blocks or path in opened or path in self._left)
+            stray = self.users.is_certain(path) and not (its_blocks or path in opened or path in self._left)
             in_use = path in opened or self.users.reopened(path)
             entry = self._entry(path, status, its_blocks if ending is not None else [], in_use, stray)
             sources.append(Source(path, entry, version_of(status), path in opened, ending or []))
@@ -103,7 +108,11 @@ class WorkingDirectory(Files):
         were_open = self._opened()
         super().take(leaving, staying)
         writers.settle(self._root, final=False)
-        opened, unfinished, found = self._opened(), open_files.stateful(self._root), {}
+        with self.users.handling_files(were_open):
+            return self._take(leaving, staying, were_open)
+
+    def _take(self, leaving: Held, staying: Held, were_open: set[str]) -> dict[int, BlockFiles]:
+        unfinished, found = open_files.stateful(self._root), {}
         for path, status in self._written():
             in_use = path in were_open or self.users.reopened(path)
             found[path] = _Found(path, status.st_mode, _size(status), status.st_mtime_ns, in_use)
@@ -115,21 +124,25 @@ class WorkingDirectory(Files):
             remaining.pop(user, None)
             free, kept = list[_Found](), list[_Found]()
             for path in self.users.paths(user):
-                self.users.of(path).discard(user)
+                self.users.remove(path, user)
                 if (file := found.get(path)) is None:
                     continue
                 is_shared = stat.S_ISREG(file.mode) and not self.users.of(path).isdisjoint(remaining)
                 (kept if is_shared or path in unfinished else free).append(file)
             chosen, rest = choose_carried(free)
-            carried = [self._pick_up(file, block, file.path in opened) for file in chosen]
+            carried = [self._pick_up(file, block) for file in chosen]
             self._left.update(file.path for file in (*kept, *rest))
             behind = dict.fromkeys(unowned_paths, False) | self.users.behind.pop(user, {})
-            behind |= {file.path: True for file in (*kept, *rest)}
+            behind |= {file.path: False for file in kept} | {file.path: True for file in rest}
             own, others = ([self._relative(path) for path in behind if behind[path] is it] for it in (True, False))
             taken[block] = BlockFiles(carried, {block: LeftBehind(own, others[-MOST_UNOWNED:])} if behind else {})
         return taken
 
     def receive(self, files: BlockFiles, built: Mapping[int, HeldBlock | None], build: Build, held: Held) -> Held:
+        with self.users.handling_files(self._opened() if files.carried else ()):
+            return self._receive(files, built, build, held)
+
+    def _receive(self, files: BlockFiles, built: Mapping[int, HeldBlock | None], build: Build, held: Held) -> Held:
         self._had_files |= bool(files.carried or files.behind)
         blocks = {block: one or _try_build(build, block, bool(files.carried)) for block, one in built.items()}
         if files.carried:
@@ -158,15 +171,15 @@ class WorkingDirectory(Files):
             self.users.add(self._absolute(file.path), [numbers[block] for block in file.blocks], 2 * file.in_use)
         for block, behind in files.behind.items():
             paths = dict.fromkeys(behind.unowned, False) | dict.fromkeys(behind.own, True)
-            self.users.behind[numbers[block]] = {self._absolute(path): own for path, own in paths.items()}
+            self.users.leave_behind(numbers[block], {self._absolute(path): own for path, own in paths.items()})
         return arrived
 
-    def _pick_up(self, file: _Found, block: int, is_open: bool) -> CarriedFile:
+    def _pick_up(self, file: _Found, block: int) -> CarriedFile:
         data = b""
         if stat.S_ISREG(file.mode):
             os.chmod(file.path, stat.S_IMODE(file.mode) | stat.S_IRUSR)
             data = Path(file.path).read_bytes()
-            if is_open:  # whatever holds it may write on, and then this version is stored too
+            if may_have_writer(file.path):  # whatever holds it may write on
                 self._given[file.path] = _identity(os.stat(file.path))
             else:
                 os.unlink(file.path)
@@ -183,7 +196,7 @@ class WorkingDirectory(Files):
             status = _status(path)
             is_written = status is not None and stat.S_ISREG(status.st_mode) and self._is_written(path, status)
             if is_written and self.users.of(path).isdisjoint(here):
-                if path in self._left or not self.users.of(path):
+                if path in self._left or not self.users.is_certain(path):
                     shutil.copy2(path, self._place_aside(path))
                 is_written = False
             with suppress(NotADirectoryError, IsADirectoryError, FileExistsError):  # a file and a folder of one name
