@@ -9,8 +9,11 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from click.testing import CliRunner
 from msgspec import structs
 
+from ebbtide.cli.cluster import down as down_command
+from ebbtide.client.errors import UnreachableError
 from ebbtide.cluster import ClusterConfig, ClusterError, attach, configure, shutdown, up
 from ebbtide.cluster.config import CloudConfig, ControllersConfig
 from ebbtide.cluster.processes import identify, marked
@@ -166,3 +169,17 @@ def test_an_interrupt_as_a_service_starts_leaves_nothing_in_the_way_of_the_next_
             up(config)
         eventually(lambda: not marked(cluster.name), 5)
         assert up(config).client().jobs() == []
+
+
+def test_down_says_so_if_its_controller_dies_before_a_job_has_saved(start_cluster, tmp_path, monkeypatch):
+    def die_in_the_wait(*_):
+        (controller,) = cluster.services("controller")
+        controller.process.send(signal.SIGKILL)
+        raise UnreachableError("no controller answered")
+
+    cluster = start_cluster()
+    with cluster.client() as client:
+        job = start_job(client, tmp_path / "end")
+    monkeypatch.setattr(shutdown, "_await_saving", die_in_the_wait)
+    shown = CliRunner().invoke(down_command, ["-C", str(cluster.directory)]).output
+    assert f"stopped answering before {job}" in shown and "Suspended" not in shown

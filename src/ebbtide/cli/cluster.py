@@ -129,10 +129,15 @@ def down(erase: bool, now: bool, place: Path | None) -> None:
             with contextlib.suppress(ClientError), cluster.client(LEADER_S) as client:
                 stopped = client.teardown(0, save=False).suspended
         outcome = cluster.down(erase=erase, report=bar.show)
-    if (stopped := stopped or outcome.suspended) and not erase:
+    if (stopped := [job for job in stopped or outcome.suspended if job not in outcome.unconfirmed]) and not erase:
         click.echo(f"Suspended {', '.join(stopped)}. After the next `ebbtide up`, run `ebbtide resume --all`.")
     for job, reason in outcome.unsaved.items():
         output.remark(f"Warning: {job} ran out of time ({reason}), and keeps only its last checkpoint.")
+    if outcome.unconfirmed and not erase:
+        output.remark(
+            f"Warning: the controller stopped answering before {', '.join(outcome.unconfirmed)} had been seen to save, "
+            "so work since the last checkpoint may be lost. After the next `ebbtide up`, run `ebbtide resume --all`."
+        )
     if was_up and not outcome.controller_answered and not erase:
         click.echo("No controller answered, so unfinished jobs go on from their checkpoints at the next `ebbtide up`.")
     if outcome.terminated:

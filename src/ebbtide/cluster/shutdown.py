@@ -33,6 +33,7 @@ class Shutdown(Struct):
 
     suspended: list[str] = []  # the jobs that it stopped, and that `resume` continues after the next `up`
     unsaved: dict[str, str] = {}  # those that had to stop without saving again, and what each was waiting for
+    unconfirmed: list[str] = []  # those that were still saving when the controller stopped answering
     terminated: list[str] = []  # machines that no controller was there to release
     controller_answered: bool = False  # if none did, unfinished jobs resume at the next `up`
     elsewhere: list[str] = []  # the services that may run on other hosts, and must be stopped there
@@ -91,7 +92,7 @@ def _stop_jobs(client: Client, save: bool, report: Callable[[str], None], outcom
     while True:
         teardown = client.teardown(0, save=save, unsaved=without_room)
         outcome.suspended = list(dict.fromkeys(outcome.suspended + teardown.suspended))
-        outcome.controller_answered = True
+        outcome.controller_answered, outcome.unconfirmed = True, teardown.saving
         if not teardown.saving:
             break
         without_room = _await_saving(client, report, waited)
