@@ -1,5 +1,7 @@
 """The calls that have mpi4py's names."""
 
+import re
+
 import numpy as np
 import pytest
 
@@ -69,15 +71,6 @@ def kept_group(block, state):
     block.cache[0].Barrier()
 
 
-def reused_before_wait(block, state, waits=True):
-    sent = np.zeros(1 << 17)
-    request = block.Isend(sent, (block.index + 1) % 3)
-    sent += 1
-    block.Recv(np.empty_like(sent), (block.index - 1) % 3)
-    if waits:
-        request.Wait()
-
-
 def around(block, sent, filled):
     block.Sendrecv(sent, (block.index + 1) % 3, 0, filled, (block.index - 1) % 3)
 
@@ -102,8 +95,6 @@ ONE = np.zeros(1)
         (lambda b, s: around(b, np.zeros(1 << 17), np.zeros(1 << 16)), "1048576 bytes, but the array has 524288"),
         (lambda b, s: around(b, np.zeros(2, "i8"), np.zeros(2)), "an array of int64 cannot fill one of float64"),
         (lambda b, s: b.send(1, b.index) or b.Recv(ONE.copy(), b.index), "but has a message for recv from block 0"),
-        (reused_before_wait, "was changed before its Wait"),
-        (lambda b, s: reused_before_wait(b, s, waits=False), "was changed before its Wait"),
         (lambda b, s: [b.Irecv(ONE, source) for source in (0, 1)], "fill the same array"),
         (lambda b, s: b.Alltoall(np.zeros(3, "i8"), np.zeros(3)), "not 3 of int64 and 3 of float64"),
         (lambda b, s: b.Alltoall(np.zeros(4), np.zeros(4)), "3 equal parts"),
@@ -118,8 +109,9 @@ ONE = np.zeros(1)
     ],
 )
 def test_a_mistake_fails_with_its_cause(step, message):
-    with pytest.raises(JobError, match=message):
+    with pytest.raises(JobError, match=message) as failure:
         ebbtide.run(job_of(3, step))
+    assert re.search(message, str(failure.value.__cause__ or failure.value))  # a traceback quotes the line above
     with pytest.raises(JobError):
         run_scattered(lambda: job_of(3, step), seed=0, sizes=(3,))
     stage = Stage(job_of(3, step), 3)

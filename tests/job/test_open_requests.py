@@ -83,16 +83,24 @@ def test_a_row_is_sent_as_it_was_while_a_ghost_column_crosses_it(size):
     assert final(halo) == [[7, 1]] * 3
 
 
-def test_any_change_to_the_array_of_a_large_isend_fails_the_job():
-    def step(block, state):
-        u = np.zeros(1 << 15)
-        request = block.Isend(u, (block.index + 1) % 3)
-        u[12_345] = 1.0
-        block.Recv(np.zeros_like(u), (block.index - 1) % 3)
-        request.Wait()
-        return True
+@pytest.mark.parametrize("size", SIZES)
+@pytest.mark.parametrize("waits", [True, False])
+def test_an_isend_sends_its_array_as_it_was_at_the_call(size, waits):
+    def changed(block, left, right):
+        u, received, requests = np.zeros(size), np.ones((3, size)), []
+        for value in (0.0, 0.0, 5.0):
+            u[-1] = value
+            requests.append(block.Isend(u, right))
+        u += 1
+        block.Barrier()
+        for row in received:
+            block.Recv(row, left)
+        block.Barrier()
+        u -= 1
+        Request.Waitall(requests if waits else [])
+        return received.sum(axis=1).tolist()
 
-    fails_anywhere(step, "was changed before its Wait")
+    assert final(changed) == [[0, 0, 5]] * 3
 
 
 @pytest.mark.parametrize("second", ["Irecv", "Recv"])

@@ -230,9 +230,9 @@ class Fiber:
 
     def conclude(self) -> None:
         """Called when a hook has returned."""
-        if self.requests.by_address:
-            self.requests.conclude()
         self.enter()
+        if unfinished := len(self.requests.by_address):
+            raise JobError(f"it returned without a Wait for {unfinished} of the requests that Irecv gave it")
         if self.unread_sends:
             self.wait(self.unread_sends)
         for group in self.groups:

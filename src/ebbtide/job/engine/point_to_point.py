@@ -22,7 +22,7 @@ from ebbtide.job.engine.mailbox import (
     Pending,
     receive_into,
 )
-from ebbtide.job.engine.nonblocking import DeferredIrecv, ZeroCopyIsend
+from ebbtide.job.engine.nonblocking import DeferredIrecv, copy_to_send
 from ebbtide.job.values import stays_put
 
 if TYPE_CHECKING:
@@ -115,7 +115,7 @@ class PointToPoint(Group):
         fiber.leave()
         return receives[0].take() if receives else None
 
-    def _start_send(self, buf: Array, dest: Peer, tag: int, returns_early: bool = False, copy: bool = False) -> Request:
+    def _start_send(self, buf: Array, dest: Peer, tag: int, copy: bool = False) -> Request:
         fiber = self._fiber
         if type(dest) is int and type(tag) is int and 0 <= dest < self.count and 0 <= tag <= MAX_TAG:
             destination, key = self._members[dest], self._channel | tag << TAG_SHIFT | BYTES
@@ -134,12 +134,14 @@ class PointToPoint(Group):
         if buf.dtype not in PLAIN_KEYS or (buf.ndim > 1 and not buf.flags.c_contiguous):
             fiber.send_bytes(destination, key | LAYOUT, memoryview(msgspec.msgpack.encode(layout_of(buf))))
             buf = as_it_travels(buf)
-        data = bytes_of(buf.copy() if copy or not stays_put(buf) else buf)
+        data = bytes_of(buf)
+        if data and (copy or not stays_put(data)) and buf.flags.c_contiguous:  # or `bytes_of` has made a copy
+            data = copy_to_send(data)
         send = fiber.send_bytes(destination, key, data)
         if send is None:
             return SENT
         fiber.claim(buf)
-        return ZeroCopyIsend(send, data, dest) if returns_early else send
+        return send
 
     def _receive_key(self, source: Peer, tag: int) -> int | None:
         """The key of an array's message, but for its type. None if there is no such block."""
@@ -150,7 +152,7 @@ class PointToPoint(Group):
     def Isend(self, buf: Array, dest: Peer, tag: int = 0) -> Request:
         fiber = self._fiber
         fiber.enter()
-        request, shared = self._start_send(buf, dest, tag, True), fiber.shared
+        request, shared = self._start_send(buf, dest, tag, copy=True), fiber.shared
         if shared.outbox and not shared.ready:
             # The message must travel while this block computes, since the worker has no other block to run meanwhile.
             heappush(shared.ready, (fiber.calls, fiber.slot))
@@ -163,7 +165,7 @@ class PointToPoint(Group):
         fiber.enter()
         request = SENT
         if (key := self._receive_key(source, tag)) is not None:
-            fiber.requests.add_receive(request := DeferredIrecv(fiber, key, writable(buf)))
+            fiber.requests.add(request := DeferredIrecv(fiber, key, writable(buf)))
         fiber.leave()
         return request
 
