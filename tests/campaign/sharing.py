@@ -131,8 +131,8 @@ class CoreStorm(Storm):
             return
         with contextlib.suppress(ProcessLookupError):
             at = time.time()
-            # An agent leads its machine's process group.
-            if self._injector.kill(os.getpgid(task.pid) if fault == "kill_agent" else task.pid):
+            # An agent leads its machine's session.
+            if self._injector.kill(os.getsid(task.pid) if fault == "kill_agent" else task.pid):
                 self._injector.record(what, at, task.machine, jobs=[job], seat=task.seat)
 
     def _on_claims(self, draw: random.Random) -> None:
@@ -164,7 +164,7 @@ def _await_worker(state: str, tables: list[CoreTable], pids: set[int], draw: ran
 def _table_of(pid: int) -> CoreTable | None:
     """The table of the machine on which this worker runs."""
     with contextlib.suppress(OSError):  # the worker or its machine has ended
-        for file in Path(f"/proc/{os.getpgid(pid)}/fd").iterdir():
+        for file in Path(f"/proc/{os.getsid(pid)}/fd").iterdir():
             if "ebbtide-cores" in os.readlink(file):
                 return CoreTable(Cores(str(file), SLOTS, None), History("injector"))
     return None
