@@ -5,6 +5,7 @@ import contextlib
 import socket
 import time
 import types
+from unittest import mock
 
 import msgspec
 
@@ -12,6 +13,8 @@ from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import TaskOrder
 from ebbtide.runtime import mesh
+from ebbtide.runtime.actions import SendPayload
+from ebbtide.runtime.worker import bulk_channel
 from ebbtide.transport import link, sockets
 from ebbtide.transport.network import Network
 from tests.transport.conftest import authority, host  # noqa: F401
@@ -143,3 +146,16 @@ def test_a_peer_that_only_does_not_read_still_counts_as_answering():
             time.sleep(0.01)
             assert not sockets.is_unanswered(sender, 0.0)
         assert sockets.moved_bytes(sender) > 1 << 14
+
+
+@on_uvloop
+async def test_a_block_on_its_way_waits_for_a_worker_whose_kernel_keeps_the_gil(monkeypatch):
+    limits, place = [], peer.Place("127.0.0.1:1", "there")
+    for end in ("BulkListener", "BulkSender"):
+        monkeypatch.setattr(bulk_channel, end, lambda *_, stall_s, **__: limits.append(stall_s) or mock.Mock())
+    channel = bulk_channel.BulkChannel(mock.MagicMock(), mock.Mock(places={1: place}), print, print)
+    channel.send(SendPayload(1, peer.Prefetch(1, 0), [], bulk=True))
+    monkeypatch.setattr(channel, "send", print)
+    channel.on_port(1, 0)
+    channel.on_port(1, 2)
+    assert len(limits) == 2 and min(limits) > 10 * JobSpec("j", "", {}, 1, Limits(1, 1, 1), "fixed").stall_s
