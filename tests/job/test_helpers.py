@@ -88,6 +88,18 @@ def test_a_graph_wrongly_taken_for_symmetric_is_caught():
         multiply(matrix, 2, np.arange(4.0), symmetric=True)
 
 
+def test_a_pattern_that_is_not_symmetric_is_refused_at_any_iteration():
+    """A job that starts from another makes its first exchange at a later one."""
+    matrix, graph = scipy.sparse.csr_array(([1.0, 1.0], ([0, 3], [2, 1])), shape=(4, 4)), Graph(4, 2)
+
+    def exchange_later(block):
+        block.iteration = 7
+        return graph.exchange(block, graph.split(block, matrix[graph.region(block)]), np.ones(2))
+
+    with pytest.raises(JobError, match="not symmetric"):
+        each_block(2, exchange_later)
+
+
 def test_a_sweep_returns_results_in_the_order_of_its_cases():
     sweep = Sweep.product(4, a=[1, 2, 3], b=[10, 20])
     results = each_block(4, lambda block: sweep.gather(block, [case["a"] + case["b"] for case in sweep.share(block)]))

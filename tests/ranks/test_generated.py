@@ -14,7 +14,7 @@ HERE = Path(__file__).parent
 
 
 def differences(tmp_path, target, *params, preload=""):
-    words = [sys.executable, HERE / "moving.py", f"{HERE}/{target}", *map(json.dumps, params)]
+    words = [sys.executable, HERE / "moving.py", HERE / target, *map(json.dumps, params)]
     environment = {**os.environ, "PRELOAD": preload, "TMPDIR": str(tmp_path)}
     return list(json.loads(subprocess.check_output(words, env=environment)).values())
 
@@ -71,3 +71,21 @@ with engine.held[0].rank.entered():
 
 def test_a_block_that_leaves_closes_nothing_that_once_shares(tmp_path):
     in_process(tmp_path, LEAVES)
+
+
+DRAWS = """
+import os, ebbtide
+class Draws(ebbtide.Job):
+    blocks = 2
+    def __init__(self):
+        self.file = open(__file__)
+        links = {int(name): os.path.realpath(f"/dev/fd/{name}") for name in os.listdir("/dev/fd")}
+        self.number = max(number for number, link in links.items() if link == os.path.realpath(__file__))
+    def setup(self, block): return {"number": self.number}
+    def step(self, block, state): block.emit(self.number == state["number"])
+"""
+
+
+def test_a_drawn_number_is_no_descriptor_in_code_that_asks_for_none(tmp_path):
+    (tmp_path / "draws.py").write_text(DRAWS)
+    assert differences(tmp_path, f"{tmp_path}/draws.py:Draws", {}) == []

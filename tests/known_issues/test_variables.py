@@ -1,0 +1,49 @@
+"""Known issues with a block's variables."""
+
+import pytest
+
+from ebbtide.job.check import check
+from tests.ranks.test_generated import DRAWS, differences
+from tests.ranks.test_inheriting import go_on
+
+JOB = """
+import collections, numpy as np, ebbtide
+class Job(ebbtide.Job):
+    blocks = 2
+    def setup(self, block): return {{}}
+    def step(self, block, state):
+        {step}
+        return block.iteration == 5
+"""
+
+
+@pytest.mark.xfail(reason="a checkpoint of 0.3.0 has no trace of a variable that changed before it", strict=True)
+def test_a_variable_that_a_function_changed_before_an_old_checkpoint_is_missed(tmp_path):
+    source = """
+    class Job(Base):
+        def __init__(self): self.rate = np.ones(1)
+        def step(self, block, state):
+            if block.iteration == 0: np.add(self.rate, 1, out=self.rate)
+            state["u"] += self.rate
+    """
+    assert str(go_on(tmp_path, source, how="old")[0]).startswith(("4.0", "lost"))
+
+
+@pytest.mark.xfail(reason="`fileno` returns a plain int", strict=True)
+def test_a_drawn_number_is_no_descriptor_in_code_that_asks_for_one(tmp_path):
+    (tmp_path / "draws.py").write_text(f"{DRAWS}\ndef descriptor_of(file): return file.fileno()")
+    assert differences(tmp_path, f"{tmp_path}/draws.py:Draws", {}) == []
+
+
+@pytest.mark.xfail(reason="a library's object from `once` is shared, and is not checked for changes", strict=True)
+def test_a_change_to_a_librarys_object_from_once_is_the_blocks_own_or_is_refused(tmp_path):
+    step = "(seen := ebbtide.once(collections.deque)).append(1); block.emit(len(seen))"
+    (tmp_path / "job.py").write_text(JOB.format(step=step))
+    assert not any("emits" in found for found in differences(tmp_path, f"{tmp_path}/job.py:Job", {}))
+
+
+@pytest.mark.xfail(reason="both of its runs hold all blocks in one process", strict=True)
+def test_check_finds_a_count_that_the_blocks_keep_in_a_package_within_one_iteration(tmp_path):
+    count = "(seen := np.lib.__all__).append(0); block.Barrier(); block.emit(seen.count(0))"
+    (tmp_path / "job.py").write_text(JOB.format(step=f"{count}; block.Barrier(); seen.remove(0)"))
+    assert not check(f"{tmp_path}/job.py:Job").ok
