@@ -50,18 +50,41 @@ def seeds_from_clock(modules: Iterable[ModuleType]) -> bool:
 
 @lru_cache(maxsize=64)
 def _seeds_from_clock(files: tuple[str, ...]) -> bool:
-    flows: list[tuple[set[str], set[str]]] = []  # from some names to others
-    seeds: set[str] = set()
-    for node in (node for tree in filter(None, map(_tree, files)) for node in ast.walk(tree)):
-        if isinstance(node, ast.Call) and any(map(_SEEDERS.fullmatch, names_in(node.func))):
-            seeds.update(*map(names_in, (*node.args, *node.keywords)))
-        elif isinstance(node, ast.keyword):
-            flows.append((names_in(node.value), {node.arg or ""}))
-        elif isinstance(node, ast.Assign | ast.AnnAssign | ast.AugAssign | ast.NamedExpr) and node.value:
-            targets = node.targets if isinstance(node, ast.Assign) else [node.target]
-            flows.append((names_in(node.value), set().union(*map(names_in, targets)) - {"self"}))
-        elif isinstance(node, ast.FunctionDef):
-            flows += [(names_in(one), {node.name}) for one in ast.walk(node) if isinstance(one, ast.Return)]
-    while more := {name for sources, targets in flows if targets & seeds for name in sources} - seeds:
-        seeds |= more
-    return any(map(_CLOCKS.fullmatch, seeds))
+    nodes = [node for tree in filter(None, map(_tree, files)) for node in ast.walk(tree)]
+    flows = [flow for node in nodes for flow in _flows(node)]
+    calls = [node for node in nodes if _calls(node, _SEEDERS) and isinstance(node, ast.Call)]
+    sources: list[ast.AST] = [one for call in calls for one in (*call.args, *call.keywords)]
+    by_name: dict[str, list[ast.AST]] = {}
+    for value, name in flows:
+        by_name.setdefault(name, []).append(value)
+    for source in sources:  # which grows meanwhile
+        if any(_calls(node, _CLOCKS) for node in ast.walk(source)):
+            return True
+        sources += [value for name in names_in(source) for value in by_name.pop(name, ())]
+    return False
+
+
+def _last_name(node: ast.AST) -> str:
+    return getattr(node, "attr", None) or getattr(node, "id", "")
+
+
+def _calls(node: ast.AST, names: re.Pattern[str]) -> bool:
+    return isinstance(node, ast.Call) and bool(names.fullmatch(_last_name(node.func)))
+
+
+def _flows(node: ast.AST) -> list[tuple[ast.AST, str]]:
+    """Each value that the node gives a name to. What a function returns has the function's name."""
+    if isinstance(node, ast.keyword):
+        return [(node.value, node.arg or "")]
+    if isinstance(node, ast.FunctionDef):
+        return [(one, node.name) for one in ast.walk(node) if isinstance(one, ast.Return)]
+    if not isinstance(node, ast.Assign | ast.AnnAssign | ast.AugAssign | ast.NamedExpr) or not node.value:
+        return []
+    flows: list[tuple[ast.AST, str]] = []
+    for target in node.targets if isinstance(node, ast.Assign) else [node.target]:
+        targets = getattr(target, "elts", [target])
+        values = (
+            node.value.elts if isinstance(node.value, ast.Tuple) and len(targets) > 1 else [node.value] * len(targets)
+        )
+        flows += zip(values, map(_last_name, targets), strict=False)
+    return flows
