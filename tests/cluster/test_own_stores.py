@@ -1,6 +1,7 @@
 """A cluster whose stores are restored, unmounted, damaged or shared."""
 
 import contextlib
+import itertools
 import os
 import re
 import shutil
@@ -8,13 +9,17 @@ import sqlite3
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
+import ebbtide
 from ebbtide.client import ClientError
-from ebbtide.cluster import ClusterError, up
+from ebbtide.cluster import ClusterConfig, ClusterError, configure, up
+from ebbtide.store.servers.settings import MemberStatus
 from ebbtide.store.sqlite import TABLES
 from tests.conftest import eventually, run_command
+from tests.upgrade.jobs import Chain
 
 CHAIN = f"{Path(__file__).parents[1] / 'upgrade' / 'jobs.py'}:Chain"
 MANUAL = Path(__file__).parents[2] / "docs/deploying.md"
@@ -111,6 +116,37 @@ def test_stores_that_are_not_there_yet_are_waited_for(cluster, tmp_path):
     shutil.copytree(tmp_path / "checkpoints", cluster.directory / "checkpoints", dirs_exist_ok=True)
     assert eventually(lambda: digests(cluster), 90) == [job]
     eventually(lambda: not warnings(cluster))
+
+
+def test_a_job_whose_checkpoints_were_away_goes_on_from_them_when_they_are_back(cluster, client, tmp_path):
+    params = {"iterations": 1_000_000, "nap_s": 0.05}
+    job = client.submit(CHAIN, params, workers=1, policy="fixed").id
+    eventually(lambda: client.job(job).iteration > 250, 120)
+    client.suspend(job)
+    saved = eventually(lambda: (status := client.job(job)).state == "suspended" and status.saved)
+    (states,) = cluster.directory.glob("checkpoints/jobs/*/state")
+    shutil.move(states, tmp_path / "away")
+    client.resume(job)
+    eventually(lambda: (status := client.job(job)).state == "running" and 0 < status.iteration < saved)
+    shutil.copytree(tmp_path / "away", states, dirs_exist_ok=True)
+    eventually(lambda: any(f"iteration {saved} is back" in line.text for line in client.logs(job)))
+    eventually(lambda: client.job(job).iteration > saved)
+    iterations = client.cancel(job).saved
+    assert client.state(job, 1)["seen"] == ebbtide.run(Chain(iterations)).states[1]["seen"]
+
+
+def test_up_waits_for_as_long_as_a_store_member_makes_progress(tmp_path, monkeypatch):
+    cluster = configure(ClusterConfig(str(tmp_path), replicated=True))
+    statuses = [MemberStatus(progress == 5, "checking", progress=progress) for progress in range(1, 6)]
+    monkeypatch.setattr("ebbtide.cluster.cluster.READY_S", 1.0)
+    clock = itertools.count(step=0.3)
+    monkeypatch.setattr("ebbtide.cluster.cluster.time", SimpleNamespace(monotonic=clock.__next__, sleep=lambda _: None))
+    monkeypatch.setattr(cluster, "_standing", lambda _: statuses.pop(0))
+    cluster._await_ready(cluster.service("garage-0"), [])
+    monkeypatch.setattr(cluster, "_standing", lambda _: MemberStatus(False, "checking", progress=5, answers=True))
+    cluster._await_ready(cluster.service("garage-0"), [], answering_from=0)
+    with pytest.raises(ClusterError, match="was not ready"):
+        cluster._await_ready(cluster.service("garage-0"), [])
 
 
 def test_a_lost_checkpoint_store_can_be_replaced_and_lost_records_rebuilt_from_it(cluster):

@@ -1,5 +1,6 @@
 """Starts, finds and stops a whole deployment."""
 
+import math
 import socket
 import time
 import urllib.parse
@@ -34,7 +35,8 @@ from ebbtide.store.records import RecordsError
 from ebbtide.store.servers.settings import MemberStatus
 from ebbtide.transport.sockets import listen
 
-READY_S = 90.0
+READY_S = 90.0  # without progress
+CHECKING_S = 20.0  # how long `up` waits for a Garage node that answers already, and is still checking its disk
 POLL_S = 0.05
 PORT_TRIES = 3
 
@@ -119,11 +121,12 @@ class Cluster:
                 sqlite.check_folder(self.directory / RECORDS)
             except RecordsError as error:
                 raise ClusterError(str(error)) from None
+        began = time.monotonic()
         for service in services:
             service.start()
         for service in sorted(services, key=lambda service: service.kind == "controller"):
             report(f"waiting for {service.name}")
-            self._await_ready(service, services)
+            self._await_ready(service, services, answering_from=began + CHECKING_S)
         self._await_leader(services, report)
 
     def local_services(self) -> list[Service]:
@@ -155,13 +158,21 @@ class Cluster:
         health = self.health(controller)
         return health is not None and health.leading
 
-    def _await_ready(self, service: Service, watched: list[Service]) -> None:
+    def _await_ready(self, service: Service, watched: list[Service], answering_from: float = math.inf) -> None:
+        """From the time `answering_from`, it is enough for a store member to answer."""
         if service.kind == "controller":
             self._await(lambda: self.health(service) is not None, watched, service)
         elif service.kind == "cloud":
             self._await(lambda: _listens(service), watched, service)
         elif service.kind in ("etcd", "garage"):
-            self._await(lambda: self._standing(service).ready, watched, service)
+            status = MemberStatus(False, "")
+
+            def is_ready() -> bool:
+                nonlocal status
+                status = self._standing(service)
+                return status.ready or (status.answers and time.monotonic() >= answering_from)
+
+            self._await(is_ready, watched, service, lambda: status.progress)
 
     def _standing(self, store_member: Service) -> MemberStatus:
         from ebbtide.cluster.layout import plan_store_members
@@ -175,10 +186,18 @@ class Cluster:
         controllers = self.services("controller")
         self._await(lambda: any(map(self._leads, controllers)), watched, controllers[0])
 
-    def _await(self, ready: Callable[[], bool], watched: list[Service], subject: Service) -> None:
-        deadline = time.monotonic() + READY_S
+    def _await(
+        self,
+        ready: Callable[[], bool],
+        watched: list[Service],
+        subject: Service,
+        progress: Callable[[], int] = lambda: 0,
+    ) -> None:
+        deadline, furthest = time.monotonic() + READY_S, 0
         while True:
             done = ready()
+            if progress() > furthest:
+                deadline, furthest = time.monotonic() + READY_S, progress()
             for service in watched:
                 if not service.running:
                     raise ClusterError(f"{service.name} did not start: {service.last_log_line()}")

@@ -13,7 +13,7 @@ from ebbtide.control.core.store_reach import ProbeStore
 from ebbtide.store import markers
 from ebbtide.store.blobs import Blobs, BlobsError
 from ebbtide.store.bundle import delete_bundle
-from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.store.checkpoint import CheckpointStore, is_all_there
 from ebbtide.store.origin import origin_folder
 from ebbtide.store.redundancy import DamagedError, undoing_writes
 
@@ -36,6 +36,8 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
         case ProbeStore(job):
             blobs.put(key := f"jobs/{job}/probe-{secrets.token_hex(8)}", [b""])
             blobs.delete([key])
+        case requests.FindCheckpoint(_, ref):
+            return ref if is_all_there(blobs, ref) else None
         case requests.Measure(job):
             return requests.Usage(sum(blobs.sizes(f"jobs/{job}/").values()))
         case requests.ListUnneeded(job, None):

@@ -36,7 +36,7 @@ from ebbtide.job import values
 from ebbtide.job.output import Emitted
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.job.tiles import ReadBytes, bytes_reader
-from ebbtide.store.blobs import Blobs, BlobsError, Buffer, MissingBlobError, Objects, StoreFullError
+from ebbtide.store.blobs import COPY_SUFFIX, Blobs, BlobsError, Buffer, MissingBlobError, Objects, StoreFullError
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, Span, covering, in_background, put_chunked, with_parity
 from ebbtide.store.files import StoredFile, streams_of
 from ebbtide.store.redundancy import (
@@ -302,10 +302,14 @@ class CheckpointStore(CheckpointReader):
     def new_files_key(self, iteration: int, attempt: int) -> str:
         return f"{self._root}{_WRITTEN}/{_new_name(iteration, attempt)}"
 
-    def sweep_files(self, oldest: Manifest) -> None:
-        """Deletes earlier contents of files that the oldest kept checkpoint does not list. No later one lists them."""
+    def sweep_files(self, oldest: Manifest, own_only: bool = False) -> None:
+        """Deletes earlier contents of files that the oldest kept checkpoint does not list. No later one lists them.
+
+        With `own_only` it spares those of earlier attempts, which a checkpoint that was given up may list.
+        """
         listed, keys = streams_of(oldest.files), self._keys_in(_WRITTEN)
-        earlier = [key for key in keys if _name_of(key)[0] < oldest.iteration and _name_of(key)[1] <= oldest.term]
+        attempts = range(oldest.term if own_only else 0, oldest.term + 1)
+        earlier = [key for key in keys if _name_of(key)[0] < oldest.iteration and _name_of(key)[1] in attempts]
         self._delete([key for key in earlier if key.rpartition(".")[0] not in listed])
 
     def discard(self, iteration: int, attempt: int) -> None:
@@ -366,6 +370,25 @@ class CheckpointStore(CheckpointReader):
             return extents
         span = put_chunked(blobs, key, parts)
         return [msgspec.structs.replace(extent, span=span.part(extent.offset, extent.length)) for extent in extents]
+
+
+def is_all_there(blobs: Blobs, ref: CheckpointRef) -> bool:
+    """Whether the store has the checkpoint's pieces and files at their full lengths. It reads only the manifest."""
+    try:
+        manifest = CheckpointReader(blobs).manifest(ref)
+    except DamagedError:
+        return False
+    spans = [*filter(None, (one.span for one in manifest.extents)), *(s for file in manifest.files for s in file.spans)]
+    needed = [(extent.key, extent.offset + extent.length) for extent in manifest.extents if not extent.span]
+    needed += [chunk for span in spans for chunk in span.objects().items()]
+    sizes = {
+        key: size for folder in {_folder_of(key) for key, _ in needed} for key, size in blobs.sizes(folder).items()
+    }
+    return all(max(sizes.get(key, -1), sizes.get(key + COPY_SUFFIX, -1)) >= size for key, size in needed)
+
+
+def _folder_of(key: str) -> str:
+    return key.rpartition("/")[0] + "/"
 
 
 def output_key(job: str, iteration: int, attempt: int) -> str:

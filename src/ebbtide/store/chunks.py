@@ -58,6 +58,11 @@ class Span(Struct, frozen=True, array_like=True):
         first, end = offset // PAGE_BYTES - skipped, -(-(offset + length) // PAGE_BYTES) - skipped
         return Span(self.key, self.stream_bytes, offset, length, self.checksums[first * _SUM_BYTES : end * _SUM_BYTES])
 
+    def objects(self) -> dict[str, int]:
+        """The key and size of each chunk that holds a part of the span."""
+        chunks = range(self.offset // CHUNK_BYTES, -(-(self.offset + self.length) // CHUNK_BYTES))
+        return {f"{self.key}.{chunk}": min(CHUNK_BYTES, self.stream_bytes - chunk * CHUNK_BYTES) for chunk in chunks}
+
     def by_chunk(self) -> Iterator["Span"]:
         """Cuts the span wherever a new chunk begins."""
         start = 0

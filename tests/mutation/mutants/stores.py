@@ -15,7 +15,7 @@ MUTANTS = [
         "run-unchecked",
         "Pieces that are read in one request are each checked",
         SEEDS,
-        (CHECKPOINT, "intact = values.checksum([part]) == extent.checksum", "intact = len(part) == extent.length"),
+        (CHECKPOINT, "or values.checksum([part]) == extent.checksum", "or len(part) == extent.length"),
     ),
     mutant(
         "damage-retried",
@@ -43,7 +43,7 @@ MUTANTS = [
         "no-second-copy",
         "What cannot be recomputed is stored twice",
         CHECKPOINTS + "every_object_but_the_states_can_be_lost",
-        (CHECKPOINT, 'twice=kind != "state")', "twice=False)"),
+        (CHECKPOINT, "put_twice(blobs, key, parts)", "blobs.put(key, parts)"),
     ),
     mutant(
         "discard-final",

@@ -6,6 +6,7 @@
     lifecycle, job             a job's table of transitions, and the state machine that follows it
     tasks, sizing, backoff     a job's processes, its policy, and its restarts
     checkpoint_search          finds checkpoints that were stored while no controller was listening
+    given_up                   finds checkpoints that were missing, and have come back
     runtime                    the interface to the runtime that executes a job
     planning                   runs the allocator, and gives jobs what it grants
     machines, agents           the machine ledger, and each machine's orders

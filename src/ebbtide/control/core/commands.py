@@ -296,18 +296,20 @@ class Commands:
     def tear_down(self, now: float, key: str, save: bool = True, unsaved: Collection[str] = ()) -> list[str]:
         """Suspends every unfinished job, and then releases every machine. New work opens the pool again.
 
-        The jobs whose ids are in `unsaved` stop at once, as all do without `save`. Returns the jobs that it stops.
+        The jobs whose ids are in `unsaved` stop at once, as all do without `save`. Returns the jobs that it stops,
+        and that `resume --all` continues: not those that were stopping already for another cause.
         """
         core = self._core
 
         def carry_out(record: KeyRecord) -> None:
             self._check_backlog(CLUSTER)
             jobs = [job for job in core.active.values() if job.record.state != "suspended"]
-            record.answer = msgspec.msgpack.encode([job.id for job in jobs])
             with core.outbox.all_or_nothing():
                 for job in jobs:
                     job.stop(now, "shutdown", save and job.id not in unsaved)
                     core.follow_up(now, job)
+                ours = [job.id for job in jobs if job.record.stop_cause == "shutdown"]
+                record.answer = msgspec.msgpack.encode(ours)
                 core.machines.tear_down()
                 core.keys.add(key, record, CLUSTER)
                 core.outbox.defer(CLUSTER)  # a crash must not record the teardown as done while a job is still to stop

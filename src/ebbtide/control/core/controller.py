@@ -31,6 +31,7 @@ from ebbtide.control.core.accounts import Accounts
 from ebbtide.control.core.agents import Agents, LingeringTasks
 from ebbtide.control.core.archiver import Archiver
 from ebbtide.control.core.failure_detector import TICK_S, FailureDetector, Heartbeats
+from ebbtide.control.core.given_up import GivenUpSearch
 from ebbtide.control.core.job import Job, JobContext
 from ebbtide.control.core.job_log import JobLog
 from ebbtide.control.core.keys import Keys
@@ -122,6 +123,7 @@ class Controller:
         self._outages = Outages(self.active, ledger, speed)
         self._roll_calls = RollCalls(outbox, self.detector, tuning.roll_call_s)
         self.storage = Storage(outbox, self.jobs, self.active)
+        self._given_up = GivenUpSearch(outbox, self.active)
         self.archiver = Archiver(
             outbox, loaded, stem, self.jobs, self.storage, self._describe, self._load, self.jobs.pop
         )
@@ -186,6 +188,11 @@ class Controller:
                     self._store_reach.probed(now, error)
                 case Discard():
                     self.uploads.done(now, request, error)
+                case store_requests.FindCheckpoint():
+                    self._given_up.done(now)
+                    if isinstance(outcome, CheckpointRef) and (job := self.active.get(request.job)):
+                        job.found_again(now, outcome)
+                        self.follow_up(now, job)
                 case store_requests.Measure():
                     self.storage.done(now, outcome)
                 case store_requests.ListUnneeded() | store_requests.DeleteKeys():
@@ -263,6 +270,7 @@ class Controller:
             with self._changing(now, job):
                 job.tick(now)
         self._set_heartbeats()
+        self._given_up.tick(now)
         self._lingering.tick()
         self.uploads.tick(now)
         self._store_reach.tick(now)

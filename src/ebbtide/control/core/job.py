@@ -37,6 +37,7 @@ from ebbtide.store.blobs import means_full
 # What a job's own code can put in its record is bounded, so that the record always fits one write.
 _ERROR_CHARS = 16_000
 _REF_CHARS = 1000
+_MOST_RETURNS = 3  # a checkpoint that is all there may yet be damaged
 _LINKS_BYTES = 2000
 # A stop waits this many times `suspend_s` for a checkpoint that is being stored. A store that is a folder can hang
 # without an error, so the wait must still end.
@@ -151,7 +152,16 @@ class Job:
         """Whether readers may still ask for output or states that are later than this attempt's beginning."""
         record = self.record
         begins_at = record.restore.iteration if record.restore else 0
-        return record.set_aside is not None or max(record.kept_output, default=0) > begins_at
+        return bool(record.set_aside or record.missing) or max(record.kept_output, default=0) > begins_at
+
+    @property
+    def wanted_back(self) -> CheckpointRef | None:
+        """The checkpoint that was given up as missing, if the job could go on from it now and would gain by that."""
+        record = self.record
+        may_restart = self.has_tasks and self.broken is None and record.state in ("starting", "running", "recovering")
+        return (
+            record.missing if may_restart and record.missing and record.iteration < record.missing.iteration else None
+        )
 
     @property
     def resume_point(self) -> CheckpointRef | None:
@@ -422,6 +432,8 @@ class Job:
         record.checkpoints = [*(old for old in record.checkpoints if old.iteration < ref.iteration), ref][-2:]
         if record.set_aside and (ref.final or ref.iteration >= record.set_aside.iteration):
             record.set_aside = None
+        if record.missing and (ref.final or ref.iteration >= record.missing.iteration):
+            record.missing = None
         # After a damaged checkpoint or a lost variable, the job saves iterations again that it had saved before.
         again = record.saved is not None and ref.iteration < record.saved
         if record.saved is None or ref.iteration > record.saved:
@@ -481,6 +493,7 @@ class Job:
         record = self.record
         refs = filter(None, (record.set_aside, *record.checkpoints))
         record.set_aside, record.checkpoints = max(refs, key=lambda ref: ref.rank, default=None), []
+        record.missing = None
         self._outbox.note("set_aside", job=self.id)
 
     def fail(self, now: float, error: str) -> None:
@@ -593,6 +606,8 @@ class Job:
         cause = "; ".join([broken.cause, *list(losses.values())[:3]])
         if broken.damaged and record.restore in record.checkpoints:
             record.checkpoints.remove(record.restore)
+            if "missing" in broken.cause and record.returns < _MOST_RETURNS:
+                record.missing = record.missing or record.restore
             self._keep_output(record.restore.iteration, broken.output)
         elif broken.damaged and record.restore is not None and record.restore.is_origin:
             self.fail(now, f"its copy of the state of job {self.submitted.from_job} is damaged: {cause}")
@@ -612,6 +627,17 @@ class Job:
         else:
             self._next_attempt(now, Event.ROLL_BACK, cause)
             self._retry_at = now + backoff.delay_s(record, self.context.speed)
+
+    def found_again(self, now: float, ref: CheckpointRef) -> None:
+        """Goes forward to a checkpoint that was given up as missing, and is back in the store."""
+        if ref != self.wanted_back:
+            return
+        record, cause = self.record, f"the checkpoint of iteration {ref.iteration} is back in the store"
+        record.checkpoints, record.missing, record.returns = [ref], None, record.returns + 1
+        self._outbox.note("found_again", job=self.id, **structs.asdict(ref))
+        self.log.event(now, "adopt", cause)
+        self._next_attempt(now, Event.ROLL_BACK, cause)
+        self.context.request_pass()
 
     def search_done(self, now: float, search: Adopt, found: CheckpointRef | None, error: str | None) -> None:
         self.search.answered(now, search, error)

@@ -94,6 +94,8 @@ class JobRecord(Record):
     term: int = 1  # the number of the current attempt
     restore: CheckpointRef | None = None  # where this attempt begins
     checkpoints: list[CheckpointRef] = []  # the newest two that are not known to be damaged, oldest first
+    missing: CheckpointRef | None = None  # the newest one that was given up as missing, until the job passes it
+    returns: int = 0  # how often it has gone forward again to such a checkpoint
     kept_output: dict[int, bytes] = {}  # by iteration: the `output_links` of checkpoints that were given up as damaged
     lost_variable: str | None = None  # what a move or a restore has lost. From then on the job's blocks never move
     replays: int = 0  # how often it has gone back to its start for that reason

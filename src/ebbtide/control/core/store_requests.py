@@ -30,6 +30,13 @@ class Measure(StoreRequest, frozen=True):
     job: str
 
 
+class FindCheckpoint(StoreRequest, frozen=True):
+    """Outcome: `ref` if the store has every object that a restore of it needs, and otherwise None."""
+
+    job: str
+    ref: CheckpointRef
+
+
 class ListUnneeded(StoreRequest, frozen=True):
     """Lists an ended job's checkpoints before iteration `keep_from`, or all its objects if that is None.
 

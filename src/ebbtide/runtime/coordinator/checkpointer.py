@@ -101,16 +101,17 @@ class Checkpointer:
     def follow(self, directive: Directive) -> list[Sweep]:
         """Once the controller has recorded a checkpoint, older ones can be deleted."""
         self.interval_s = directive.save_every_s / self._speed
-        return [self._sweep(directive.keep_from)] if self.unrecorded.recorded(directive.saved) else []
+        return [self._sweep(directive)] if self.unrecorded.recorded(directive.saved) else []
 
-    def _sweep(self, keep_from: int) -> Sweep:
+    def _sweep(self, directive: Directive) -> Sweep:
         """Looks for contents of files to delete only if some may have been replaced, since that lists them all."""
+        keep_from = directive.keep_from
         self._kept = {iteration: manifest for iteration, manifest in self._kept.items() if iteration >= keep_from}
         if (oldest := self._kept.get(keep_from)) is None:
             return Sweep(keep_from)
         before, self._swept_streams = self._swept_streams, streams_of(oldest.files)
         replaced = bool(self._swept_streams) if before is None else not before <= self._swept_streams
-        return Sweep(keep_from, oldest if replaced else None)
+        return Sweep(keep_from, oldest if replaced else None, directive.keeps_output)
 
     def delayed(self, cause: str) -> None:
         self.trouble = cause
@@ -119,7 +120,7 @@ class Checkpointer:
         """Deletes what it may if the store is full. The controller then gives up the older checkpoint too."""
         if not means_full(self.trouble) or directive.keep_from == self._room_made_at:
             return []
-        self._room_made_at, sweep = directive.keep_from, self._sweep(directive.keep_from)
+        self._room_made_at, sweep = directive.keep_from, self._sweep(directive)
         return [sweep] if directive.keeps_output else [DiscardRolledBack(directive.restore), sweep]
 
     def inherit(self, base: Manifest | None, due_at: float, files_left: list[FilesLeft]) -> None:

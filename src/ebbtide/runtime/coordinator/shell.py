@@ -134,7 +134,7 @@ class CoordinatorShell(Shell):
                 self._history.note("sweep", keep_from=action.keep_from)
                 self._delete(lambda store: store.sweep(action.keep_from))
                 if oldest := action.oldest:
-                    self._delete(lambda store: store.sweep_files(oldest))
+                    self._delete(lambda store: store.sweep_files(oldest, action.own_files_only))
             case DiscardRolledBack():
                 self._delete(lambda store: store.discard_rolled_back(order.term, action.restored))
 

@@ -72,7 +72,7 @@ class Launcher(Generic[S]):
         self.data = folder / settings.data
         self.accept_loss = accept_loss
         self.status = MemberStatus(False, "starting")
-        self.failed_starts = 0
+        self.failed_starts = self.progress = 0
         self.programs = folder / settings.programs if settings.programs else None
         self._lock = self._lock_folder()
         self.certificates = write_certificates(folder, settings.identity)
@@ -105,7 +105,8 @@ class Launcher(Generic[S]):
 
     async def run(self) -> None:
         async def status() -> MemberStatus:
-            return msgspec.structs.replace(self.status, warning=await asyncio.to_thread(self.warning))
+            warning = await asyncio.to_thread(self.warning)
+            return msgspec.structs.replace(self.status, warning=warning, progress=self.progress)
 
         app = web.Application(client_max_size=1024)
         for name, answer in {"standing": status, **self.peer_routes()}.items():
@@ -159,8 +160,8 @@ class Launcher(Generic[S]):
             if not is_mount:
                 folder.rename(discarded)
 
-    def set_status(self, detail: str, *, ready: bool = False) -> None:
-        if (now := MemberStatus(ready, detail)) != self.status:
+    def set_status(self, detail: str, *, ready: bool = False, answers: bool = False) -> None:
+        if (now := MemberStatus(ready, detail, answers=answers)) != self.status:
             self.status = now
             log.info("%s: %s", self.settings.me.name, detail)
 

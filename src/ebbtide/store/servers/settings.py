@@ -80,3 +80,5 @@ class MemberStatus(Struct, frozen=True):
     ready: bool
     detail: str
     warning: str | None = None  # what the operator must fix, such as a full disk
+    progress: int = 0  # rises for as long as it is catching up
+    answers: bool = False  # it is not ready, but already gives right answers

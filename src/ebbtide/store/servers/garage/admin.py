@@ -45,6 +45,7 @@ class Worker(Struct, rename="camel"):
     name: str
     state: Any
     queue_length: int | None = None
+    progress: str | None = None
 
 
 class Bucket(Struct, rename="camel"):

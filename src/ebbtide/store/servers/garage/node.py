@@ -292,6 +292,7 @@ class GarageNode(Launcher[GarageSettings]):
         async with asyncio.TaskGroup() as group:
             group.create_task(self._keep_connected())
             group.create_task(self._keep_reports_fresh())
+            group.create_task(self._count_progress())
             await self._until(self._lay_out, "waiting for all three nodes, to learn or make the layout")
             if not self.accept_loss:
                 for peer in self.settings.others:
@@ -301,7 +302,7 @@ class GarageNode(Launcher[GarageSettings]):
                     )
                 self._report = NodeReport(self._report.incarnation, True)
             await self._until(self._make_bucket, "waiting for the bucket")
-            await self._until(self._fetch_blocks, "fetching the data that this disk lacks")
+            await self._until(self._fetch_blocks, "fetching any data that this disk lacks", answers=True)
             # So that once all three are ready, any one of them may fall silent.
             await asyncio.gather(*(self.ask(peer, "look", type(None), SILENT_S) for peer in self.settings.peers))
             (self.data / REFILLING).unlink(missing_ok=True)
@@ -315,15 +316,15 @@ class GarageNode(Launcher[GarageSettings]):
                         abandoned = {"bucketId": bucket.id, "olderThanSecs": ABANDONED_UPLOAD_S}
                         await self._admin.call("CleanupIncompleteUploads", abandoned)
 
-    async def _until(self, step: Callable[[], Awaitable[bool | None]], waiting: str) -> None:
-        self.set_status(waiting)
+    async def _until(self, step: Callable[[], Awaitable[bool | None]], waiting: str, answers: bool = False) -> None:
+        self.set_status(waiting, answers=answers)
         for attempt in itertools.count(1):
             try:
                 if await step():
                     return
             except (GarageError, LookupError, OSError) as error:
                 if attempt > 20:
-                    self.set_status(f"{waiting} ({error})")
+                    self.set_status(f"{waiting} ({error})", answers=answers)
             await asyncio.sleep(POLL_S if attempt < 100 else 1.0)
 
     async def _keep_connected(self) -> None:
@@ -349,6 +350,18 @@ class GarageNode(Launcher[GarageSettings]):
         while True:
             await asyncio.sleep(1.0)
             await self._refresh_reports()
+
+    async def _count_progress(self) -> None:
+        """A large store takes long to check. Only new states count, so work that goes round in circles does not."""
+        seen = set()
+        while not self.status.ready:
+            await asyncio.sleep(1.0)
+            with contextlib.suppress(GarageError):
+                for worker in await self._admin.workers():
+                    if worker.name.startswith("Block re") or worker.name.endswith((" sync", " Merkle")):
+                        state = worker.name, worker.queue_length, worker.progress
+                        self.progress += state not in seen
+                        seen.add(state)
 
     async def _lay_out(self) -> bool:
         """Whether the node has the cluster's layout. Node 0 creates it, but only if no node has one.

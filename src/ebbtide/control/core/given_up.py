@@ -1,0 +1,34 @@
+"""Looks for checkpoints that jobs gave up as missing, since the store may only have been incomplete for a while."""
+
+import math
+from collections.abc import Mapping
+
+from ebbtide.control.core.job import Job
+from ebbtide.control.core.outbox import Outbox
+from ebbtide.control.core.store_requests import FindCheckpoint
+
+EVERY_S = 2.0
+
+
+class GivenUpSearch:
+    """Asks the store about one job at a time. A job whose checkpoint is whole again goes on from that."""
+
+    def __init__(self, outbox: Outbox, active: Mapping[str, Job]) -> None:
+        self._outbox = outbox
+        self._active = active
+        self._asked_at: dict[str, float] = {}
+        self._next_at = -math.inf
+
+    def tick(self, now: float) -> None:
+        if now < self._next_at:
+            return
+        self._next_at = now + EVERY_S
+        wanted = {id: ref for id, job in self._active.items() if (ref := job.wanted_back)}
+        self._asked_at = {id: self._asked_at.get(id, -math.inf) for id in wanted}
+        if wanted:
+            id = min(wanted, key=self._asked_at.__getitem__)
+            self._asked_at[id], self._next_at = now, math.inf
+            self._outbox.request(FindCheckpoint(id, wanted[id]))
+
+    def done(self, now: float) -> None:
+        self._next_at = now + EVERY_S

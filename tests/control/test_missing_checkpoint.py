@@ -1,0 +1,53 @@
+"""A checkpoint that is missing for a while is given up, and taken up again once it is back."""
+
+import os
+
+from ebbtide.protocol.control import Broken
+from ebbtide.store.checkpoint import CheckpointStore, Draft, Piece, is_all_there
+from ebbtide.store.chunks import CHUNK_BYTES
+from tests.control.test_attempts import recovered
+from tests.sim.tasks import MemoryBlobs
+
+
+def test_a_checkpoint_is_all_there_only_with_a_whole_copy_of_every_piece():
+    blobs = MemoryBlobs()
+    pieces = [Piece("state", 0, memoryview(os.urandom(CHUNK_BYTES + 1))), Piece("constant", 0, memoryview(b"xy"))]
+    ref, _ = CheckpointStore(blobs, "j").commit(Draft(5, 1, pieces, [], None, b"", False))
+    whole = dict(blobs.objects)
+    assert is_all_there(blobs, ref)
+    for key in (key for key in whole if not key.endswith((".copy", ".p0"))):
+        blobs.objects = {name: data[:-1] if name in (key, f"{key}.copy") else data for name, data in whole.items()}
+        assert not is_all_there(blobs, ref)
+
+
+def test_a_job_goes_forward_to_it_under_any_leader_and_only_a_few_times(world, monkeypatch):
+    is_back = False
+    monkeypatch.setattr("ebbtide.control.store_io.is_all_there", lambda blobs, ref: is_back)
+    job = world.start()
+    world.until(lambda: world.status(job).saved == 30)
+
+    def find_missing():
+        term = world.status(job).term + 1
+        world.coordinator(job).broken = Broken("it is missing or cut short", damaged=True)
+        world.until(lambda: recovered(world, job, term))
+
+    world.coordinator(job).broken = Broken("it broke")
+    world.until(lambda: recovered(world, job, 2))
+    find_missing()
+    find_missing()
+    assert world.coordinator(job).directive.restore is None and world.coordinator(job).directive.keeps_output
+    world.take_over()
+    is_back = True
+    for _ in range(3):
+        world.until(lambda: (ref := world.core.jobs[job].record.restore) and ref.iteration == 30)
+        world.until(lambda: recovered(world, job, world.status(job).term))
+        is_back = False
+        find_missing()
+        is_back = True
+    assert world.core.jobs[job].record.missing is None
+
+
+def test_down_names_only_the_jobs_that_resume_all_will_continue(world):
+    stopping, running = world.start(), world.start()
+    world.commands.suspend(world.now, world.key(), stopping)
+    assert world.commands.tear_down(world.now, world.key()) == [running]
