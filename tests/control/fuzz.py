@@ -69,8 +69,7 @@ async def _bombard(address: str, requests: Requests, count: int) -> Counter[int 
         replies = await asyncio.gather(*(_send(address, request) for request in batch))
         for request, (status, body) in zip(batch, replies, strict=True):
             statuses[status] += 1
-            # aiohttp fails to encode its own refusal of this header, before any of the controller's code runs.
-            excused = b"Expect: \xff" in request or any(cause in body for cause in _TRUE_CAUSES)
+            excused = any(cause in body for cause in _TRUE_CAUSES)
             assert (status or 0) < 500 or excused, (request[:2000], status, body)
             requests.learn(body)
     return statuses

@@ -8,7 +8,8 @@ from unittest import mock
 import pytest
 from msgspec import structs
 
-from ebbtide.control.core import records
+from ebbtide.base.work import finish
+from ebbtide.control.core import records, views
 from ebbtide.control.core.outbox import Adopt
 from ebbtide.control.shell import leader
 from ebbtide.control.shell.clock import ClusterClock
@@ -126,3 +127,18 @@ async def test_an_idle_leader_records_its_clock_while_machines_are_billed(rig, m
     async with asyncio.timeout(60):
         while reading.call_count < 30:
             await asyncio.sleep(0.05)
+
+
+def test_a_machine_that_has_not_been_heard_since_an_outage_is_not_shown_as_sound(world):
+    world.start()
+    outage_ends_everything(world)
+    assert ["may be gone" in machine.reason for machine in finish(views.machines(world.core))] == [True]
+
+
+def test_a_broken_job_is_not_shown_as_running_while_the_store_is_away(world):
+    job = world.start()
+    world.blobs.down = True
+    world.kill_machine(world.tasks(job)[0].machine)
+    world.run(20)
+    status = world.status(job)
+    assert (status.state, status.workers) == ("recovering", 0) and "waits for the checkpoint store" in status.reason

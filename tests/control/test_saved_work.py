@@ -234,7 +234,8 @@ def test_an_attempt_outlasts_a_failing_search_but_not_for_ever(world: World) -> 
     run_past_a_checkpoint(world, job)
     world.blobs.down = True
     world.kill_machine(world.tasks(job)[0].machine)
-    assert checkpoint_search.PATIENCE_S < reach(world, job, "recovering", 90) < checkpoint_search.PATIENCE_S + 10
+    waited_s = world.until(lambda: world.status(job).term == 2, 90)
+    assert checkpoint_search.PATIENCE_S < waited_s < checkpoint_search.PATIENCE_S + 10
     assert len(searches(world)) > 20
 
 

@@ -167,3 +167,11 @@ async def test_the_api_uses_tls_unless_it_listens_on_loopback_alone(rig: Rig) ->
             await asyncio.sleep(0.02)
     with pytest.raises(aiohttp.ClientError):
         await rig.ask("GET", "/health", at=rig.settings[1])
+
+
+@pytest.mark.parametrize("path", [b"/v1/jobs", b"/nowhere"])
+async def test_an_odd_expect_header_is_a_malformed_request(rig, path):
+    reader, writer = await asyncio.open_connection(*rig.leader.api.rsplit(":", 1))
+    with contextlib.closing(writer):
+        writer.write(b"GET %s HTTP/1.1\r\nHost: here\r\nExpect: \xff\r\n\r\n" % path)
+        assert (await reader.readline()).split()[1] == b"400"

@@ -15,7 +15,7 @@ from ebbtide.client import RefusedError
 from ebbtide.client.errors import DamagedDataError
 from ebbtide.cluster import up
 from ebbtide.lab.audit import audit
-from tests.conftest import eventually, run_command
+from tests.conftest import eventually, found_under, run_command
 from tests.live.chain import answer
 
 CHAIN = f"{Path(__file__).with_name('chain.py')}:Chain"
@@ -77,7 +77,7 @@ def test_a_job_starts_from_another_and_outlives_its_files(start_cluster):
     extended = submit(client, source, iterations=15, factor=7)
     again = submit(client, source, iterations=10, words=words)
     told = submit(client, source, keep_iterating=False, iterations=15)
-    (folder,) = cluster.directory.glob(f"**/jobs/{source}.*")
+    (folder,) = found_under(cluster.directory, f"jobs/{source}.*")
     shutil.rmtree(folder)
     client.set_pool(max_machines=4)
     assert result(client, extended) == answer(*[31] * 10, *[7] * 5)
@@ -275,7 +275,7 @@ def test_down_names_a_job_that_could_not_save(start_cluster, tmp_path):
     with cluster.client() as client:
         job = submit(client, iterations=10_000, nap_s=0.01)
         eventually(lambda: client.job(job).iteration)
-    (folder,) = cluster.directory.glob(f"**/jobs/{job}.*")
+    (folder,) = found_under(cluster.directory, f"jobs/{job}.*")
     (folder / "state").touch()  # a file, where its checkpoints need a folder
     assert f"{job} ran out of time" in run_command("down", "-C", cluster.directory, cwd=tmp_path).stderr
 
@@ -302,7 +302,7 @@ def test_a_job_that_finishes_with_no_controller_is_adopted_whole(start_cluster):
         eventually(lambda: client.job(job).state == "running")
         (coordinator,) = (task for task in client.seats(job) if task.role == "coordinator")
         os.kill(cluster.leader().pid, signal.SIGKILL)
-        eventually(lambda: list(cluster.directory.glob(f"**/jobs/{job}.*/offers/1/{60:012d}-11-*")))
+        eventually(lambda: found_under(cluster.directory, f"jobs/{job}.*/offers/1/{60:012d}-11-*"))
         os.kill(coordinator.pid, signal.SIGKILL)
         cluster.restart(cluster.services("controller"))
         assert_right(client, job, 60)

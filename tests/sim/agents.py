@@ -34,7 +34,7 @@ class Worker(WorkerShell):
         self._deliver, self.on_message = self.on_message, self._on_message
 
     def _on_message(self, sender, message):
-        if type(message) is peer.Go or (type(message) is peer.Probe and message.serving):
+        if type(message) in (peer.Go, peer.Probe) and message.serving:
             self._lease_renewal.heard(self.kernel.now)
         self._deliver(sender, message)
 

@@ -146,6 +146,7 @@ class Directive(Struct, frozen=True, tag=True):
     claim: float | None = None  # the cores that the job is guaranteed; None if each worker keeps a whole core
     lag_s: float = 0.0  # policy seconds of the job's time that lie outside the iterations in its performance model
     loading: bool = False  # some task does not listen yet, because it waits for the checkpoint store
+    limit_s: float | None = None  # the `running_s` at which the job will reach its limit on time or cost
 
 
 class Change(Struct, frozen=True):

@@ -92,6 +92,7 @@ class Go(_Message, frozen=True):
     priority: Priority | None = None  # for shared cores; None if each worker keeps a whole core
     share: float = 1.0  # with `priority`: the job's claim, divided among its workers
     files: FilesToRestore | None = None  # with `restore`
+    serving: bool = True  # as in `Probe`
 
 
 class Proceed(_Message, frozen=True):

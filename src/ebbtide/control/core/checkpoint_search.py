@@ -25,6 +25,9 @@ class CheckpointSearch:
     def is_under_way(self) -> bool:
         return self._request is not None and not self._is_answered
 
+    def is_slow(self, now: float) -> bool:
+        return self.is_under_way and now - (self._give_up_at - PATIENCE_S) > 2 * RETRY_S
+
     def is_current(self, now: float) -> bool:
         """Whether the coordinator has just said that it has no checkpoint beyond those that it has reported."""
         return now < self._current_until

@@ -81,6 +81,7 @@ class BlockRuntime:
             claim=tasks.record.claim,
             lag_s=job.sizing.lag_s,
             loading=bool(job.loading),
+            limit_s=self._limit_s(),
         )
         return dict.fromkeys(coordinators, directive)
 
@@ -106,6 +107,18 @@ class BlockRuntime:
         """The coordinator in charge judges every loss but its own. A successor cannot take over without it."""
         tasks = self._job.tasks
         return None if tasks.by_number[tasks.record.in_charge].lost is None else Broken("the coordinator was lost")
+
+    def _limit_s(self) -> float | None:
+        """Lets the coordinator keep the job to its limits while no controller runs."""
+        job, limits, began_at = self._job, self._job.record.limits, self._job.record.term_began_at
+        at, left_s = job.tasks.record.metered_at, []
+        if limits.max_time_s is not None:
+            left_s.append(limits.max_time_s - job.tasks.run_seconds(at))
+        if limits.max_cost is not None:
+            spent = job.context.machine_minutes(at, job)
+            if (each_s := job.context.machine_minutes(at + 1, job) - spent) > 0:
+                left_s.append((limits.max_cost - spent) / each_s)
+        return at + min(left_s) - began_at if left_s and began_at is not None else None
 
     def _apply(self, now: float, report: JobReport) -> None:
         job = self._job

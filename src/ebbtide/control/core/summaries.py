@@ -14,7 +14,7 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
     is_replaying = record.state != "completed" and bool(record.lost_variable or record.set_aside)
     resumes_from = job.saved_iteration if job.resume_point and not is_replaying else None
     at_limit = job.is_stopped and job.limit_reached(now) is not None
-    return api.JobSummary(
+    summary = api.JobSummary(
         id=job.id,
         name=job.spec.name,
         state=record.state,
@@ -44,6 +44,10 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         claim=job.tasks.record.claim if job.has_tasks else None,
         how_to_resume=_how_to_resume(job.id, record.state, resumes_from, at_limit),
     )
+    if job.broken and job.search.is_slow(now) and record.state != "suspending":  # the rollback is not recorded yet
+        reason = f"attempt {record.term} has broken ({job.broken.cause:.300}), and waits for the checkpoint store"
+        return structs.replace(summary, state="recovering", workers=0, reason=reason)
+    return summary
 
 
 def archived_summary(job: api.JobSummary) -> api.JobSummary:

@@ -97,6 +97,7 @@ def machine(core: Controller, known: Machine) -> api.MachineView:
     jobs: Counter[str] = Counter()
     for order in core.agents.ordered(known.id):
         jobs[plain_id(order.job)] += order.role == "worker"
+    is_silent = known.state is State.UP and known.id not in core.ledger.reachable
     return api.MachineView(
         id=known.id,
         state=known.state.value,
@@ -106,7 +107,7 @@ def machine(core: Controller, known: Machine) -> api.MachineView:
         jobs=dict(jobs),
         launched_at=known.launched_at / core.setup.speed,
         draining=known.state is State.DRAINING,
-        reason=known.reason,
+        reason="its agent is silent, so it may be gone" if is_silent else known.reason,
         arithmetic=parts(known.arithmetic),
         claimed=sum(workers * core.jobs[job].tasks.share for job, workers in jobs.items()),
     )

@@ -6,7 +6,7 @@ never sees something that a crash of the controller could undo.
 
 import hmac
 import os
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 from aiohttp import web
@@ -24,6 +24,8 @@ from ebbtide.control.shell.routes import ROUTES, Route
 from ebbtide.control.shell.slicing import in_slices
 from ebbtide.protocol import api
 from ebbtide.web import routes as page
+
+_Handle = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
 
 
 def application(
@@ -88,6 +90,17 @@ def application(
     app.add_routes([web.get("/health", get_health), web.get("/metrics", get_metrics)])
     page.add_routes(app)
     return app
+
+
+def refusing_odd_expectations(handle: _Handle) -> _Handle:
+    """aiohttp answers an `Expect` header before any middleware runs, and fails on one that it cannot encode."""
+
+    async def checked(request: web.BaseRequest) -> web.StreamResponse:
+        if request.headers.get("Expect", "").lower() not in ("", "100-continue"):
+            return _problem(400, "the only Expect header that is understood is 100-continue")
+        return await handle(request)
+
+    return checked
 
 
 def _has_token(request: web.Request, token: str | None) -> bool:

@@ -21,7 +21,7 @@ from ebbtide.control.settings import Settings
 from ebbtide.control.shell.background import Resources
 from ebbtide.control.shell.clock import CloudClock
 from ebbtide.control.shell.health import Health
-from ebbtide.control.shell.http import application
+from ebbtide.control.shell.http import application, refusing_odd_expectations
 from ebbtide.control.shell.leader import LeaderTerm
 from ebbtide.control.shell.metrics import Timings
 from ebbtide.control.shell.ownership import Ownership
@@ -94,6 +94,7 @@ async def serve(
         stack.push_async_callback(runner.cleanup)
         tls = None if is_loopback(api_host) else server_context(identity)
         assert runner.server is not None
+        runner.server.request_handler = refusing_odd_expectations(runner.server.request_handler)
         stack.callback(Acceptor(listen(api_host, api_port), runner.server, tls).close)
         await cloud_clock.read()
         stack.callback(asyncio.create_task(cloud_clock.keep_reading()).cancel)

@@ -43,6 +43,8 @@ class Coordinator:
         self._task, self._attempt, self._stall_s = order.task, order.term, spec.stall_s
         self._directive: Directive | None = None
         self._created_at = self._directive_heard_at = now
+        self._is_past_limit = False  # on time or cost, with no controller there to suspend the job
+        self._owes_checkpoint = False  # of the work up to that limit
         self._out: list[CoordinatorAction] = []
 
         self.rounds = Rounds(now)
@@ -61,10 +63,10 @@ class Coordinator:
 
     @property
     def serving(self) -> bool:
-        """Whether the job is making progress. Only then may it keep its machines on with no controller."""
+        """Whether the job is making progress within its limits. If not, its machines need a controller to stay on."""
         if not self.live or self.rounds.current is None:
             return False
-        return not self._watchdog.overdue(self._meter.iteration_s)
+        return not self._is_past_limit and not self._watchdog.overdue(self._meter.iteration_s)
 
     def take_actions(self) -> list[CoordinatorAction]:
         actions = self._out[:]
@@ -178,6 +180,7 @@ class Coordinator:
     def tick(self, now: float) -> None:
         """Called every `HEARTBEAT_S`."""
         if self.live:
+            self._check_limit(now)
             self._check_progress(now)
         self._out += self.checkpointer.unrecorded.tick()
         heartbeat = self._reporter.tick(self._directive.report_every if self._directive else 1)
@@ -270,7 +273,8 @@ class Coordinator:
             save = self._order_checkpoint(now, iteration, old.members)
             self.rounds.open(iteration, Round(layout, disturbed=bool(epoch or save)))
         tasks = sorted({*old.members, *layout.members}) if epoch else old.members
-        go = peer.Go(iteration, layout.epoch.number, epoch, save, save_soon=self.checkpointer.near(now))
+        save_soon, serving = self.checkpointer.near(now), not self._is_past_limit
+        go = peer.Go(iteration, layout.epoch.number, epoch, save, save_soon=save_soon, serving=serving)
         self._out.append(Send(tasks, self._claim.with_priority(go, now, self._meter.model, len(layout.members))))
 
     def _order_checkpoint(self, now: float, iteration: int, members: list[int]) -> peer.SaveOrder | None:
@@ -279,8 +283,9 @@ class Coordinator:
         worker_bytes = self._meter.sizes.sum() / len(members)
         due = checkpointer.due(now, reconfig.resizing(iteration), worker_bytes, reconfig.lengthy)
         asked = directive is not None and directive.save_now and checkpointer.all_recorded
-        if not (directive and iteration > 0 and checkpointer.may_begin and (due or asked)):
+        if not (directive and iteration > 0 and checkpointer.may_begin and (due or asked or self._owes_checkpoint)):
             return None
+        self._owes_checkpoint = False
         leavers = [(task, at) for at, tasks in reconfig.unacknowledged.items() for task in tasks.difference(members)]
         return checkpointer.order(iteration, members, leavers=leavers)
 
@@ -355,6 +360,13 @@ class Coordinator:
             self._out.append(Send(layout.members, peer.SaveFinalStates(iteration, save)))
 
     # Failures, and what the controller is told.
+
+    def _check_limit(self, now: float) -> None:
+        limit_s = self._directive.limit_s if self._directive else None
+        controller_away = now - self._directive_heard_at > CONTROLLER_AWAY_S
+        is_past = controller_away and limit_s is not None and (self._reporter.running_s(now) or 0.0) >= limit_s
+        self._owes_checkpoint |= is_past and not self._is_past_limit
+        self._is_past_limit = is_past
 
     def _check_progress(self, now: float) -> None:
         current, iteration = self.rounds.current, self.rounds.iteration

@@ -80,14 +80,13 @@ class WorkerShell(Shell):
                 self._on_go(message)
             elif type(message) is peer.PaceUpload:
                 self._store_io.upload_rate.set_priority(message.priority)
-            elif type(message) is peer.Probe and message.serving:
+            if (type(message) is peer.Go or type(message) is peer.Probe) and message.serving:
                 self._lease_renewal.heard(time.perf_counter())
             self._core.on_message(sender, message)
         self._act()
 
     def _on_go(self, go: peer.Go) -> None:
         self._turns.prioritise(go.priority, go.share)
-        self._lease_renewal.heard(time.perf_counter())
         if go.new and (address := self._coordinators.get(go.new.coordinator)):
             self._context.coordinated_by(address, go.new.coordinator)
         if go.save or go.save_soon:
