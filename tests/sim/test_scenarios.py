@@ -5,6 +5,7 @@ What a seed means shifts with every change to the code, so each bug that a seed 
 
 import pytest
 
+from ebbtide.protocol.api import LimitsChange
 from tests.sim.world import World
 
 
@@ -158,6 +159,29 @@ def test_with_no_controller_every_machine_ends_within_two_minutes():
         world.faults.lose_every_controller(200)
         world.run(120)
         assert sorted(facts["why"] for facts in world.told("ended")) == ["powered off", "terminated"]
+        world.finish()
+
+
+@pytest.mark.parametrize("limit", ["time", "cost", "far off"])
+def test_with_no_controller_a_job_keeps_its_machines_only_until_its_limit(limit):
+    with World(0, slots=2, speed=1).running() as world:
+        job = start(world, 4, 6000)
+        changes = {
+            "time": LimitsChange(max_time_s=60),
+            "cost": LimitsChange(max_cost=2),
+            "far off": LimitsChange(max_cost=99),
+        }
+        world.client.ask("change_limits", job, changes[limit])
+        world.run(10)
+        world.faults.lose_every_controller(200)
+        world.run(125)
+        assert world.cloud.inventory.held == 2
+        world.run(30)
+        assert world.cloud.inventory.held == (2 if limit == "far off" else 0)
+        if limit != "far off":
+            world.until(lambda: record(world, job).state == "suspended", within_s=200)
+            assert record(world, job).stop_cause == "limit"
+        world.client.ask("cancel", job)
         world.finish()
 
 

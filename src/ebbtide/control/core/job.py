@@ -599,6 +599,10 @@ class Job:
         assert broken is not None
         if not self.search.may_end_attempt(now, record.term, self.resume_point):
             return
+        if not broken.damaged and (limit := self.limit_reached(now)):  # with no controller, that ends its machines
+            self.log.event(now, "limit", f"it has reached {limit}, and attempt {record.term} has ended: {broken.cause}")
+            self.stop(now, "limit", save=False)
+            return
         lost = sorted(self.tasks.lost().items(), key=lambda item: item[1].blame != "job")
         losses: dict[tuple[str, str | None], str] = {}  # one for each machine and cause
         for number, task in lost:
