@@ -1,0 +1,17 @@
+# A full disk left no controller
+
+Status: fixed
+
+**Found by** an independent tester (a model), and admitted in part.
+
+**Cause.** A stopping leader spent the reserve on logs. The reserve held no inodes. A standby had no room to copy a paused leader's
+database.
+
+**Fix.** Logs are [saved within a budget](l11-crash-cuts-a-log.md). The reserve has 32 empty files, and free space counts inodes. An
+empty database with a long tail is kept, and the copy overwrites it, so no other program can take that room meanwhile.
+
+**Cost.** `records/` takes the database's size once more.
+
+**Test.** The last two of `tests/store/test_full_disk.py`.
+
+**Left.** A second paused leader cannot be replaced while the disk stays full and the first still holds its file.

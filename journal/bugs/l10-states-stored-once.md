@@ -1,0 +1,16 @@
+# One damaged object lost a saved iteration, or a final state
+
+Status: fixed
+
+**Found by** an independent tester (a model). The manual admitted it.
+
+**Cause.** States were stored once, since an earlier checkpoint could recompute them.
+
+**Fix.** Every object of a checkpoint is stored twice, or in chunks with parity if it is over 8 MiB. The chunks are views of the
+state, so saving takes only the parity's memory more. A checkpoint's size counts both, so the store's reserve does.
+
+**Cost.** A worker's state takes twice its size up to 8 MiB, and an eighth more from 64 MiB on.
+
+**Test.** `tests/data/test_one_damaged_object.py`.
+
+**Left.** What earlier releases saved stays as it is, until the job saves again.

@@ -1,0 +1,16 @@
+# An unmounted store passed for a new one
+
+Status: fixed
+
+**Found by** an independent tester (a model). Jobs that were confirmed meanwhile vanished when the volume came back.
+
+**Cause.** A leader made a database in any empty `records/`. Garage's launcher founded a store on any three empty disks.
+
+**Fix.** The first database is made with the cluster, and an empty folder is refused by name. Garage remembers outside its disk that
+it has served, and waits if two disks are empty. Another cluster's records, and an etcd that has lost everything, are refused too.
+`serve NAME --accept-loss` now also works for a controller. See [store marks](../store-marks.md).
+
+**Test.** `tests/cluster/test_own_stores.py`, `test_volumes_that_are_mounted_late_are_waited_for_and_a_loss_can_be_accepted`, and
+`test_a_cluster_that_was_configured_and_never_started_gets_its_records`.
+
+**Left.** An emptied etcd is believed if its launchers' folders are new as well, and the checkpoint store is down at that moment.

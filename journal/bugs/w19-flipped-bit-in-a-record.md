@@ -1,0 +1,20 @@
+# One flipped bit in a record changed a job's parameters
+
+Status: fixed
+
+**Found by** an independent tester (a model), in one etcd member's file. A job of 200 iterations completed with 201.
+
+**Cause.** Records had no checksum, a leader read one member, and a missing record read as its defaults.
+
+**Fix.** Each value has a checksum over its key and contents, and every step rewrites the XOR of them all. A leader reads further
+copies until it has a whole one, and mends the rest. SQLite keeps a second table, and a malformed file is salvaged from both. An etcd
+member whose keys differ from both others' is rebuilt. If every copy of a record is bad, a plot or log is dropped, a job is set aside
+by name, and anything else stops the controllers from leading.
+
+**Cost.** SQLite writes every record twice, and a takeover checks the file. Each etcd member hashes its keys every 10 minutes.
+
+**Test.** `tests/store/test_record_checks.py`, `test_a_flipped_bit_in_one_members_file_changes_no_record`, and
+`test_a_job_whose_record_is_lost_is_set_aside_by_name_and_the_others_go_on`.
+
+**What failed.** etcd's own hash of its keys cannot be reached through the gateway of 3.4. SQLite's first page still has no copy;
+its loss is named.

@@ -1,0 +1,15 @@
+# Clusters that shared a folder took each other's jobs
+
+Status: fixed
+
+**Found by** independent testers (models): with two clusters on one folder, and with a new cluster after `down --erase`.
+
+**Cause.** A job's prefix came from its submission id alone, and a rebuild of the catalogue took every job in the store.
+
+**Fix.** The prefix has the job's random incarnation. An archived job names its deployment, and a rebuild takes only its own.
+`--erase` names the folder or bucket that it leaves. See [store marks](../store-marks.md).
+
+**Test.** `test_clusters_that_share_a_folder_or_follow_an_erased_one_keep_their_own_jobs`, and
+`test_a_rebuild_takes_only_the_deployments_own_jobs`.
+
+**Left.** Jobs that 0.4.0 or earlier archived name no owner. An upgraded cluster that loses its catalogue takes all of those.
