@@ -51,7 +51,7 @@ def _call(folder, how, *arguments):
         copy = shutil.copytree(folder, f"{temporary}/code")
         os.mkdir(f"{temporary}/tmp")
         environment = os.environ | ENVIRONMENT | {"TMPDIR": f"{temporary}/tmp"}
-        command = [sys.executable, __file__, how, *map(str, arguments)]
+        command = [sys.executable, "-X", "faulthandler", __file__, how, *map(str, arguments)]
         done = subprocess.run(command, cwd=copy, env=environment, capture_output=True, text=True)
     assert not done.returncode, f"status {done.returncode}: {done.stderr}"
     return json.loads(done.stdout.splitlines()[-1])
@@ -112,6 +112,10 @@ def _run():
     return [ebbtide.run(job).result for _ in range(2)]
 
 
+def _causes(error):
+    return [error, *_causes(error.__cause__)] if error else []
+
+
 def _moved(file, number, inherits):
     import gc
 
@@ -120,6 +124,7 @@ def _moved(file, number, inherits):
     from ebbtide.job.loading.program import Program
     from ebbtide.job.local import perform
     from ebbtide.job.mpi_guard import refuse_mpi
+    from ebbtide.job.ranks.losses import LostError
     from ebbtide.job.ranks.rank import ProgramRanks
 
     def leave(index):
@@ -151,7 +156,7 @@ def _moved(file, number, inherits):
             gc.collect()
         saved = {index: leave(index) for index in blocks}
     except JobError as error:
-        return f"{'lost' if error.lost else 'failed'}: {error}"
+        return f"{'lost' if any(type(one) is LostError for one in _causes(error)) else 'failed'}: {error}"
     Path(file).write_bytes(pickle.dumps(saved))
     return [state for state, _ in saved.values()]
 

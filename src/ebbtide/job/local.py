@@ -111,7 +111,9 @@ def run(job: Job, max_iterations: int | None = None) -> Outcome:
     with _ONE_AT_A_TIME, threadpool_limits(1), interruptible(), refusing_mpi():
         refuse_earlier_calls(job)
         with cloned_ranks(job) as ranks, closing(Engine(ranks, time.perf_counter)) as engine:
-            return _run(engine, max_iterations)
+            outcome = _run(engine, max_iterations)
+            engine.held.clear()  # so that the blocks are freed now, each in its own context
+            return outcome
 
 
 def _run(engine: Engine, max_iterations: int | None) -> Outcome:

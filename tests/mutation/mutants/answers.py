@@ -89,13 +89,13 @@ MUTANTS = [
         "statics-left",
         "The static variables of a job's own library move with each block",
         MOVED + "[StaticVariables]",
-        (RANK, 'self._native.restore(settings["native"])', "pass"),
+        (RANK, 'self._native.restore(settings["native"], inherits)', "pass"),
     ),
     mutant(
         "address-moved",
         "A static variable that has come to hold an address stops the job",
         LIKE_A_RANK + "check_finds_what_cannot_travel[AllocatesOnFirstUse]",
-        ("job/ranks/native.py", "if addresses := _addresses(words):", "if addresses := []:"),
+        ("job/ranks/native_variables.py", "for at in heap.addresses(patch[1]):", "for at in []:"),
     ),
     mutant(
         "files-left-open",

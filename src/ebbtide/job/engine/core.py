@@ -27,7 +27,7 @@ from ebbtide.job.engine.rendezvous import RendezvousMessage
 from ebbtide.job.frozen import thawed
 from ebbtide.job.output import ArrayPart, Emitted
 from ebbtide.job.process.position import BLOCK, tracker
-from ebbtide.job.ranks import constants, losses
+from ebbtide.job.ranks import c_settings, constants, losses
 from ebbtide.job.ranks.rank import Rank, Ranks
 from ebbtide.job.spec import Variables
 from ebbtide.job.values import Parts, dump_state, dumps
@@ -216,6 +216,7 @@ class Engine:
             fiber.block, fiber.context, fiber.greenlet.gr_context = block, rank.context, rank.contextvars
             if rank.context:
                 rank.context.enter()
+                c_settings.set_float_mode(rank.context.float_mode)
         block.constant, block.cache, block.iteration = held.own_constant, held.cache, self.iteration
         if self.stage is Stage.SETUP:
             returned = rank.job.setup(block)
@@ -225,6 +226,8 @@ class Engine:
         if rank.lost and (used := list(filter(losses.was_used, rank.lost))):  # the job has caught the error
             raise losses.LostError(losses.explanation_of(used[0]))
         held.cache = block.cache
+        if rank.context:
+            rank.context.float_mode = c_settings.float_mode()
         fiber.conclude()
         if self.stage is Stage.STEP:
             if returned is None or returned is False or not _vote(returned):

@@ -12,7 +12,12 @@ it. A block that moves is built again on its new worker, and its saved variables
     temporary   the block's temporary folder
     background  waits for the job's threads and pools; `writers` flushes its files, and `hdf5_flags` mends their copies
     rewriting   what happens to the files that a build writes again
-    native      the static variables of the job's own compiled libraries
+    c_settings  the time zone, the locale, the umask and the floating-point mode
+    native      the static variables of the job's own compiled libraries; `library_loads` finds them, `elf` reads them
+    allocations the C memory that those lead to; `heap` knows `malloc`, and `frees` keeps freed memory from misleading
+    native_variables, patches  save and restore both; `c_copies` copies them for `ebbtide.run`
+    fortran     GNU Fortran's generators and units
+    finalizers  frees a block in its own context
     objects     sorts Python objects by how they can be saved; `resources` deals with files, pools and the like
     inventory   notes what a build has made; `saving` and `restoring` carry the variables from one build to another
     snapshot    proves that the variables have not changed since they were last saved

@@ -14,7 +14,7 @@ import os
 import pickle
 import signal
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import closing, contextmanager
 from pathlib import Path
 from types import CellType, CodeType, FunctionType, MethodType, ModuleType
@@ -23,11 +23,14 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job.api import Job, JobError
-from ebbtide.job.loading.user_code import is_own_installation, is_users_file
+from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks import (
+    c_copies,
     construction,
     effects,
+    finalizers,
     frames,
+    heap,
     inventory,
     memos,
     native,
@@ -40,6 +43,7 @@ from ebbtide.job.ranks import (
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.keys import Key
 from ebbtide.job.ranks.objects import Kind
+from ebbtide.job.ranks.patches import apply as apply_patch
 from ebbtide.job.ranks.rank import Rank, Ranks, adapt_libraries
 from ebbtide.job.ranks.reimport import Reimport
 
@@ -124,6 +128,8 @@ class _Copier(pickle.Pickler):
         self._names: set[str] = set()
         self._sets: dict[int, Any] = {}
         self._frames: dict[int, Any] = {}
+        self._texts: set[str] = set()  # that could be names
+        self.addresses: set[int] = set()  # that the job holds, as ints or in ctypes pointers
         self.reimport = Reimport(self.own)
         self.dump((job, extras))
         copied: set[tuple[ModuleType, str]] = set()
@@ -143,17 +149,34 @@ class _Copier(pickle.Pickler):
         for name, code in self.reimport.code.items():
             self.modules.setdefault(name, sys.modules[name])
             self._names |= _names_in(code)
+        if not self._names.isdisjoint(("getattr", "globals", "vars")):  # it may pick anything by name
+            spaces = [vars(one) for one in self.modules.values()]
+            self._names |= self._texts | {
+                name for space in spaces for name, one in space.items() if self._is_own_code(one) and name[:2] != "__"
+            }
         return [
             (one, name) for one in (*self.modules.values(), builtins) for name in sorted(self._names & vars(one).keys())
         ]
 
-    def copy(self, context: Context) -> tuple[Job, Any]:
-        """The job and the extras. The context is given its modules and builtins."""
+    def _is_own_code(self, obj: Any) -> bool:
+        function = getattr(obj, "py_func", obj) if resources.is_kernel(obj) else obj
+        return type(function) is FunctionType and function.__module__ in self.own and function.__module__ != "__main__"
+
+    def buffers(self) -> dict[int, Any]:
+        """The objects with memory of their own that each copy has anew, by their places in the pickle's memo."""
+        return {at: one for at, one in self.memo.copy().values() if c_copies.owns_memory(one)}
+
+    def shared_buffers(self) -> list[Any]:
+        roots = [objects.root_of(one) if isinstance(one, np.ndarray) else one for one in self._originals]
+        return [one for one in roots if c_copies.owns_memory(one)]
+
+    def copy(self, context: Context, addresses: Mapping[int, int]) -> tuple[Job, Any, dict[int, Any]]:
+        """The job, the extras, and the memo. The context is given its modules and builtins."""
         originals = self._originals
 
         class Loader(pickle.Unpickler):
             def persistent_load(self, place: int) -> Any:
-                return originals[place]
+                return originals[place] if place >= 0 else addresses.get(-place, -place)
 
         loader = Loader(io.BytesIO(self._file.getvalue()))
         job, extras = loader.load()
@@ -165,7 +188,7 @@ class _Copier(pickle.Pickler):
             sets.reorder(*order)
         frames.link(loaded[2])
         context.modules = loaded[0]
-        return job, extras
+        return job, extras, loader.memo.copy()
 
     def persistent_id(self, obj: Any) -> int | None:
         cls = type(obj)
@@ -173,6 +196,13 @@ class _Copier(pickle.Pickler):
             self._sets[id(obj)] = obj
         elif frames.is_frame(cls):
             self._frames[id(obj)] = obj
+        if cls is str and obj.isidentifier() and obj[:2] != "__":
+            self._texts.add(obj)
+        if cls is int and obj >= heap.LEAST_HIGH and heap.is_address(obj):
+            self.addresses.add(obj)
+            return -obj  # type: ignore[no-any-return]
+        if c_copies.is_pointer(obj) or resources.typed_address(obj):
+            return None
         if cls in inventory.SCALARS or cls in (tuple, list, dict) or cls in _WRAPPERS or cls is MethodType:
             return None
         if cls is not _Original and not self._is_shared(obj):
@@ -222,8 +252,10 @@ class _Copier(pickle.Pickler):
             return _new, (cls, *(getattr(obj, name) for name in _WRAPPERS[cls]))
         if cls is _LRU_CACHE:
             return _new_memo, (obj.__wrapped__, obj.cache_parameters())
-        if cls.__name__ == "CPUDispatcher":
+        if cls.__name__ == "CPUDispatcher" or resources.typed_address(obj):
             return resources.recipe(obj)
+        if c_copies.is_pointer(obj):
+            return c_copies.new_pointer, (cls, int.from_bytes(bytes(obj), sys.byteorder))
         if cls is ModuleType:
             self.modules[obj.__name__] = obj
             return _new_module, (_Original(obj),)
@@ -283,20 +315,15 @@ class ClonedRanks(Ranks):
         fields = {name: vars(caller)[name] for name in ("signals", "loggers", "handlers", "stdout", "stderr")}
         self.copier = copier = _Copier(job, (fields, self._record and self._record.arguments, patches))
         caller.modules |= {name: module for name, module in copier.own.items() if module.__name__ in copier.modules}
-        folders = {
-            Path(file).resolve().parent for one in copier.modules.values() if (file := vars(one).get("__file__"))
-        }
-        native.find_libraries(
-            lambda path: (
-                is_own_installation(path)
-                or (native.could_be_own(path) and (path in copier.libraries or Path(path).parent in folders))
-            )
-        )
+        c_copies.find_libraries(copier.modules.values(), copier.libraries)
         for module in sys.modules.copy().values():
             if objects.is_compiled(module) and native.could_be_own(str(module.__file__)):
                 native.watch_module(module, afresh=True)
         caller.capture()
-        self._images = {name: image for name, image in caller.images.items() if name not in unseeded}
+        left_out = {*unseeded, *(library.name for library in native.libraries())}
+        self._images = {name: image for name, image in caller.images.items() if name not in left_out}
+        self._later_in_c = self._record.effects.c_memory.later_changes() if self._record else None
+        self._c_memory = c_copies.CallersMemory(copier.addresses, copier.buffers(), copier.shared_buffers())
         self._per_rank: set[str] | None = self._attributes_that_vary(checksums)
 
     def build(self, index: int, again: bool) -> Rank:
@@ -305,8 +332,12 @@ class ClonedRanks(Ranks):
     def _copy(self, index: int, quiet: bool = False) -> tuple[Rank, dict[Any, Any]]:
         """Also returns what the constructor has changed outside the job, if it has been run again."""
         context = Context(self._caller, effects.is_users, index, self.blocks)
-        job, (fields, arguments, patches) = self.copier.copy(context)
-        vars(context).update(fields, images=dict(self._images))
+        undoes_c = self._record and self._per_rank is not None and self._later_in_c is not None
+        addresses, images_for = self._c_memory.copy(
+            self._record.effects.c_memory if self._record and undoes_c else None
+        )
+        job, (fields, arguments, patches), memo = self.copier.copy(context, addresses)
+        vars(context).update(fields, images=self._images | images_for(memo))
         rank = Rank(job, index, self.blocks, context)
         swapped = list(map(id, effects.SWAPPED))
         patches = [
@@ -326,6 +357,8 @@ class ClonedRanks(Ranks):
                 context.install_builtins()
             if self._per_rank is not None:
                 self._construct(rank, arguments)
+            for library, patch in (self._later_in_c or {}).items() if undoes_c else ():
+                library.write(library.split(apply_patch(patch, library.image()) or b""))
             for obj, _, _, later in patches:
                 effects.write(obj, {} if context.asked_rank and id(obj) in swapped else later)
             return rank, {at: [*map(effects.read(one[0]).get, one[2])] for at, one in enumerate(patches) if quiet}
@@ -342,8 +375,9 @@ class ClonedRanks(Ranks):
                 if os.getpid() != pid:  # a child that the constructor has forked must not go on with the run
                     os._exit(error.code if isinstance(error, SystemExit) and isinstance(error.code, int) else 1)
                 raise JobError.caused_by(error, f"block {rank.block.index} failed in the constructor") from error
-        for name in attributes.keys() - (self._per_rank or set()):
-            del attributes[name]
+        unused = {name: attributes.pop(name) for name in attributes.keys() - (self._per_rank or set())}
+        finalizers.never_finalize([copied[name] for name in copied.keys() & attributes.keys()])
+        vars(rank)["unused"] = unused  # their finalizers might undo what the constructor has set up
         attributes |= copied | attributes
 
     def _attributes_that_vary(self, now: dict[str, bytes]) -> set[str] | None:

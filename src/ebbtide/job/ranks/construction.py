@@ -48,7 +48,7 @@ def recorded(constructor: Callable[..., None]) -> Callable[..., None]:
         from ebbtide.job.ranks.effects import Effects  # it imports NumPy, which `ebbtide` itself does without
 
         effects = Effects(job, (args, kwargs))
-        with unrecorded():  # the constructors of its base classes
+        with unrecorded(), effects.c_memory.watching():  # the constructors of its base classes
             constructor(job, *args, **kwargs)
         effects.conclude()
         _records[id(job)] = Record((args, kwargs), checksums_of(job, vars(job)), effects)

@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job.loading.user_code import is_users_file
-from ebbtide.job.ranks import inventory, objects, sharing
+from ebbtide.job.ranks import c_copies, inventory, objects, sharing
 from ebbtide.job.ranks.objects import Fingerprint, Kind
 
 Entries = dict[Any, Any]  # as in `objects.entries`. In a difference, `Absent` stands for an entry that is absent
@@ -92,7 +92,8 @@ class Effects:
     """What one run of a constructor has changed. Make it just before that run, and call `conclude` just after."""
 
     def __init__(self, job: Any, arguments: Any) -> None:
-        reached = _reach([type(job), arguments], own_modules(job))
+        reached = _reach([type(job), arguments], modules := own_modules(job))
+        self.c_memory = c_copies.ConstructorsEffects(modules.values(), (obj for obj, _ in reached))
         self._before = reached + [(one, read(one)) for one in (*SWAPPED, *_handler_lists())]
         self._iterators = []  # such as `itertools.count`. They cannot be wound back, so a copy takes their place
         for _, entries in reached:
@@ -107,6 +108,7 @@ class Effects:
                 entries[label] = first
         before = {id(obj): (obj, old) for obj, old in [*((one, {}) for one in _handler_lists()), *self._before]}
         self._changes = [(obj, old, new) for obj, old in before.values() if difference(old, new := read(obj))]
+        self.c_memory.conclude()
         del self._before, self._iterators
 
     def patches(self) -> list[tuple[Any, Entries, Entries]]:

@@ -12,9 +12,8 @@ import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, nullcontext
-from functools import cache, lru_cache, partial
-from importlib.machinery import ExtensionFileLoader, SourceFileLoader
-from pathlib import Path
+from functools import cache, lru_cache
+from importlib.machinery import SourceFileLoader
 from types import ModuleType
 from typing import Any
 
@@ -27,8 +26,14 @@ from ebbtide.job.loading.program import Program, lies_in
 from ebbtide.job.loading.user_code import is_own_installation, is_users_file
 from ebbtide.job.ranks import (
     background,
+    c_settings,
     construction,
+    finalizers,
+    fortran,
+    frees,
+    heap,
     late_imports,
+    library_loads,
     losses,
     memos,
     native,
@@ -44,6 +49,7 @@ from ebbtide.job.ranks import (
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.inheriting import InheritingRestorer
 from ebbtide.job.ranks.inventory import CACHE, CONSTANT, Inventory, Item, checksum_of
+from ebbtide.job.ranks.native_variables import NativeVariables
 from ebbtide.job.ranks.restoring import Restorer, TrustingRestorer
 from ebbtide.job.ranks.saving import Saver
 from ebbtide.job.ranks.settings import Settings
@@ -63,6 +69,9 @@ class Rank:
     This base class never leaves its process, and so saves nothing. With no context, it shares its job object.
     """
 
+    context: Context | None = None
+    _is_entered = False
+
     def __init__(self, job: Job, index: int, count: int, context: Context | None = None) -> None:
         self.job, self.context = job, context
         self.block = LiveBlock(None, index, count)  # type: ignore[arg-type]  # the job may keep it, as `self.comm`
@@ -73,14 +82,25 @@ class Rank:
 
     @contextmanager
     def entered(self) -> Iterator[None]:
-        former = process.current if self.context else None
+        if not (context := self.context):
+            yield
+            return
+        former, outer_mode, is_nested = process.current, c_settings.float_mode(), self._is_entered
         try:
-            if self.context:
-                self.context.enter()
+            context.enter()
+            if not is_nested:
+                c_settings.set_float_mode(context.float_mode)
+            self._is_entered = True
             yield
         finally:
-            if former:
-                former.enter()
+            context.float_mode, self._is_entered = c_settings.float_mode(), is_nested
+            if not is_nested:
+                c_settings.set_float_mode(outer_mode)
+            former.enter()
+
+    def __del__(self) -> None:
+        if self.context:
+            finalizers.drop(self.context, vars(self))
 
     def make_constant(self) -> Any:
         with self.entered():
@@ -103,7 +123,9 @@ class Rank:
 
     def make_cache(self, constant: Any) -> Any:
         with self.entered():
-            return self.contextvars.run(self.job.cache, IsolatedBlock(self.block.index, self.block.count, constant))
+            block = IsolatedBlock(self.block.index, self.block.count, constant)
+            self._cache = self.contextvars.run(self.job.cache, block)  # kept, to be freed with the rest
+            return self._cache
 
     def save(self, state: Any, cache: Any) -> Parts:
         """The block's variables. Large arrays are views, good only until the block next runs."""
@@ -144,9 +166,10 @@ class MovableRank(Rank):
         context = self.context = Context(ranks.first_context, ranks.owns, index, ranks.blocks)
         self.rewrites = rewriting.Rewrites(ranks.folder)
         self.again, self._ranks = again, ranks
-        context.temporary = temporary.new_folder()
+        temporary.give_folder(context)
         self._built = Inventory(context.modules, str(ranks.program.folder), context.temporary)
         self._saved_files: list[str] = []
+        self._freed: list[int] = []  # by its libraries during the build
         self._resources: list[Any] = []
         self._last_save = LastSave(self._built)
         self._lacks_variables = False  # it once went on without them, which is right only if they never change
@@ -200,10 +223,13 @@ class MovableRank(Rank):
         @contextmanager
         def while_current() -> Iterator[None]:
             before = resources.open_descriptors()
-            with resources.reproducible_memory(), self.rewrites.in_force() if self.again else nullcontext():
+            rewrites = self.rewrites.in_force() if self.again else nullcontext()
+            with resources.reproducible_memory(), frees.held_in(self._freed), rewrites:
                 yield
             self._built.descriptors |= resources.open_descriptors() - before
 
+        if native.has_libraries():
+            heap.Heap().clear_free_memory()
         self.context.set_while_current(while_current)
         try:
             with self.entered():
@@ -241,9 +267,10 @@ class MovableRank(Rank):
         late_imports.listen(context, self._list_import)
         with self.entered():
             context.capture()
-            arrays = {array.ctypes.data for array in built.arrays()}
-            self._native = native.NativeVariables(context, built.pointers, arrays)
-            built.native_spans = getattr(self._native, "spans", dict)
+            arrays = [heap.span_of(array) for array in built.arrays() if array.flags.owndata]
+            self._native = NativeVariables(context, built.pointers, arrays, self._freed)
+            built.native_spans = self._native.spans
+            self._first_c_settings = c_settings.read()
             self._first_environ, self._first_generators = context.environ, self._generators()
             self._settings = self.contextvars.run(Settings)
             self._late_modules: list[str] = []
@@ -260,8 +287,8 @@ class MovableRank(Rank):
         return items
 
     def _generators(self) -> dict[str, list[bytes]]:
-        libraries = {library.name for library in native.libraries()}
-        return {name: image for name, image in self.context.images.items() if name not in libraries}
+        images = self.context.images.items()
+        return {name: image for name, image in images if not isinstance(process.regions.get(name), native.Library)}
 
     def save(self, state: Any, cache: Any) -> Parts:
         context = self.context
@@ -296,6 +323,8 @@ class MovableRank(Rank):
                 os.fsdecode(key): context.environ.get(key) and os.fsdecode(context.environ[key])
                 for key in {key for key, _ in self._first_environ.items() ^ context.environ.items()}
             },
+            "c": dict(sorted(c_settings.read().items() - self._first_c_settings.items())),
+            "float_mode": c_settings.float_mode(),
             "signals": context.signals,
             "directory": context.directory,
             "native": self._native.save(),
@@ -326,7 +355,7 @@ class MovableRank(Rank):
             self._ranks.warn(f"{losses.explain_loss(loss)}. {_WILL_START_AGAIN} uses it after that")
         for patch in settings["native"].values():
             if isinstance(patch, str):
-                self._ranks.warn(f"the job will stop at its next move or restore: {patch}")
+                self._ranks.warn(f"{patch}. {_WILL_START_AGAIN} moves")
         return parts, saver.is_self_contained
 
     def restore(self, data: memoryview, state: Any, cache: Any, inherits: Variables | None) -> tuple[Any, Any]:
@@ -359,14 +388,18 @@ class MovableRank(Rank):
                 process.start_swapping(name)
             for key, value in settings["environ"].items():
                 os.environ.pop(key, None) if value is None else os.environ.update({key: os.fsdecode(value)})
+            if changed := settings.get("c"):
+                process.must_swap = True
+                c_settings.change(c_settings.read(), changed)
             if not inherits:
+                c_settings.set_float_mode(settings.get("float_mode", c_settings.float_mode()))
                 if settings["directory"] != context.directory and os.path.isdir(settings["directory"]):
                     os.chdir(settings["directory"])
                 for number, handler in settings["signals"].items():
                     signal.signal(number, handler)
             self.contextvars.run(self._settings.restore, settings["python"])
             try:
-                self._native.restore(settings["native"])
+                self._native.restore(settings["native"], inherits)
             except (JobError, losses.LostError) as error:
                 cause = None if inherits else losses.LostError(str(error))
                 raise JobError(f"block {self.block.index} could not be restored: {error}") from cause
@@ -408,6 +441,7 @@ class MovableRank(Rank):
             for resource in (*self._resources, *self.context.own_handlers(self._ranks.first_context)):
                 if id(resource) not in objects.shared:  # the blocks that stay may still use it
                     resources.close(resource)
+            fortran.units_of(self.context).close()
         temporary.remove(self._saved_files)
 
 
@@ -439,6 +473,8 @@ class ProgramRanks(Ranks):
             return spare
         if spare:
             spare.close()
+        spare = None
+        finalizers.free_dropped()
         if self.left_bytes > _COLLECT_BYTES:  # a module and its functions refer to each other
             self.left_bytes = 0
             gc.collect()
@@ -490,29 +526,7 @@ def adapt_libraries() -> None:
     late_imports.install()
     SourceFileLoader.source_to_code = _compiling_once(SourceFileLoader.source_to_code)  # type: ignore[method-assign]
     after_import("numba", sharing.adapt_numba)
-    for name, opener in (("ctypes", "_dlopen"), ("_cffi_backend", "load_library")):
-        after_import(name, partial(_note_libraries_of, opener))
-    ExtensionFileLoader.exec_module = _noting_library(  # type: ignore[method-assign]
-        ExtensionFileLoader.exec_module, lambda loader, _: loader.path
-    )
-
-
-def _note_libraries_of(opener: str, module: ModuleType) -> None:
-    vars(module)[opener] = _noting_library(vars(module)[opener], lambda name, *_: isinstance(name, str | Path) and name)
-
-
-def _noting_library(load: Callable[..., Any], path_of: Callable[..., Any]) -> Callable[..., Any]:
-    """A library is noticed before the job has called it, so that every block starts from the same static variables."""
-
-    def load_and_note(*args: Any) -> Any:
-        loaded, path = load(*args), os.fspath(path_of(*args) or "")
-        if process.current.index >= 0 and "/" in path and native.could_be_own(path := os.path.realpath(path)):
-            native.find_libraries(path.__eq__, just_loaded=True)
-            if isinstance(args[-1], ModuleType):
-                native.watch_module(args[-1])
-        return loaded
-
-    return load_and_note
+    library_loads.watch()
 
 
 def _compiling_once(compile_source: Callable[..., Any]) -> Callable[..., Any]:

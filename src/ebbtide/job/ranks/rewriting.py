@@ -24,6 +24,7 @@ _COMPRESSED = (".gz", ".bz2", ".xz")  # such a stream cannot be written over, bu
 _WRITES = os.O_WRONLY | os.O_RDWR
 _real_open, _real_os_open = open, os.open
 _current = threading.local()
+_folder: list[str] = []  # of the job's files, once that is known
 _shipped: dict[str, tuple[int, ...]] = {}
 
 
@@ -34,10 +35,20 @@ def _version(path: str | Path) -> tuple[int, ...]:
 def note_shipped(folder: str) -> None:
     """A file that is still as it was shipped holds nothing that the job has written."""
     _shipped.clear()
+    _folder[:] = [folder]
     for parent, _, names in os.walk(folder):
         for path in (os.path.join(parent, name) for name in names):
             with suppress(OSError):  # a link to nothing
                 _shipped[path] = _version(path)
+
+
+def shipped_name(path: str) -> str | None:
+    return os.path.relpath(path, _folder[0]) if path in _shipped else None
+
+
+def is_new(path: str) -> bool:
+    """Whether the job has made the file while it ran in this process."""
+    return path not in _shipped and (is_temporary(path) or path.startswith(tuple(_folder)))
 
 
 def current() -> "Rewrites | None":

@@ -1,5 +1,6 @@
 """Gives each block a temporary folder within the worker's. What has changed in it since the build travels."""
 
+import ctypes
 import os
 import posix
 import secrets
@@ -12,12 +13,13 @@ from pathlib import Path
 from typing import Any
 
 from ebbtide.job.ranks import writers
-from ebbtide.job.ranks.context import process
+from ebbtide.job.ranks.context import FOLDER_SUFFIX_BYTES, Context, process
 
 # A mode, contents and a time; or where a symbolic link points; or None for what has been removed. The contents are
 # None if they are the build's, and a path for a hard link. Formats 1 and 2 had no time.
 Entry = tuple[Any, ...] | str | None
 
+_libc = ctypes.CDLL(None)
 _workers_folder = tempfile._gettempdir  # type: ignore[attr-defined]
 
 
@@ -28,24 +30,39 @@ def is_temporary(path: str) -> bool:
 
 @cache
 def _redirect() -> None:
-    """`tempfile` and `os.environ` name the current block's folder in place of the worker's, at no cost to a switch."""
+    """`tempfile` and `os.environ` name the current block's folder in place of the worker's, at no cost to a switch.
+
+    For compiled code and child programs, C's environment gets a string whose end a switch writes over.
+    """
 
     def for_block(value: str) -> str:
         return process.current.temporary if value and value == process.current.temporary.rpartition("/")[0] else value
 
     vars(tempfile)["_gettempdir"] = lambda: for_block(_workers_folder())
     vars(os.environ)["decodevalue"] = lambda value: for_block(os.fsdecode(value))
+    start, put = os.fsencode(f"TMPDIR={_workers_folder()}"), os.putenv
+    variable = ctypes.create_string_buffer(start, len(start) + FOLDER_SUFFIX_BYTES + 1)
+    process.folder_suffix = memoryview(variable).cast("B")[len(start) : -1]
+
+    def putenv(name: Any, value: Any) -> None:
+        put(name, value)
+        if os.fsencode(name) + b"=" + os.fsencode(value) == start:
+            _libc.putenv(variable)
+
+    vars(os)["putenv"] = putenv
+    if os.environb[b"TMPDIR"] == os.fsencode(_workers_folder()):
+        _libc.putenv(variable)
 
 
-def new_folder() -> str:
-    """Empty in a process that has no supervisor to remove it."""
+def give_folder(context: Context) -> None:
+    """It gets none in a process that has no supervisor to remove it."""
     if "TMPDIR" not in os.environ:
-        return ""
+        return
     _redirect()
-    folder = f"{_workers_folder()}/{secrets.token_urlsafe(6)}"
+    context.folder_suffix = f"/{secrets.token_urlsafe(FOLDER_SUFFIX_BYTES)}".encode()[:FOLDER_SUFFIX_BYTES]
+    context.temporary = folder = _workers_folder() + context.folder_suffix.decode()
     with suppress(PermissionError):  # a warm-up may not make it, and `os.mkdir` would count as a write of the job's
         posix.mkdir(folder)
-    return folder
 
 
 def read(folder: str) -> dict[str, Entry]:

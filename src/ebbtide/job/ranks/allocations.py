@@ -1,0 +1,353 @@
+"""The C memory that a block's static variables and handles lead to: how it is found, copied, saved and restored.
+
+Any word that points into an allocation is taken for a pointer. Some are only what an earlier owner left in memory that
+the library has not written. So an allocation is saved with the pointers that lead to it, and is restored only where the
+new build has the same pointers, at the same offsets, to an allocation of the same size.
+"""
+
+import ctypes
+import mmap
+import os
+from bisect import bisect_right
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from ebbtide.job.api import JobError
+from ebbtide.job.ranks import heap, patches
+from ebbtide.job.ranks.heap import Heap, Span, libc, view, word_at, words_of
+from ebbtide.job.ranks.losses import LostError
+
+Root = tuple[str, str, int]  # a library, its variable and a byte in that; or "", the path of a handle, and 0
+Saved = dict[str, Any]
+
+_SMALL_BYTES = 1032  # glibc reuses allocations up to this size without clearing them, even in a build
+_SPARE_BYTES = 96  # and may hand out this much more in one process than in another
+_ALIGNMENT = 64
+_PYTHONS_OWN_BYTES = 512  # Python takes only larger objects from `malloc`
+
+libc.ftell.argtypes, libc.ftell.restype = [ctypes.c_size_t], ctypes.c_long
+libc.fseek.argtypes = ctypes.c_size_t, ctypes.c_long, ctypes.c_int
+libc.fflush.argtypes = libc.fileno.argtypes = [ctypes.c_size_t]
+
+
+class Pointer(NamedTuple):
+    holder: int  # an allocation, or `~n` for the nth root
+    word: int  # within the holder
+    target: int
+    offset: int  # within the target
+    is_doubtful: int  # it lies in the last two words of an allocation, which `malloc` may have added uncleared
+
+
+def describe(root: Root) -> str:
+    library, variable, _ = root
+    if not library:
+        return variable
+    return f"{f'the static variable {variable}' if variable else 'a static variable'} of {os.path.basename(library)}"
+
+
+class Allocations:
+    """What some roots led to when it was made, with the contents that it had then."""
+
+    def __init__(self, roots: Mapping[Root, int], others: Iterable[Span] = (), deep: bool = True) -> None:
+        """Nothing is followed into `others`, which is memory that Python's objects own."""
+        self.roots, self.values = list(roots), list(roots.values())
+        self.starts: list[int] = []
+        self.first: list[bytes] = []  # empty for a C `FILE`
+        self.pointers: list[Pointer] = []  # the first that has each target is the one by which it was found
+        self.unknown: list[Root] = []  # that point to memory from `mmap`, whose size nothing tells
+        self._found_by: list[Pointer] = []
+        if roots:
+            self._follow(sorted(others), deep)
+        self._positions = {at: libc.ftell(self.starts[at]) for at, first in enumerate(self.first) if not first}
+
+    def _follow(self, others: list[Span], deep: bool) -> None:
+        memory, numbers = Heap(), dict[int, int]()
+        reaches = np.maximum.accumulate([end for _, end in others] or [0]).tolist()
+        sure = deque((~at, 0, value, False) for at, value in enumerate(self.values))
+        doubtful: deque[tuple[int, int, int, bool]] = deque()
+        while sure or doubtful:
+            holder, word, address, is_doubtful = (sure or doubtful).popleft()
+            if (
+                address not in numbers
+                and (at := bisect_right(others, (address, heap.END)))
+                and address <= reaches[at - 1]
+            ):
+                continue
+            if address in numbers:
+                start = address
+            elif not (found := self._resolve(memory, holder, word, address)):
+                if holder < 0 and address % mmap.PAGESIZE == 0 and memory.is_anonymous(address):
+                    self.unknown.append(self.roots[~holder])
+                continue
+            else:
+                start, size = found
+            if is_new := start not in numbers:
+                is_file = heap.is_file(start, size)
+                if (is_file and (is_doubtful or address != start)) or _is_pythons(memory, start, size, address):
+                    continue
+                if is_doubtful and (address % 8 or address - start > size // 2):
+                    continue
+                if (at := bisect_right(others, (start + size - 8, 0))) and start < reaches[at - 1]:
+                    continue
+                number = numbers[start] = len(self.starts)
+                self.starts.append(start)
+                self.first.append(contents := b"" if is_file else view(start, size).tobytes())
+                for place, value in _candidates(contents) if deep else ():
+                    is_last = place >= size // 8 - 2
+                    (doubtful if is_last else sure).append((number, place, value, is_last))
+            self.pointers.append(pointer := Pointer(holder, word, numbers[start], address - start, is_doubtful))
+            self._found_by += [pointer] * is_new
+
+    def _resolve(self, memory: Heap, holder: int, word: int, address: int) -> tuple[int, int] | None:
+        """One address ends an allocation and is a word before the next, where an array that counts from 1 points."""
+        found = memory.allocation(address)
+        if address % 16 == 8 and (not found or address == sum(found)):
+            near = self._near(holder, word)
+            if not (found and any(found[0] <= one < address for one in near)):
+                following = memory.allocation(address + 8)
+                return following if following and following[0] == address + 8 else None
+        return found
+
+    def _near(self, holder: int, word: int) -> list[int]:
+        """The words beside a pointer, where a pointer to an end has that to the beginning."""
+        if holder >= 0:
+            return memoryview(self.first[holder]).cast("Q")[max(word - 3, 0) : word + 2].tolist()
+        library, variable, _ = self.roots[~holder]
+        near = range(max(~holder - 3, 0), min(~holder + 2, len(self.roots)))
+        is_end = any(part in variable.lower() for part in ("end", "last", "limit", "top", "stop"))
+        return [self.values[at] for at in near if is_end or self.roots[at][:2] == (library, variable)]
+
+    def spans(self) -> Iterator[tuple[tuple[Any, ...], Span]]:
+        """Each allocation, under the root and the words that lead to it."""
+        paths: list[tuple[Any, ...]] = []
+        for (holder, word, *_), start, first in zip(self._found_by, self.starts, self.first, strict=True):
+            paths.append(self.roots[~holder] if holder < 0 else (*paths[holder][:3], hash((*paths[holder][3:], word))))
+            yield paths[-1], (start, start + len(first))
+
+    def _root_of(self, number: int) -> Root:
+        while number >= 0:
+            number = self._found_by[number].holder
+        return self.roots[~number]
+
+    def is_unchanged(self) -> bool:
+        return all(
+            view(start, len(first)).tobytes() == first for start, first in zip(self.starts, self.first, strict=True)
+        )
+
+    def copy(self) -> "Copy":
+        return Copy(self)
+
+    def save(self, value_of: Callable[[Root], int | None]) -> Saved | None:
+        """None if nothing has changed. `value_of` gives what a root holds now, if that is known."""
+        changed, olds, news, losses, files, end = [], [], [], {}, {}, libc.sbrk(0)
+        for number, (start, first) in enumerate(zip(self.starts, self.first, strict=True)):
+            if start + len(first) < end and word_at(start - 8) & -8 == len(first) + 8:
+                size = len(first) if word_at(start + len(first)) & 1 else None
+            else:
+                size = heap.size_at(start)
+            if not size or (size != len(first) and not self._is_pointed_to(number, value_of)):
+                continue  # it has been freed
+            if not first:
+                if heap.is_file(start, size):
+                    files[number] = _position_of(start, self._positions[number])
+            elif size > len(first):
+                losses[number] = f"{self._name(number)} has grown since the block was built. {patches.ADVICE}"
+            elif (now := view(start, size).tobytes()) != first[:size] or (size <= _SMALL_BYTES and bytes(8) in now):
+                changed.append(number), olds.append(first), news.append(now + first[size:])  # type: ignore[func-returns-value]
+        now_words, bounds = words_of(b"".join(news)), np.cumsum([0, *map(len, olds)]) // 8
+        patch = patches.between(words_of(b"".join(olds)), now_words)
+        for place in patches.places_of(patch)[heap.addresses(patch[1])]:
+            number = changed[np.searchsorted(bounds, place, "right") - 1]
+            losses.setdefault(number, patches.holds_address(self._name(number)))
+        files = {number: position for number, position in files.items() if position is not None}
+        if not (len(patch[1]) or losses or files):
+            return None
+        # A word that was written with the zero that it happened to hold may hold something else in another build.
+        zeros = (now_words == 0) & np.repeat(np.diff(bounds) <= _SMALL_BYTES // 8, np.diff(bounds))
+        count = max((*changed, *losses, *files)) + 1
+        pointers = np.array([one for one in self.pointers if one.holder < count and one.target < count], np.int64)
+        return {
+            "roots": {int(holder): self.roots[~holder] for holder in pointers[pointers[:, 0] < 0, 0]},
+            "pointers": pointers,
+            "sizes": np.array([len(first) for first in self.first[:count]], np.int64),
+            "changed": np.array(changed, np.int64),
+            "patch": patch,
+            "zeros": np.packbits(zeros),
+            "losses": losses,
+            "files": files,
+        }
+
+    def _name(self, number: int) -> str:
+        return f"the memory behind {describe(self._root_of(number))}"
+
+    def _is_pointed_to(self, number: int, value_of: Callable[[Root], int | None]) -> bool:
+        holder, word, _, offset, _ = self._found_by[number]
+        if holder < 0:
+            return value_of(self.roots[~holder]) in (None, self.starts[number] + offset)
+        place = self.starts[holder] + 8 * word
+        return heap.is_address(place) and word_at(place) == self.starts[number] + offset
+
+    def restore(self, saved: Saved, roots: Mapping[int, Root], inherits: str | None) -> None:
+        """`roots` has the saved roots that are to be followed, by the names that they have here."""
+        numbers, sizes = self._match(saved, roots, inherits), saved["sizes"].tolist()
+        for number, loss in saved["losses"].items():
+            if number in numbers:
+                raise LostError(loss)
+        changes, zeros, at = patches.Changes(saved["patch"]), np.unpackbits(saved["zeros"]).astype(bool), 0
+        for number in saved["changed"].tolist():
+            start, at = at, at + sizes[number]
+            if (here := numbers.get(number)) is not None:
+                memory = view(self.starts[here], len(self.first[here]))
+                if len(memory) < sizes[number] and changes.fill(start + len(memory), at):
+                    raise LostError(f"{self._name(here)} has grown since the block was built. {patches.ADVICE}")
+                changes.write(start, at, memory, self._name(here) if inherits and inherits != "saved" else "")
+                if not inherits and sizes[number] <= _SMALL_BYTES:
+                    length = min(len(memory), sizes[number]) // 8
+                    words_of(memory)[:length][zeros[start // 8 :][:length]] = 0
+        for number, position in saved["files"].items():
+            if (here := numbers.get(number)) is not None:
+                _set_position(self.starts[here], position, describe(self._root_of(here)), inherits)
+
+    def _match(self, saved: Saved, roots: Mapping[int, Root], inherits: str | None) -> dict[int, int]:
+        """For each saved allocation that this build has too, its number here."""
+        pointers = {(one.holder, one.word): one for one in self.pointers}
+        holders = {root: ~at for at, root in enumerate(self.roots)}
+        numbers = {holder: holders.get(root) for holder, root in roots.items()}
+        sizes, taken, needed = saved["sizes"].tolist(), set(), _needed(saved)
+        for holder, word, target, offset, is_doubtful in saved["pointers"].tolist():
+            if holder not in numbers or (target in numbers and offset == 0):
+                continue
+            here, trouble = pointers.get((numbers[holder], word)), ""  # type: ignore[arg-type]
+            if here is None:
+                is_sure = holder < 0 or sizes[holder] > _SMALL_BYTES
+                trouble = "was not allocated" if is_sure and not is_doubtful and offset == 0 else ""
+            elif not _are_alike(sizes[target], len(self.first[here.target])):
+                trouble = "had another size" if not is_doubtful and offset == here.offset else ""
+            elif offset != here.offset:
+                is_aligned = (self.starts[here.target] + here.offset) % 32 == 0 == (offset - here.offset) % 16
+                is_near = 0 < max(offset, here.offset) <= min(mmap.PAGESIZE, sizes[target] // 2)
+                is_same = numbers.get(target, here.target) == here.target and sizes[target] > _SPARE_BYTES
+                trouble = "was aligned differently" if is_aligned and is_near and is_same else ""
+            elif target not in numbers and here.target not in taken:
+                numbers[target] = here.target
+                taken.add(here.target)
+            if trouble and target in needed and (target not in numbers or "aligned" in trouble):
+                name = describe(roots[holder] if holder < 0 else self._root_of(numbers[holder] or 0))
+                text = f"the memory behind {name} {trouble} when its block was built again"
+                raise JobError(f"{text}. To start without it, pass `--variables new`") if inherits else LostError(text)
+        return {number: here for number, here in numbers.items() if number >= 0 and here is not None}
+
+    def at_path(self, root: Root, words: Iterable[int]) -> memoryview | None:
+        """The allocation that a root and then these words lead to, which is how formats 1 and 2 name it."""
+        pointers = {(one.holder, one.word): one.target for one in self.pointers if not one.offset}
+        number = pointers.get((~self.roots.index(root), 0)) if root in self.roots else None
+        for word in words:
+            number = None if number is None else pointers.get((number, word))
+        return None if number is None else view(self.starts[number], len(self.first[number]))
+
+
+class Copy:
+    """New memory for some allocations. It has its addresses at once, and its contents when it is filled."""
+
+    def __init__(self, original: Allocations) -> None:
+        self._original = original
+        aligned = {one.target for one in original.pointers if (original.starts[one.target] + one.offset) % 32 == 0}
+        self.starts = [
+            _allocate(len(first), start, at in aligned) if first else start
+            for at, (start, first) in enumerate(zip(original.starts, original.first, strict=True))
+        ]
+        self.values = dict(zip(original.roots, original.values, strict=True))  # what the roots are to hold
+        for holder, _, target, offset, _ in original.pointers:
+            if holder < 0:
+                self.values[original.roots[~holder]] = self.starts[target] + offset
+
+    def fill(self, moved: Callable[[bytes], bytes] = bytes) -> Allocations:
+        """`moved` changes any other addresses in an allocation's contents."""
+        original, copy = self._original, Allocations({})
+        for start, first in zip(self.starts, original.first, strict=True):
+            size = (heap.size_at(start) or 0) if first else 0
+            view(start, size)[:] = moved(first).ljust(size, b"\0")
+        for holder, word, target, offset, _ in original.pointers:
+            if holder >= 0:
+                heap.set_word(self.starts[holder] + 8 * word, self.starts[target] + offset)
+        vars(copy).update(vars(original), starts=self.starts, values=list(self.values.values()))
+        sizes = (
+            (start, heap.size_at(start) if first else 0)
+            for start, first in zip(self.starts, original.first, strict=True)
+        )
+        copy.first = [view(start, size or 0).tobytes() for start, size in sizes]
+        return copy
+
+
+def _allocate(size: int, like: int, is_aligned: bool) -> int:
+    """An allocation in which what was aligned for vector instructions is aligned again."""
+    if like % 32 == 0:
+        return int(libc.memalign(min(like & -like, mmap.PAGESIZE if size >= mmap.PAGESIZE else _ALIGNMENT), size))
+    tried = [libc.malloc(size)]
+    while is_aligned and (tried[-1] - like) % _ALIGNMENT and len(tried) < 64:
+        tried += [libc.malloc(24 + 16 * (len(tried) % 3)), libc.malloc(size)]
+    for address in tried[:-1]:
+        libc.free(address)
+    if not tried[-1]:
+        raise MemoryError
+    return int(tried[-1])
+
+
+def _candidates(contents: bytes) -> list[tuple[int, int]]:
+    if len(contents) <= 512:
+        low = heap.LEAST_LOW if heap.IS_LOW else heap.LEAST_HIGH
+        return [(at, one) for at, one in enumerate(memoryview(contents).cast("Q")) if low <= one < heap.END]
+    places = heap.candidates(words := words_of(contents))
+    return list(zip(places.tolist(), words[places].tolist(), strict=True))
+
+
+def _is_pythons(memory: Heap, start: int, size: int, address: int) -> bool:
+    """Whether it is an object, maybe after the collector's words, or seems to be a list's or a dict's table."""
+    if size <= _PYTHONS_OWN_BYTES:
+        return False
+    if any(at <= address and 0 < word_at(at) < 1 << 33 and memory.is_object(at) for at in range(start, start + 48, 16)):
+        return True
+    if address == start:
+        return False
+    places = (start + size * part // 32 * 8 for part in range(4))
+    return any(memory.is_object(word_at(place + at)) for place in places for at in (0, 8))
+
+
+def _are_alike(size: int, other: int) -> bool:
+    return abs(size - other) <= _SPARE_BYTES + mmap.PAGESIZE * (min(size, other) >= 128 << 10)
+
+
+def _needed(saved: Saved) -> set[int]:
+    """The allocations that have changed, and those through which they were found."""
+    sizes, places = saved["sizes"][saved["changed"]], patches.places_of(saved["patch"])
+    written = saved["changed"][np.unique(np.searchsorted(np.cumsum(sizes) // 8, places, "right"))]
+    needed = {*written.tolist(), *saved["losses"], *saved["files"]}
+    targets, firsts = np.unique(saved["pointers"][:, 2], return_index=True)
+    for target, holder in zip(targets[::-1].tolist(), saved["pointers"][firsts[::-1], 0].tolist(), strict=True):
+        if target in needed:
+            needed.add(holder)
+    return needed
+
+
+def _position_of(file: int, first: int) -> int | None:
+    """Of a C `FILE`: None if it has not moved, and -1 for a pipe that has been read."""
+    if (position := libc.ftell(file)) < 0:
+        return -1 if libc["__freadable"](ctypes.c_size_t(file)) and libc["__fbufsize"](ctypes.c_size_t(file)) else None
+    if libc["__fwriting"](ctypes.c_size_t(file)):
+        libc.fflush(file)
+    return None if position == first else position
+
+
+def _set_position(file: int, position: int, holder: str, inherits: str | None) -> None:
+    if position < 0:
+        raise LostError(f"{holder} leads to a pipe that has been read, and that cannot be wound forward")
+    if not libc["__fwritable"](ctypes.c_size_t(file)):
+        libc.fseek(file, position, os.SEEK_SET)
+    elif not inherits:
+        libc.fflush(file)
+        if os.fstat(libc.fileno(file)).st_size < position:
+            raise LostError(f"{holder} leads to a file that was emptied when its block was built again")
+        libc.fseek(file, position, os.SEEK_SET)

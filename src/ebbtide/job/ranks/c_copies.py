@@ -1,0 +1,126 @@
+"""Gives each block of `ebbtide.run` its own copy of the C memory that the caller's import and constructor have made."""
+
+import array
+import ctypes
+import os
+import sys
+from collections.abc import Callable, Container, Iterable
+from contextlib import AbstractContextManager
+from types import ModuleType
+from typing import Any
+
+import numpy as np
+
+from ebbtide.job.loading.user_code import is_own_installation
+from ebbtide.job.ranks import frees, heap, library_loads, native, patches
+from ebbtide.job.ranks.allocations import Allocations, Root
+from ebbtide.job.ranks.heap import words_of
+from ebbtide.job.ranks.objects import CTYPES
+
+Memo = dict[int, Any]
+Images = dict[str, list[bytes]]
+
+
+def is_pointer(obj: Any) -> bool:
+    return issubclass(type(obj), ctypes.c_void_p | ctypes._Pointer) and obj._b_base_ is None
+
+
+def new_pointer(cls: Any, address: int) -> Any:
+    return cls.from_buffer_copy(address.to_bytes(8, sys.byteorder))
+
+
+def owns_memory(obj: Any) -> bool:
+    if issubclass(type(obj), np.ndarray):
+        return bool(obj.flags.owndata and obj.size)
+    is_c_data = issubclass(type(obj), CTYPES) and obj._b_needsfree_ and not is_pointer(obj)
+    return bool(is_c_data and ctypes.sizeof(obj)) or (issubclass(type(obj), bytearray | array.array) and len(obj) > 0)
+
+
+def _span(obj: Any) -> heap.Span:
+    if issubclass(type(obj), CTYPES):
+        return ctypes.addressof(obj), ctypes.addressof(obj) + ctypes.sizeof(obj)
+    return heap.span_of(obj)
+
+
+def find_libraries(modules: Iterable[ModuleType], opened: Container[str] = ()) -> None:
+    """Those that the caller has loaded from the folders of its modules, and those in `opened`."""
+    folders = {os.path.dirname(os.path.realpath(file)) for one in modules if (file := vars(one).get("__file__"))}
+    native.find_libraries(
+        lambda path: (
+            is_own_installation(path)
+            or (native.could_be_own(path) and (path in opened or os.path.dirname(path) in folders))
+        )
+    )
+
+
+def _snapshot(handles: dict[Root, int], buffers: Iterable[Any]) -> native.Snapshot:
+    return native.Snapshot({one: one.image() for one in native.libraries()}, handles, map(_span, buffers))
+
+
+def _shallow() -> Allocations:
+    """The memory that static variables point straight to."""
+    images = {one: one.image() for one in native.libraries()}
+    return native.Snapshot(images, {}, (), deep=False).allocations
+
+
+class ConstructorsEffects:
+    """The C memory as it was before a constructor ran. Call `conclude` just after it has."""
+
+    def __init__(self, modules: Iterable[ModuleType], objects: Iterable[Any]) -> None:
+        library_loads.watch()
+        find_libraries(modules)
+        self.before = _snapshot({}, [one for one in objects if owns_memory(one)])
+        self._freed: list[int] = []
+
+    def watching(self) -> AbstractContextManager[None]:
+        return frees.held_in(self._freed)
+
+    def conclude(self) -> None:
+        frees.release(self._freed, set(_shallow().starts))
+        self.after = {one: one.image() for one in native.libraries()}
+        self._checksum = hash(tuple(_shallow().first))
+
+    def later_changes(self) -> dict[native.Library, patches.Patch] | None:
+        """What the caller has since done to static variables. None if that cannot be done again."""
+        if self.after.keys() != set(native.libraries()) or self._checksum != hash(tuple(_shallow().first)):
+            return None
+        changes = {one: patches.between(words_of(image), words_of(one.image())) for one, image in self.after.items()}
+        return None if any(heap.addresses(patch[1]) for patch in changes.values()) else changes
+
+
+class CallersMemory:
+    """The caller's static variables, and what they and `addresses` lead to.
+
+    `buffers` are Python's objects of which each block gets a copy, by their places in a pickle's memo.
+    """
+
+    def __init__(self, addresses: Iterable[int], buffers: Memo, shared: Iterable[Any]) -> None:
+        self._spans = sorted((*_span(one), at) for at, one in buffers.items())
+        self._handles = {("", "", address): address for address in sorted(addresses) if native.has_libraries()}
+        self._snapshot = _snapshot(self._handles, [*buffers.values(), *shared])
+
+    def copy(self, undone: ConstructorsEffects | None) -> tuple[dict[int, int], Callable[[Memo], Images]]:
+        """The new value of each address, and what gives the new static variables once Python's objects are copied.
+
+        With `undone`, they are as that constructor found them.
+        """
+        copy = self._snapshot.copy() if self._handles or not undone else None
+
+        def images_for(memo: Memo) -> Images:
+            starts, ends = np.array([(0, 0), *(span[:2] for span in self._spans)], np.uint64).T
+            new_starts = np.array([0, *(_span(memo[at])[0] for _, _, at in self._spans)], np.uint64)
+
+            def moved(data: bytes) -> bytes:
+                words = words_of(data)
+                at = np.searchsorted(starts, words, "right") - 1
+                return np.where(words <= ends[at], words - starts[at] + new_starts[at], words).tobytes()
+
+            for pointer in filter(is_pointer, memo.values()):
+                memory = heap.view(ctypes.addressof(pointer), 8)
+                memory[:] = moved(memory.tobytes())
+            images = copy.fill(moved)[0] if copy else {}
+            if undone:  # a library that it loaded has no image, and so starts afresh
+                images = undone.before.copy().fill(moved)[0]
+            return {library.name: library.split(image) for library, image in images.items()}
+
+        return {address: copy.values[root] for root, address in self._handles.items() if copy}, images_for

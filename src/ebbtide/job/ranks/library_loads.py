@@ -1,0 +1,98 @@
+"""Notices each compiled library as a block loads it, so that every block finds it as a process of its own would."""
+
+import os
+import weakref
+from collections.abc import Callable
+from functools import cache, partial
+from importlib.machinery import ExtensionFileLoader
+from pathlib import Path
+from types import ModuleType
+from typing import Any
+
+from ebbtide.job.loading.import_hooks import after_import
+from ebbtide.job.loading.user_code import is_own_installation
+from ebbtide.job.ranks import c_settings, construction, native, rewriting
+from ebbtide.job.ranks.context import Context, process
+from ebbtide.job.ranks.heap import Heap
+
+# By path: the bits of the floating-point mode that loading it changed, as `-Ofast` makes it do, and their values.
+_modes: dict[str, tuple[int, int]] = {}
+_loaded: weakref.WeakKeyDictionary[Context, set[str]] = weakref.WeakKeyDictionary()
+_before: dict[str, set[str]] = {}  # by the path of a compiled module: the libraries that were loaded before it
+
+
+@cache
+def watch() -> None:
+    for name, opener in (("ctypes", "_dlopen"), ("_cffi_backend", "load_library")):
+        after_import(name, partial(_watch_opener, opener))
+    create, execute = ExtensionFileLoader.create_module, ExtensionFileLoader.exec_module
+
+    def create_module(loader: ExtensionFileLoader, spec: Any) -> Any:
+        if _is_watched(path := os.path.realpath(loader.path)):
+            _before[path] = set(native.loaded_libraries())
+            _prepare_for(path)
+        return _with_mode(path, partial(create, loader, spec), for_all=not native.could_be_own(path))
+
+    def exec_module(loader: ExtensionFileLoader, module: ModuleType) -> None:
+        execute(loader, module)
+        if _is_watched(path := os.path.realpath(loader.path)):
+            _note(path, _before.pop(path, set(native.loaded_libraries())), module)
+            native.watch_module(module)
+
+    ExtensionFileLoader.create_module = create_module  # type: ignore[method-assign, assignment]
+    ExtensionFileLoader.exec_module = exec_module  # type: ignore[method-assign, assignment]
+
+
+def _is_in_job() -> bool:
+    return process.current.index >= 0 or not construction._recording.get()  # which a running constructor clears
+
+
+def _is_watched(path: str) -> bool:
+    return _is_in_job() and native.could_be_own(path)
+
+
+def _watch_opener(opener: str, module: ModuleType) -> None:
+    load = vars(module)[opener]
+
+    def load_and_note(*args: Any) -> Any:
+        if not _is_in_job() or not isinstance(args[0], str | Path):
+            return load(*args)
+        path = os.path.realpath(name) if "/" in (name := os.fspath(args[0])) else name
+        before = set(native.loaded_libraries())
+        _prepare_for(path)
+        loaded = _with_mode(path, partial(load, *args))
+        if path not in before or not native.is_known(path):
+            _note(path if "/" in path and native.could_be_own(path) else "", before)
+        return loaded
+
+    vars(module)[opener] = load_and_note
+
+
+def _prepare_for(path: str) -> None:
+    if process.current.index >= 0 and "/" in path and native.could_be_own(path) and not native.has_libraries():
+        Heap().clear_free_memory()
+
+
+def _note(path: str, before: set[str], module: ModuleType | None = None) -> None:
+    """Before the job has called it, or any of its own libraries that came with it."""
+
+    def is_own(one: str) -> bool:
+        is_new = one not in before and (is_own_installation(one) or (bool(path) and native.came_with(one, path)))
+        return one == path or is_new or (rewriting.shipped_name(one) is not None)
+
+    native.find_libraries(is_own, just_loaded=bool(path), module=module)
+
+
+def _with_mode(path: str, load: Callable[[], Any], for_all: bool = False) -> Any:
+    """A library starts up only once in a process. `for_all` says that later blocks will not even ask to load it."""
+    before, loaded = c_settings.float_mode(), load()
+    if process.current.index < 0:
+        return loaded
+    if changed := before ^ (now := c_settings.float_mode()):
+        _modes[path] = changed, now & changed
+        if for_all and (parent := process.current._parent):
+            parent.float_mode = parent.float_mode & ~changed | now & changed
+    elif path in _modes and path not in _loaded.get(process.current, ()):
+        c_settings.set_float_mode(now & ~_modes[path][0] | _modes[path][1])
+    _loaded.setdefault(process.current, set()).add(path)
+    return loaded
