@@ -158,8 +158,10 @@ class Allocations:
             elif (now := view(start, size).tobytes()) != first[:size] or (size <= _SMALL_BYTES and bytes(8) in now):
                 changed.append(number), olds.append(first), news.append(now + first[size:])  # type: ignore[func-returns-value]
         now_words, bounds = words_of(b"".join(news)), np.cumsum([0, *map(len, olds)]) // 8
-        patch = patches.between(words_of(b"".join(olds)), now_words)
+        patch = patches.between(old_words := words_of(b"".join(olds)), now_words)
         for place in patches.places_of(patch)[heap.addresses(patch[1])]:
+            if old_words[place] == now_words[place] >> 32 << 32:
+                continue  # a small number at the end of an allocation, before what an earlier owner left
             number = changed[np.searchsorted(bounds, place, "right") - 1]
             losses.setdefault(number, patches.holds_address(self._name(number)))
         files = {number: position for number, position in files.items() if position is not None}
