@@ -151,7 +151,11 @@ class Clients:
             if time.monotonic() > self._deadline:
                 self.problems.append(f"job {job} is stuck: {status.state} at {status.iteration}: {status.reason}")
                 return None
-            if asked and status.pinned not in (None, asked[next(reversed(asked))]):
+            if (
+                asked
+                and status.pinned not in (None, asked[next(reversed(asked))])
+                and not self._fell_back(status, asked)
+            ):
                 self.problems.append(f"job {job} is pinned at {status.pinned}, which is not the last size asked for")
             if status.state == "cancelled" and job not in self._cancelled:
                 self.problems.append(f"job {job} was cancelled unasked: {status.reason}")
@@ -163,6 +167,12 @@ class Clients:
             elif status.state == "running" and not self._closing.is_set():
                 self._send_request(job, status.workers, asked, draw)
         return status
+
+    def _fell_back(self, status: JobStatus, asked: dict[str, int]) -> bool:
+        """Whether the last request was refused, as by a cancellation, and the pin is that of the last granted one."""
+        states = {key: self._retry(self._client.wait_scaled, status.id, key, 0.0).state for key in asked}
+        granted = [asked[key] for key, state in states.items() if state == "granted"]
+        return states[next(reversed(asked))] == "refused" and granted[-1:] == [status.pinned]
 
     def _on_status(self, status: JobStatus, plan: JobPlan, expected, draw: random.Random) -> bool:
         """Called with each status of a job that can still go on. Returns whether to keep following the job."""
