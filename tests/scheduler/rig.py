@@ -46,6 +46,7 @@ class Job:
     claim: float | None = None  # what it has
     least_share: float = 0.0  # of a core's memory, that each worker really takes
     declines: int = 0  # this many of its next handoffs fail
+    backs_off: bool = False  # while it is recovering, it asks for no machine
     states_memory: ClassVar[bool] = True  # a policy that is still measuring does not
 
     def share(self, claim: float, least_share: float = 1 / 16, spread: float = 0.25, **more: Any) -> None:
@@ -84,7 +85,8 @@ class Job:
             extra["fallback"] = self.members
         if self.states_memory:
             extra["memory_share"] = max(self.least_share, 1 / 16)
-        return Demand(self.name, self.limits, self.stage, self.submitted_at, *facts, **extra)
+        demand = Demand(self.name, self.limits, self.stage, self.submitted_at, *facts, **extra)
+        return demand.backing_off() if self.backs_off else demand
 
 
 class Pool:
@@ -110,6 +112,14 @@ class Pool:
         self.delivers: Callable[[], str] = lambda: ""  # the arithmetic of the next machine to come up
         self.arithmetic: dict[str, str] = {}
         self.restart()
+
+    def set_quota(self, quota: int) -> None:
+        self.settings = msgspec.structs.replace(self.settings, quota=quota)
+        self.ledger.configure(self.settings)
+
+    def preempt(self, machine: str) -> None:
+        token = self.ledger.machines[machine].token
+        self.ledger.heard(self.now, machine, token, self.slots, preempted=True, arithmetic=self.arithmetic[machine])
 
     def restart(self) -> None:
         """A successor that knows only what was committed."""
@@ -215,7 +225,7 @@ class Pool:
         assert {self.arithmetic[machine] for machine in [*grant.workers, grant.coordinator]} == {grant.arithmetic}
         assert job.arithmetic in ("", grant.arithmetic), "a job was moved to another arithmetic"
         job.arithmetic = grant.arithmetic
-        kept, had, size = job.held, job.cores, job.size
+        kept, had = job.held, job.cores
         gains = [machine for machine, count in grant.workers.items() if count > kept.get(machine, 0)]
         for machine in gains + [grant.coordinator] * (grant.coordinator != job.coordinator):
             assert machine in self.ledger.reachable
@@ -226,7 +236,7 @@ class Pool:
         job.pending, job.settles_at = grant, self.now + job.handoff_s
         job.grants.append(grant)
         job.claim = grant.claim
-        owed = min(had * min(1, grant.size / max(size, 1)), job.demand().cores)
+        owed = min(had, job.demand().cores)
         assert job.cores >= owed - ROUNDING or "preempted" in grant.reason, (
             f"a move cut the claim of {job.name} from {had} to {job.cores}"
         )

@@ -58,10 +58,7 @@ class Storm:
             case 6 if machine:
                 pool.ledger.drain(pool.now, machine, "repairs")
             case 7 if machine:
-                token = pool.ledger.machines[machine].token
-                pool.ledger.heard(
-                    pool.now, machine, token, pool.slots, preempted=True, arithmetic=pool.arithmetic[machine]
-                )
+                pool.preempt(machine)
             case 8:
                 pool.restart()
             case 9:

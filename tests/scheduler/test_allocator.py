@@ -105,8 +105,7 @@ def test_slots_gather_for_the_job_with_least_slack() -> None:
     pool = Pool(quota=4)
     giver = pool.start("giver", 20)
     large, small = pool.start("large", 4, slack_s=1.0, exact=True), pool.start("small", 4, slack_s=50.0)
-    small.limits = Limits(8, 1, 1000)
-    giver.limits = Limits(1, 1, 1000)
+    large.limits, small.limits, giver.limits = Limits(16, 1, 1000), Limits(8, 1, 1000), Limits(1, 1, 1000)
     large.wants, small.wants = 16, 8
     for giver.wants in (18, 16, 14):
         pool.run(10)

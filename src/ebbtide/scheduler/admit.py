@@ -6,17 +6,18 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from ebbtide.scheduler.occupancy import ROUNDING
 from ebbtide.scheduler.plan import Cause, Demand, Stage, Wait
 
 
 def admit(demands: Sequence[Demand], quota_slots: int) -> tuple[list[Demand], list[Wait]]:
-    """The jobs that may run: those that have started, and then new ones in order while all fixed sizes fit."""
+    """The jobs that may run: those that have started, and then new ones in order while all reservations fit."""
     admitted = [d for d in demands if d.stage is not Stage.NEW]
     waits = []
-    promised = sum(d.limits.workers for d in admitted if d.size)
+    promised = math.ceil(sum(d.reserved for d in admitted) - ROUNDING)
     ahead = 0
     for demand in sorted((d for d in demands if d.stage is Stage.NEW), key=lambda d: d.submitted_at):
-        need = max(demand.limits.workers, math.ceil(demand.cores))
+        need = math.ceil(demand.reserved)
         if need > quota_slots:
             reason = f"it needs {need} slots, and the whole quota has {quota_slots}"
             waits.append(Wait(demand.job, Cause.TOO_LARGE, need, reason))
@@ -33,17 +34,20 @@ def admit(demands: Sequence[Demand], quota_slots: int) -> tuple[list[Demand], li
 def within_quota(demands: Sequence[Demand], has: Sequence[float], quota_slots: int) -> list[float]:
     """The cores that each job may have, if every job is to be able to return to its fixed size.
 
-    No job is ever made to shrink, so cores beyond a fixed size come only from the part of the quota that is not
-    reserved.
+    No job is ever made to shrink, even by a quota that is lowered. So cores beyond a fixed size come only from the part
+    of the quota that is neither reserved nor in use. Pins get that part first, each in full or not at all.
     """
-    wanted = [
-        now if d.exact and d.cores > quota_slots else min(d.cores, quota_slots)
-        for d, now in zip(demands, has, strict=True)
-    ]
-    owed = [
-        max(d.limits.workers, want if d.exact else min(now, want)) if d.size else 0
-        for d, now, want in zip(demands, has, wanted, strict=True)
-    ]
+    wanted = [min(d.cores, max(quota_slots, d.last_granted)) for d in demands]
+    owed = [max(d.reserved, min(now, want)) for d, now, want in zip(demands, has, wanted, strict=True)]
+    unreserved, unused = quota_slots - sum(d.reserved for d in demands), quota_slots - sum(owed)
+    pins = [n for n, d in enumerate(demands) if d.exact and d.cores > owed[n]]
+    for n in sorted(pins, key=lambda n: demands[n].submitted_at):
+        demand, more = demands[n], demands[n].cores - owed[n]
+        if more > unused + ROUNDING:
+            wanted[n] = has[n] if has[n] and demand.claim is None else owed[n]
+        # A pin that waits only for lent cores keeps others from borrowing them again.
+        if more <= unreserved + ROUNDING:
+            owed[n], unreserved, unused = demand.cores, unreserved - more, unused - more
     if sum(map(max, wanted, owed)) <= quota_slots:
         return wanted
     levels = _fill(demands, owed, list(map(max, wanted, owed)), [d.limits.workers for d in demands], quota_slots)

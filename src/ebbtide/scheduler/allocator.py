@@ -2,7 +2,7 @@
 
  admit        which jobs run, on which arithmetic, and with how many cores      admit, admit_arithmetic
  consolidate  which machines are to be emptied                                  consolidate
- place        where workers go, and which of them move                          place, place_picker, place_balancer
+ place        where workers go, and which of them move                          place, place_*
  claim        how far claims can rise                                           claim
  provision    which machines are released, and how many are launched            provision
 
@@ -69,8 +69,8 @@ class Allocator:
         why = f"{need.cores - need.wanted:.0f} slots are idle, so it can be released"
         closed = dict.fromkeys(leaving, why) | supply.avoided()
 
-        placement = Placement(supply, occupancy, closed)
-        yield from placement.run(tenants)
+        placement = Placement(supply, occupancy, closed, tenants)
+        yield from placement.run()
         if now - self._balanced_at >= BALANCE_EVERY_S or any(t.reasons and not t.whole for t in tenants):
             self._balanced_at = now
             yield from self._balance(supply, occupancy, tenants)
@@ -88,7 +88,8 @@ class Allocator:
 
         used = occupancy.occupied.union(*(grant.workers for grant in plan.grants))
         empty = {machine: why for machine, why in closed.items() if machine not in used}
-        self._provisioner.provision(plan, supply, need, empty, len(leaving), placement.queued, self._held_back)
+        queued, stranded = placement.queued, placement.stranded
+        self._provisioner.provision(plan, supply, need, empty, len(leaving), queued, stranded, self._held_back)
         return plan
 
     def _note_shortfall(self, plan: Plan, tenant: Tenant, claim: float, supply: Supply) -> None:

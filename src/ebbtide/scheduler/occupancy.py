@@ -59,6 +59,7 @@ class Tenant:
         part = min(self.sharing.serial_part, 0.9) if self.sharing.serial_machine in self.workers else 0.0
         self.serial = size * part / (1 - part)
         self.wants, self.has = (max(min(total, size), ROUNDING) / (size + self.serial) for total in (self.cores, claim))
+        self.wants = max(self.wants, self.has)
 
     def placeholder(self) -> "Tenant":
         """A copy whose workers only reserve room for a job that waits. They are never granted."""

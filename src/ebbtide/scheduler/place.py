@@ -6,12 +6,14 @@ A job that cannot be served keeps the free cores from those behind it, so that s
 """
 
 import bisect
+import math
 from collections.abc import Sequence
 from itertools import chain, islice
 
 from ebbtide.base.work import Work
 from ebbtide.scheduler.occupancy import ROUNDING, Occupancy, Tenant
-from ebbtide.scheduler.place_picker import Picker
+from ebbtide.scheduler.place_gaps import GapJoiner
+from ebbtide.scheduler.place_picker import OVERBOOKING, Picker
 from ebbtide.scheduler.plan import Stage, Wait
 from ebbtide.scheduler.supply import Supply
 
@@ -23,16 +25,17 @@ GIVE_UP_S = 30.0  # this long before a preemption, workers that have nowhere to 
 class Placement:
     """One pass of placement. It changes the tenants' workers, and lists the jobs that must wait."""
 
-    def __init__(self, supply: Supply, occupancy: Occupancy, closed: dict[str, str]) -> None:
+    def __init__(self, supply: Supply, occupancy: Occupancy, closed: dict[str, str], tenants: Sequence[Tenant]) -> None:
         """`closed` gives the machines that are to be emptied, each with the reason."""
         self.waits: list[Wait] = []
         self.queued = 0.0  # the cores that they wait for
-        self._supply, self._occupancy, self._closed = supply, occupancy, closed
+        self.stranded = 0.0  # the part of those for which no machine has room, and that a preemption makes urgent
+        self._supply, self._occupancy, self._closed, self._tenants = supply, occupancy, closed, tenants
         self._picker = Picker(occupancy, supply.last_resort)
 
-    def run(self, tenants: Sequence[Tenant]) -> Work[None]:
+    def run(self) -> Work[None]:
         supply, closed = self._supply, self._closed
-        ready = [t for t in tenants if not t.demand.busy and t.demand.size]
+        ready = [t for t in self._tenants if not t.demand.busy and t.demand.size]
         if recovering := [t for t in ready if t.demand.stage is Stage.RECOVERING]:
             self._occupancy.offer(supply.usable())
             self._recover(sorted(recovering, key=least_slack_first))
@@ -47,7 +50,7 @@ class Placement:
         running.sort(key=least_slack_first)
         for tenant in running:
             if tenant.demand.size < tenant.size:
-                self._resize(tenant, tenant.demand.size)
+                self._shrink(tenant)
             self._leave(tenant, [machine for machine in tenant.workers if machine in supply.draining])
             yield
         new = [t for t in ready if t.demand.stage is Stage.NEW]
@@ -71,18 +74,16 @@ class Placement:
 
     def _recover(self, tenants: list[Tenant]) -> None:
         """Gives every recovering job its minimum first, so that none waits while another has more than its minimum."""
-        picker, slow = self._picker, self._supply.slow
+        picker = self._picker
         for tenant in tenants:
             if sum(picker.reclaimable(tenant).values()) >= _least(tenant):
                 picker.reclaim(tenant, _least(tenant))
         for tenant in (tenant for tenant in tenants if not tenant.size):
             least = _least(tenant)
-            # A barred machine that cannot be replaced is better than none.
-            even_barred = tenant.demand.barred not in slow
-            if least <= sum(picker.rooms(tenant, least, wanted=False, even_barred=even_barred).values()):
+            if least <= sum(self._rooms_to_run(tenant, least, wanted=False).values()):
                 picker.reclaim(tenant, least)
                 more = least - tenant.size
-                picker.take(tenant, more, picker.rooms(tenant, more, wanted=False, even_barred=even_barred))
+                picker.take(tenant, more, self._rooms_to_run(tenant, more, wanted=False))
             else:
                 self._wait(tenant, least, keep=least, size=least)
         served = [tenant for tenant in tenants if tenant.size]
@@ -90,8 +91,7 @@ class Placement:
             picker.reclaim(tenant, tenant.allowed - tenant.size)
         for tenant in served:
             if (more := tenant.allowed - tenant.size) > 0:
-                rooms = picker.rooms(tenant, more, wanted=False, even_barred=tenant.demand.barred in tenant.workers)
-                picker.take(tenant, more, rooms)
+                picker.take(tenant, more, picker.rooms(tenant, more, wanted=False))
             tenant.reasons.append(f"recovers on {tenant.size} of the {tenant.demand.size} workers that it wants")
 
     def _start_urgent(self, new: list[Tenant]) -> list[Tenant]:
@@ -111,16 +111,20 @@ class Placement:
         return later
 
     def _start(self, tenant: Tenant) -> bool:
-        rooms, demand = self._picker.rooms(tenant, tenant.demand.size), tenant.demand
+        rooms, demand = self._rooms_to_run(tenant, tenant.demand.size), tenant.demand
         is_short = sum(rooms.values()) < demand.size
         if is_short and demand.sharing and demand.cores <= self._occupancy.free(demand.arithmetic):
             # Its cores are there, but in fractions. So it starts with less, and its claim rises as far as it can.
             tenant.has = max(tenant.has / 2, tenant.least)
-            rooms = self._picker.rooms(tenant, demand.size, wanted=False)
+            rooms = self._rooms_to_run(tenant, demand.size, wanted=False)
         if sum(rooms.values()) >= demand.size:
             self._picker.take(tenant, demand.size, rooms)
             tenant.reasons.append(f"starts with {demand.size} workers: {demand.reason}")
         return bool(tenant.reasons)
+
+    def _rooms_to_run(self, tenant: Tenant, count: int, wanted: bool = True) -> dict[str, int]:
+        """For workers without which the job cannot go on. A barred machine is better than none."""
+        return self._picker.rooms(tenant, count, wanted, even_barred=tenant.demand.barred not in self._supply.slow)
 
     def _grow(self, tenant: Tenant) -> None:
         """Adds workers. A sharing job divides its claim among them; any other job needs a free core for each."""
@@ -141,41 +145,60 @@ class Placement:
             missing = max(goal - tenant.size, 0)
             self._wait(tenant, missing, keep=missing)
 
+    def _shrink(self, tenant: Tenant) -> None:
+        """Takes workers away. A sharing job that is pinned first waits until the pool has its whole cores."""
+        demand = tenant.demand
+        lacking = demand.size - tenant.claim if demand.exact else 0.0
+        if lacking > ROUNDING and tenant.cores < demand.size:
+            self._wait(tenant, 0, keep=0)
+        elif lacking > ROUNDING and self._occupancy.free(demand.arithmetic) < -ROUNDING:
+            self._wait(tenant, math.ceil(lacking / tenant.wants), keep=0)
+        else:
+            self._resize(tenant, demand.size)
+
     def _resize(self, tenant: Tenant, size: int) -> None:
         before, picker, demand = tenant.size, self._picker, tenant.demand
         if tenant.whole and size < before:
             picker.give_up(tenant, before - size, self._closed)
         elif tenant.whole:
             picker.take(tenant, size - before, picker.rooms(tenant, size - before))
-        elif size < before:
-            self._narrow(tenant, size)
         else:
-            self._widen(tenant, size)
+            self._reshape(tenant, size)
         if tenant.size != before:
             part = "" if tenant.size == demand.size else f" (of the {demand.size} that it wants)"
             tenant.reasons.append(f"{before} -> {tenant.size} workers{part}: {demand.reason}")
 
-    def _narrow(self, tenant: Tenant, size: int) -> None:
-        """The workers that stay take over the claim of those that go, as far as their machines have room."""
-        occupancy, machines, had = self._occupancy, self._supply.ledger.machines, tenant.has
-        self._divide(tenant, size, min(tenant.claim, tenant.cores))
-        self._picker.thin_out(tenant, tenant.size - size, self._closed)
-        excesses = [(occupancy.granted[m] - machines[m].slots) / n for m, n in tenant.weights() if m in machines]
-        if (excess := max(excesses, default=0.0)) > ROUNDING:
-            occupancy.count(tenant, -1)
-            tenant.has = max(tenant.has - excess, min(had, tenant.has))
-            occupancy.count(tenant, 1)
+    def _reshape(self, tenant: Tenant, size: int) -> None:
+        """Divides a sharing job's whole claim among `size` workers, and moves those whose machines have no room for it.
 
-    def _widen(self, tenant: Tenant, size: int) -> None:
-        """Divides its claim among more workers: all of them, or none if they do not all find a place."""
-        occupancy, picker, before, claim = self._occupancy, self._picker, dict(tenant.workers), tenant.claim
-        self._divide(tenant, size, claim)
-        left = picker.take(tenant, size - tenant.size, picker.rooms(tenant, size - tenant.size))
+        Unless all find a place, the job stays as it is, since cores that it gave up might not be had again.
+        """
+        occupancy, machines, demand = self._occupancy, self._supply.ledger.machines, tenant.demand
+        before, claim, is_shrink = dict(tenant.workers), tenant.claim, size < tenant.size
+        most = {m: max(occupancy.granted[m], machines[m].slots * (1 + OVERBOOKING)) for m in before if m in machines}
+        self._divide(tenant, size, min(claim, tenant.cores) if is_shrink else claim)
+        self._picker.thin_out(tenant, tenant.size - size, self._closed)
+        for machine, cores in most.items():
+            while machine in tenant.workers and occupancy.granted[machine] > cores + ROUNDING:
+                occupancy.shift(tenant, machine, -1)
+        homeless = tenant.placeholder()
+        if not self._fill_to(tenant, size):
+            self._restore(tenant, before, claim)
+            if is_shrink:  # a job that cannot grow is listed by `_grow`
+                is_asked_for, count = demand.exact or tenant.size > demand.limits.max_workers, size - homeless.size
+                self._wait(homeless, count, keep=count if is_asked_for else 0, what=f"to go down to {size} workers")
+
+    def _fill_to(self, tenant: Tenant, size: int) -> bool:
+        """Adds workers that share, up to a size. Returns whether all find a place."""
+        picker, left = self._picker, size - tenant.size
+        left = left and picker.take(tenant, left, picker.rooms(tenant, left))
         left = left and picker.take(tenant, left, picker.rooms(tenant, left, wanted=False))
-        if left and picker.squeeze(tenant, left):
-            for machine, count in list(tenant.workers.items()):
-                occupancy.shift(tenant, machine, before.get(machine, 0) - count)
-            self._divide(tenant, tenant.size, claim)
+        return not (left and picker.squeeze(tenant, left))
+
+    def _restore(self, tenant: Tenant, workers: dict[str, int], claim: float) -> None:
+        for machine in [*(workers | tenant.workers)]:
+            self._occupancy.shift(tenant, machine, workers.get(machine, 0) - tenant.workers.get(machine, 0))
+        self._divide(tenant, tenant.size, claim)
 
     def _divide(self, tenant: Tenant, size: int, claim: float) -> None:
         self._occupancy.count(tenant, -1)
@@ -189,7 +212,7 @@ class Placement:
             count = tenant.workers[machine]
             rooms = picker.rooms(tenant, count)
             if sum(rooms.values()) < count and machine in supply.draining:
-                rooms = picker.rooms(tenant, count, wanted=False)
+                rooms = self._rooms_to_run(tenant, count, wanted=False)
             lacking = count - sum(rooms.values())
             if lacking <= 0:
                 tenant.reasons.append(f"it moves {count} of its workers off {machine}: {self._closed[machine]}")
@@ -204,6 +227,8 @@ class Placement:
             else:
                 if machine in supply.draining:
                     self._wait(tenant, count, keep=count, size=tenant.size, what=f"to leave {machine}")
+                if math.isfinite(supply.notice_left_s(machine)):
+                    self.stranded += self._cores_for(tenant, lacking)
                 continue
             self._occupancy.shift(tenant, machine, -count)
             picker.take(tenant, count, rooms)
@@ -213,16 +238,27 @@ class Placement:
         demand, occupancy, size = tenant.demand, self._occupancy, size or tenant.demand.size
         free, cores = max(occupancy.free(demand.arithmetic), 0.0), workers * tenant.wants
         self.waits.append(self._supply.explain(tenant, size, cores, self.queued, free, what))
-        slots = self._supply.slots
-        self.queued += workers * slots / int(slots / tenant.wants + ROUNDING)  # with the fractions that it cannot use
+        self.queued += self._cores_for(tenant, workers)
         if keep > 0:
             placeholder = tenant.placeholder()
             left = self._picker.take(placeholder, keep, self._picker.rooms(placeholder, keep))
-            # Where the cores are there but in fractions, machines are overbooked, so that others' workers move off.
             if left and left * tenant.wants <= occupancy.free(demand.arithmetic) + ROUNDING:
-                emptiest = chain.from_iterable(occupancy.vacancies(demand.arithmetic).groups(0.0))
-                for machine in list(islice(emptiest, left)):
-                    occupancy.overbook(machine, tenant.wants)
+                self._join_gaps(tenant, left)
+
+    def _join_gaps(self, tenant: Tenant, count: int) -> None:
+        """The cores for these workers are there, but in fractions. So other jobs' workers have to move."""
+        occupancy = self._occupancy
+        if self._supply.is_full and GapJoiner(occupancy, tenant, self._tenants).make_room(count):
+            return
+        # The balancer then moves those that can afford it.
+        emptiest = chain.from_iterable(occupancy.vacancies(tenant.demand.arithmetic).groups(0.0))
+        for machine in list(islice(emptiest, count)):
+            occupancy.overbook(machine, tenant.wants)
+
+    def _cores_for(self, tenant: Tenant, workers: int) -> float:
+        """The cores of new machines that so many workers take, with the fractions that they cannot use."""
+        slots = self._supply.slots
+        return workers * slots / int(slots / tenant.wants + ROUNDING)
 
 
 def least_slack_first(tenant: Tenant) -> tuple[float, float]:

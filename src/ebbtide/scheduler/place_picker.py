@@ -24,11 +24,12 @@ class Picker:
         """Machines that have room for the tenant's workers, and for how many. See `Occupancy.room`.
 
         They are its own and the emptiest others, as many as give a choice for `count` workers, or else all there are.
+        Its own include a barred one that it has to stay on, since more workers there add no risk.
         """
         occupancy, demand, workers = self._occupancy, tenant.demand, tenant.workers
         barred = None if even_barred else demand.barred
         limit = count if tenant.whole else occupancy.limit(tenant, tenant.size + count)
-        rooms = {m: room for m in workers if m != barred and (room := occupancy.room(tenant, m, wanted))}
+        rooms = {m: room for m in workers if (room := occupancy.room(tenant, m, wanted))}
         lacking = count + limit * CHOICE_IF_MEMORY_BOUND * tenant.sharing.memory_bound
         for group in occupancy.vacancies(demand.arithmetic, wanted).groups(tenant.wants if wanted else tenant.has):
             for machine in group:

@@ -1,5 +1,6 @@
 """What the allocator is asked (a `Demand` for each job), and what it answers (a `Plan`)."""
 
+import math
 from collections.abc import Mapping, Sequence
 from enum import StrEnum
 
@@ -52,6 +53,7 @@ class Demand(Struct):
     arithmetic: Fingerprint = ""  # it may use only machines with this fingerprint; if empty, any that are alike
     unused_libraries: Sequence[str] = ()  # it has no workers, and may start on machines that differ only in these
     fallback: Slots = {}  # the workers that it keeps if the assignment in flight is declined; empty if none is
+    kept_quota: float = 0.0  # the cores that stay reserved for it while it wants no workers
 
     @property
     def cores(self) -> float:
@@ -61,7 +63,27 @@ class Demand(Struct):
     @property
     def granted(self) -> float:
         """The cores that it has."""
-        return (self.claim or sum(self.members.values())) if self.stage is Stage.RUNNING else 0
+        return self.last_granted if self.stage is Stage.RUNNING else 0
+
+    @property
+    def last_granted(self) -> float:
+        """The cores that it has, or that it had when its attempt failed."""
+        return 0 if self.stage is Stage.NEW else self.claim or sum(self.members.values())
+
+    @property
+    def reserved(self) -> float:
+        """The cores of the quota that no other job may take, once this one is admitted.
+
+        They are its fixed size. A new job is admitted with all that it asks for, and a pin keeps what it was granted.
+        """
+        if not self.size:
+            return self.kept_quota
+        pinned = min(self.cores, self.last_granted) if self.exact else 0
+        return max(self.limits.workers, math.ceil(self.cores) if self.stage is Stage.NEW else pinned)
+
+    def backing_off(self) -> "Demand":
+        """What a recovering job states while it pauses: it wants no machine, and keeps its part of the quota."""
+        return Demand(self.job, self.limits, self.stage, self.submitted_at, 0, kept_quota=self.reserved)
 
 
 class Grant(Struct, frozen=True):

@@ -28,7 +28,8 @@ class Need:
     def __init__(self, supply: Supply, match: Match, allowed: Sequence[float], stuck: float, occupancy: Occupancy):
         self._supply, self.match = supply, match
         self.shared = sum(cores for d, cores in zip(match.jobs, allowed, strict=True) if d.sharing)
-        self.wanted, self.spare = sum(allowed) + stuck - match.unobtainable, supply.ledger.settings.min_spare_slots
+        self.wanted = sum(allowed) + stuck - match.unobtainable
+        self.spare = min(supply.ledger.settings.min_spare_slots, max(supply.quota * supply.slots - self.wanted, 0))
         # A slow machine that is not yet to be replaced counts only for the work that is on it.
         avoided = (supply.up[m].slots - occupancy.planned[m] for m, replace in supply.slow.items() if not replace)
         self.cores = supply.cores - sum(max(idle, 0) for idle in avoided)
@@ -47,9 +48,10 @@ class Need:
         return min(TOLERABLE_PART * self.shared, TOLERABLE_MACHINES * self._supply.slots)
 
     def idle(self) -> float:
-        """The cores that are up, and could go."""
+        """The cores that are up, and could go. Beyond the quota, none is kept as a spare or as headroom."""
         idle = self.match.idle if self.match.mixed else self.cores - self.wanted
-        return idle - self._headroom(RELEASE_FILL) - self.spare + ROUNDING
+        beyond_quota = (len(self._supply.up) - self._supply.quota) * self._supply.slots
+        return max(idle - self._headroom(RELEASE_FILL) - self.spare, min(idle, beyond_quota)) + ROUNDING
 
     def _headroom(self, fill: float) -> float:
         return self.shared * (1 / fill - 1)
@@ -77,12 +79,13 @@ class Provisioner:
         empty: dict[str, str],
         leaving: int,
         queued: float,
+        stranded: float,
         held_back: Set[str],
     ) -> None:
         """Adds releases and launches to the plan. `empty` gives the reason for each closed machine that is empty.
 
-        `leaving` machines are being emptied. Workers wait for `queued` cores, and the jobs in `held_back` wait for room
-        for their claims.
+        `leaving` machines are being emptied. Workers wait for `queued` cores; those on preempted machines that have
+        nowhere to go, for `stranded` cores. The jobs in `held_back` wait for room for their claims.
         """
         now, ledger, slots, missing = supply.now, supply.ledger, supply.slots, need.missing()
         # If passes come seldom, the next may be too late.
@@ -110,10 +113,14 @@ class Provisioner:
         overdue = [job for job, since in self._blocked_since.items() if now - since >= PATIENCE_S]
         self._adding_for.update(overdue)
         plan.too_many_coming = supply.coming > 0 and missing <= -slots
+        # A preemption's notice leaves no time to see whether scattered cores can be brought together.
+        urgent = 0.0 if need.match.mixed else stranded - supply.coming - ROUNDING
+        if urgent > 0:
+            self._adding_for.add(None)
         # If empty machines already have the room, more of them would not help.
-        if is_short or (overdue and need.unused <= queued):
-            plan.launch = min(max(math.ceil(missing / slots), 1), ledger.room(now))
+        if is_short or urgent > 0 or (overdue and need.unused <= queued):
+            plan.launch = min(max(math.ceil(max(missing, urgent) / slots), 1), ledger.room(now))
             plan.launch_reason = (
-                f"jobs want {need.wanted:.0f} slots and {need.spare} spare;"
+                f"jobs want {need.wanted:.0f} slots and {need.spare:.0f} spare;"
                 f" {need.cores:.0f} are up and {supply.coming} on their way"
             )

@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import Machine, State
-from ebbtide.scheduler.occupancy import Tenant
+from ebbtide.scheduler.occupancy import ROUNDING, Tenant
 from ebbtide.scheduler.plan import Cause, Demand, Wait
 
 SOON_PART = 0.15  # of the machines old enough to be up, about this part comes within a few seconds
@@ -61,13 +61,15 @@ class Supply:
         self.barred = {d.barred for d in jobs if d.barred is not None and d.barred in self.up}
         self.slow = slow | dict.fromkeys(self.barred, True)  # true if it is to be replaced
         self.last_resort = set(self.slow).union(*(d.suspects for d in jobs))
-        if self.obstacle or ledger.held >= self.quota:
+        self.is_full = self.obstacle is not None or ledger.held >= self.quota  # no machine can be added
+        if self.is_full:
             self.slow = {}  # a slow machine is better than none
         self.cores = sum(machine.slots for machine in self.up.values() if not self.slow.get(machine.id))
         # In a shortage, new jobs come before growth only while every job could have its fixed size.
         wanted, promised = sum(d.cores for d in jobs), sum(d.limits.workers for d in jobs if d.size)
         self.short = self.obstacle is not None and wanted > self.cores + self.coming
         self.starts_first = not self.short or promised <= self.cores + self.coming
+        self._lent = {d.job: lent for d in jobs if d.size and (lent := d.granted - d.reserved) > ROUNDING}
 
     def usable(self) -> list[Machine]:
         """The machines that are up and in touch, those with the most paid time left first."""
@@ -107,6 +109,17 @@ class Supply:
             cause, reason = obstacle[0], f"{obstacle[1]}; it needs {numbers}"
         elif lacking > max(0, quota - held) * self.slots or (held >= quota and not self.coming and not self.freeing):
             cause, reason = Cause.QUOTA, f"{held} machines of a quota of {quota} are held; it needs {numbers}"
+            reason += self._explain_loans(demand)
         else:
             cause, reason = Cause.BOOTING, "; ".join([f"it needs {numbers}", *self.ledger.errors.describe(self.now)])
         return Wait(demand.job, cause, size, reason)
+
+    def _explain_loans(self, waiting: Demand) -> str:
+        lent = {job: cores for job, cores in self._lent.items() if job != waiting.job}
+        if not lent:
+            return ""
+        most = max(lent, key=lent.__getitem__)
+        return (
+            f"; running jobs hold {sum(lent.values()):.4g} slots beyond their fixed sizes ({most} has {lent[most]:.4g})"
+            ", which are not taken back, so it waits for those to come free"
+        )

@@ -248,9 +248,9 @@ class Job:
     # The allocator
 
     def demand(self, now: float) -> Demand | None:
-        """What the job asks of the allocator's next pass. None if it neither holds nor wants machines."""
+        """What the job asks of the allocator's next pass. None if it has no part of the quota."""
         record, tasks = self.record, self.tasks
-        if record.state == "suspended" or now < self._retry_at:
+        if record.state == "suspended":
             return None
         pinned = record.granted_pin if record.pin_waits and not self.has_tasks else record.pinned
         coordinator, others, members, busy = None, [], self.former_slots, False
@@ -288,7 +288,7 @@ class Job:
             demand.arithmetic = record.arithmetic
         if not self.has_tasks:  # its workers must all be alike, since they may import a library at any time
             demand.unused_libraries = self.unused_libraries
-        return demand
+        return demand.backing_off() if now < self._retry_at else demand
 
     def grant(self, now: float, grant: Grant) -> None:
         """Assigns tasks for a grant. For a job with tasks that begins a resize, and for one with none an attempt."""

@@ -61,6 +61,10 @@ class Machines:
             self._given.max_machines if cap is None else cap, self._given.spare_machines if floor is None else floor
         )
 
+    @property
+    def _spares(self) -> int:
+        return min(self.limits.spare_machines, self.limits.max_machines)
+
     def serving(self) -> list[str]:
         return [machine for state in SERVING for machine in self.ledger.by_state[state]]
 
@@ -171,7 +175,7 @@ class Machines:
 
     def _release_stranded(self, now: float) -> None:
         """With no job running and the cloud down, a waiting job would keep these machines idle until it is back."""
-        for machine in self._idle()[self.limits.spare_machines :]:
+        for machine in self._idle()[self._spares :]:
             self.ledger.lost(now * self._speed, machine, "empty, while no job runs and the cloud does not answer")
 
     def _release_long_idle(self, now: float) -> None:
@@ -179,7 +183,7 @@ class Machines:
         idle = [] if self.hears_cloud(now) else self._idle()
         self._idle_since = {machine: self._idle_since.get(machine, now) for machine in idle}
         overdue = [machine for machine, since in self._idle_since.items() if now - since >= _IDLE_S]
-        for machine in overdue[self.limits.spare_machines :]:
+        for machine in overdue[self._spares :]:
             self.ledger.lost(now * self._speed, machine, f"empty for {_IDLE_S:.0f} s, while the cloud does not answer")
 
     def _idle(self) -> list[str]:

@@ -1,0 +1,74 @@
+"""Part of placement: joins free fractions of cores into room for a waiting job, where no machine can be added for it.
+
+Workers of jobs that share are moved, whatever their slack and however that crowds them. No size or claim changes.
+"""
+
+from collections.abc import Sequence
+from itertools import chain, islice
+
+from ebbtide.scheduler.occupancy import ROUNDING, Occupancy, Tenant
+from ebbtide.scheduler.plan import Stage
+
+SPARE_MACHINES = 12  # that are tried, beyond one for each worker that waits
+
+
+class GapJoiner:
+    """Makes room for one tenant's workers."""
+
+    def __init__(self, occupancy: Occupancy, waiting: Tenant, tenants: Sequence[Tenant]) -> None:
+        self._occupancy, self._waiting = occupancy, waiting
+        ready = (t for t in tenants if t.demand.stage is Stage.RUNNING and not t.demand.busy)
+        sharers = (t for t in ready if not t.whole and t.demand is not waiting.demand)
+        self._movable = sorted(sharers, key=lambda tenant: -tenant.wants)
+        self._moves: list[tuple[Tenant, str, str]] = []
+
+    def make_room(self, count: int) -> bool:
+        """Keeps room for all `count` workers, which is free once the moves have ended. Or changes nothing."""
+        occupancy, demand, share = self._occupancy, self._waiting.demand, self._waiting.wants
+        emptiest = chain.from_iterable(occupancy.vacancies(demand.arithmetic).groups(0.0))
+        kept: list[str] = []
+        for machine in list(islice(emptiest, count + SPARE_MACHINES)):
+            while len(kept) < count and self._clear(machine):
+                occupancy.overbook(machine, share)
+                kept.append(machine)
+        if len(kept) < count:
+            for machine in kept:
+                occupancy.overbook(machine, -share)
+            self._undo_to(0)
+            return False
+        for tenant, source, _ in self._moves:
+            tenant.reasons = tenant.reasons or [f"it makes room for job {demand.job} on {source}"]
+        return True
+
+    def _clear(self, machine: str) -> bool:
+        """Frees one waiting worker's share of a machine, or moves nothing."""
+        occupancy, mark = self._occupancy, len(self._moves)
+
+        def is_clear() -> bool:
+            return occupancy.planned[machine] + self._waiting.wants <= occupancy.cores[machine] + ROUNDING
+
+        for tenant in self._movable:
+            stays = bool(tenant.serial) and machine == tenant.sharing.serial_machine
+            while tenant.workers.get(machine, 0) > stays and not is_clear() and (to := self._gap_for(tenant, machine)):
+                self._move(tenant, machine, to)
+                self._moves.append((tenant, machine, to))
+        if not is_clear():
+            self._undo_to(mark)
+        return is_clear()
+
+    def _gap_for(self, tenant: Tenant, source: str) -> str | None:
+        """The fullest other machine that has room for one of the tenant's workers."""
+        groups = list(self._occupancy.vacancies(tenant.demand.arithmetic).groups(tenant.wants))
+        # A worker that went back to where its serial phases last ran would weigh more there than is counted here.
+        unfit = (source, tenant.demand.barred, None if tenant.serial else tenant.sharing.serial_machine)
+        fullest = (machine for machine in chain.from_iterable(reversed(groups)) if machine not in unfit)
+        return next((machine for machine in fullest if self._occupancy.room(tenant, machine)), None)
+
+    def _move(self, tenant: Tenant, source: str, target: str) -> None:
+        self._occupancy.shift(tenant, source, -1)
+        self._occupancy.shift(tenant, target, 1)
+
+    def _undo_to(self, mark: int) -> None:
+        while len(self._moves) > mark:
+            tenant, source, target = self._moves.pop()
+            self._move(tenant, target, source)
