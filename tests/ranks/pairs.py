@@ -4,6 +4,7 @@ import collections
 import functools
 import os
 import random
+import threading
 import time
 import types
 
@@ -142,6 +143,14 @@ class Scale:
         return x * SCALE
 
 
+LOCK = threading.Lock()
+
+
+def stamp_under_lock():
+    with LOCK:
+        return time.time()
+
+
 def stamp(*_):
     return SCALE * np.pi, time.time()
 
@@ -156,6 +165,7 @@ class Shares(ebbtide.Job):
 
     def setup(self, block):
         block.emit([*(ebbtide.once(stamp, one)[1] for one in self.inputs), table(4)[1]])
+        assert ebbtide.once(stamp_under_lock) == ebbtide.once(stamp_under_lock)
         return {}
 
     def step(self, block, state):

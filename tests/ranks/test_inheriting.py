@@ -129,6 +129,8 @@ def test_an_edited_default_is_announced(tmp_path):
         ("self.t += 1", "self.t"),
         ("if block.iteration == 0: self.t = 5", "self.t"),
         ("if block.iteration == 0: self.note()", "SEEN"),
+        ("if block.iteration == 0: self.clock.tick()", "self.ticks"),
+        ("work = self.work; work[: 1 - block.iteration] = 1", "work"),
         ("np.add(self.work, 1, out=self.work)", "self.work"),
         ("np.random.rand()", "numpy.random"),
         ("state['u'] += weights(3).sum() + self.t", None),
@@ -139,8 +141,10 @@ def test_a_checkpoint_without_variables_is_a_loss_only_for_a_job_that_changes_so
     SEEN = []
     @functools.lru_cache
     def weights(n): return np.ones(n)
+    class Clock:
+        def tick(self): self.ticks = 1
     class Job(Base):
-        def __init__(self): self.t, self.work = 0, np.zeros(3)
+        def __init__(self): self.t, self.work, self.clock = 0, np.zeros(3), Clock()
         def note(self): SEEN.append(1)
         def step(self, block, state):
             {step}

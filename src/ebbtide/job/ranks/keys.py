@@ -4,13 +4,16 @@ import ctypes
 import logging
 import marshal
 import os
-from collections.abc import Mapping
+import threading
+from collections.abc import Mapping, Set
+from concurrent.futures import Executor
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
 from xxhash import xxh3_128_digest
 
+from ebbtide.job.inputs import Input
 from ebbtide.job.ranks import objects
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.objects import Fingerprint, Kind, operands
@@ -18,7 +21,9 @@ from ebbtide.job.ranks.objects import Fingerprint, Kind, operands
 FROZEN = "<frozen>"  # the attribute in which a function notes what Numba has frozen; it is no input
 _READ_ANY_GLOBAL = frozenset({"eval", "exec", "globals", "__import__", "import_module"})
 _READ_ANY_ATTRIBUTE = frozenset({"getattr", "vars", "__dict__"})
-_classes: dict[int, type] = {}  # those that a key names by id, which must not pass to another class
+# No use of these changes what they do, so each can count by its identity.
+_TOOLS: Any = (type(threading.Lock()), type(threading.RLock()), Executor, Input, ctypes._CFuncPtr)  # type: ignore[attr-defined]
+_named: dict[int, Any] = {}  # the objects that a key names by id, which must not pass to others
 unsharing_blocks: set[int] = set()  # for `check`: these get no keys, and so do all their own work
 
 
@@ -83,6 +88,9 @@ class Key(Fingerprint):
         if isinstance(obj, ctypes.CDLL | logging.Logger):
             self.packages.add(cls.__module__)
             return [obj.name if isinstance(obj, logging.Logger) else obj._name]
+        if issubclass(cls, _TOOLS):
+            self.packages.add("ctypes" if callable(obj) else cls.__module__)
+            return [id(_named.setdefault(id(obj), obj))]
         return None
 
     def _array(self, array: Any) -> list[Any]:
@@ -106,7 +114,7 @@ class Key(Fingerprint):
             properties = {name: one for name, one in vars(cls).items() if type(one) is property}
             members = {name: one.value for name, one in vars(cls).get("_member_map_", {}).items()}
             return [cls.__module__, cls.__qualname__, cls.__bases__, members or held, properties]
-        return [id(_classes.setdefault(id(cls), cls))]
+        return [id(_named.setdefault(id(cls), cls))]
 
     def _memo(self, wrapper: Any) -> list[Any]:
         """The job may have changed a value in its table."""
@@ -130,7 +138,7 @@ class Key(Fingerprint):
         modules = [self._read(vars(self._modules[name]), names, names) for name in late]
         return [code, function.__closure__, attributes, read, modules]
 
-    def _read(self, space: dict[str, Any], read: set[str], names: set[str], within: tuple[int, ...] = ()) -> list[Any]:
+    def _read(self, space: dict[str, Any], read: Set[str], names: set[str], within: tuple[int, ...] = ()) -> list[Any]:
         """The globals in `read`. Of a module among them, only the attributes in `names` count."""
         found = []
         for name in sorted(read & space.keys()) if id(space) not in within else ():

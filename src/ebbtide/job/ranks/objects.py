@@ -169,13 +169,13 @@ def is_users_class(cls: type) -> bool:
     return is_users_file(file) if isinstance(file, str) else cls.__module__ == "__main__"
 
 
-def operands(code: CodeType, *operations: str) -> set[str]:
+@lru_cache(maxsize=4096)
+def operands(code: CodeType, *operations: str) -> frozenset[str]:
     """Those of these bytecode operations, in the code and in the functions that it defines."""
-    found = {one.argval for one in dis.get_instructions(code) if one.opname in operations}
+    found = frozenset(one.argval for one in dis.get_instructions(code) if one.opname in operations)
     return found.union(*(operands(one, *operations) for one in code.co_consts if isinstance(one, CodeType)))
 
 
-@lru_cache(maxsize=4096)
 def _globals_in(code: CodeType) -> list[str]:
     return sorted(operands(code, "LOAD_GLOBAL", "STORE_GLOBAL", "LOAD_NAME"))
 

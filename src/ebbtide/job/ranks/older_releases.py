@@ -5,11 +5,10 @@ changes after the restore.
 """
 
 import ast
-from collections.abc import Iterable, Iterator
-from types import ModuleType
+from collections.abc import Iterator
 
-from ebbtide.job.api import Job
 from ebbtide.job.ranks import sources
+from ebbtide.job.ranks.inventory import CACHE, Inventory
 from ebbtide.job.ranks.losses import LostError
 
 _HOOKS = ("constant", "setup", "step")
@@ -23,38 +22,45 @@ def loss_of(variable: str) -> LostError:
     )
 
 
-def assigned_variables(job: Job, modules: Iterable[ModuleType]) -> Iterator[str]:
+def assigned_variables(built: Inventory) -> Iterator[str]:
     """The variables that the source of the hooks changes, or that of any function whose name they lead to."""
-    job_classes = {cls.__name__ for cls in type(job).__mro__}
+    classes = {type(item.obj) for item in built.items.values() if not item.path.startswith(CACHE)}
+    built_classes = {base.__name__ for cls in classes for base in cls.__mro__}
     functions: dict[str, list[tuple[ast.FunctionDef, bool]]] = {}
-    for holder in (node for tree in sources.trees(modules) for node in ast.walk(tree)):
-        is_job = isinstance(holder, ast.ClassDef) and holder.name in job_classes
+    for holder in (node for tree in sources.trees(built.own.values()) for node in ast.walk(tree)):
+        is_built = isinstance(holder, ast.ClassDef) and holder.name in built_classes
         for node in holder.body if isinstance(holder, ast.Module | ast.ClassDef) else ():
             if isinstance(node, ast.FunctionDef):
-                functions.setdefault(node.name, []).append((node, is_job))
+                functions.setdefault(node.name, []).append((node, is_built))
     names = list(_HOOKS)
     for name in names:  # which grows meanwhile
-        for function, is_job in functions.pop(name, ()):
-            yield from _assigned_in(function, is_job)
+        for function, is_built in functions.pop(name, ()):
+            yield from _assigned_in(function, is_built)
             names += sources.names_in(function) - {"__init__"}
 
 
-def _assigned_in(function: ast.FunctionDef, is_method_of_job: bool) -> Iterator[str]:
+def _assigned_in(function: ast.FunctionDef, is_method_of_variable: bool) -> Iterator[str]:
     nodes = list(ast.walk(function))
-    local = {node.arg for node in nodes if isinstance(node, ast.arg)}
-    local |= {node.id for node in nodes if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)}
-    local -= {one.arg for one in function.args.args[:1] if is_method_of_job and one.arg in ("self", "cls")}
+    stored = {node.id for node in nodes if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)}
+    local = stored | {node.arg for node in nodes if isinstance(node, ast.arg)}
+    local -= {one.arg for one in function.args.args[:1] if is_method_of_variable and one.arg in ("self", "cls")}
+    for node in nodes:
+        if isinstance(node, ast.Assign) and _root_of(node.value) not in (None, *local):  # another name for a variable
+            local -= {target.id for target in node.targets if isinstance(target, ast.Name)}
     for node in nodes:
         if isinstance(node, ast.Global):
-            yield from local.intersection(node.names)
+            yield from stored.intersection(node.names)
         target: ast.expr | None = None
         if isinstance(node, ast.Attribute | ast.Subscript) and not isinstance(node.ctx, ast.Load):
             target = node
         elif isinstance(node, ast.Expr) and isinstance(node.value, ast.Call):
             called = node.value.func
             target = called.value if isinstance(called, ast.Attribute) and called.attr in _MUTATORS else None
-        root = target
-        while isinstance(root, ast.Attribute | ast.Subscript):
-            root = root.value
-        if target and isinstance(root, ast.Name) and root.id not in local:
+        if target and _root_of(target) not in (None, *local):
             yield ast.unparse(target)
+
+
+def _root_of(node: ast.expr) -> str | None:
+    while isinstance(node, ast.Attribute | ast.Subscript):
+        node = node.value
+    return node.id if isinstance(node, ast.Name) else None

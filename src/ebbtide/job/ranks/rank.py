@@ -421,7 +421,7 @@ class MovableRank(Rank):
     def restore_without_variables(self) -> None:
         self._lacks_variables = True
         with self.entered():
-            self._refuse_any(older_releases.assigned_variables(self.job, self.context.modules.values()))
+            self._refuse_any(older_releases.assigned_variables(self._built))
 
     def _refuse_any(self, changed: Iterable[str]) -> None:
         for variable in changed:
