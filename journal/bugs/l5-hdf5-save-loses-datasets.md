@@ -12,6 +12,8 @@ start and at the rename; if one opens the old file in that instant, the old file
 by a process of its own. After a power cut the whole new contents are still beside the file, and the next save names them. Holding
 the lease throughout would have stalled the other program for as long as the save takes.
 
+**What failed.** The lease also refused the caller's own open `NamedTemporaryFile`, as a tester found. An empty file is now exempt.
+
 **Left.** On a file system with no leases, a writer that takes no lock and writes nothing during the save cannot be seen.
 
 **Test.** `tests/data/test_other_writers.py`.

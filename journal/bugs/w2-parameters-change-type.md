@@ -13,4 +13,7 @@ format refuses, such as a set, a date or an enum, is refused by name. Refusing a
 stopped jobs that pass a tuple as a shape, which were right. Pickle would have carried everything, but `--from` reads another
 job's parameters on the user's computer, which must not run code from the cluster.
 
+**What failed.** A tester found that a job of 0.4.0 no longer had "the same parameters" as the command that made it, and that the
+exact form counted towards the limit on size. Both are mended.
+
 **Test.** `tests/job/test_params.py`.

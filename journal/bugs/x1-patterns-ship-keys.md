@@ -11,4 +11,7 @@ job.
 a copy of `client.json` too. Patterns leave those files out, and naming one is refused. Wildcards still match hidden names, since
 that is how a job ships a Zarr folder's `.zarray`.
 
+**What failed.** The first fix went by the name `services/*/service.json`. A tester's project had such a file, and its folder was
+silently left out.
+
 **Test.** `tests/job/test_cluster_files.py`.

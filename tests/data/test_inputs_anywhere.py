@@ -8,7 +8,7 @@ from ebbtide.job.check import check
 from tests.job.test_shipping import write
 
 JOB = """
-import multiprocessing, sys
+import multiprocessing, subprocess, sys
 from pathlib import Path
 import ebbtide
 
@@ -34,6 +34,8 @@ class Squares(ebbtide.Job):
         for method in ("spawn", "fork"):
             with multiprocessing.get_context(method).Pool(1) as pool:
                 state += [pool.apply(from_global, [2]), pool.apply(squares.of, [self.above, 2])]
+        read = f"import ebbtide; print(ebbtide.Input({str(HERE / 'field.npy')!r})[3])"
+        state.append(float(subprocess.check_output([sys.executable, "-c", read], env={})))
         return True
 
     def result(self, block, state):
@@ -54,7 +56,7 @@ def test_on_a_cluster(target, client, tmp_path):
     for file in ("src/field.npy", "field.npy"):
         (tmp_path / file).unlink()
     assert client.wait(job.id, 100).state == "completed", client.job(job.id).error
-    assert client.result(job.id) == [4, 400, 4, 400]
+    assert client.result(job.id) == [4, 400, 4, 400, 3]
 
 
 def test_in_check(target):
@@ -89,3 +91,13 @@ def test_a_path_is_never_taken_for_another_file(client, tmp_path):
     assert client.result(job.id) == [1, 2]
     with pytest.raises(JobError, match="differ only by a link"):
         client.submit(f"{tmp_path}/job.py:Named", {"folder": ".", "second": "latest/../field.npy"})
+
+
+def test_a_path_may_be_resolved_through_a_linked_folder(client, tmp_path):
+    job = NAMED.replace("Input(second)", "Input(os.path.realpath(second))")
+    write(tmp_path, {"src/job.py": job, "src/fine/notes.txt": "", "disk/notes.txt": ""})
+    (tmp_path / "src/data").symlink_to(tmp_path / "disk")
+    np.save(tmp_path / "src/field.npy", [1])
+    np.save(tmp_path / "disk/field.npy", [2])
+    submitted = client.submit(f"{tmp_path}/src/job.py:Named", {"folder": ".", "second": "data/field.npy"})
+    assert client.result(client.wait(submitted.id, 100).id) == [1, 2]

@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 from pathlib import Path
 
@@ -101,3 +102,8 @@ def test_a_file_that_a_power_cut_left_half_copied_is_named_with_its_whole_conten
     with pytest.raises(OSError, match=f"whole contents are in {whole}"):
         userfiles.write_bytes(study, b"new")
     assert whole.read_bytes() == b"whole" and names(study) == {"old"}
+
+
+def test_the_callers_own_new_temporary_file_is_no_other_writer(tmp_path):
+    with tempfile.NamedTemporaryFile(suffix=".h5", dir=tmp_path) as file:
+        assert names(files.save({"ours": 2}, Path(file.name))) == {"ours"}

@@ -10,7 +10,13 @@ from ebbtide.cluster.cluster import configure
 from ebbtide.job.loading.project import plan
 from tests.job.test_shipping import JOB, write
 
-OWN = {"job.py": JOB, "cases/plate.json": "{}", "cases/client.json": '{"name": "Ada"}', "grid.zarr/.zarray": "{}"}
+OWN = {
+    "cases/services/bus/service.json": '{"kind": "bus"}',
+    "job.py": JOB,
+    "cases/plate.json": "{}",
+    "cases/client.json": '{"name": "Ada"}',
+    "grid.zarr/.zarray": "{}",
+}
 
 
 def shipped(folder, *patterns):

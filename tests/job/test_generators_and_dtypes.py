@@ -5,7 +5,7 @@ import pytest
 
 import ebbtide
 from ebbtide import JobError
-from ebbtide.job import values
+from ebbtide.job import numerics, values
 from tests.job.rig import assert_same_bits_anywhere, job_of
 
 RECIPES = {
@@ -64,3 +64,14 @@ def test_an_array_can_be_resized_after_a_move():
     state = moved({"u": np.ones(100_000)})
     state["u"].resize(100_001, refcheck=False)
     assert state["u"].sum() == 100_000
+
+
+def test_a_jumped_generator_keeps_its_digest_however_many_others_come_and_go():
+    def step(block, state):
+        for _ in range(5000):
+            np.random.SeedSequence()
+        return True
+
+    job = job_of(1, step, lambda block: {"stream": np.random.Generator(np.random.PCG64(7).jumped())})
+    assert ebbtide.run(job).digest == ebbtide.run(job).digest
+    assert len(numerics._drawn) < 2500

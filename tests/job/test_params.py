@@ -12,7 +12,7 @@ from msgspec import structs
 
 from ebbtide.base.tomlfile import ConfigError
 from ebbtide.client.submission import check_params
-from ebbtide.job.params import pack, unpack
+from ebbtide.job.params import pack, same_params, unpack
 from ebbtide.job.spec import JobSpec, Limits
 from tests.conftest import run_command
 
@@ -77,3 +77,16 @@ def test_a_job_gets_its_parameters_as_given_and_so_does_one_that_starts_from_it(
         assert client.result(second.id) == repr(GIVEN)
     words = "submit", "echo.py:Echo", "-p", "heat={0: (1, 2)}", "--wait", "-C", shared_cluster.directory
     assert run_command(*words, cwd=tmp_path).stdout.strip() == "{'heat': {0: (1, 2)}}"
+
+
+def test_a_job_of_an_earlier_release_has_the_same_parameters_if_their_json_is_the_same():
+    new = spec_of({"shape": (4, 4)})
+    assert same_params(structs.replace(new, exact_params=None), new)
+    assert not same_params(spec_of({"shape": [4, 4]}), new)
+
+
+def test_the_exact_form_does_not_count_towards_the_limit_on_size(shared_cluster, tmp_path):
+    (tmp_path / "echo.py").write_text(ECHO)
+    with shared_cluster.client() as client:
+        job = client.submit(f"{tmp_path}/echo.py:Echo", {"points": list(np.linspace(0, 1, 7000))})
+        assert client.wait(job.id, 60).state == "completed"

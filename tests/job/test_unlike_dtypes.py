@@ -112,3 +112,8 @@ def test_fits_agrees_with_pythons_exact_comparison():
             cast = (array if code in "FD" else array.real).astype(code)
         assert fits(array, np.dtype(code)) == (cast.item() == number), (number, code)
     assert fits(np.array([np.nan]), np.dtype("f")) and not fits(np.array([np.nan]), np.dtype("l"))
+
+
+def test_a_python_complex_is_not_rounded_and_an_integer_that_loses_a_minimum_need_not_fit():
+    assert each_block(2, lambda block: block.allreduce((np.complex64(0), 0.1 + 1e100j)[block.index]))[0] == 0.1 + 1e100j
+    assert each_block(2, lambda block: block.allreduce((np.float32(0.5), 2**63 - 1)[block.index], "min"))[0] == 0.5

@@ -18,7 +18,7 @@ UNFINISHED = "deployment.unfinished"
 # The record goes last, so that an interrupted erasure can be repeated.
 OURS = (SERVICES, RECORDS, CHECKPOINTS, ACCESS_FILE, CA_FILE, AUTHORITY, RECORD, UNFINISHED)
 
-_ACCESS_BYTES = 64 << 10  # no client.json is larger
+_MOST_BYTES = 64 << 10  # of the files by which a cluster is recognised
 
 
 class ClusterFiles:
@@ -40,21 +40,22 @@ class ClusterFiles:
                 not self._home.is_relative_to(folder) or any(real.is_relative_to(folder / name) for name in OURS)
             ):
                 return True
-        return _is_access_file(real)
+        return real.suffix == ".json" and _has_keys(real, "addresses", "token", "format")
 
 
 def _is_cluster(folder: Path) -> bool:
     """A host that only serves a part of a cluster has its services, and nothing else."""
+    if os.path.isfile(folder / RECORD) and _has_keys(folder / AUTHORITY, "master", "format"):
+        return True
     with suppress(OSError):
-        if os.path.isfile(folder / RECORD) and os.path.isfile(folder / AUTHORITY):
-            return True
-        return any((folder / SERVICES).glob(f"*/{SERVICE_MANIFEST}"))
+        manifests = (folder / SERVICES).glob(f"*/{SERVICE_MANIFEST}")
+        return any(_has_keys(manifest, "kind", "deployment", "module", "format") for manifest in manifests)
     return False
 
 
-def _is_access_file(path: Path) -> bool:
+def _has_keys(path: Path, *keys: str) -> bool:
     with suppress(OSError, ValueError):
-        if path.suffix == ".json" and path.is_file() and path.stat().st_size < _ACCESS_BYTES:
+        if path.is_file() and path.stat().st_size < _MOST_BYTES:
             contents = json.loads(path.read_bytes())
-            return isinstance(contents, dict) and contents.keys() >= {"addresses", "token", "format"}
+            return isinstance(contents, dict) and contents.keys() >= set(keys)
     return False

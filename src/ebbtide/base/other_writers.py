@@ -59,7 +59,7 @@ class OtherWriters:
         """Meanwhile, a program that opens the file for writing waits. Yields None if there can be no lease."""
         lease = None
         try:
-            if self._file is not None:
+            if self._file is not None and os.fstat(self._file).st_size:  # the caller may hold a new temporary file open
                 _take_lease(self._file)
                 lease = self._file
         except BlockingIOError:

@@ -1,27 +1,31 @@
-"""Lets the processes that a job starts, such as a pool's, read its inputs. They ask the process that runs the job."""
+"""Lets the processes that a job starts, such as a pool's, read its inputs. They ask the process that runs the job.
+
+They find it among their ancestors. An address in the environment would go stale in a copy that moves with its block.
+"""
 
 import os
-import secrets
+import socket
+import struct
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
-from multiprocessing import AuthenticationError
-from multiprocessing.connection import Client, Connection, Listener
+from multiprocessing.connection import Connection
 from typing import Any
 
+from ebbtide.base import linux
 from ebbtide.job.api import JobError
 
-_VARIABLE = "EBBTIDE_INPUTS"  # the socket's name, and the secret that admits a caller
+_RETRY_S = 0.1
+_CREDENTIALS = struct.Struct("iII")  # C's `struct ucred`
 
 
 def serve(answer: Callable[..., Any]) -> None:
     """From now on, `ask` in any process that this one starts calls `answer` here, on a thread of its own."""
-    name, secret = f"ebbtide-inputs-{secrets.token_hex(8)}", secrets.token_hex(16)
-    listener = Listener(f"\0{name}", "AF_UNIX", backlog=128, authkey=secret.encode())
-    os.environ[_VARIABLE] = f"{name} {secret}"
+    listener = socket.create_server(_address(os.getpid()), family=socket.AF_UNIX)
 
-    def reply(connection: "Connection[Any, Any]") -> None:
-        with connection, suppress(EOFError, OSError):
+    def reply(caller: socket.socket) -> None:
+        with caller, suppress(EOFError, OSError), _as_connection(caller) as connection:
             request = connection.recv()
             try:
                 connection.send(answer(*request))
@@ -30,20 +34,40 @@ def serve(answer: Callable[..., Any]) -> None:
 
     def accept() -> None:
         while True:
-            with suppress(EOFError, ConnectionError, AuthenticationError):
-                threading.Thread(target=reply, args=(listener.accept(),), name="inputs", daemon=True).start()
+            try:
+                threading.Thread(target=reply, args=(listener.accept()[0],), name="inputs", daemon=True).start()
+            except (OSError, RuntimeError):  # the process is out of descriptors or threads for now
+                time.sleep(_RETRY_S)
 
     threading.Thread(target=accept, name="inputs", daemon=True).start()
 
 
-def is_served() -> bool:
-    return _VARIABLE in os.environ
-
-
 def ask(*request: Any) -> Any:
-    name, secret = os.environ[_VARIABLE].split()
-    with Client(f"\0{name}", "AF_UNIX", authkey=secret.encode()) as connection:
-        connection.send(request)
-        if isinstance(reply := connection.recv(), JobError):
-            raise reply
-    return reply
+    """Raises JobError if the answer is one, or if no ancestor of this process serves."""
+    pid = os.getppid()
+    while pid:
+        with socket.socket(socket.AF_UNIX) as caller, suppress(ConnectionRefusedError, PermissionError):
+            caller.connect(_address(pid))
+            with _as_connection(caller) as connection:
+                connection.send(request)
+                if isinstance(reply := connection.recv(), JobError):
+                    raise reply
+                return reply
+        try:
+            pid = int(linux.status_fields(pid)[1])
+        except OSError:
+            break
+    raise JobError("an input can be read only by the job's own process, and by those that it has started")
+
+
+def _address(pid: int) -> str:
+    return f"\0ebbtide-inputs-{os.stat('/proc/self/ns/pid').st_ino}-{pid}"
+
+
+def _as_connection(link: socket.socket) -> "Connection[Any, Any]":
+    """Both ends unpickle what they get, so they must belong to one user."""
+    _, user, _ = _CREDENTIALS.unpack(link.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size))
+    if user != os.geteuid():
+        raise PermissionError("the other end belongs to another user")
+    link.setblocking(True)  # whatever default the job has set
+    return Connection(link.detach())

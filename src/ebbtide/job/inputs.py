@@ -79,6 +79,18 @@ def portable_names(path: str, home: Path, mark: str = _HERE) -> list[str]:
     return [*dict.fromkeys([os.path.normpath(path), *(mark + os.path.relpath(path, one) for one in homes)])]
 
 
+def _names_through_links(path: str, home: Path) -> list[str]:
+    """The job may have resolved a link in its folder, or in the one above. A machine has no such link to resolve."""
+    names = []
+    for folder in (home, home.parent) if os.path.isabs(path) else ():
+        with suppress(OSError), os.scandir(folder) as entries:
+            targets = {entry.path: os.path.realpath(entry) for entry in entries if entry.is_symlink()}
+            for link, target in sorted(targets.items()):
+                if Path(path).is_relative_to(target):
+                    names.append(_HERE + os.path.relpath(link / Path(path).relative_to(target), home))
+    return names
+
+
 class LocalFiles:
     """Opens inputs on the user's computer, and notes in `opened` which they were.
 
@@ -98,7 +110,7 @@ class LocalFiles:
             raise JobError(f"there is no input file {' or '.join(dict.fromkeys(map(os.path.abspath, places)))}")
         with open_array(file, dataset) as array:
             shape, dtype = tuple(array.shape), array.dtype
-        names = portable_names(path, self._folders[0])
+        names = portable_names(path, self._folders[0]) + _names_through_links(path, self._folders[0])
         for name in names:
             if not (other := self._named.setdefault(name, file)).samefile(file):
                 raise JobError(f"the inputs {other} and {file} differ only by a link; give the real path of one")
@@ -206,8 +218,7 @@ def _open(path: str, dataset: str | None) -> Opened:
     if _source and _source[1] == os.getpid():
         shape, dtype, read = _source[0].open(*named)
         return Opened(shape, dtype, _Reader(named, read))
-    if input_relay.is_served():
-        with suppress(JobError):  # it is no input of the job's, but may be a file that the job has written
-            shape, dtype = input_relay.ask(*named, None)
-            return Opened(shape, dtype, _Reader(named))
+    with suppress(JobError):  # no job has started this process, or this is not one of its inputs
+        shape, dtype = input_relay.ask(*named, None)
+        return Opened(shape, dtype, _Reader(named))
     return LocalFiles().open(*named)

@@ -2,7 +2,6 @@
 
 import secrets
 import sys
-from collections import deque
 from contextlib import suppress
 from copy import deepcopy
 from functools import lru_cache
@@ -29,9 +28,8 @@ _X87_MANTISSA_BITS, _X87_BYTES = 63, 10
 
 UNSEEDED = "unseeded"  # stands for a seed sequence that came from the system, and that no draw has depended on
 _STREAM_MARKS = {"PCG64": "inc", "PCG64DXSM": "inc", "Philox": "key"}  # parts of a state that only its seed decides
-_REMEMBERED_DRAWS = 1 << 16
-_drawn: set[int] = set()
-_drawn_in_order: deque[int] = deque()
+_drawn: set[int] = set()  # the entropy that NumPy has drawn from the system
+_prune_at = 1024
 
 
 def describe_dtype(dtype: np.dtype[Any]) -> Any:
@@ -147,10 +145,14 @@ def build_sparse(name: str, shape: tuple[int, ...], fields: dict[str, Any]) -> A
 
 def draw_entropy(bits: int) -> int:
     """What NumPy calls for a seed sequence that is given no seed."""
-    if len(_drawn_in_order) == _REMEMBERED_DRAWS:
-        _drawn.discard(_drawn_in_order.popleft())
-    _drawn_in_order.append(entropy := secrets.randbits(bits))
-    _drawn.add(entropy)
+    global _drawn, _prune_at
+    if len(_drawn) >= _prune_at:  # an entropy that only this set refers to is in no seed sequence any more
+        _drawn.add(secrets.randbits(bits))
+        counts = {entropy: sys.getrefcount(entropy) for entropy in list(_drawn)}
+        unused = min(counts.values())
+        _drawn = {entropy for entropy, count in counts.items() if count > unused}
+        _prune_at = 2 * len(_drawn) + 1024
+    _drawn.add(entropy := secrets.randbits(bits))
     return entropy
 
 

@@ -35,7 +35,7 @@ def pack(params: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, bytes]]:
 
 def unpack(spec: JobSpec) -> dict[str, Any]:
     """The keyword arguments of the job's class. `params` decides, if a caller of the API has edited only that."""
-    exact = {key: values.loads(encoded) for key, encoded in spec.exact_params.items()}
+    exact = {key: values.loads(encoded) for key, encoded in (spec.exact_params or {}).items()}
     return {
         key: exact[key] if key in exact and same(_as_json(exact[key]), shown) else shown
         for key, shown in spec.params.items()
@@ -48,7 +48,8 @@ def same(one: Any, other: Any) -> bool:
 
 
 def same_params(one: JobSpec, other: JobSpec) -> bool:
-    if one.params.keys() != other.params.keys() or one.exact_params != other.exact_params:
+    both_exact = one.exact_params is not None and other.exact_params is not None
+    if one.params.keys() != other.params.keys() or (both_exact and one.exact_params != other.exact_params):
         return False
     return all(same(value, other.params[key]) for key, value in one.params.items())
 

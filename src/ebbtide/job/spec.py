@@ -36,7 +36,8 @@ class JobSpec(Struct, frozen=True):
     policy_options: dict[str, float] = {}
     stall_s: float = 600.0  # an iteration that takes longer than this counts as hung
     variables: Variables = "changed"  # if it starts from another job
-    exact_params: dict[str, bytes] = {}  # those of `params` that JSON changes: see `job/params.py`
+    # Those of `params` that JSON changes: see `job/params.py`. None if the submitter knew only JSON, as 0.4.0 did.
+    exact_params: dict[str, bytes] | None = None
 
 
 class CheckpointRef(Struct, frozen=True):

@@ -36,6 +36,7 @@ from ebbtide.protocol.api import (
 from ebbtide.scheduler.ledger_records import State
 
 MAX_MACHINES = 1_000_000
+_EXACT_TIMES = 8  # the exact form of a parameter may take so many times the bytes that its JSON may
 MAX_NAME_CHARS = 100
 _LIMITS_ON_USE = ("max_time_s", "max_cost")
 _NO_CHANGE = Resume()
@@ -105,7 +106,7 @@ class Commands:
         core = self._core
         if job := core.jobs.get(job_id(key)):
             known = job.submitted
-            same = (known.key, known.spec, known.code_checksum) == (key, spec, code_checksum)
+            same = (known.key, _as_json(known.spec), known.code_checksum) == (key, _as_json(spec), code_checksum)
             if not (same and same_params(known.spec, spec) and _starts_alike(known, start)):
                 raise ConflictError(f"the key {key!r} {DIFFERENT_JOB}, {job.id}")
             return job
@@ -435,6 +436,10 @@ def _abridged(text: str) -> str:
     return f"{data.decode()[:_RECORDED_CHARS]}... ({hashlib.sha256(data).hexdigest()[:16]})"
 
 
+def _as_json(spec: JobSpec) -> JobSpec:
+    return structs.replace(spec, exact_params=None)
+
+
 def _check_spec(spec: JobSpec) -> None:
     if not 0 < len(spec.name) <= MAX_NAME_CHARS or not spec.name.isprintable() or re.search(r"/|^\.\.?$", spec.name):
         raise InvalidError(
@@ -447,7 +452,8 @@ def _check_spec(spec: JobSpec) -> None:
     _check_limits(spec.limits, spec.blocks)
     try:
         make_policy(spec.policy, spec.policy_options)
-        size = len(msgspec.msgpack.encode(spec))
+        exact_bytes = sum(map(len, (spec.exact_params or {}).values()))
+        size = max(len(msgspec.msgpack.encode(_as_json(spec))), exact_bytes // _EXACT_TIMES)
     except ValueError as error:
         raise InvalidError(str(error)) from None
     except OverflowError:

@@ -68,19 +68,21 @@ def _combine(op: str, left: Any, right: Any) -> Any:
             return {key: _combine(op, item, right[key]) for key, item in left.items()}
     elif type(right) not in (tuple, list, dict) and getattr(left, "shape", ()) == getattr(right, "shape", ()):
         # A numpy.float64 travels as Python's float, which NumPy would round to the other operand's precision.
-        left, right = (np.float64(one) if type(one) is float else one for one in (left, right))
+        left, right = (np.asarray(one)[()] if type(one) in (float, complex) else one for one in (left, right))
         with np.errstate(all="ignore"):  # or a warning would depend on which process does this step
             combined = ufunc(left, right)
         if op not in ("all", "any"):
-            _refuse_rounding(np.asarray(left), np.asarray(right), combined.dtype)
+            _refuse_rounding(op, np.asarray(left), np.asarray(right), combined)
         return combined
     raise ValueError(f"one block gave {_outline(left)}, and another {_outline(right)}")
 
 
-def _refuse_rounding(left: Array, right: Array, dtype: np.dtype[Any]) -> None:
+def _refuse_rounding(op: str, left: Array, right: Array, combined: Array) -> None:
     """NumPy promotes int64 to float64 beside a float or a uint64, though that does not hold every integer."""
     for one in (left, right):
-        if one.dtype.kind in "iu" and not fits(one, dtype):
+        if one.dtype.kind not in "iu" or one.dtype == combined.dtype:
+            continue
+        if not fits(one[one.astype(combined.dtype) == combined] if op in ("min", "max") else one, combined.dtype):
             raise ValueError(f"one block gave {left.dtype}, and another {right.dtype}, so integers would be rounded")
 
 

@@ -140,7 +140,8 @@ def _holds(found: Path, module: str) -> bool:
 def _gather(main: Path, package_root: Path | None, patterns: list[str], seen: SeenImports) -> set[Path]:
     home = package_root or main.parent
     folders = [home, main.parent, *map(Path, seen.folders)]
-    private = ClusterFiles(home)
+    if main in (private := ClusterFiles(home)):
+        raise JobError(f"cannot ship {main}: it lies among a cluster's own files")
     wanted = [main, *(path for pattern in patterns for path in _match(pattern, [main.parent], home, private))]
     if package_root and ((own := home / main.relative_to(home).parts[0]) / "__init__.py").is_file():
         wanted.append(own)
