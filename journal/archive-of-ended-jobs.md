@@ -93,6 +93,5 @@ can list a deleted job again (see below). That is acceptable after losing both c
 
 ## Left as it is
 
-A damaged copy is not rewritten until its page changes. An `ended-*` object that a deposed leader writes after its job was
-deleted stays, and a rebuild of the catalogue would list that job again. The reserve counts only jobs that have been
+The reserve counts only jobs that have been
 measured, so a burst of large jobs can be admitted before any has saved.

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from ebbtide.base.tomlfile import from_table
-from ebbtide.cluster import ClusterConfig, ClusterError, attach, configure, deployment
+from ebbtide.cluster import ClusterConfig, ClusterError, ConfigError, attach, configure, deployment
 from tests.conftest import run_command
 
 
@@ -25,7 +25,7 @@ def test_the_cluster_of_a_folder_above_is_erased_only_if_it_is_named(tmp_path):
 
 def test_the_advice_to_erase_names_its_cluster(tmp_path):
     here, meant = configured(tmp_path / ".ebbtide"), configured(tmp_path / "a trial")
-    with pytest.raises(Exception, match="cannot change") as refusal:
+    with pytest.raises(ConfigError, match="cannot change") as refusal:
         configured(meant.directory, speed=2)
     run_command(*shlex.split(str(refusal.value).split("`")[-2])[1:], cwd=tmp_path)
     assert here.directory.exists() and not meant.directory.exists()
@@ -69,6 +69,12 @@ def test_a_cluster_with_a_bucket_has_no_garage(tmp_path):
     bucket = {"endpoints": ["http://127.0.0.1:9"], "bucket": "b", "region": "r", "access_key": "a", "secret_key": "s"}
     cluster = configured(tmp_path / "cluster", replicated=True, stores={"s3": bucket})
     assert cluster.services("etcd") and not cluster.services("garage")
+
+
+def test_an_endpoint_that_ends_in_the_bucket_is_refused(tmp_path):
+    bucket = {"bucket": "b", "region": "r", "access_key": "a", "secret_key": "s"}
+    with pytest.raises(ConfigError, match="take /b off it"):
+        configured(tmp_path / "cluster", stores={"s3": bucket | {"endpoints": ["http://127.0.0.1:9/b/"]}})
 
 
 def test_the_cloud_may_be_on_any_loopback_address(start_cluster):

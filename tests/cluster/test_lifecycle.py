@@ -21,6 +21,21 @@ from ebbtide.cluster.services import Service
 from tests.conftest import eventually, run_command
 
 TALLY = f"{Path(__file__).parents[1] / 'cli' / 'tally.py'}:Tally"
+LEAKY = """
+import time
+from multiprocessing.shared_memory import SharedMemory
+import ebbtide
+
+class Leaky(ebbtide.Job):
+    blocks = 1
+    def __init__(self, name):
+        self.name = name
+    def setup(self, block):
+        SharedMemory(self.name, create=True, size=100).close()
+        return {}
+    def step(self, block, state):
+        time.sleep(0.3)
+"""
 
 
 def start_job(client, end):
@@ -75,6 +90,19 @@ def test_down_leaves_nothing_with_the_controller_dead_and_the_rest_frozen(cluste
     (tmp_path / "end").touch()
     up(cluster.config)
     assert client.wait(job, 60).state == "completed", "nobody was there to cancel it, so it resumes"
+
+
+def test_down_with_a_dead_controller_leaves_no_shared_memory(cluster, client, tmp_path):
+    segment = Path("/dev/shm", cluster.name)
+    (tmp_path / "leaky.py").write_text(LEAKY)
+    job = client.submit(f"{tmp_path}/leaky.py:Leaky", {"name": segment.name}, workers=1, policy="fixed").id
+    try:
+        eventually(lambda: segment.exists() and client.job(job).iteration > 1)
+        cluster.service("controller-0").kill()
+        cluster.down()
+        assert not segment.exists()
+    finally:
+        segment.unlink(missing_ok=True)
 
 
 def test_the_cloud_alone_is_enough_to_end_machines_and_its_silence_is_reported(start_cluster, tmp_path, monkeypatch):

@@ -113,6 +113,20 @@ async def test_a_leader_stuck_inside_a_transaction_is_succeeded(tmp_path):
     assert sorted(os.listdir(tmp_path)) == ["2.claim", "2.sqlite", "2.sqlite-wal", sqlite.RESERVE, sqlite.SPARE]
 
 
+async def test_a_leader_that_is_paused_with_the_whole_file_locked_is_succeeded(tmp_path):
+    spec = SqliteSpec(sqlite.create(tmp_path).path, lease_s=0.3)
+    first, second = open_records(spec), open_records(spec)
+    old = await first.lead("old")
+    await old.commit({"key": b"confirmed"})
+    old._thread.submit(old._database.execute, "PRAGMA locking_mode = EXCLUSIVE").result()  # as while it closes
+    await old.commit({"last": b"in the log"})
+    old._heartbeat.cancel()
+    assert await (await second.lead("new")).load("") == {"key": b"confirmed", "last": b"in the log"}
+    await first.close()
+    await second.close()
+    assert not list(tmp_path.glob("*.unlocked*"))
+
+
 async def test_a_lone_controller_does_not_wait_out_the_lease(tmp_path):
     sqlite.create(tmp_path)
     script = f"""

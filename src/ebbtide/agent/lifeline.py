@@ -1,7 +1,7 @@
 """Ends process groups when the agent dies, however it dies, and even if they are stopped.
 
-Only the agent holds the writing end of a pipe. When that closes, the kernel sends each reading end's signal, SIGKILL,
-to the group that owns it. Supervisors stand outside these groups, and end what is left.
+Only the agent holds the writing end of a pipe. When that closes, the kernel sends each reading end's signal to the
+process or group that owns it. Supervisors stand outside these groups, and end what is left.
 """
 
 import fcntl
@@ -13,18 +13,21 @@ def create() -> tuple[int, int]:
     """Ties the agent's own group. Returns the end that its descendants inherit, and the end that they must close."""
     inherited, held = os.pipe()
     os.set_inheritable(inherited, True)
-    _tie_own_group(inherited)
+    _tie(inherited, -os.getpid(), signal.SIGKILL)
     return inherited, held
 
 
 def start_group(inherited: int) -> None:
     """Gives a task a process group of its own, so that a job's `kill 0` reaches neither the agent nor another task."""
-    own = os.open(f"/proc/self/fd/{inherited}", os.O_RDONLY | os.O_NONBLOCK)  # a duplicate would share its owner
     os.setpgid(0, 0)
-    _tie_own_group(own)
+    # Python's resource tracker ignores SIGTERM, and so lives on to remove the job's shared memory.
+    for owner, number in (os.getpid(), signal.SIGKILL), (-os.getpid(), signal.SIGTERM):
+        own = os.open(f"/proc/self/fd/{inherited}", os.O_RDONLY | os.O_NONBLOCK)  # a duplicate would share its owner
+        _tie(own, owner, number)
 
 
-def _tie_own_group(descriptor: int) -> None:
-    fcntl.fcntl(descriptor, fcntl.F_SETOWN, -os.getpid())
-    fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGKILL)
+def _tie(descriptor: int, owner: int, number: signal.Signals) -> None:
+    """A negative owner is a process group."""
+    fcntl.fcntl(descriptor, fcntl.F_SETOWN, owner)
+    fcntl.fcntl(descriptor, fcntl.F_SETSIG, number)
     fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)

@@ -9,6 +9,7 @@ import shlex
 import socket
 from pathlib import Path
 from typing import Literal
+from urllib.parse import urlsplit
 
 import msgspec
 from msgspec import Struct, structs
@@ -58,6 +59,8 @@ def plan_deployment(config: ClusterConfig) -> Deployment:
     if old := read_deployment(directory):
         _check_same_shape(old.config, config)
         return Deployment(old.name, config, old.ports)
+    if (s3 := config.stores.s3) and any(urlsplit(url).path.strip("/") == s3.bucket for url in s3.endpoints):
+        raise ConfigError(f"`stores.s3.endpoints` ends in the bucket's name; take /{s3.bucket} off it")
     if is_unfinished(directory):
         _remove_ours(directory)
     for name in OURS:

@@ -223,12 +223,13 @@ class _LeaderTerm(CheckedTerm):
         # Delete old claims first, or a disk that stays full would collect one for each failed takeover.
         self._delete_older(keep=".sqlite")
         source = self._folder / f"{_highest(self._folder, '.sqlite')}.sqlite"
-        if not self._reserve.spend_on(lambda: _is_sound(source)):
-            self._reserve.spend_on(lambda: _salvage(source, self._path))
-        elif self._reserve.spend_on(lambda: _is_abandoned(source)):
-            self._reserve.spend_on(lambda: os.link(source, self._path))
-        else:
-            self._reserve.spend_on(lambda: _copy(source, self._path))
+        try:
+            self._take_from(source)
+        except sqlite3.OperationalError as error:
+            if not error.sqlite_errorname.startswith("SQLITE_BUSY"):
+                raise
+            with _unlocked_copy(source, self._path.with_suffix(".unlocked")) as copy:
+                self._take_from(copy)
         self._reserve.fill()
         disk.sync(self._folder)
         self._database = database = _open(self._path)
@@ -236,6 +237,14 @@ class _LeaderTerm(CheckedTerm):
         self._reserve.spend_on(lambda: _make_tables(database))  # also opens the log
         self._check_highest()
         self._delete_older()
+
+    def _take_from(self, source: Path) -> None:
+        if not self._reserve.spend_on(lambda: _is_sound(source)):
+            self._reserve.spend_on(lambda: _salvage(source, self._path))
+        elif self._reserve.spend_on(lambda: _is_abandoned(source)):
+            self._reserve.spend_on(lambda: os.link(source, self._path))
+        else:
+            self._reserve.spend_on(lambda: _copy(source, self._path))
 
     def _keep_room_for_copy(self, database: sqlite3.Connection) -> None:
         """The room is an empty database with a long tail, so that a copy can overwrite it without ever freeing it."""
@@ -314,6 +323,7 @@ def _rows(database: sqlite3.Connection, table: str) -> Iterator[tuple[bytes, byt
 def _is_sound(path: Path) -> bool:
     """Whether the database's own structure is intact. One of format 1 has no second table to be salvaged from."""
     with contextlib.closing(_open(path)) as database:
+        database.execute("PRAGMA busy_timeout = 1000")
         if not 1 <= (found := database.execute("PRAGMA user_version").fetchone()[0]) <= FORMAT:
             raise RecordsError(f"{path.parent} holds records of format {found}; expected 1 to {FORMAT}")
         with _unless_malformed():
@@ -352,6 +362,24 @@ def _is_abandoned(path: Path) -> bool:
     with contextlib.closing(_open(path)) as database:
         database.execute("PRAGMA wal_checkpoint")  # unlike closing, this reports a full disk
     return not Path(f"{path}-wal").exists()
+
+
+@contextlib.contextmanager
+def _unlocked_copy(source: Path, copy: Path) -> Iterator[Path]:
+    """Copies a database's files as bytes, for when a process was paused while it had them locked to merge the log."""
+
+    def read() -> dict[str, bytes]:
+        return {end: path.read_bytes() for end in ("-wal", "") if (path := Path(f"{source}{end}")).exists()}
+
+    if (files := read()) != read():
+        raise RecordsError(f"{source} is locked, and still changing")
+    try:
+        for end, content in files.items():
+            disk.write_new(Path(f"{copy}{end}"), [content])
+        yield copy
+    finally:
+        for leftover in copy.parent.glob(f"{copy.name}*"):
+            leftover.unlink(missing_ok=True)
 
 
 def _copy(source: Path, path: Path) -> None:
