@@ -16,5 +16,7 @@ by name, and anything else stops the controllers from leading.
 **Test.** `tests/store/test_record_checks.py`, `test_a_flipped_bit_in_one_members_file_changes_no_record`, and
 `test_a_job_whose_record_is_lost_is_set_aside_by_name_and_the_others_go_on`.
 
-**What failed.** etcd's own hash of its keys cannot be reached through the gateway of 3.4. SQLite's first page still has no copy;
-its loss is named.
+**What failed.** etcd's own hash of its keys cannot be reached through the gateway of 3.4. At first SQLite's first page had no second
+source, which another tester showed with one bit. It is alike in every database, so a salvage now puts a new one in its place.
+
+**Left.** After a crash, SQLite takes a damaged frame of its log for the log's end, and the later commits are lost unnoticed.

@@ -72,13 +72,26 @@ async def test_damage_to_both_copies_is_named_every_time(fault, named, folder):
             await loaded(folder)
 
 
-async def test_any_one_page_but_the_first_may_be_lost(folder, tmp_path):
+async def test_any_one_page_may_be_lost(folder, tmp_path):
     (path,) = folder.glob("*.sqlite")
-    for page in range(1, path.stat().st_size // 4096):
+    for page in range(path.stat().st_size // 4096):
         damaged = shutil.copytree(folder, tmp_path / f"page-{page}")
         with (damaged / path.name).open("r+b") as file:
             os.pwrite(file.fileno(), bytes(4096), page * 4096)
         assert await loaded(damaged) == RECORDS
+
+
+async def test_a_bit_may_flip_anywhere_in_the_first_page(folder, tmp_path):
+    (path,) = folder.glob("*.sqlite")
+    sound = path.read_bytes()
+    used = [at for at in range(4096) if (at < 120 or sound[at]) and at not in range(60, 64)]  # those are the format
+    for at in used:
+        (damaged := tmp_path / f"byte-{at}").mkdir()
+        (damaged / path.name).write_bytes(sound[:at] + bytes([sound[at] ^ 1 << at % 8]) + sound[at + 1 :])
+        async with leading(damaged) as term:
+            assert await term.load("") == RECORDS, at
+            await term.commit({"new": bytes(9000)})
+        shutil.rmtree(damaged)
 
 
 async def test_an_empty_folder_is_not_a_new_store(tmp_path):

@@ -96,6 +96,8 @@ def _stop_jobs(client: Client, save: bool, report: Callable[[str], None], outcom
         if not teardown.saving:
             break
         without_room = _await_saving(client, report, waited)
+    stopped = {job.id for job in client.fleet().jobs if job.stop_cause == "shutdown"}  # others have ended meanwhile
+    outcome.suspended = [job for job in outcome.suspended if job in stopped]
     if save and waited:
         outcome.unsaved = _unsaved(client, waited)
 

@@ -3,7 +3,7 @@
 The record store holds the controller's small, changing records, and elects the leader:
 
     records       the interface, and what a commit guarantees
-    sqlite, etcd  the backends; `etcd_gateway` is the HTTP client for etcd
+    sqlite, etcd  the backends; `sqlite_files` handles one database, and `etcd_gateway` is etcd's HTTP client
     record_checks checksums, and repair from another copy
 
 The checkpoint store holds large objects, which are never overwritten:

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 
+from ebbtide.base.diskspace import lacks_room
 from ebbtide.store import disk
 from ebbtide.store.blobs import (
     BlobsError,
@@ -95,9 +96,10 @@ class DirectoryBlobs:
         with self._opened("measure the free space") as root:
             draft_bytes = _collect_drafts(root)
             usage = os.statvfs(root)
-        free_bytes = usage.f_bavail * usage.f_frsize
-        if usage.f_files:  # some file systems have no limit on inodes
-            free_bytes = min(free_bytes, usage.f_favail * _BYTES_AN_INODE)
+            free_bytes = usage.f_bavail * usage.f_frsize
+            # A file system with no limit on inodes may report none left, or -1.
+            if usage.f_favail > 0 or (usage.f_favail == 0 and lacks_room(root, 1)):
+                free_bytes = min(free_bytes, usage.f_favail * _BYTES_AN_INODE)
         return Space(free_bytes, usage.f_blocks * usage.f_frsize, draft_bytes=draft_bytes)
 
     def delete(self, keys: Sequence[str]) -> None:

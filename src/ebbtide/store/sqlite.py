@@ -4,7 +4,7 @@ A leader that is paused inside a transaction keeps SQLite's write lock. So that 
 leader term writes a database of its own, which starts as a copy of the previous one. The store's folder holds:
 
     N.claim    created by the winner of leader term N; locked while that process lives, and rewritten as its heartbeat
-    N.sqlite   the records, twice over (see `record_checks`); complete once the file has this name
+    N.sqlite   the records, twice over (see `sqlite_files`); complete once the file has this name
     reserve    no data: disk space set aside, so that commits and a change of leader go on when the disk is full
     spare/     no data: inodes set aside likewise, and room for one copy of the database
 
@@ -23,24 +23,21 @@ import re
 import sqlite3
 import time
 import uuid
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from ebbtide.base.diskspace import Reserve, is_full, lacks_room
-from ebbtide.store import disk
-from ebbtide.store.record_checks import DIGEST, CheckedTerm
+from ebbtide.base.diskspace import Reserve
+from ebbtide.store import disk, sqlite_files
+from ebbtide.store.record_checks import CheckedTerm
 from ebbtide.store.records import DeposedError, Leadership, RecordsError, SqliteSpec, Step
+from ebbtide.store.sqlite_files import SPARE, TABLES
 
-FORMAT = 2  # 1 had one table, and no checksums
-TABLES = ("records", "copies")
 POLL_S = 0.1
 MEASURE_S = 1.0  # between checks that there is room for a copy
 RESERVE = "reserve"
-SPARE = "spare"
-_ROOM_FOR_COPY = f"{SPARE}/copy"
 RESERVE_BYTES = 4 << 20
 
 T = TypeVar("T")
@@ -50,8 +47,7 @@ def create(path: Path) -> SqliteSpec:
     """Creates a new store. Leading never does, or a folder that is not mounted would look like a store with no jobs."""
     disk.make_folder(path)
     if not _numbers(os.listdir(path), ".sqlite"):
-        with _new_database(path / "0.sqlite") as database:
-            _make_tables(database)
+        sqlite_files.create(path / "0.sqlite")
         disk.sync(path)
     return SqliteSpec(str(path))
 
@@ -74,7 +70,7 @@ def check_folder(folder: Path) -> None:
 
 def reserve_in(folder: Path) -> Reserve:
     """The space that this store has set aside. A leader refills it as soon as the disk has room."""
-    return Reserve(folder / RESERVE, RESERVE_BYTES, partial(_means_full, folder), folder / SPARE)
+    return Reserve(folder / RESERVE, RESERVE_BYTES, partial(sqlite_files.means_full, folder), folder / SPARE)
 
 
 class SqliteRecords:
@@ -166,7 +162,9 @@ class _LeaderTerm(CheckedTerm):
     async def read_copy(self, number: int) -> dict[str, bytes]:
         def read() -> dict[str, bytes]:
             assert self._database is not None
-            return {key.decode(errors="replace"): value for key, value in _rows(self._database, TABLES[number])}
+            return {
+                key.decode(errors="replace"): value for key, value in sqlite_files.rows(self._database, TABLES[number])
+            }
 
         return await self._run(read)
 
@@ -223,39 +221,14 @@ class _LeaderTerm(CheckedTerm):
         # Delete old claims first, or a disk that stays full would collect one for each failed takeover.
         self._delete_older(keep=".sqlite")
         source = self._folder / f"{_highest(self._folder, '.sqlite')}.sqlite"
-        try:
-            self._take_from(source)
-        except sqlite3.OperationalError as error:
-            if not error.sqlite_errorname.startswith("SQLITE_BUSY"):
-                raise
-            with _unlocked_copy(source, self._path.with_suffix(".unlocked")) as copy:
-                self._take_from(copy)
+        self._reserve.spend_on(lambda: sqlite_files.pass_on(source, self._path))
         self._reserve.fill()
         disk.sync(self._folder)
-        self._database = database = _open(self._path)
+        self._database = database = sqlite_files.connect(self._path)
         self._reserve.spend_on(lambda: database.execute("PRAGMA synchronous = FULL"))
-        self._reserve.spend_on(lambda: _make_tables(database))  # also opens the log
+        self._reserve.spend_on(lambda: database.execute("SELECT 1 FROM records LIMIT 1").fetchall())  # opens the log
         self._check_highest()
         self._delete_older()
-
-    def _take_from(self, source: Path) -> None:
-        if not self._reserve.spend_on(lambda: _is_sound(source)):
-            self._reserve.spend_on(lambda: _salvage(source, self._path))
-        elif self._reserve.spend_on(lambda: _is_abandoned(source)):
-            self._reserve.spend_on(lambda: os.link(source, self._path))
-        else:
-            self._reserve.spend_on(lambda: _copy(source, self._path))
-
-    def _keep_room_for_copy(self, database: sqlite3.Connection) -> None:
-        """The room is an empty database with a long tail, so that a copy can overwrite it without ever freeing it."""
-        (size,) = database.execute("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size").fetchone()
-        room = self._folder / _ROOM_FOR_COPY
-        with contextlib.suppress(OSError, sqlite3.Error):
-            if not room.exists():
-                with _new_database(self._folder / f"{self.number}.room") as empty:
-                    empty.execute("PRAGMA user_version = 0")
-                (self._folder / f"{self.number}.room").rename(room)
-            Reserve(room, size + size // 8, is_full).fill()
 
     def _delete_older(self, keep: str | None = None) -> None:
         for old in self._folder.iterdir():
@@ -267,18 +240,18 @@ class _LeaderTerm(CheckedTerm):
         database = self._database
         assert database is not None
         try:
-            _transact(database, steps)
+            sqlite_files.transact(database, steps)
         except sqlite3.Error as error:
-            if not _means_full(self._folder, error):
+            if not sqlite_files.means_full(self._folder, error):
                 raise
             # Once the write-ahead log is merged into the database, SQLite reuses the space that the log has.
             # So the reserve is spent on the merge first, or the log would grow until it had used the whole reserve.
             self._reserve.spend_on(lambda: database.execute("PRAGMA wal_checkpoint").fetchall())
-            self._reserve.spend_on(lambda: _transact(database, steps))
+            self._reserve.spend_on(lambda: sqlite_files.transact(database, steps))
         self._reserve.fill()
         if time.monotonic() >= self._measure_at:
             self._measure_at = time.monotonic() + MEASURE_S
-            self._keep_room_for_copy(database)
+            sqlite_files.keep_room_for_copy(database, self._path)
 
     def _release(self) -> None:
         try:
@@ -292,132 +265,6 @@ class _LeaderTerm(CheckedTerm):
                 self._reserve.fill()  # takes the space that the log has freed, before another process does
         finally:
             os.close(self._claim)
-
-
-def _transact(database: sqlite3.Connection, steps: Iterable[Step]) -> None:
-    with database:
-        for step in steps:
-            gone = [key.encode() for key, value in step if value is None]
-            cells = [cell for key, value in step if value is not None for cell in (key.encode(), value)]
-            # Many rows go in one statement: after each, this thread must win the GIL back from a busy event loop.
-            for table in TABLES:
-                if gone:
-                    database.execute(f"DELETE FROM {table} WHERE key IN ({','.join('?' * len(gone))})", gone)
-                if cells:
-                    rows = ",".join(["(?, ?)"] * (len(cells) // 2))
-                    database.execute(f"INSERT OR REPLACE INTO {table} VALUES {rows}", cells)
-
-
-def _make_tables(database: sqlite3.Connection) -> None:
-    if database.execute("PRAGMA user_version").fetchone()[0] < FORMAT:
-        for table in TABLES:
-            database.execute(f"CREATE TABLE IF NOT EXISTS {table} (key BLOB PRIMARY KEY, value BLOB NOT NULL)")
-        database.execute(f"PRAGMA user_version = {FORMAT}")
-
-
-def _rows(database: sqlite3.Connection, table: str) -> Iterator[tuple[bytes, bytes]]:
-    """A flipped bit can change a cell's type, so each is read as bytes."""
-    return database.execute(f"SELECT CAST(IFNULL(key, '') AS BLOB), CAST(IFNULL(value, '') AS BLOB) FROM {table}")
-
-
-def _is_sound(path: Path) -> bool:
-    """Whether the database's own structure is intact. One of format 1 has no second table to be salvaged from."""
-    with contextlib.closing(_open(path)) as database:
-        database.execute("PRAGMA busy_timeout = 1000")
-        if not 1 <= (found := database.execute("PRAGMA user_version").fetchone()[0]) <= FORMAT:
-            raise RecordsError(f"{path.parent} holds records of format {found}; expected 1 to {FORMAT}")
-        with _unless_malformed():
-            return bool(found == 1 or database.execute("PRAGMA integrity_check(1)").fetchall() == [("ok",)])
-        return False
-
-
-@contextlib.contextmanager
-def _unless_malformed() -> Iterator[None]:
-    try:
-        yield
-    except sqlite3.DatabaseError as error:
-        if error.sqlite_errorname not in ("SQLITE_CORRUPT", "SQLITE_CORRUPT_INDEX", "SQLITE_IOERR_CORRUPTFS"):
-            raise
-
-
-def _salvage(source: Path, path: Path) -> None:
-    """Copies the rows that can still be read. The first load then fills each table's gaps from the other."""
-    with contextlib.closing(_open(source)) as damaged, _new_database(path) as copy:
-        _make_tables(copy)
-        rows: dict[str, list[tuple[bytes, bytes]]] = {table: [] for table in TABLES}
-        for table in TABLES:
-            with _unless_malformed():
-                rows[table].extend(_rows(damaged, table))
-            copy.executemany(f"INSERT OR IGNORE INTO {table} VALUES (?, ?)", rows[table])
-        if not any(key == DIGEST.encode() for found in rows.values() for key, _ in found):
-            raise RecordsError(f"{source} is damaged in both of its tables; restore it from a backup")
-
-
-def _is_abandoned(path: Path) -> bool:
-    """Whether nobody else has the database open. If so, its one file now holds all the records.
-
-    The last connection to close merges the write-ahead log into the database and deletes the log. An earlier leader
-    that opens the database after this will find our claim before it writes.
-    """
-    with contextlib.closing(_open(path)) as database:
-        database.execute("PRAGMA wal_checkpoint")  # unlike closing, this reports a full disk
-    return not Path(f"{path}-wal").exists()
-
-
-@contextlib.contextmanager
-def _unlocked_copy(source: Path, copy: Path) -> Iterator[Path]:
-    """Copies a database's files as bytes, for when a process was paused while it had them locked to merge the log."""
-
-    def read() -> dict[str, bytes]:
-        return {end: path.read_bytes() for end in ("-wal", "") if (path := Path(f"{source}{end}")).exists()}
-
-    if (files := read()) != read():
-        raise RecordsError(f"{source} is locked, and still changing")
-    try:
-        for end, content in files.items():
-            disk.write_new(Path(f"{copy}{end}"), [content])
-        yield copy
-    finally:
-        for leftover in copy.parent.glob(f"{copy.name}*"):
-            leftover.unlink(missing_ok=True)
-
-
-def _copy(source: Path, path: Path) -> None:
-    with contextlib.closing(_open(source)) as original, _new_database(path) as copy:
-        original.backup(copy)
-
-
-@contextlib.contextmanager
-def _new_database(path: Path) -> Iterator[sqlite3.Connection]:
-    """Yields an empty database, which gets its name once it is filled. If that fails, no file is left."""
-    draft = path.with_suffix(".draft")
-    try:
-        with contextlib.suppress(FileNotFoundError):
-            (path.parent / _ROOM_FOR_COPY).rename(draft)
-        with contextlib.closing(sqlite3.connect(draft)) as database:
-            database.execute("PRAGMA journal_mode = OFF")
-            yield database
-            database.commit()
-            if path.suffix == ".sqlite":
-                database.execute("PRAGMA journal_mode = WAL")
-        disk.sync(draft)
-        draft.rename(path)
-    finally:
-        for leftover in draft.parent.glob(f"{draft.name}*"):
-            leftover.unlink(missing_ok=True)
-
-
-def _means_full(folder: Path, error: BaseException) -> bool:
-    """SQLite reports an exhausted quota as a failed write, and a lack of inodes as a file that it cannot open."""
-    code = getattr(error, "sqlite_errorcode", None)
-    if code in (sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_IOERR_SHMOPEN):
-        return lacks_room(folder)
-    return is_full(error) or code in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE, sqlite3.SQLITE_IOERR_WRITE)
-
-
-def _open(path: Path) -> sqlite3.Connection:
-    """Never creates the file: one that a successor has deleted must not come back empty."""
-    return sqlite3.connect(f"{path.as_uri()}?mode=rw", uri=True)
 
 
 def _numbers(names: Iterable[str], suffix: str) -> set[int]:

@@ -61,7 +61,7 @@ MUTANTS = [
         "takes-an-open-database",
         "A new leader never takes over a SQLite file that is still open",
         "tests/store/test_embedded.py::test_a_leader_stuck_inside_a_transaction_is_succeeded",
-        ("store/sqlite.py", 'return not Path(f"{path}-wal").exists()', "return True"),
+        ("store/sqlite_files.py", 'return not Path(f"{path}-wal").exists()', "return True"),
     ),
     mutant(
         "no-bucket-is-damage",

@@ -85,6 +85,7 @@ class Ownership:
                     await leadership.commit({OWNER: stored.encode(self._owner)})
             except UnmarkedError as error:
                 self._health.warn("mark", f"{error}. Is it mounted? {_WAY_OUT}")
+                pause_s = max(pause_s, 1.0)
             except (BlobsError, OSError):  # whoever needs the store reports the outage
                 pass
             self._health.warn("archive", core.archiver.warning)
