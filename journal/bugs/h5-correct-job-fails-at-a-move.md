@@ -13,5 +13,5 @@ made is saved by its attributes. What `vectorize` and `jitclass` froze is checke
 
 **Cost.** The job's time so far, and its elasticity.
 
-**Test.** `tests/control/test_replays.py`, `tests/ranks/test_generated.py`, and `test_what_cannot_travel_starts_the_job_again_at_one_size_with_its_name_and_the_fix`
+**Test.** `tests/control/test_replays.py`, `tests/faults/test_lost_variables.py`, `tests/ranks/test_generated.py`, and `test_what_cannot_travel_starts_the_job_again_at_one_size_with_its_name_and_the_fix`
 in `tests/ranks/test_like_a_rank.py`.

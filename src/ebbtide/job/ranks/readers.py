@@ -8,6 +8,7 @@ import select
 import socket
 import sqlite3
 import subprocess
+import weakref
 from collections.abc import Iterable
 from typing import Any
 
@@ -46,7 +47,9 @@ def would_start_again(handle: Any, others: Iterable[Any]) -> bool:
         return not handle.closed and handle.readable and _has_input(handle)
     if issubclass(cls, socket.socket):
         return bool(handle.fileno() >= 0 and _has_input(handle))
-    is_followed = issubclass(cls, io.IOBase | sqlite3.Cursor) or cls is Lost or objects.wraps_others(handle)
+    is_followed = issubclass(cls, (io.IOBase, sqlite3.Cursor, Lost, *weakref.ProxyTypes)) or objects.wraps_others(
+        handle
+    )
     return hasattr(cls, "__next__") and not is_followed
 
 
