@@ -19,4 +19,5 @@ by name, and anything else stops the controllers from leading.
 **What failed.** etcd's own hash of its keys cannot be reached through the gateway of 3.4. At first SQLite's first page had no second
 source, which another tester showed with one bit. It is alike in every database, so a salvage now puts a new one in its place.
 
-**Left.** After a crash, SQLite takes a damaged frame of its log for the log's end, and the later commits are lost unnoticed.
+SQLite also takes a damaged frame of its log for the log's end. So the log is merged within a second of each commit, and only a
+crash and such damage within that second can still lose a commit.

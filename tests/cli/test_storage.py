@@ -95,7 +95,7 @@ def test_on_a_full_disk_new_jobs_are_refused_and_delete_makes_room(tmp_path):
         await_archived(cluster, 1)
         disk.fill()
         refusal = run("submit", TALLY, status=1).stderr
-        assert "nearly full" in refusal and "(heavy, 8.0 MiB)" in refusal
+        assert "nearly full" in refusal and "(heavy, 16.0 MiB)" in refusal
         run("delete", "heavy")
         run("submit", TALLY, "--wait")
 

@@ -96,14 +96,14 @@ async def test_with_the_reserve_spent_the_cause_is_named_and_nothing_confirmed_i
 
 
 @may_mount
-async def test_a_standby_replaces_a_paused_leader_on_a_full_disk(tmp_path, monkeypatch):
-    monkeypatch.setattr(sqlite, "MEASURE_S", 0)
+async def test_a_standby_replaces_a_paused_leader_on_a_full_disk(tmp_path):
     disk = SmallDisk(tmp_path, 80)
     spec = SqliteSpec(sqlite.create(tmp_path / "records").path, lease_s=0.3)
     expected = {f"old/{number}": os.urandom(10_000) for number in range(600)}  # more than the reserve could copy
     first, second = open_records(spec), open_records(spec)
     paused = await first.lead("first")
     await paused.commit(expected)
+    await paused._run(paused._tidy)
     paused._heartbeat.cancel()
     with disk.kept_full():
         successor = await second.lead("second")

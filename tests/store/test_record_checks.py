@@ -1,6 +1,8 @@
 """Damage to the SQLite records is mended or named, and copies of their folder are never silently mixed."""
 
+import asyncio
 import contextlib
+import math
 import os
 import shutil
 import sqlite3
@@ -92,6 +94,21 @@ async def test_a_bit_may_flip_anywhere_in_the_first_page(folder, tmp_path):
             assert await term.load("") == RECORDS, at
             await term.commit({"new": bytes(9000)})
         shutil.rmtree(damaged)
+
+
+async def test_damage_to_the_log_of_a_crashed_leader_loses_no_older_commit(folder, tmp_path):
+    async with leading(folder) as term:
+        for number in range(20):
+            await term.commit({"specs/a": b"%d" % number})
+        while term._tidy_at < math.inf:
+            await asyncio.sleep(0.05)
+        await term._run(lambda: shutil.copytree(folder, tmp_path / "crashed"))
+    (log,) = (tmp_path / "crashed").glob("*-wal")
+    for at in range(100, log.stat().st_size, 50_000):
+        damaged = shutil.copytree(log.parent, tmp_path / f"at-{at}")
+        with (damaged / log.name).open("r+b") as file:
+            os.pwrite(file.fileno(), b"rot", at)
+        assert await loaded(damaged) == RECORDS | {"specs/a": b"19"}
 
 
 async def test_an_empty_folder_is_not_a_new_store(tmp_path):

@@ -18,6 +18,7 @@ file under the new name.
 import asyncio
 import contextlib
 import fcntl
+import math
 import os
 import re
 import sqlite3
@@ -36,7 +37,7 @@ from ebbtide.store.records import DeposedError, Leadership, RecordsError, Sqlite
 from ebbtide.store.sqlite_files import SPARE, TABLES
 
 POLL_S = 0.1
-MEASURE_S = 1.0  # between checks that there is room for a copy
+TIDY_S = 1.0  # after a commit, until the log is merged and there is room to copy the result
 RESERVE = "reserve"
 RESERVE_BYTES = 4 << 20
 
@@ -144,7 +145,7 @@ class _LeaderTerm(CheckedTerm):
         self._claim = self._reserve.spend_on(lambda: _claim(folder, number))
         self._over = asyncio.Event()
         self._resigned = False
-        self._measure_at = 0.0
+        self._tidy_at = math.inf
         self._database: sqlite3.Connection | None = None
         # One thread, so that a cancelled commit still lands before the next.
         self._thread = ThreadPoolExecutor(1, "records")
@@ -192,6 +193,9 @@ class _LeaderTerm(CheckedTerm):
                 self._reserve.spend_on(
                     lambda: os.pwrite(self._claim, f"{time.monotonic():020.3f} {name}\n".encode(), 0)
                 )
+                if time.monotonic() >= self._tidy_at:
+                    self._tidy_at = math.inf
+                    self._thread.submit(self._tidy)
                 await asyncio.sleep(POLL_S)
         self._over.set()
 
@@ -249,9 +253,13 @@ class _LeaderTerm(CheckedTerm):
             self._reserve.spend_on(lambda: database.execute("PRAGMA wal_checkpoint").fetchall())
             self._reserve.spend_on(lambda: sqlite_files.transact(database, steps))
         self._reserve.fill()
-        if time.monotonic() >= self._measure_at:
-            self._measure_at = time.monotonic() + MEASURE_S
-            sqlite_files.keep_room_for_copy(database, self._path)
+        self._tidy_at = min(self._tidy_at, time.monotonic() + TIDY_S)
+
+    def _tidy(self) -> None:
+        assert self._database is not None
+        with contextlib.suppress(sqlite3.Error):  # a commit will report it
+            sqlite_files.merge_log(self._database)
+            sqlite_files.keep_room_for_copy(self._database, self._path)
 
     def _release(self) -> None:
         try:

@@ -77,6 +77,12 @@ def pass_on(source: Path, path: Path) -> None:
             original.backup(database)
 
 
+def merge_log(database: sqlite3.Connection) -> None:
+    """The log has no second copy, and SQLite would take damage in it for its end. So no record stays there long."""
+    database.execute("PRAGMA wal_checkpoint").fetchall()
+    database.execute(f"PRAGMA user_version = {FORMAT}")  # only a write begins the log anew
+
+
 def keep_room_for_copy(database: sqlite3.Connection, path: Path) -> None:
     """The room is an empty database with a long tail, so that a copy can overwrite it without ever freeing it."""
     (size,) = database.execute("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size").fetchone()
