@@ -107,3 +107,22 @@ def test_installing_a_library_strands_only_the_jobs_that_have_tried_to_import_it
     site.brake.unlink()
     assert [client.wait(job, 90).state for job in (plain, heir)] == ["completed"] * 2
     assert "pyfftw is 9.9, not " in site.waits_for_a_match(user)
+
+
+def test_a_job_does_not_grow_on_a_machine_whose_library_has_been_upgraded_under_its_agent(site, tmp_path):
+    client, old = site.client, tmp_path / "installed" / "pyfftw-1.0.dist-info"
+    old.mkdir(parents=True)
+    (old / "METADATA").write_text("Name: pyfftw\nVersion: 1.0\n")
+    site.host("upgraded", {"PYTHONPATH": str(old.parent)})
+    (tmp_path / "job" / "user.py").write_text(LIBRARY_USER)
+    site.brake.touch()
+    params = {"brake": str(site.brake), "tries": True}
+    job = client.submit(f"{tmp_path}/job/user.py:Job", params, workers=1, policy="fixed").id
+    eventually(lambda: client.job(job).saved)
+
+    (old / "METADATA").write_text("Name: pyfftw\nVersion: 2.0\n")
+    old.rename(old.with_name("pyfftw-2.0.dist-info"))
+    eventually(lambda: any(machine.arithmetic.get("pyfftw") == "2.0" for machine in client.machines()))
+    client.scale(job, 2)
+    assert "pyfftw is 2.0, not 1.0" in site.waits_for_a_match(job)
+    assert (client.job(job).workers, client.job(job).arithmetic["pyfftw"]) == (1, "1.0")

@@ -967,3 +967,17 @@ class SlowFirstCallThatWrites(SlowFirstCall):
         print("printed", line)
         os.system(f"echo {line} >> '{self.folder}/by a program'")
         super().work(block, state)
+
+
+class SlowFirstCallThatShares(SlowFirstCall):
+    """Counts its steps through a descriptor and a pool that its blocks share."""
+
+    def prepare(self):
+        self.descriptor = ebbtide.once(os.open, str(self.folder / "descriptor"), os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+        self.pool = ebbtide.once(ThreadPoolExecutor, 1)
+
+    def work(self, block, state):
+        self.pool.submit(int).result()
+        os.write(self.descriptor, f"{block.index} {block.iteration}\n".encode())
+        self.pool.submit((self.folder / f"{block.index} {block.iteration}").touch).result()
+        super().work(block, state)

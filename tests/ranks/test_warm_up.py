@@ -40,3 +40,10 @@ def test_warming_up_writes_and_prints_nothing(client, folder):
         return sorted(line[8:] for line in log_of(client, job).splitlines() if line.startswith("printed "))
 
     eventually(lambda: printed() == steps)
+
+
+def test_warming_up_writes_nothing_through_what_the_blocks_share(client, folder):
+    _, states = grow(client, "SlowFirstCallThatShares", folder)
+    steps = sorted(f"{block} {iteration}" for block in range(4) for iteration in range(len(states[0]["pids"])))
+    assert sorted((folder / "descriptor").read_text().splitlines()) == steps
+    assert all((folder / step).exists() for step in steps)

@@ -77,7 +77,7 @@ class Agent:
         self._folders: dict[str, Path] = {}
         self._store_file = self._directory / "jobs" / f"store-{self._incarnation}"
         self._store_written: S3Spec | None = None
-        self._arithmetic = probes.measure()
+        self._arithmetic = probes.LiveFingerprint()
         self._uplink: Uplink | None = None
         self._serial = self._heartbeats = 0
         self._reported_at = 0.0
@@ -275,6 +275,6 @@ class Agent:
             launch_specs=self._machine.launch_specs(),
             preempted=self._preempted,
             logs=self._logs.take(heartbeat, self._uplink.heard),
-            arithmetic=self._arithmetic,
+            arithmetic=self._arithmetic.read(),
         )
         self._uplink.send(msgspec.msgpack.encode(report))

@@ -20,6 +20,13 @@ def parts(fingerprint: Fingerprint) -> dict[str, str]:
     return {name: value for name, _, value in (part.partition(": ") for part in fingerprint.split("; ") if part)}
 
 
+def split(fingerprint: Fingerprint) -> tuple[dict[str, str], dict[str, str]]:
+    """The arguments of `compose`."""
+    named = parts(fingerprint).items()
+    probes = {name.removesuffix(_PROBE): value for name, value in named if name.endswith(_PROBE)}
+    return {name: value for name, value in named if not name.endswith(_PROBE)}, probes
+
+
 def without(fingerprint: Fingerprint, libraries: Collection[str]) -> Fingerprint:
     """The fingerprint as it matters to a job that has never used these libraries."""
     return "; ".join(part for part in fingerprint.split("; ") if part.partition(": ")[0] not in libraries)

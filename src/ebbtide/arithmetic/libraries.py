@@ -3,11 +3,23 @@
 An import that fails counts as a use: a job that falls back on NumPy computes differently once the library is installed.
 """
 
+import importlib.metadata
+import os
+import re
+import signal
 import sys
+import time
 from collections.abc import Collection
+from contextlib import suppress
 
 # By the name of each library in a fingerprint, the module through which a job reaches it.
 OPTIONAL = {name: name for name in ("scipy", "numba", "llvmlite", "numexpr", "pyfftw", "torch")} | {"jaxlib": "jax"}
+
+
+def installed_version(library: str) -> str | None:
+    with suppress(importlib.metadata.PackageNotFoundError):
+        return importlib.metadata.version(library)
+    return None
 
 
 class ImportWatch:
@@ -15,16 +27,31 @@ class ImportWatch:
 
     def __init__(self) -> None:
         self._unused: tuple[str, ...] = ()
+        self._started_ns = 0
 
     def start(self) -> None:
         """Call it before any of the job's code is imported."""
-        self._unused = tuple(OPTIONAL)
+        self._unused, self._started_ns = tuple(OPTIONAL), time.time_ns()
         sys.meta_path.insert(0, self)
 
     def find_spec(self, name: str, *_: object) -> None:
         """Called by the import system, which then goes on to the next finder."""
         if name in OPTIONAL.values():
             self.narrow([library for library, module in OPTIONAL.items() if module != name])
+        if (package := name.partition(".")[0]) in OPTIONAL.values() and self._has_changed(package):
+            # Other workers may have the old version. The next attempt goes only to machines that are alike.
+            print(f"ebbtide: {package} was installed on this machine after this worker started", file=sys.stderr)
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    def _has_changed(self, package: str) -> bool:
+        """An installer makes a new folder of metadata, whose name has the version."""
+        for folder in sys.path:
+            with suppress(OSError):
+                if os.stat(folder).st_mtime_ns > self._started_ns:
+                    found = (one for one in os.scandir(folder) if re.fullmatch(rf"{package}-.*\.dist-info", one.name))
+                    if any(one.stat().st_ctime_ns > self._started_ns for one in found):
+                        return True
+        return False
 
     def narrow(self, unused: Collection[str]) -> None:
         """Counts every library but these as used, as when a block arrives from a process that has used others."""

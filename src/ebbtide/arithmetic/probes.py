@@ -4,9 +4,8 @@ Versions and kernel names catch the differences that the libraries report. Check
 that they do not: another build of one version, a preloaded library, or a kernel that is chosen without being named.
 """
 
-import contextlib
-import importlib.metadata
 import math
+import os
 import platform
 import sys
 import zlib
@@ -18,11 +17,13 @@ from numpy.lib.introspect import opt_func_info
 from numpy.typing import NDArray
 from threadpoolctl import ThreadpoolController  # type: ignore[import-untyped]
 
-from ebbtide.arithmetic.fingerprint import Fingerprint, compose, parts
+from ebbtide.arithmetic.fingerprint import Fingerprint, compose, parts, split
+from ebbtide.arithmetic.libraries import installed_version
 
 # Their versions count where they are installed. They are not imported, which would take seconds.
 LIBRARIES = ("scipy", "numba", "llvmlite", "numexpr", "pyfftw", "mkl", "jaxlib", "torch")
 
+_NUMPY_AT_START = installed_version("numpy")
 _SIDE = 96
 _COUNT = _SIDE * 640  # so that a matrix product's inner dimension spans several of the library's tiles
 _FUNCTIONS = ("exp", "expm1", "log", "log1p", "log10", "sin", "cos", "tan", "tanh", "sinh", "cbrt")
@@ -52,10 +53,32 @@ def _facts(blas: list[dict[str, Any]]) -> dict[str, str]:
         "numpy kernels": " ".join(sorted(targets)),
         "blas": ", ".join(sorted(names)) or "unknown",
     }
-    for library in LIBRARIES:
-        with contextlib.suppress(importlib.metadata.PackageNotFoundError):
-            facts[library] = importlib.metadata.version(library)
-    return facts
+    return facts | _installed()
+
+
+def _installed() -> dict[str, str]:
+    versions = {library: installed_version(library) for library in LIBRARIES}
+    if (on_disk := installed_version("numpy")) != _NUMPY_AT_START:  # parts of it are imported only when they are used
+        versions["numpy on disk"] = on_disk or "absent"
+    return {library: version for library, version in versions.items() if version}
+
+
+class LiveFingerprint:
+    """A fingerprint that follows the libraries as they are installed, upgraded or removed."""
+
+    def __init__(self) -> None:
+        self._folders, self._fingerprint = _folder_times(), measure()
+
+    def read(self) -> Fingerprint:
+        if (folders := _folder_times()) != self._folders:
+            self._folders, (facts, probes) = folders, split(self._fingerprint)
+            kept = {name: value for name, value in facts.items() if name not in (*LIBRARIES, "numpy on disk")}
+            self._fingerprint = compose(kept | _installed(), probes)
+        return self._fingerprint
+
+
+def _folder_times() -> list[int]:
+    return [os.stat(folder).st_mtime_ns for folder in sys.path if folder and os.path.isdir(folder)]
 
 
 def _checksum(results: Iterable[Any]) -> str:

@@ -133,3 +133,15 @@ def _checked(result: int) -> int:
     if result < 0:
         raise OSError(number := ctypes.get_errno(), os.strerror(number))
     return result
+
+
+def open_descriptors() -> set[int]:
+    return set(filter(_is_open, map(int, os.listdir("/proc/self/fd"))))  # less the one that the listing itself used
+
+
+def _is_open(descriptor: int) -> bool:
+    try:
+        os.get_inheritable(descriptor)
+    except OSError:
+        return False
+    return True

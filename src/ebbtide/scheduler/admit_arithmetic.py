@@ -136,7 +136,10 @@ class _MixedPass:
         if own and not unused:
             return own
         if demand.stage is Stage.RUNNING:
-            return next((self._ledger.machines[m].arithmetic for m in demand.members if m in self._ledger.machines), "")
+            used = [self._ledger.machines[m].arithmetic for m in demand.members if m in self._ledger.machines]
+            # A library that the job uses may have been upgraded under it.
+            alike = (kind for kind in used if not own or without(kind, unused) == without(own, unused))
+            return next(alike, own if used else "")
         kinds = [kind for kind in self._supply if not own or without(kind, unused) == without(own, unused)]
         if (search := self._earlier.get(demand.job)) and search.has_given_up:
             return max(kinds, key=self._room.__getitem__, default=own)

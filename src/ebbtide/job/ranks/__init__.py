@@ -17,6 +17,8 @@ it. A block that moves is built again on its new worker, and its saved variables
     allocations the C memory that those lead to; `heap` knows `malloc`, and `frees` keeps freed memory from misleading
     native_variables, patches  save and restore both; `c_copies` copies them for `ebbtide.run`
     fortran     GNU Fortran's generators and units
+    compiled_mpi  refuses the MPI calls of compiled code
+    module_attributes, packages  what the job sets on a library's module, and the options that it sets in packages
     finalizers  frees a block in its own context
     objects     sorts Python objects by how they can be saved; `resources` deals with files, pools and the like
     inventory   notes what a build has made; `saving` and `restoring` carry the variables from one build to another

@@ -15,7 +15,7 @@ import pickle
 import signal
 import sys
 from collections.abc import Iterator, Mapping
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from types import CellType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
@@ -33,12 +33,14 @@ from ebbtide.job.ranks import (
     heap,
     inventory,
     memos,
+    module_attributes,
     native,
     objects,
     resources,
     rewriting,
     sets,
     sharing,
+    temporary,
 )
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.keys import Key
@@ -265,6 +267,7 @@ class _Copier(pickle.Pickler):
             module = self.own.get(obj.__globals__.get("__name__", ""))
             module = module if module and vars(module) is obj.__globals__ else None
             self._names |= _names_in(obj.__code__) if module else set()
+            module_attributes.watch_named(obj.__code__, vars(module) if module else {})
             made: Any = _new_function, (_Original(obj), module, obj.__closure__)
         elif issubclass(cls, type):
             made = _new_class, (_Original(obj), obj.__bases__)
@@ -296,8 +299,9 @@ def _names_in(code: CodeType) -> set[str]:
 class ClonedRanks(Ranks):
     """Builds each block as a copy of one job object, which it never changes. Use it through `cloned_ranks`."""
 
-    def __init__(self, job: Job, caller: Context) -> None:
+    def __init__(self, job: Job, caller: Context, folders: list[str]) -> None:
         super().__init__(job)
+        self.folders = folders  # the blocks' temporary ones
         self._caller, self._record = caller, construction.record_of(job)
         checksums = construction.checksums_of(job, vars(job))  # before copying gives its C objects a `__dict__`
         for number in signal.valid_signals():
@@ -332,6 +336,8 @@ class ClonedRanks(Ranks):
     def _copy(self, index: int, quiet: bool = False) -> tuple[Rank, dict[Any, Any]]:
         """Also returns what the constructor has changed outside the job, if it has been run again."""
         context = Context(self._caller, effects.is_users, index, self.blocks)
+        temporary.give_folder(context)
+        self.folders.append(context.temporary)
         undoes_c = self._record and self._per_rank is not None and self._later_in_c is not None
         addresses, images_for = self._c_memory.copy(
             self._record.effects.c_memory if self._record and undoes_c else None
@@ -411,12 +417,16 @@ def cloned_ranks(job: Job) -> Iterator[ClonedRanks]:
     caller = process.start(swap_all=True)
     adapt_libraries()
     resources.wrap_open()
+    folders: list[str] = []
     try:
-        yield (ranks := ClonedRanks(job, caller))
+        yield (ranks := ClonedRanks(job, caller, folders))
         native.refuse_changed_modules()
         for name in [cls.__name__ for cls in ranks.copier.bare if not _is_bare(cls)]:
             raise JobError(f"a block has set an attribute on {name} or its members: give it a first value in the class")
     finally:
         caller.enter()
+        for folder in folders:
+            with suppress(OSError):  # the job has left files in it
+                os.rmdir(folder)
         if caller.index < 0:
             sharing.results.clear()

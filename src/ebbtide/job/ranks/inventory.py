@@ -298,7 +298,9 @@ class Inventory:
                 return Kind.HANDLE
         if isinstance(obj, str | PurePath) and temporary.is_temporary(str(obj)):
             if not str(obj).startswith(self.folders["<job>"]):
-                self.folders[path] = str(obj)
+                self.folders[path], parent = str(obj), os.path.dirname(obj)
+                while parent.startswith(f"{self.folders.get('<own>')}/"):  # `mkdtemp` may have named it
+                    self.folders[path := f"{path}/.."], parent = parent, os.path.dirname(parent)
         elif type(obj) in (str, bytes) and len(obj) > SMALL_BYTES:
             return Kind.ATOM
         return None

@@ -38,7 +38,7 @@ from xxhash import xxh3_128, xxh3_128_digest
 from ebbtide.job.api import Group, Request
 from ebbtide.job.inputs import Input
 from ebbtide.job.loading.user_code import is_users_file
-from ebbtide.job.ranks.context import memory_at
+from ebbtide.job.ranks.context import memory_at, process
 from ebbtide.job.ranks.losses import Lost as Lost  # saved variables name it here
 from ebbtide.job.ranks.losses import LostError as LostError
 
@@ -203,7 +203,7 @@ def global_name(obj: Any, own: Container[str]) -> tuple[str, str] | None:
                 names = {id(value): name for name, value in variables.items() if name not in ("stdout", "stderr")}
                 _globals[module] = len(variables), names  # a stream that the job has put there is its own
             if (name := _globals[module][1].get(id(obj))) and variables.get(name) is obj:
-                return module, name
+                return None if f"{module}:{name}" in process.current.builtins else (module, name)
     return None
 
 

@@ -19,6 +19,7 @@ from typing import Any
 
 import numpy as np
 
+from ebbtide.base import linux
 from ebbtide.job.api import Job, JobError, count_blocks
 from ebbtide.job.engine.fiber import IsolatedBlock, LiveBlock
 from ebbtide.job.loading.import_hooks import after_import
@@ -27,6 +28,7 @@ from ebbtide.job.loading.user_code import is_own_installation, is_users_file
 from ebbtide.job.ranks import (
     background,
     c_settings,
+    compiled_mpi,
     construction,
     finalizers,
     fortran,
@@ -36,9 +38,11 @@ from ebbtide.job.ranks import (
     library_loads,
     losses,
     memos,
+    module_attributes,
     native,
     objects,
     older_releases,
+    packages,
     resources,
     rewriting,
     saving,
@@ -166,7 +170,11 @@ class MovableRank(Rank):
         context = self.context = Context(ranks.first_context, ranks.owns, index, ranks.blocks)
         self.rewrites = rewriting.Rewrites(ranks.folder)
         self.again, self._ranks = again, ranks
-        temporary.give_folder(context)
+        self._stages = self._slices = 0  # of its build; there are more of the second if it gave way to other blocks
+        if again:
+            self.rewrites.protect_others()
+        if "TMPDIR" in os.environ:  # or the process has no supervisor to remove it
+            temporary.give_folder(context)
         self._built = Inventory(context.modules, str(ranks.program.folder), context.temporary)
         self._saved_files: list[str] = []
         self._freed: list[int] = []  # by its libraries during the build
@@ -222,18 +230,20 @@ class MovableRank(Rank):
     def _building(self) -> Iterator[None]:
         @contextmanager
         def while_current() -> Iterator[None]:
-            before = resources.open_descriptors()
+            before, self._slices = linux.open_descriptors(), self._slices + 1
             rewrites = self.rewrites.in_force() if self.again else nullcontext()
             with resources.reproducible_memory(), frees.held_in(self._freed), rewrites:
                 yield
-            self._built.descriptors |= resources.open_descriptors() - before
+            self._built.descriptors |= linux.open_descriptors() - before
 
+        self._stages += 1
         if native.has_libraries():
             heap.Heap().clear_free_memory()
         self.context.set_while_current(while_current)
         try:
             with self.entered():
                 yield
+                compiled_mpi.raise_if_refused()
                 native.find_libraries(self._ranks.owns_library)
                 self.context.capture()
         except BaseException:
@@ -256,6 +266,8 @@ class MovableRank(Rank):
                 built.add_modules()
                 built.add_changes(before)
                 built.add([(CACHE, cache)], reproducible=drawn == (self._generators(), process.entropy_draws))
+            if self._slices <= self._stages:
+                self.rewrites.note_written()
             self.rewrites.close()
             self._note_surroundings()
         self.overhead_s += time.perf_counter() - began
@@ -294,6 +306,7 @@ class MovableRank(Rank):
         context = self.context
         with self.entered():
             background.wait()
+            rewriting.refuse_changed_links()
             context.capture()
             for item in self._list_import():  # it went unnoticed, so the hook may have changed them since
                 item.checksum = item.members = None
@@ -324,6 +337,7 @@ class MovableRank(Rank):
                 for key in {key for key, _ in self._first_environ.items() ^ context.environ.items()}
             },
             "c": dict(sorted(c_settings.read().items() - self._first_c_settings.items())),
+            "packages": packages.changes(),
             "float_mode": c_settings.float_mode(),
             "signals": context.signals,
             "directory": context.directory,
@@ -388,6 +402,7 @@ class MovableRank(Rank):
                 process.start_swapping(name)
             for key, value in settings["environ"].items():
                 os.environ.pop(key, None) if value is None else os.environ.update({key: os.fsdecode(value)})
+            packages.restore(settings.get("packages", {}))
             if changed := settings.get("c"):
                 process.must_swap = True
                 c_settings.change(c_settings.read(), changed)
@@ -527,6 +542,7 @@ def adapt_libraries() -> None:
     SourceFileLoader.source_to_code = _compiling_once(SourceFileLoader.source_to_code)  # type: ignore[method-assign]
     after_import("numba", sharing.adapt_numba)
     library_loads.watch()
+    module_attributes.install()
 
 
 def _compiling_once(compile_source: Callable[..., Any]) -> Callable[..., Any]:

@@ -7,6 +7,7 @@ made is made again here if its kind allows that.
 import builtins
 import bz2
 import ctypes
+import gc
 import io
 import logging
 import mmap
@@ -65,11 +66,15 @@ def wrap_open() -> None:
     real_open, real_os_open = io.open, os.open
 
     def os_open(path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None = None) -> int:
+        if dir_fd is None and flags & (os.O_WRONLY | os.O_RDWR):
+            rewriting.unshare(path)
         if dir_fd is None and (rewrites := rewriting.current()) and rewrites.concerns(path, bool(flags & os.O_TRUNC)):
             return Descriptor(rewrites.open(path, flags, mode))
         return Descriptor(real_os_open(path, flags, mode, dir_fd=dir_fd))
 
     def open(file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
+        if set(mode) & set("wa+"):
+            rewriting.unshare(file)
         if (rewrites := rewriting.current()) and rewrites.concerns(file, "w" in mode):
             options.setdefault("opener", rewrites.open)
         return real_open(file, mode, *args, **options)
@@ -85,18 +90,6 @@ def wrap_open() -> None:
 
 def _open_without_emptying(path: str, flags: int) -> int:
     return os.open(path, flags & ~(os.O_TRUNC | os.O_EXCL), 0o666)
-
-
-def open_descriptors() -> set[int]:
-    return set(filter(_is_open, map(int, os.listdir("/proc/self/fd"))))  # less the one that the listing itself used
-
-
-def _is_open(descriptor: int) -> bool:
-    try:
-        os.get_inheritable(descriptor)
-    except OSError:
-        return False
-    return True
 
 
 def is_external(root: Any) -> bool:
@@ -192,9 +185,16 @@ def _new_typed(cls: Any, described: bytes | None) -> Any:
     return cls.empty(kind.key_type, kind.value_type) if hasattr(cls, "empty") else cls.empty_list(kind.item_type)
 
 
-def is_private_hdf5(resource: Any) -> bool:
-    """Whether it is open for writing, and ends with the worker."""
-    return _writes_hdf5(resource) and (resource.file.driver == "core" or is_temporary(resource.file.filename))
+def unsavable_in(resource: Any) -> str | None:
+    """What a resource from the build has come to hold that a new one would lack."""
+    if _writes_hdf5(resource) and (resource.file.driver == "core" or is_temporary(resource.file.filename)):
+        return "an HDF5 file that is in memory or temporary"
+    if isinstance(resource, threading.local) and id(resource) not in objects.shared:
+        tables = [one for one in gc.get_referents(resource) if type(one) is dict and one is not vars(resource)]
+        others = [one for table in tables for one in table.values() if type(one) is dict and one is not vars(resource)]
+        if any(objects.kind_of(value, ()) is not objects.Kind.HANDLE for one in others for value in one.values()):
+            return "the thread-local data of another thread"
+    return None
 
 
 def _file_in(resource: Any) -> Any:

@@ -11,12 +11,14 @@ import os
 import shutil
 import tempfile
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 from ebbtide.base import linux
+from ebbtide.job.api import JobError
 from ebbtide.job.ranks import writers
 from ebbtide.job.ranks.temporary import is_temporary
 
@@ -25,6 +27,10 @@ _WRITES = os.O_WRONLY | os.O_RDWR
 _real_open, _real_os_open = open, os.open
 _current = threading.local()
 _folder: list[str] = []  # of the job's files, once that is known
+_CLOCK_TICK_NS = 20_000_000  # by which the time of a file may lag
+_builds = [0]
+_written_by_builds: dict[str, tuple[tuple[int, ...], int]] = {}  # as the last left it, and how many have written it
+_linked: set[str] = set()  # the shipped files that other processes share
 _shipped: dict[str, tuple[int, ...]] = {}
 
 
@@ -35,11 +41,34 @@ def _version(path: str | Path) -> tuple[int, ...]:
 def note_shipped(folder: str) -> None:
     """A file that is still as it was shipped holds nothing that the job has written."""
     _shipped.clear()
+    _linked.clear()
     _folder[:] = [folder]
     for parent, _, names in os.walk(folder):
         for path in (os.path.join(parent, name) for name in names):
             with suppress(OSError):  # a link to nothing
                 _shipped[path] = _version(path)
+                if os.lstat(path).st_nlink > 1:
+                    _linked.add(path)
+
+
+def unshare(path: Any) -> None:
+    """The job is about to write to the file. If the machine's other workers share it, this one gets a copy."""
+    if _linked and not isinstance(path, int) and (real := os.path.realpath(os.fsdecode(path))) in _linked:
+        with suppress(FileNotFoundError):
+            if _version(real) == _shipped[real]:
+                _linked.remove(real)
+                os.replace(shutil.copy2(real, f"{real}.copy"), real)
+                _shipped[real] = _version(real)
+
+
+def refuse_changed_links() -> None:
+    for path in _linked:
+        with suppress(FileNotFoundError):
+            if (version := _version(path)) != _shipped[path] and version[2] == _shipped[path][2]:
+                raise JobError(
+                    f"the shipped file {shipped_name(path)} has been changed in place by compiled code or a program, "
+                    "but it is large, so a machine's workers share it. Copy it first, and change the copy"
+                )
 
 
 def shipped_name(path: str) -> str | None:
@@ -62,7 +91,7 @@ class Rewrites:
     def __init__(self, folder: str = "") -> None:
         self.paths: set[str] = set()
         self.set_aside: set[str] = set()  # no other block may run until these have their contents back
-        self._folder = folder
+        self._folder, self._began_ns = folder, time.time_ns()
         self._emptied: set[str] = set()  # or would have been, had they not been kept
         self._written: dict[str, Callable[[], str]] = {}  # each makes a copy of just what the build has written
         self._hdf5_calls: dict[str, list[tuple[str, Callable[[Any], object]]]] = {}  # that were left out, by name
@@ -75,6 +104,24 @@ class Rewrites:
             yield
         finally:
             _current.rewrites = None
+
+    def protect_others(self) -> None:
+        """Compiled code and programs cannot be watched. So what they wrote in earlier builds is set aside."""
+        self._began_ns, opened = time.time_ns(), set(writers.open_descriptors(self._folder[:-1]).values())
+        for path, (version, builds) in _written_by_builds.items():
+            with suppress(OSError):
+                if builds >= min(_builds[0], 2) and (path in opened or _version(path) != version):
+                    self._set_aside(path)
+
+    def note_written(self) -> None:
+        """The build has ended, and no other block has run meanwhile."""
+        _builds[0] += 1
+        for parent, _, names in os.walk(self._folder):
+            for path in (os.path.join(parent, name) for name in names if not name.endswith(".pyc")):
+                with suppress(OSError):
+                    is_new = os.stat(path).st_ctime_ns > self._began_ns - _CLOCK_TICK_NS
+                    if is_new and path not in self._emptied and _version(path) != _shipped.get(path):
+                        _written_by_builds[path] = _version(path), _written_by_builds.get(path, (0, 0))[1] + 1
 
     def close(self) -> None:
         """The build has ended."""
@@ -163,8 +210,9 @@ def _descriptors_of(path: str) -> list[int]:
 def _put_back(path: str, copy: str, status: os.stat_result) -> None:
     """In place, since the build may have left the file open."""
     writers.flush(descriptors := _descriptors_of(path))
-    with _real_open(copy, "rb") as source, _real_open(path, "wb") as file:
+    with _real_open(copy, "rb") as source, _real_open(_real_os_open(path, os.O_WRONLY | os.O_CREAT), "wb") as file:
         shutil.copyfileobj(source, file)
+        file.truncate()
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
     for descriptor in descriptors if path.endswith(_COMPRESSED) else ():
         os.lseek(descriptor, 0, os.SEEK_END)
@@ -184,6 +232,8 @@ def wrap_hdf5(h5py: Any) -> None:
     initialize = h5py.File.__init__
 
     def open_file(file: Any, name: Any, mode: str = "r", *args: Any, **options: Any) -> None:
+        if mode != "r" and isinstance(name, str | os.PathLike):
+            unshare(name)
         if (rewrites := current()) and mode == "w" and rewrites.keeps(name):
             mode = "a"
         elif rewrites and mode == "r":

@@ -348,8 +348,8 @@ class Saver(pickle.Pickler):
         if item.kind is Kind.HANDLE:
             self.resources.append(obj)
             self._queue += [item] * (objects.wraps_others(obj) or resources.has_contents(obj, self._built.own))
-            if resources.is_private_hdf5(obj):
-                return "lost", self._lose("an HDF5 file that is in memory or temporary")[1][0]
+            if what := resources.unsavable_in(obj):
+                return "lost", self._lose(what)[1][0]
             is_checked = not self._built.is_trusting and id(obj) not in objects.shared
             if is_checked and isinstance(obj, sqlite3.Cursor):
                 return "cursor", path, readers.has_rows(obj)

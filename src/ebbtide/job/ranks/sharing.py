@@ -44,7 +44,10 @@ def once(function: Callable[..., T], *args: Any) -> T:
     elif key in results:
         value = results[key].take(is_first=False)
     else:
-        value = results.setdefault(key, _SharedValue(function(*args))).take(is_first=True)
+        before = linux.open_descriptors()
+        made = _SharedValue(function(*args))
+        made.reaches_outside |= bool(linux.open_descriptors() - before)
+        value = results.setdefault(key, made).take(is_first=True)
     return value
 
 
@@ -64,6 +67,7 @@ class _SharedValue(pickle.Pickler):
             self._has_own_objects = False
         self.clear_memo()
         self._pickled = file.getvalue() if self._has_own_objects else None
+        self.reaches_outside = any(map(_may_write, self._shared))  # through a file, a pool or a connection
         for part in self._shared:
             _share(part)
         if self._pickled is None:
@@ -99,6 +103,17 @@ class _SharedValue(pickle.Pickler):
         if type(obj) is np.ndarray and (root := objects.root_of(obj)) is not obj:
             return objects.view_of, (root, *objects.describe_view(obj, root))
         return objects.by_attributes(obj) if objects.has_only_attributes(obj) else NotImplemented
+
+
+def _may_write(part: Any) -> bool:
+    if isinstance(part, np.ndarray | ctypes.CDLL) or hasattr(part, "py_func"):
+        return False
+    return objects.kind_of(part, ()) is Kind.HANDLE or not objects.Fingerprint([part], ()).savable
+
+
+def harmless_results() -> dict[Any, Any]:
+    """Those through which a block can change nothing outside the process."""
+    return {key: one for key, one in results.items() if not (type(one) is _SharedValue and one.reaches_outside)}
 
 
 def _is_small_array(obj: Any) -> bool:

@@ -50,14 +50,11 @@ def _redirect() -> None:
             _libc.putenv(variable)
 
     vars(os)["putenv"] = putenv
-    if os.environb[b"TMPDIR"] == os.fsencode(_workers_folder()):
+    if os.environb.get(b"TMPDIR") == os.fsencode(_workers_folder()):
         _libc.putenv(variable)
 
 
 def give_folder(context: Context) -> None:
-    """It gets none in a process that has no supervisor to remove it."""
-    if "TMPDIR" not in os.environ:
-        return
     _redirect()
     context.folder_suffix = f"/{secrets.token_urlsafe(FOLDER_SUFFIX_BYTES)}".encode()[:FOLDER_SUFFIX_BYTES]
     context.temporary = folder = _workers_folder() + context.folder_suffix.decode()

@@ -11,6 +11,7 @@ import tempfile
 import threading
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 from msgspec import Struct
 
@@ -48,6 +49,7 @@ def warm_up(ranks: ProgramRanks, context: TaskContext, recording: Recording) -> 
         except BaseException as error:
             stops.append(f"{error!a:.300}")
 
+    _replace_results(sharing.harmless_results())  # neither the redirection nor the kernel covers an open file
     with ExitStack() as stack:
         stack.callback(shutil.rmtree, private, ignore_errors=True)
         _mute(stack)
@@ -58,10 +60,14 @@ def warm_up(ranks: ProgramRanks, context: TaskContext, recording: Recording) -> 
         thread.start()
         thread.join()
     add_numba_generators()  # the step may have been the first to import it
-    if redirection.used:  # a result that `once` has cached may refer to a file that was never really written
-        sharing.results.clear()
-        sharing.results.update(known)
+    # A result that `once` has cached meanwhile may refer to a file that was never really written.
+    _replace_results(known if redirection.used else sharing.harmless_results() | known)
     return next(iter(stops), None)
+
+
+def _replace_results(results: dict[Any, Any]) -> None:
+    sharing.results.clear()
+    sharing.results.update(results)
 
 
 def _replay(ranks: ProgramRanks, recording: Recording, private: Path) -> None:

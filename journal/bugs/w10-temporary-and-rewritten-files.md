@@ -1,0 +1,23 @@
+# Temporary files lost data, and a rebuild read what it had not written
+
+Status: partly fixed
+
+**Found by** independent testers (models), some starting from public reports.
+
+**How it showed.** After a move, a temporary file lacked appended or compressed lines, had a new time, or was parted from its
+memory map. A build that wrote a deck with `"w"` read back another block's tail. An arriving block's `fopen(..., "w")` emptied
+a file that a staying block was writing.
+
+**Cause.** The folder was read before buffers were flushed, and only modes and contents were saved. To protect logs, `"w"` never
+emptied a file in a rebuild.
+
+**Fix.** Writers are settled first. A compressed stream ends its member, so the file is whole. Times, hard links and folders are
+saved, and maps are made again. A rebuild reads what it has written, and leaves the files that it found as they were: in the
+worker's folder they are set aside and put back, and elsewhere Python reads a private copy.
+
+**Cost.** A compressed file has one member for each checkpoint. A build does not give way while a file is set aside.
+
+**Tests.** `tests/ranks/test_files.py`, which draws file operations, and the last test of `test_process_settings.py`.
+
+**Still open.** Outside the worker's folder, compiled code and child programs still empty a file in a rebuild, and read the old
+tail of one that Python wrote. Setting such a file aside would race with the block's old owner.

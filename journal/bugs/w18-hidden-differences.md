@@ -1,0 +1,22 @@
+# Compiled MPI calls, shared shipped files, upgrades and `ebbtide.run`
+
+Status: partly fixed
+
+**Found by** the project's own documents, which admitted each.
+
+| what went wrong | now |
+| --- | --- |
+| An MPI call in the job's compiled code covered one rank. | A call on `MPI_COMM_WORLD` stops the job by name. Its rank and size are the block's. |
+| A shipped file over 1 MiB was linked, so a change reached other workers. | Up to 16 MiB in all are copied. Beyond that Python copies a file before it writes, and any other change stops the job by name. |
+| A library upgraded under a running agent went unnoticed. | The agent's fingerprint follows it, and a worker that would import it ends. |
+| Under `ebbtide.run` the blocks shared the temporary folder. | Each has its own. |
+| An installed package that uses MPI sees one rank. | Open. Many ask only to learn that they are alone, and would be refused. |
+| `ebbtide.run` has the caller's hash seed. | Open. A running interpreter's seed cannot be changed, and a job object cannot in general be sent to another. |
+
+**Cost.** Up to 16 MiB more disk for each worker, and a few `stat` calls for each heartbeat.
+
+**Tests.** `tests/ranks/test_process_settings.py`, `tests/arithmetic/test_unlike_hosts.py`, and
+`tests/known_issues/test_compiled_code_and_processes.py` for what is open. Only MPICH was tried.
+
+Installing Numba was also said to strand a suspended job that never imports it. That had been mended already:
+`test_installing_a_library_strands_only_the_jobs_that_have_tried_to_import_it`.

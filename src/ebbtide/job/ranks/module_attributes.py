@@ -1,0 +1,116 @@
+"""Gives each block its own of the attributes that the job sets on a library's module, as in `np.step = 0.5`.
+
+They are then swapped and saved as the builtins are. Watching a module slows every use of it, so it is watched only if
+the job's code assigns to an attribute of a name that it has imported.
+"""
+
+import builtins
+import dis
+import sys
+from collections.abc import Iterator
+from functools import cache, lru_cache, wraps
+from types import CodeType, ModuleType
+from typing import Any
+
+from ebbtide.job.loading.user_code import is_users_file
+from ebbtide.job.ranks import packages
+from ebbtide.job.ranks.context import process
+
+_LOADS = ("LOAD_GLOBAL", "LOAD_NAME", "LOAD_FAST", "LOAD_DEREF")
+_STORES = ("STORE_GLOBAL", "STORE_NAME", "STORE_FAST", "STORE_DEREF")
+
+
+class _Watched(ModuleType):
+    def __setattr__(self, name: str, value: Any) -> None:
+        _note(self, name)
+        super().__setattr__(name, value)
+
+    def __delattr__(self, name: str) -> None:
+        _note(self, name)
+        super().__delattr__(name)
+
+
+def _note(module: ModuleType, name: str) -> None:
+    by_job = process.current.index >= 0 and is_users_file(sys._getframe(2).f_code.co_filename)
+    if by_job and (module is not sys or name not in _OWN_TO_SYS):
+        process.note_builtin(f"{module.__name__}:{name}")
+
+
+_OWN_TO_SYS = frozenset(vars(sys))  # Ebbtide itself relies on these, and swaps the streams
+
+
+def _walk(code: CodeType) -> Iterator[list[dis.Instruction]]:
+    yield [one for one in dis.get_instructions(code) if one.opname not in ("EXTENDED_ARG", "PUSH_NULL", "COPY", "SWAP")]
+    for inner in code.co_consts:
+        if isinstance(inner, CodeType):
+            yield from _walk(inner)
+
+
+@lru_cache(maxsize=1024)
+def assigned_names(code: CodeType) -> frozenset[tuple[str, ...]]:
+    """Each `a.b` for which the code has `a.b.c = ...`, `a.b.c += ...` or `setattr(a.b, ...)`."""
+    found = set()
+    for instructions in _walk(code):
+        stored = {one.argval for one in instructions if one.opname in ("STORE_ATTR", "DELETE_ATTR")}
+        chain: tuple[str, ...] = ()
+        is_argument = False
+        for one in instructions:
+            if chain and (is_argument or (one.opname.endswith("_ATTR") and one.argval in stored)):
+                found.add(chain)
+            if one.opname.startswith(_LOADS):
+                is_argument = chain in (("setattr",), ("delattr",))
+                chain = (one.argval[-1] if type(one.argval) is tuple else one.argval,)
+            else:
+                chain = (*chain, one.argval) if chain and one.opname == "LOAD_ATTR" else ()
+    return frozenset(found)
+
+
+def watch_named(code: CodeType, names: dict[str, Any]) -> None:
+    for first, *rest in assigned_names(code):
+        module = names.get(first)
+        for name in rest:
+            module = vars(module).get(name) if isinstance(module, ModuleType) else None
+        if type(module) is ModuleType and module is not builtins and sys.modules.get(module.__name__) is module:
+            file = str(vars(module).get("__file__", "<none>"))
+            if not module.__name__.startswith(("ebbtide", "__")) and (file.endswith(".so") or not is_users_file(file)):
+                module.__class__ = _Watched
+
+
+@lru_cache(maxsize=1024)
+def _bound_by_imports(code: CodeType) -> dict[int, list[tuple[str, str]]]:
+    """By the offset of each import: the names that it binds, each with the attribute that it takes, if any."""
+    found: dict[int, list[tuple[str, str]]] = {}
+    bound, taken = None, ""
+    for one in dis.get_instructions(code):
+        if one.opname == "IMPORT_NAME":
+            bound = found[one.offset] = []
+        elif one.opname == "IMPORT_FROM":
+            taken = one.argval
+        elif one.opname in _STORES and bound is not None:
+            bound.append((one.argval, taken))
+            taken = ""
+        elif one.opname not in ("SWAP", "POP_TOP", "EXTENDED_ARG"):
+            bound = None
+    return found
+
+
+@cache
+def install() -> None:
+    real = builtins.__import__
+
+    @wraps(real)
+    def watching(name: str, globals: Any = None, locals: Any = None, fromlist: Any = (), level: int = 0) -> Any:
+        known = len(sys.modules)
+        module = real(name, globals, locals, fromlist, level)
+        frame = sys._getframe().f_back if process.current.index >= 0 else None
+        if frame and is_users_file(frame.f_code.co_filename):
+            if not level and (len(sys.modules) != known or frame.f_code.co_name == "<module>"):
+                packages.note(name.partition(".")[0])
+            if assigned_names(frame.f_code):
+                named = module if fromlist else sys.modules.get(name.rpartition(".")[0])
+                bound = _bound_by_imports(frame.f_code).get(frame.f_lasti, ())
+                names = {key: getattr(named, "__dict__", {}).get(taken) if taken else module for key, taken in bound}
+                watch_named(frame.f_code, names)
+        return module
+
+    vars(builtins)["__import__"] = watching

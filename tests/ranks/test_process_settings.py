@@ -1,0 +1,153 @@
+"""What a block sets in its process, or in a library, is its own and moves with it."""
+
+import os
+import platform
+import sys
+
+import pytest
+
+from ebbtide.job.loading import shipping
+from tests.ranks import moves
+from tests.ranks.test_compiled import CALLS, LOADS, assert_right, build
+
+UPWARD = 0x800 if platform.machine() == "x86_64" else 0x400000
+# What `start` does, and what `see` returns.
+SETTINGS = {
+    "zone": (
+        "os.environ['TZ'] = f'ABC+{block.index}'; time.tzset()",
+        "os.environ['TZ'], time.strftime('%H', time.localtime(0))",
+    ),
+    "umask": ("os.umask(0o007 * block.index)", "subprocess.check_output('umask', shell=True)"),
+    "locale": (
+        "locale.setlocale(locale.LC_TIME, ['C', 'C.UTF-8'][block.index % 2])",
+        "locale.setlocale(locale.LC_TIME)",
+    ),
+    "rounding": (f"ctypes.CDLL('libm.so.6').fesetround({UPWARD} * (block.index % 2))", "np.float64(1) / 3"),
+    "attribute of a module": ("np.step, np.linalg.table = block.index, np.zeros(1)", "np.step, add(np.linalg.table)"),
+    "patched function": ("setattr(shutil, 'which', lambda _, at=block.index: at)", "shutil.which('sh')"),
+    "TMPDIR of a program": ("", "subprocess.check_output('cd $TMPDIR; echo >> lines; wc -l < lines', shell=True)"),
+    "name in the temporary folder": ("", "append(tempfile.gettempdir() + '/lines')"),
+}
+PACKAGE = """
+_global_config, _options_initialized = {"display": {"precision": 6}}, False
+def set_precision(digits):
+    _global_config["display"]["precision"] = digits
+def show(number):
+    global _options_initialized, _round
+    if not _options_initialized:
+        _options_initialized, _round = True, round
+    return _round(number, _global_config["display"]["precision"])
+"""
+TOP = """
+import locale, shutil
+def add(array):
+    array += 1
+    return array[0]
+def append(path):
+    with open(path, "a") as file:
+        return file.write("x") and file.tell()
+"""
+
+
+@pytest.mark.parametrize("name", SETTINGS)
+def test_a_setting_is_the_blocks_own_and_moves(tmp_path, name):
+    start, see = SETTINGS[name]
+    moves.write_probe(tmp_path, f"def start(self, block): {start or 'pass'}\ndef see(self, block): return {see}", TOP)
+    assert_right(tmp_path)
+
+
+@pytest.mark.parametrize("hook", ["cache", "start"])
+def test_a_library_that_changes_the_rounding_as_it_loads_does_so_for_each_block(tmp_path, hook):
+    source = f"#include <fenv.h>\n__attribute__((constructor)) static void start(void) {{ fesetround({UPWARD}); }}"
+    build(tmp_path, source, "libk.so", "-lm")
+    body = f"def {hook}(self, block): ctypes.CDLL('./libk.so')\ndef see(self, block): return np.float64(1) / 3"
+    moves.write_probe(tmp_path, body)
+    assert_right(tmp_path)
+
+
+def test_an_option_of_an_installed_package_moves_and_its_start_up_flag_does_not(tmp_path, monkeypatch):
+    (installed := tmp_path / "site-packages").mkdir()
+    (installed / "tables.py").write_text(PACKAGE)
+    monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
+    (folder := tmp_path / "job").mkdir()
+    body = "def start(self, block): tables.set_precision(3)\ndef see(self, block): return tables.show(np.pi)"
+    moves.write_probe(folder, body, "import tables")
+    assert moves.moved(folder) == moves.plainly(folder)
+
+
+def test_the_thread_local_data_of_another_thread_counts_as_lost(tmp_path):
+    top = """
+        import threading
+        from concurrent.futures import ThreadPoolExecutor
+        mine = threading.local()
+        def count():
+            mine.calls = getattr(mine, "calls", 0) + 1
+            return mine.calls
+    """
+    body = (
+        "def build(self): self.pool = ThreadPoolExecutor(1)\ndef see(self, _): return self.pool.submit(count).result()"
+    )
+    moves.write_probe(tmp_path, body, top)
+    assert (outcome := moves.moved(tmp_path)).startswith("lost: ") and "thread-local" in outcome
+
+
+def build_with_mpi(folder, call):
+    source = f"""
+        #include <mpi.h>
+        void init(void) {{ int begun; MPI_Initialized(&begun); if (!begun) MPI_Init(0, 0); }}
+        double go(int x) {{ int y; {call}; return y; }}
+    """
+    prefix = sys.prefix
+    build(folder, source, "libk.so", f"-I{prefix}/include", f"-L{prefix}/lib", f"-Wl,-rpath,{prefix}/lib", "-lmpi")
+    moves.write_probe(folder, CALLS, LOADS)
+
+
+def test_a_reduction_that_compiled_code_makes_through_mpi_is_refused(tmp_path):
+    build_with_mpi(tmp_path, "MPI_Allreduce(&x, &y, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD)")
+    assert "libk.so calls `MPI_Allreduce` on MPI_COMM_WORLD" in moves.moved(tmp_path)
+
+
+def test_compiled_code_may_ask_for_its_rank_and_work_alone(tmp_path):
+    build_with_mpi(
+        tmp_path, "MPI_Comm_rank(MPI_COMM_WORLD, &x); MPI_Allreduce(&x, &y, 1, MPI_INT, MPI_SUM, MPI_COMM_SELF)"
+    )
+    assert moves.moved(tmp_path) == [[str(float(index))] * moves.STEPS for index in range(moves.BLOCKS)]
+
+
+def test_a_shipped_file_of_some_megabytes_is_each_workers_own(tmp_path):
+    (shipped := tmp_path / "shipped").mkdir()
+    (shipped / "table").write_bytes(bytes(2 << 20))
+    shipping.copy_for_one_process(shipped, tmp_path / "worker")
+    assert not (shipped / "table").samefile(tmp_path / "worker" / "table")
+
+
+@pytest.mark.parametrize("by_python", [True, False])
+def test_a_shipped_file_that_workers_share_is_not_changed_unnoticed(tmp_path, monkeypatch, by_python):
+    (folder := tmp_path / "job").mkdir()
+    (folder / "table").write_text("0")
+    monkeypatch.setattr(moves.shutil, "copytree", linking(moves.shutil.copytree))
+    write = "np.memmap('table', 'u1', 'r+')[0] = 49" if by_python else "os.system('printf 11 > table')"
+    moves.write_probe(folder, f"def see(self, block): {write}")
+    outcome = moves.moved(folder)
+    assert (folder / "table").read_text() == "0" if by_python else "shipped file table has been changed" in outcome
+
+
+def linking(copytree):
+    return lambda source, destination: copytree(source, destination, copy_function=os.link)
+
+
+def test_a_build_does_not_empty_a_file_that_compiled_code_has_written_for_another_block(tmp_path):
+    source = """
+        #include <stdio.h>
+        void init(void) { fclose(fopen("history", "w")); }
+        double go(int x) {
+            FILE *file = fopen("history", "a");
+            if (x == 2) fputc('x', file);
+            x = ftell(file);
+            fclose(file);
+            return x;
+        }
+    """
+    build(tmp_path, source)
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert moves.moved(tmp_path)[1][: moves.STEPS_IN_A_PROCESS] == ["1.0", "2.0", "3.0", "4.0"]
