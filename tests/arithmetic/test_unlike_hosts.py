@@ -123,6 +123,7 @@ def test_a_job_does_not_grow_on_a_machine_whose_library_has_been_upgraded_under_
     (old / "METADATA").write_text("Name: pyfftw\nVersion: 2.0\n")
     old.rename(old.with_name("pyfftw-2.0.dist-info"))
     eventually(lambda: any(machine.arithmetic.get("pyfftw") == "2.0" for machine in client.machines()))
+    site.host("new", {"PYTHONPATH": str(old.parent)})
     client.scale(job, 2)
     assert "pyfftw is 2.0, not 1.0" in site.waits_for_a_match(job)
     assert (client.job(job).workers, client.job(job).arithmetic["pyfftw"]) == (1, "1.0")

@@ -225,7 +225,7 @@ def move_numbers(later_size):
     seen = []
     for pid in (int(later_size), 3000):
         saved = memoryview(b"".join(engine.held[0].save_variables()))
-        os.getpid = lambda pid=pid: pid + 1
+        vars(os)["getpid"] = lambda pid=pid: pid + 1  # an assignment would count as the current block's own
         engine.ranks.first_context.environ |= {b"SIZE": later_size.encode(), b"SMALL": b"200"}
         os.environ.update(SIZE=later_size, SMALL="200")
         engine.adopt(engine.build(0, None), {}, saved)
