@@ -172,6 +172,20 @@ def test_a_log_keeps_its_lines_when_a_build_writes_its_header_again(tmp_path, na
     assert moves.moved(folder) == moves.plainly(folder)
 
 
+@pytest.mark.parametrize("folder", ["tempfile.gettempdir()", "ELSEWHERE"])
+def test_a_log_that_only_a_logger_holds_goes_on_where_it_was(tmp_path, folder):
+    (job := tmp_path / "job").mkdir()
+    body = f"""
+        def cache(self, block):
+            logging.basicConfig(filename=f"{{{folder}}}/{{block.index}}", filemode="w")
+        def see(self, block):
+            logging.warning(block.iteration)
+            return open(f"{{{folder}}}/{{block.index}}").read()
+    """
+    moves.write_probe(job, body, f"import logging\nELSEWHERE = {str(tmp_path)!r}")
+    assert moves.moved(job) == moves.plainly(job)
+
+
 @pytest.mark.parametrize("user_block", [0, 512])
 def test_a_copy_of_an_open_hdf5_file_can_be_read(tmp_path, user_block):
     with h5py.File(tmp_path / "open.h5", "w", libver="latest", userblock_size=user_block) as file:

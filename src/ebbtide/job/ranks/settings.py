@@ -2,10 +2,12 @@
 
 import contextvars
 import decimal
+import io
 import logging
+import os
 import sys
 import warnings
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from typing import Any
 
 import numpy as np
@@ -31,6 +33,19 @@ class Settings:
         self._filters = list(warnings.filters)
         self._loggers = {name: (one.level, one.propagate, one.handlers[:]) for name, one in _loggers().items()}
 
+    def _files(self) -> Iterator[tuple[tuple[str, int], Any]]:
+        """The files behind the build's streams and log handlers, which no variable need lead to."""
+        streams = {(name, -1): stream for name, stream in self._streams.items()}
+        for name, (_, _, handlers) in self._loggers.items():
+            for place, handler in enumerate(handlers):
+                streams[name, place] = getattr(getattr(handler, "target", handler), "stream", None)
+        for key, stream in streams.items():
+            is_file = (
+                type(stream) is io.TextIOWrapper and not stream.closed and type(stream.buffer) is io.BufferedWriter
+            )
+            if is_file and stream.fileno() > 2 and stream.seekable() and "a" not in stream.buffer.mode:
+                yield key, stream
+
     def save(self, built: Container[int]) -> dict[str, Any]:
         """Those that have changed since the build. `built` has the ids of the objects that the build has made."""
         loggers = {}
@@ -48,10 +63,15 @@ class Settings:
             "filters": None if warnings.filters == self._filters else warnings.filters,
             "streams": {name: now for name, first in self._streams.items() if (now := vars(sys)[name]) is not first},
             "loggers": loggers,
+            "positions": {key: stream.tell() for key, stream in self._files()},
             "depth": sys.getrecursionlimit(),
         }
 
     def restore(self, saved: dict[str, Any]) -> None:
+        for key, stream in self._files():
+            stream.flush()
+            if 0 <= (position := saved.get("positions", {}).get(key, -1)) <= os.fstat(stream.fileno()).st_size:
+                stream.seek(position)
         np.seterr(**saved["errors"])
         np.set_printoptions(**saved["printing"])
         decimal.setcontext(saved["digits"] or decimal.getcontext())
