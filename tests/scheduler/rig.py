@@ -18,7 +18,7 @@ from ebbtide.lab.workload.format import Cloud
 from ebbtide.scheduler.allocator import Allocator
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import LAUNCHES, MACHINES, Actions, Machine, State
-from ebbtide.scheduler.place_picker import OVERBOOKING
+from ebbtide.scheduler.occupancy import OVERBOOKING
 from ebbtide.scheduler.plan import Demand, Grant, Plan, Stage, Wait
 from ebbtide.scheduler.settings import PoolSettings
 

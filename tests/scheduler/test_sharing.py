@@ -156,6 +156,37 @@ def test_no_claim_rises_into_cores_that_another_job_has_not_yet_left(claim: floa
     assert Allocator().plan(0, ledger, [moved, job]).claims["job"] == pytest.approx(8.0)
 
 
+@pytest.mark.parametrize("claim", [None, 4.0])
+@pytest.mark.parametrize("stage", [Stage.NEW, Stage.RECOVERING])
+def test_no_worker_is_placed_in_cores_that_another_job_has_not_yet_left(stage: Stage, claim: float | None) -> None:
+    ledger, (old, new) = machines_up(2, slots=8)
+    moved = running("mover", {new: 8}, claim=8.0, spread=1.0)
+    moving = replace(moved, busy=True, held={old: 8, new: 8}, fallback={old: 8})
+    job = Demand("job", Limits(4, 4, 4), stage, -100.0, 4, sharing=claim and Sharing(claim, spread=1.0), claim=claim)
+    assert not Allocator().plan(0, ledger, [moving, job]).grants
+    assert "job" in [grant.job for grant in Allocator().plan(0, ledger, [moved, job]).grants]
+
+
+@pytest.mark.parametrize(
+    ("stated", "fits"), [({}, False), ({"memory_share": 0.75}, False), ({"memory_share": 0.5}, True)]
+)
+def test_the_memory_of_a_job_that_waits_for_whole_cores_is_not_inferred_from_its_claim(
+    stated: dict, fits: bool
+) -> None:
+    """Its claim was cut for a shrink that was then declined."""
+    ledger, (only,) = machines_up(1, slots=8)
+    waiting = replace(running("waiting", {only: 8}, claim=2.0), sharing=None, busy=True, **stated)
+    job = Demand("job", Limits(8, 8, 8), Stage.RECOVERING, 0.0, 8, sharing=Sharing(4.0, 0.5), claim=4.0)
+    assert bool(Allocator().plan(0, ledger, [waiting, job]).grants) == fits
+
+
+def test_a_machine_that_half_a_swap_has_overbooked_is_relieved_at_once_though_no_job_has_slack() -> None:
+    ledger, (full, roomy) = machines_up(2, slots=8)
+    declined = replace(running("declined", {full: 8}, claim=8.0), busy=True)
+    job = replace(running("job", {roomy: 6, full: 2}, claim=8.0, spread=1.0), pause_s=5.0)
+    assert [grant.workers for grant in Allocator().plan(0, ledger, [declined, job]).grants] == [{roomy: 8}]
+
+
 def test_a_drained_machine_is_not_released_while_it_holds_only_a_coordinator() -> None:
     ledger, (old, new) = machines_up(2, slots=8)
     ledger.drain(0, old, "repairs")

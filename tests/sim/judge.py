@@ -326,7 +326,7 @@ class Judge:
                 size, least = len(facts["workers"]), self.jobs[facts["job"]].record.limits.min_workers
                 kept = self._preempted or size >= min(facts["before"], facts["wanted"])
                 demand(size >= least and kept, "%s is made smaller than it wants to be", facts["job"])
-                if 0 < facts["before"] <= facts["wanted"] and not self._preempted:
+                if facts["before"] and not self._preempted:
                     self._check_claim(facts)
             case "claim":
                 self._check_claim(facts)

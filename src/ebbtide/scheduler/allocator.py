@@ -109,12 +109,16 @@ class Allocator:
         """Evens out the machines. The jobs that were moved longest ago are moved first."""
         now, handoffs = supply.now, self._handoffs
         sharers = [t for t in tenants if not t.whole and t.demand.stage is Stage.RUNNING]
-        # A job with far too many workers on one machine loses time until it is spread, so it moves even without slack.
-        movable = [
-            t
-            for t in sharers
-            if not t.demand.busy and (t.reasons or handoffs.affordable(now, t.demand) or occupancy.is_concentrated(t))
-        ]
+        # A job loses time while it has far too many workers on one machine, or while a swap that was half declined has
+        # left a machine with more claims than cores. So it moves even without slack.
+        overbooked = set(filter(occupancy.is_overbooked, occupancy.cores))
+        squeezed = {t.demand.job for t in sharers if not overbooked.isdisjoint(t.workers)}
+
+        def may_move(tenant: Tenant) -> bool:
+            must = tenant.reasons or tenant.demand.job in squeezed
+            return bool(must) or handoffs.affordable(now, tenant.demand) or occupancy.is_concentrated(tenant)
+
+        movable = [tenant for tenant in sharers if not tenant.demand.busy and may_move(tenant)]
         movable.sort(key=lambda tenant: handoffs.still_since[tenant.demand.job])
         shared = set().union(*(tenant.workers for tenant in sharers))
         for kind in sorted({tenant.demand.arithmetic for tenant in movable}):
@@ -125,7 +129,7 @@ class Allocator:
                 if tenant.demand.arithmetic == kind and self._is_scattered(tenant, supply):
                     balancer.gather(tenant)
                     yield
-            yield from balancer.run(self._held_back)
+            yield from balancer.run(self._held_back | squeezed)
 
     def _is_scattered(self, tenant: Tenant, supply: Supply) -> bool:
         """Whether a job with whole cores has for a while been on far more machines than it needs."""

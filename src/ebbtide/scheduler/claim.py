@@ -21,15 +21,12 @@ def raise_claims(tenants: Sequence[Tenant], occupancy: Occupancy, machines: Mapp
     short = [tenant for tenant in tenants if tenant.wants > tenant.has + ROUNDING and tenant.size]
     if not short:
         return
-    taken = occupancy.granted.copy()
-    for tenant in tenants:
-        for machine, weight in tenant.fallback_weights():
-            taken[machine] += weight * tenant.has
     weights = {tenant: tenant.weights() + tenant.fallback_weights() for tenant in short}
     lacking: Cores = defaultdict(float)
     for tenant in short:
         for machine, weight in weights[tenant]:
             lacking[machine] += weight * (tenant.wants - tenant.has)
+    taken = {machine: occupancy.granted[machine] + occupancy.leaving[machine] for machine in lacking}
     # Well within the rounding that placement allows, so that a job which recovers fits where it was.
     free = {m: machines[m].slots - taken[m] + ROUNDING / 8 if m in machines else 0.0 for m in lacking}
     for tenant in short:

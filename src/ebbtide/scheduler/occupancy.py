@@ -1,9 +1,11 @@
 """What each machine is to hold, as one pass of the allocator changes it.
 
-A machine's cores are counted three ways:
+A machine's cores are counted four ways:
 
     planned   what its jobs want. Workers are placed and moved by this.
     granted   what its jobs are guaranteed. A claim rises only into cores that are granted to nobody.
+    leaving   what jobs are guaranteed there besides, if their handoffs are declined. No claim rises into this, and no
+              worker is placed in it, except by a swap.
     tied up   what its processes take even while idle: a whole core, or a share for their memory. Leavers count until
               they are gone, and no worker is ever placed beyond this.
 """
@@ -20,6 +22,7 @@ from ebbtide.scheduler.plan import Demand, Stage
 
 STEPS_A_CORE = 8  # machines whose free cores differ by less than one step count as equal
 ROUNDING = 1e-6  # cores
+OVERBOOKING = 0.05  # of a machine's cores may be claimed beyond them, where a job's claim does not divide evenly
 
 Cores = defaultdict[str, float]  # by machine
 
@@ -53,6 +56,13 @@ class Tenant:
             self.divide(self.size or demand.size, min(kept or self.size or cores, most))
             self.has = self.has if running else max(self.has, self.least)
             self.wants = max(self.wants, self.has)
+        old = (demand.fallback or demand.members) if running else {}
+        share = 1.0 if self.whole or not old else self.has * self.size / sum(old.values())
+        self.old_cores = {machine: count * share for machine, count in old.items()}  # if a handoff is declined
+
+    def leaving(self, machine: str) -> float:
+        """The cores that its handoff is to free on a machine."""
+        return max(self.old_cores.get(machine, 0.0) - self.workers.get(machine, 0) * self.has, 0.0)
 
     def divide(self, size: int, claim: float) -> None:
         """Divides what it wants, and this claim, among `size` workers."""
@@ -145,11 +155,12 @@ def _step(cores: float) -> int:
 
 
 class Occupancy:
-    """The machines' three counts. Every change to a tenant's workers goes through here."""
+    """The machines' four counts. Every change to a tenant's workers goes through here."""
 
     def __init__(self, tenants: Iterable[Tenant]) -> None:
         self.planned: Cores = defaultdict(float)
         self.granted: Cores = defaultdict(float)
+        self.leaving: Cores = defaultdict(float)
         self.tied_up: Cores = defaultdict(float)  # a machine with only a coordinator is here too, with 0
         self.streaming: Cores = defaultdict(float)  # the part of `planned` that is for memory-bound jobs
         self.cores: dict[str, int] = {}  # of the machines that may take new workers
@@ -180,6 +191,8 @@ class Occupancy:
         for machine, weight in tenant.weights():
             planned[machine] += weight * wants
             granted[machine] += weight * has
+        for machine in tenant.old_cores:
+            self.leaving[machine] += sign * tenant.leaving(machine)
         for machine, weight in tenant.weights() if tenant.sharing.memory_bound else ():
             self.streaming[machine] += weight * wants
         for vacancies in self._vacancies.values():
@@ -187,7 +200,7 @@ class Occupancy:
 
     def shift(self, tenant: Tenant, machine: str, count: int) -> None:
         """Gives a tenant more workers on a machine, or fewer if `count` is negative."""
-        before, processes = tenant.workers.get(machine, 0), tenant.processes(machine)
+        before, processes, leaving = tenant.workers.get(machine, 0), tenant.processes(machine), tenant.leaving(machine)
         if before + count:
             tenant.workers[machine] = before + count
         else:
@@ -195,6 +208,7 @@ class Occupancy:
         tenant.size += count
         self.planned[machine] += count * tenant.wants
         self.granted[machine] += count * tenant.has
+        self.leaving[machine] += tenant.leaving(machine) - leaving
         self.tied_up[machine] += (tenant.processes(machine) - processes) * tenant.least
         if tenant.sharing.memory_bound:
             self.streaming[machine] += count * tenant.wants
@@ -218,11 +232,20 @@ class Occupancy:
         """How many more of a tenant's processes the machine can hold at all."""
         return max(int((self.cores.get(machine, 0) - self.tied_up[machine] + ROUNDING) / tenant.least), 0)
 
+    def workers_that_fit(self, tenant: Tenant, machine: str) -> int:
+        """How many more of a tenant's workers the machine can hold, even if every other job's handoff is declined."""
+        owed = self.granted[machine] + self.leaving[machine] - tenant.leaving(machine)
+        unowed = self.cores.get(machine, 0) * (1 + OVERBOOKING) - owed + ROUNDING
+        return min(max(int(unowed / tenant.has), 0), self.processes_that_fit(tenant, machine))
+
+    def is_overbooked(self, machine: str) -> bool:
+        return self.granted[machine] > self.cores.get(machine, math.inf) * (1 + OVERBOOKING) + ROUNDING
+
     def room(self, tenant: Tenant, machine: str, wanted: bool = True) -> int:
         """How many more of a tenant's workers fit beside the `planned` cores, or the `granted` ones if not `wanted`."""
         used, share = (self.planned, tenant.wants) if wanted else (self.granted, tenant.has)
         free = self.cores.get(machine, 0) - used[machine] + ROUNDING
-        return min(int(free / share), self.processes_that_fit(tenant, machine)) if free >= share else 0
+        return min(int(free / share), self.workers_that_fit(tenant, machine)) if free >= share else 0
 
     def free(self, kind: Fingerprint) -> float:
         """The cores of this arithmetic that no job wants, less those that are wanted beyond what machines have."""

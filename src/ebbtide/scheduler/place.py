@@ -11,9 +11,9 @@ from collections.abc import Sequence
 from itertools import chain, islice
 
 from ebbtide.base.work import Work
-from ebbtide.scheduler.occupancy import ROUNDING, Occupancy, Tenant
+from ebbtide.scheduler.occupancy import OVERBOOKING, ROUNDING, Occupancy, Tenant
 from ebbtide.scheduler.place_gaps import GapJoiner
-from ebbtide.scheduler.place_picker import OVERBOOKING, Picker
+from ebbtide.scheduler.place_picker import Picker
 from ebbtide.scheduler.plan import Stage, Wait
 from ebbtide.scheduler.supply import Supply
 

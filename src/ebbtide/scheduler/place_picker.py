@@ -8,10 +8,9 @@ import heapq
 from collections.abc import Collection
 from itertools import chain, islice
 
-from ebbtide.scheduler.occupancy import Occupancy, Tenant
+from ebbtide.scheduler.occupancy import OVERBOOKING, Occupancy, Tenant
 
 CHOICE_IF_MEMORY_BOUND = 24  # such a job looks at this many more machines than it needs, to avoid other such jobs
-OVERBOOKING = 0.05  # of a machine's cores may be claimed beyond them, where a job's claim does not divide evenly
 
 
 class Picker:
@@ -70,7 +69,7 @@ class Picker:
         def fits(machine: str) -> bool:
             is_within = occupancy.granted[machine] + tenant.has <= occupancy.cores[machine] * (1 + OVERBOOKING)
             is_usable = machine not in self._last or machine in tenant.workers
-            return is_within and is_usable and occupancy.processes_that_fit(tenant, machine) > 0
+            return is_within and is_usable and occupancy.workers_that_fit(tenant, machine) > 0
 
         least = tenant.has - OVERBOOKING * next(iter(occupancy.cores.values()), 0)
         while count and (fitting := list(islice(filter(fits, chain.from_iterable(vacancies.groups(least))), count))):
