@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 import signal
+import subprocess
 import time
 from unittest import mock
 
@@ -94,6 +95,33 @@ def test_a_suspended_worker_goes_on_though_its_neighbour_dies_while_handing_out_
         assert agents.pid[int(agents.holder[0])] == holder.pid
     finally:
         holder.kill()
+        holder.join()
+
+
+def hold_a_core_for_children(cores, pids):
+    """A child in a session of its own, and that one's child."""
+    child = subprocess.Popen(["sh", "-c", "sleep 100 & echo $!; wait"], stdout=subprocess.PIPE, start_new_session=True)
+    pids.put([child.pid, int(child.stdout.readline())])
+    hold_a_core(cores)
+
+
+def test_a_workers_child_programs_are_suspended_and_continued_with_it():
+    cores, context = Cores.create(1, None), multiprocessing.get_context("spawn")
+    table, pids = CoreTable(cores, History("worker")), context.SimpleQueue()
+    holder = context.Process(target=hold_a_core_for_children, args=(cores, pids))
+    holder.start()
+    family = [holder.pid, *pids.get()]
+    try:
+        eventually(lambda: table.holder[0] and time.perf_counter() > table.turn_ends_at[1] > 0)
+        place = enqueue(table, 2, due_s=-100)
+        assert table.core_of(place) == 0
+        eventually(lambda: not any(map(linux.is_running, family)))
+        with table.changing():
+            table.release(place)
+        eventually(lambda: all(map(linux.is_running, family)))
+    finally:
+        for pid in reversed(family):
+            os.kill(pid, signal.SIGKILL)
         holder.join()
 
 

@@ -5,6 +5,7 @@ Some of these are in `os` and `signal` too, but not in a Python that was built f
 
 import ctypes
 import errno
+import glob
 import os
 import resource
 import signal
@@ -103,14 +104,22 @@ def children_cpu_s() -> float:
 
 
 def _descendants_cpu_s(pid: int) -> float:
-    seconds = 0.0
-    with suppress(OSError):  # a process has just ended
-        seconds += sum(map(int, status_fields(pid)[13:15])) / os.sysconf("SC_CLK_TCK")
-        for thread in os.listdir(f"/proc/{pid}/task"):
-            for child in map(int, Path(f"/proc/{pid}/task/{thread}/children").read_bytes().split()):
-                seconds += sum(map(int, status_fields(child)[11:13])) / os.sysconf("SC_CLK_TCK")
-                seconds += _descendants_cpu_s(child)
-    return seconds
+    ticks = 0
+    for process in with_descendants(pid):
+        with suppress(OSError):  # it has just ended
+            ticks += sum(map(int, status_fields(process)[13 if process == pid else 11 : 15]))
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
+def with_descendants(pid: int) -> Iterator[int]:
+    """A process, and all below it. Each one's children are looked up only after it has been yielded."""
+    yield pid
+    found: list[bytes] = []
+    for listing in glob.iglob(f"/proc/{pid}/task/*/children"):
+        with suppress(OSError):  # the thread has just ended
+            found += Path(listing).read_bytes().split()
+    for child in found:
+        yield from with_descendants(int(child))
 
 
 def status_fields(pid: int) -> list[bytes]:

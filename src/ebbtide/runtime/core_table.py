@@ -2,8 +2,8 @@
 
 There is no scheduler process. Whoever changes the table then hands the free cores to the best waiters, in the order
 that `autoscale.priority` defines. A holder normally gives way between two blocks. One that stays in a block for over
-`TURN_S` while a better worker waits is suspended with SIGSTOP, and continued when it is the best waiter again.
-See journal/core-scheduler.md.
+`TURN_S` while a better worker waits is suspended with SIGSTOP, with its child programs, and continued when it is the
+best waiter again. See journal/core-scheduler.md.
 
 No result depends on the table. If a process is killed or stopped in the middle of a change, at worst two workers share
 a core until their blocks end.
@@ -15,7 +15,7 @@ import os
 import signal
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 from msgspec import Struct
@@ -200,8 +200,7 @@ class CoreTable:
         self._history.note("core_taken", pid=pid, at=round(now, 6))
         if linux.is_running(pid):  # the scheduler must not continue a process that someone else has stopped
             self.suspended_at[worst], self.waiting[worst] = now, 1.0
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGSTOP)
+            _signal_all(linux.with_descendants(pid), signal.SIGSTOP)
         return core
 
     def _grant(self, core: int, place: int) -> None:
@@ -214,7 +213,9 @@ class CoreTable:
             if since:
                 self._history.note("core_returned", pid=pid, at=round(now, 6))
                 self.suspended_s[place] += now - since
-                os.kill(pid, signal.SIGCONT)  # while it is still a waiter, in case this process is killed here
+                # While it is still a waiter, in case this process is killed here. Children go first, since one whose
+                # parent had ended would not be found again.
+                _signal_all(reversed(list(linux.with_descendants(pid))), signal.SIGCONT)
                 if self.cpus:
                     os.sched_setaffinity(pid, self.cpus)
             elif pid != os.getpid():
@@ -222,3 +223,9 @@ class CoreTable:
         # A continued worker has had its turn, so a better one need not wait for it again.
         self.charged_at[place], self.turn_ends_at[place] = now, now if since else now + TURN_S
         self.holder[core], self.waiting[place], self.suspended_at[place] = place, 0.0, 0.0
+
+
+def _signal_all(pids: Iterable[int], number: signal.Signals) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError, PermissionError):  # it has ended, or runs as another user
+            os.kill(pid, number)

@@ -48,7 +48,7 @@ MUTANTS = [
         "suspended-for-ever",
         "A suspended worker stays in the queue until it has been continued",
         UNIT + "a_suspended_worker_goes_on_though_its_neighbour_dies_while_handing_out_its_core",
-        (TABLE, "os.kill(pid, signal.SIGCONT)", "self.waiting[place] = 0.0; os.kill(pid, signal.SIGCONT)"),
+        (TABLE, "_signal_all(reversed(", "self.waiting[place] = 0.0; _signal_all(reversed("),
     ),
     mutant(
         "stopped-in-lock",

@@ -131,6 +131,7 @@ def end_descendants() -> None:
                 warned.add(pid)
                 with contextlib.suppress(PermissionError):  # it runs as another user, and can only be waited for
                     os.kill(pid, signal.SIGKILL if late else signal.SIGTERM)
+                    os.kill(pid, signal.SIGCONT)  # it may have been suspended with its worker
         time.sleep(_POLL_S if time.monotonic() < deadline + GRACE_S else GRACE_S)
 
 
