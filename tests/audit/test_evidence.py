@@ -8,10 +8,14 @@ import random
 import shutil
 from pathlib import Path
 
+import pytest
+
 import ebbtide.lab.audit
 from ebbtide.lab.audit import audit
 from ebbtide.lab.audit.attempts import Attempt
+from ebbtide.lab.audit.checks import new_checks
 from ebbtide.lab.audit.faults import count_faults, handoffs
+from ebbtide.lab.audit.machines import judge_leaks
 from ebbtide.lab.audit.records import JobRecord
 from tests.conftest import run_command
 
@@ -50,6 +54,20 @@ def test_clocks_may_differ(forgery):
         for event in events:
             event.update({name: event[name] - behind_s for name in ("t", "asked") if name in event})
     assert audit(forgery.write()).complaints == []
+
+
+@pytest.mark.parametrize(
+    ("paused_s", "off_for_s", "leaks"),
+    [(200, 190, False), (0, 190, True), (200, 10, True), (200, None, True)],
+    ids=["off in time", "the cloud was awake", "off too late", "no word from its agent"],
+)
+def test_a_machine_that_powers_off_while_the_cloud_is_paused_has_not_leaked(paused_s, off_for_s, leaks):
+    cloud = [{"e": "requested", "t": 0.0, "machine": "m"}, {"e": "ended", "t": 210.0, "machine": "m"}]
+    cloud += [{"e": "was_paused", "t": 210.1, "for_s": paused_s}] * bool(paused_s)
+    agent = [{"e": "powering_off", "t": 210.0 - off_for_s}] if off_for_s else []
+    checks = new_checks(())
+    judge_leaks(checks, [], [cloud], [({"machine": "m"}, agent)], {}, 300.0)
+    assert checks["no-leak"].broken == leaks
 
 
 def test_a_leader_may_die_between_a_commit_and_its_note(forgery):

@@ -303,6 +303,11 @@ def a_resize_cuts_a_claim(h):
 
 
 @caught_by("keeps-claim")
+def a_shrink_cuts_more_of_a_claim_than_the_job_gives_up(h):
+    h.first("controller", "assignment", request="shrink")["claim"] = 0.5
+
+
+@caught_by("keeps-claim")
 def a_claim_is_cut_while_the_workers_stay(h):
     h.first("controller", "assignment", request="grow").update(e="claim", claim=0.5)
 

@@ -186,6 +186,15 @@ async def test_a_machine_boots_enlists_and_goes_with_its_disk(bench):
     ]
 
 
+async def test_a_paused_cloud_says_for_how_long_it_could_not_see_machines_end(bench):
+    await bench.start()
+    bench.process.send_signal(signal.SIGSTOP)
+    await asyncio.sleep(2.5)
+    bench.process.send_signal(signal.SIGCONT)
+    (path,) = (bench.folder / "history").glob("cloud-*")
+    await until(lambda: any(json.loads(line).get("for_s", 0) > 1 for line in path.read_text().split("\n")[:-1]))
+
+
 async def test_a_lost_reply_and_a_failed_boot_are_still_billed(bench):
     cloud = await bench.start(speed=50)
     await cloud.strike(m.LoseReply())

@@ -8,6 +8,7 @@ import secrets
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
+from typing import NoReturn
 
 import msgspec
 
@@ -24,6 +25,7 @@ LOCAL = "(local)"  # no host can sign up under this name
 STRIKE_TIMEOUT_S = 10.0
 FETCH_TIMEOUT_S = 150.0
 STOP_TIMEOUT_S = 5.0
+_AWAKE_EVERY_S = 1.0
 
 SendToHost = Callable[[m.ToHost], None]
 
@@ -70,6 +72,14 @@ class Cloud:
     @property
     def now(self) -> float:
         return (time.monotonic() - self._monotonic_origin) * self.settings.speed
+
+    async def note_pauses(self) -> NoReturn:
+        """Tells the audit when this process did not run, and so could not see a machine end."""
+        while True:
+            slept_at = time.monotonic()
+            await asyncio.sleep(_AWAKE_EVERY_S)
+            if (paused_s := time.monotonic() - slept_at - _AWAKE_EVERY_S) > _AWAKE_EVERY_S:
+                self._history.note("was_paused", for_s=paused_s)
 
     def _after(self, delay_s: float, action: Callable[[], None]) -> None:
         asyncio.get_running_loop().call_later(delay_s / self.settings.speed, action)

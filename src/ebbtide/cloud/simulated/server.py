@@ -45,7 +45,7 @@ async def serve(settings: Settings) -> None:
             runner = MachineRunner(Path(settings.directory), settings.machine_host, history, cpu_sets)
             runner.report_to(functools.partial(cloud.on_host_message, LOCAL))
             cloud.sign_up(LOCAL, "", len(cpu_sets) if settings.own_cores else LOCAL_ROOM, runner.handle)
-        await asyncio.Future()
+        await cloud.note_pauses()
     finally:
         await cloud.stop()
         if runner:

@@ -27,9 +27,9 @@ def judge_sizes(checks: Checks, records: list[Event]) -> None:
             machines_of[event["job"]] = set(event["seats"].values())
         elif kind == "assignment":
             job, before, size = event["job"], event["before"], len(event["workers"])
-            if 0 < before <= event["wanted"] and draining.isdisjoint(machines_of.get(job, ())):
+            if before and draining.isdisjoint(machines_of.get(job, ())):
                 checks["keeps-size"].expect(
-                    size >= before,
+                    size >= min(before, event["wanted"]),
                     "job %s wanted %d workers, and was cut from %d to %d",
                     *(job, event["wanted"], before, size),
                 )

@@ -13,6 +13,7 @@ from .records import JobRecord, tasks_of
 
 LEAK_S = 120.0
 ASLEEP_S = 3.0  # a leader writes a line every second, so after this long it was not running
+WAKING_S = 10.0  # after a pause, a simulated cloud has heard from its hosts within this long
 TRACKED_STATES = ("booting", "up", "draining")
 VOLUNTARY_REASONS = ("empty", "drained", "still booting")  # how the reason begins, when nothing forced a release
 
@@ -69,10 +70,16 @@ def judge_releases(
 
 
 def judge_leaks(
-    checks: Checks, records: list[Event], clouds: list[list[Event]], used: Mapping[str, list[Interval]], end: float
+    checks: Checks,
+    records: list[Event],
+    clouds: list[list[Event]],
+    agents: list[tuple[Event, list[Event]]],
+    used: Mapping[str, list[Interval]],
+    end: float,
 ) -> float:
     """Checks that no machine was leaked for over `LEAK_S`. Returns the longest leak, in real seconds."""
-    billed = dict(_billed(clouds, end))
+    off_at = {head["machine"]: e["t"] for head, events in agents for e in events if e["e"] == "powering_off"}
+    billed = dict(_billed(clouds, off_at, end))
     tracked = _tracked(records)
     for machine in sorted({*used, *tracked}):
         checks["no-leak"].expect(machine in billed, "machine %s is in no cloud's history", machine)
@@ -92,10 +99,15 @@ def longest_gap(whole: Interval, covered: list[Interval]) -> float:
     return longest
 
 
-def _billed(clouds: list[list[Event]], end: float) -> Iterator[tuple[str, Interval]]:
+def _billed(clouds: list[list[Event]], off_at: Mapping[str, float], end: float) -> Iterator[tuple[str, Interval]]:
     runs = sorted(filter(None, clouds), key=lambda events: events[0]["t"])
     for events in runs:
         ended: dict[str, float] = {event["machine"]: event["t"] for event in events if event["e"] == "ended"}
+        # A paused cloud sees an end only as it wakes. Then, and only then, the machine's own word counts.
+        for pause in (event for event in events if event["e"] == "was_paused"):
+            for machine in ended.keys() & off_at.keys():
+                if abs(ended[machine] - pause["t"]) <= WAKING_S:
+                    ended[machine] = min(ended[machine], max(off_at[machine], pause["t"] - pause["for_s"]))
         # A simulated cloud that is killed takes its machines with it.
         stopped: float = end if events is runs[-1] else events[-1]["t"]
         for event in events:

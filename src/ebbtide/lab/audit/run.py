@@ -82,7 +82,7 @@ class _Audit:
         capacity.judge_sizes(checks, committed)
         machines.judge_releases(checks, committed, _joined(self._read("reaper")), agents, self._used)
         lines = [events for _, events in clouds]
-        self._leak_s = machines.judge_leaks(checks, committed, lines, self._used, self._history.last_t)
+        self._leak_s = machines.judge_leaks(checks, committed, lines, agents, self._used, self._history.last_t)
 
     def _judge_jobs(
         self,
