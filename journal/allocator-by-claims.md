@@ -52,7 +52,8 @@ Seeds 0 to 2999 then showed five more, the first in about one seed in 400. With 
 
 ### What is left
 
-- At the quota, an admitted job with whole cores can wait although enough cores are free, because they are in fractions.
+- At the quota, an admitted job with whole cores can wait although enough cores are free, because they are in fractions
+  ([since narrowed](bugs/h9-jobs-starve.md)).
 - Claims on a machine can exceed its cores after a declined handoff, since the cores that the job was leaving may have
   been granted to others. They can also do so by under a core for each job whose serial phases change machine. Cutting a
   claim would break the stronger rule, so the balancer mends both by moving workers.
@@ -93,7 +94,7 @@ Simulation seeds 8756684 and 4773730 raised a claim together with a move, which 
 | Reserve both layouts for every placement | Two full machines could never swap workers, which is how jobs are spread. Not built. |
 | **A claim rises only into cores that are free whichever way each handoff ends** | A claim that needs a move comes one handoff later. |
 
-Workers can still be *placed* into cores that a sharing job is leaving, so half of a swap that is declined overfills a machine until the next moves.
+Later, placement was held to the same rule, except for swaps: see [the bug's entry](bugs/h10-declined-moves-overbook.md).
 
 The fuzzer's seed 1476 was the same fault reversed: a claim was cut for a shrink that was declined, and no longer covered the job's memory. A job
 that wants whole cores and has not stated its memory now counts as a whole slot for each worker, and `adaptive` states it while it measures too.

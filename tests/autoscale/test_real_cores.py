@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from ebbtide.job.spec import Limits
+from ebbtide.model.state import ModelState
 from ebbtide.partition.assignment import even_layout
 from tests.autoscale.rig import Solver
 
@@ -70,3 +71,43 @@ def test_cores_that_differ_from_the_start_are_not_taken_for_heavy_blocks():
     for _ in range(8):
         solver.step(spoil=lambda timings: np.multiply(timings, slowness[solver.owners], out=timings))
     assert at_home(solver)
+
+
+def heavier_on_one_machine(iteration):
+    return np.where(np.arange(384) < 96, 3.0 if iteration >= 30 else 1.0, 1.0)
+
+
+def never_moved(**settings):
+    solver = Solver(noise=0.05, computes=True, **settings)
+    solver.model.configure(solver.limits, rebalances=False)
+    return solver
+
+
+def baseline_over_truth(solver):
+    """Of the iterations that follow once the model has had time to settle."""
+    before, fixed_s = solver.run(100), solver.fixed_s
+    return (solver.run(100).baseline_s - before.baseline_s) / (solver.fixed_s - fixed_s)
+
+
+def with_growing_work(**settings):
+    return never_moved(shape=heavier_on_one_machine, work_s=lambda k: heavier_on_one_machine(k).sum() / 12, **settings)
+
+
+def test_work_that_grows_on_one_machine_is_not_blamed_on_it_for_ever_though_no_block_moves():
+    assert baseline_over_truth(with_growing_work()) == pytest.approx(1, abs=0.03)
+
+
+@pytest.mark.parametrize("per_machine", [8, 16, 32])
+def test_a_machine_that_the_probe_finds_slow_too_stays_blamed(per_machine):
+    solver = never_moved(per_machine=per_machine)
+    solver.run(30)
+    solver.slow = {"m00": 3.0}
+    solver.run(200)
+    assert ModelState.decode(solver.model.snapshot(), solver.blocks).slow_machines.slowness.keys() == {"m00"}
+
+
+def test_a_busy_memory_bus_that_the_probe_misses_is_not_taken_for_work():
+    solver = never_moved(block_bytes=32 << 20)
+    for iteration in range(200):
+        solver.step(spoil=lambda timings, k=iteration: np.multiply(timings, heavier_on_one_machine(k), out=timings))
+    assert solver.model.load().baseline_s < solver.fixed_s * 1.03

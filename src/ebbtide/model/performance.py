@@ -4,6 +4,7 @@ The model lives in the coordinator, and each iteration costs it a few array pass
 learning the blocks' weights, is done once every few samples, or sooner after a surprise.
 """
 
+import math
 import statistics
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
@@ -19,6 +20,7 @@ from ebbtide.model.load import Load
 from ebbtide.model.repartition import Repartitioner
 from ebbtide.model.sampling import SAMPLE_S, SampleAverages, SampleFilter, SampleWindow
 from ebbtide.model.scaling import Forecast
+from ebbtide.model.speeds import MEMORY
 from ebbtide.model.state import ModelState
 from ebbtide.model.timing import TINY_S, FixedSizeTimer, Sample
 from ebbtide.partition.assignment import Neighbours
@@ -27,6 +29,7 @@ CALIBRATION = 8  # samples under the fixed-size run's own conditions, at the sta
 # Serial time shows a machine's speed only if it varies by less than the first part of itself, and takes the second part
 # of an iteration: a few microseconds after a reduction say nothing.
 STEADY_SERIAL, SUBSTANTIAL_SERIAL = 0.1, 0.01
+PROBED_PART = 0.25  # of a machine's slowness, as a logarithm, must show in the probe too
 
 
 class Usage(NamedTuple):
@@ -67,6 +70,7 @@ class PerformanceModel:
         self._layout_before: PartitionMap | None = None  # kept after a move, until the moved blocks have been timed
         self._usage = NO_USAGE  # of the newest iteration
         self._worker_bytes = 0
+        self._blamed_at: dict[str, int] = {}  # how often each machine had been probed when its blocks slowed down
         self._recalibrate()
 
     # What the coordinator tells the model.
@@ -98,6 +102,8 @@ class PerformanceModel:
         """Takes the times of the workers' speed probes, by task, before the iteration in which they ran."""
         assert self._layout
         self._state.speeds.add(probes_s, self._layout.machines)
+        if not (self._repartitioner.rebalances or self._state.contention.memory_bound):
+            self._clear_sound_machines(self._layout)
         self._timer.update_speeds(self._layout, machine_cores)
 
     def slept(self) -> None:
@@ -255,6 +261,22 @@ class PerformanceModel:
             self._window.shorten()
             self._repartitioner.request_review()
         return changed
+
+    def _clear_sound_machines(self, layout: PartitionMap) -> None:
+        """Where no block moves, only the probe can show that a machine's blocks have more work, and it is not slow.
+
+        The probe does not feel a busy memory bus, so this is no test for a job that does.
+        """
+        state, speeds, slowness = self._state, self._state.speeds, self._state.slow_machines.slowness
+        readings = {name: speeds.machines[name].readings for name in slowness if name in speeds.machines}
+        self._blamed_at = {name: self._blamed_at.get(name, count) for name, count in readings.items()}
+        for name, count in readings.items():
+            is_settled = count - self._blamed_at[name] >= MEMORY
+            if is_settled and speeds.probed_shift(name) < PROBED_PART * math.log(slowness[name]):
+                state.slow_machines.clear(name, state.weights, layout.hosts == layout.names.index(name))
+                del self._blamed_at[name]
+                self._window.clear()
+                self._recalibrate()
 
     def _serial_time_shows_speed(self) -> bool:
         serial_s, least_s = self._state.serial_s, SUBSTANTIAL_SERIAL * self._state.iteration_s.mean

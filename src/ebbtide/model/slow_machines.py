@@ -76,6 +76,10 @@ class SlowMachines:
         serial, work = math.log(serial_ratio), math.log(work_ratio)
         return abs(serial) > SERIAL_SHIFT and 0.5 < work / serial < 1.5 and self._scale(name, serial) != 1
 
+    def clear(self, name: str, weights: Weights, its_blocks: NDArray[np.bool_]) -> None:
+        """What was taken for the machine's slowness is its blocks' work."""
+        weights.divide(its_blocks, 1 / self.slowness.pop(name))
+
     def keep(self, names: Sequence[str]) -> None:
         self.slowness = {name: factor for name, factor in self.slowness.items() if name in names}
 

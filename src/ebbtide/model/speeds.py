@@ -56,6 +56,11 @@ class Speeds:
     def forget(self) -> None:
         self.machines, self.slowdown = {}, 1.0
 
+    def probed_shift(self, name: str) -> float:
+        """The logarithm of a machine's slowness, beside its own usual speed or the fastest machine's."""
+        speed = self.machines[name]
+        return speed.now - min(speed.usual, *(other.now for other in self.machines.values()))
+
     def relative(self, names: Sequence[str]) -> NDArray[np.float64]:
         """Each machine's slowness beside the job's median machine. It is 1 for one that has not been timed."""
         middle = math.log(self.level_s * self.slowdown)

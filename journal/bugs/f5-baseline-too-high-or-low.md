@@ -1,0 +1,18 @@
+# The baseline could be 43% too high, or 51% too low
+
+Status: partly fixed
+
+**Found by** the project's own [measurements](../honest-clock.md#what-is-wrong-with-it).
+
+**Fixed.** Under `fixed`, work that grew on one machine was taken for that machine's slowness, for good, since only a move could clear it.
+With made-up timings the baseline was 0.34 of the truth, so a punctual job was called late. Now the machine is cleared once 32 speed probes
+have shown less than a quarter of that slowness. The iterations until then still count for too little.
+
+We first tried this for every job that never moves. A neighbour that slows the blocks and not the probe then gave 2.39 times the truth: the
+model's input is the same in both cases. So memory-bound jobs, which feel such neighbours, keep the old rule.
+
+**Still open.** The two figures in the title compare a solver in eight small blocks a worker with its MPI program in one large block a rank.
+Ebbtide never runs the large blocks, so two solvers with the same timings can have any two MPI times. No estimate from a run can mend that.
+With one block a worker the error was -10% to +5%.
+
+**Tests.** `tests/autoscale/test_real_cores.py`, and for the open parts `tests/known_issues/test_pool.py`.

@@ -1,0 +1,21 @@
+# Jobs starved at the quota
+
+Status: partly fixed
+
+**Found by** an independent tester (a model); the journal admitted the wait behind fractions.
+
+| a job waited | cause | fix |
+| --- | --- | --- |
+| for a younger job to end, after a pause of 0.5 s | In a back-off it stated no demand, so its quota went to others. | It states one that wants no machine and keeps its quota. |
+| beside its barred machine, after `resume` | Only a recovery could use that machine when no other could be bought. | So can a start, a move off a draining machine, and the growth of a job that is there already. |
+| to return to its fixed size, behind a pin | A pin was owed its cores from when it was asked for. Admission ignored pins. | A pin gets only unreserved quota, whole or not at all, and then reserves it. |
+| though enough cores were free, in fractions | Only the balancer joined them, and it spares jobs without slack and keeps jobs spread. | Where no machine can be added, `place_gaps.py` moves whichever workers it takes. |
+
+**Still open.** A job that has grown to the whole quota keeps a new one waiting. Taking cores back would break the fifth promise, and never
+lending them would end growth. The waiting job gets the first cores that come free, and its status now names the job that holds them.
+Fractions also stay apart if no worker fits in any of them.
+
+**A test was wrong.** `test_slots_gather_for_the_job_with_least_slack` had a pin keep another job below its fixed size, which is the bug.
+The pinned job now has the fixed size that it asks for.
+
+**Tests.** `tests/scheduler/test_quota.py`, `tests/control/test_pool_limits.py`, and for the open parts `tests/known_issues/test_pool.py`.

@@ -1,0 +1,14 @@
+# Jobs end later than 1.10 times their fixed-size time
+
+Status: partly fixed
+
+**Found by** the project's own [fleet of real solvers](../real-fleet.md): 2 of 12 jobs, at worst 1.42, and 5 of 12 in a later run.
+
+**Faults of the policy, now fixed.** A late job held 24 nearly empty machines, because one long pause made every move seem too dear
+([the remedy](../allocator-by-claims.md#a-late-job-that-held-idle-machines)). Jobs were also made late by [another job's pin](h9-jobs-starve.md),
+by [a lower cap, and by their own shrinks](p4-caps-and-shrinks-cut-claims.md).
+
+**Still open.** Solvers that exchange 50 to 100 times an iteration take 1.11 to 1.15 times their baseline even at fixed size, which is the
+engine's cost of a call. The rest was the difference between rented machines. Neither is the policy's to mend, and the fleet was not run again.
+
+**Tests.** `tests/scheduler/test_allocator.py` for the idle machines, and `tests/known_issues/test_pool.py`.
