@@ -18,4 +18,4 @@ that were shown as saved and would never run again. Now the manifest lists the f
 - **Old output stays behind,** or each move of a long run would be slower than the last. A block that then asks for it raises the
   error of a lost variable, and the job gets the right answer at a fixed size.
 - **Files are put in place after the rebuild.** Before it, a constructor's `os.mkdir` or `open(..., "x")` would fail. A writer that keeps
-  state, such as gzip or HDF5, must find its file when it opens it, so that block is built once more.
+  state, such as HDF5, must find its file when it opens it, so that block is built once more.

@@ -126,7 +126,7 @@ async def test_a_stopped_worker_or_template_is_ended_but_a_frozen_machine_loses_
     first, second = await rig.running(1), await rig.running(2)
     os.kill(first.pid, signal.SIGSTOP)
     await asyncio.sleep(0.2)  # so that the agent sees one stop before it freezes too
-    groups = [rig.agent.pid, first.pid, second.pid]
+    groups = [rig.agent.pid, os.getpgid(first.pid), os.getpgid(second.pid)]
     for group in groups:
         os.killpg(group, signal.SIGSTOP)
     await asyncio.sleep(3.5)
@@ -322,3 +322,10 @@ async def test_a_bundle_that_no_machine_could_unpack_is_the_jobs_error(rig, tmp_
     launch = SimpleNamespace(blobs=blobs, code_key="code.zip", code_checksum=values.checksum([data]))
     with pytest.raises(JobError, match="cannot be unpacked"):
         code.fetch(launch, Network(), tmp_path / "code")
+
+
+async def test_a_job_may_start_a_session(rig):
+    rig.add_job(act="os.setsid(); return True")
+    await rig.start()
+    rig.order(1)
+    assert await rig.ended(1) == "exited"

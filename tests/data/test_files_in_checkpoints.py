@@ -1,13 +1,17 @@
 """Whatever befalls a job, its files are those of an undisturbed run up to the saved iteration."""
 
+import ctypes
 import os
 import signal
 
 import numpy as np
 import pytest
 
+from ebbtide.runtime.worker import file_copies
+from ebbtide.runtime.worker.file_copies import FileCopier, Source, version_of
+from ebbtide.store.files import StoredFile
 from tests.conftest import eventually
-from tests.data import writers
+from tests.data import file_habits, writers
 
 
 @pytest.fixture
@@ -104,3 +108,55 @@ def test_a_file_that_only_a_program_or_a_thread_opens_goes_with_its_block(saving
     status = client.wait(job, 100)
     assert (client.result(job), status.rollbacks) == (0, 1)
     assert client.files(job) == {f"made/for/it/lines-{block}": status.iteration for block in range(2)}
+
+
+KEPT = (
+    "Logger Printer RenamedFolders Linked EmptiedByEachBuild ClearsAProgramsOutput Hdf5 CompressedInANewFolder Database"
+)
+
+
+@pytest.mark.parametrize("habit", [*KEPT.split(), "OpenTransaction", "OneMapForAll"])
+def test_a_block_finds_its_files_again_or_else_the_job_starts_again(client, tmp_path, habit):
+    def run_on():
+        reached = eventually(lambda: (status := client.job(job)).state == "running" and status, 100).iteration
+        eventually(lambda: client.job(job).iteration > reached + 2, 100)
+
+    job = client.submit(getattr(file_habits, habit), {"until": str(tmp_path / "until")}, workers=2, policy="fixed").id
+    try:
+        run_on()
+        client.suspend(job)
+        eventually(lambda: client.job(job).state == "suspended", 100)
+        client.resume(job)
+        run_on()
+        if habit != "OpenTransaction":
+            client.wait_scaled(job, client.scale(job, 1).key, 60)
+            run_on()
+    finally:
+        (tmp_path / "until").touch()
+    status = client.wait(job, 100)
+    assert (status.state, status.rollbacks) == ("completed", 0 if habit in KEPT.split() else 1), status.error
+    assert client.result(job) == [status.iteration] * 2
+
+
+def test_a_job_that_starts_from_another_has_its_files(client, tmp_path):
+    (tmp_path / "until").touch()
+    params = {"until": str(tmp_path / "until")}
+    first = client.wait(client.submit(file_habits.RenamedFolders, params, policy="fixed").id, 100)
+    second = client.wait(client.submit(file_habits.RenamedFolders, params, from_job=first.id, policy="fixed").id, 100)
+    client.delete(first.id)
+    assert client.result(second.id) == [second.iteration] * 2
+    assert len(client.save_files(second.id, tmp_path / "got")) == 2 * second.iteration
+
+
+def test_stores_through_a_map_are_copied_though_they_change_no_time(tmp_path, monkeypatch):
+    def checksums():
+        source = Source(str(path), StoredFile("m", 0, 0, 0, "", []), version_of(os.stat(path)))
+        return [segment.checksum for segment in copier.copy([source]).files[0][1]]
+
+    monkeypatch.setattr(file_copies, "CLOCK_TICK_NS", -(10**10))
+    copier, path = FileCopier(tmp_path), tmp_path / "m"
+    address = file_habits.map_as_c_does(path, 100)
+    ctypes.memset(address, 1, 1)
+    before = checksums()
+    ctypes.memset(address, 2, 1)
+    assert checksums() != before

@@ -19,9 +19,14 @@ def create() -> tuple[int, int]:
 
 def start_group(inherited: int) -> None:
     """Gives a task a process group of its own, so that a job's `kill 0` reaches neither the agent nor another task."""
-    os.setpgid(0, 0)
+    if (leader := os.fork()) == 0:  # only a process that leads no group may call `setsid`, and a job's code may want to
+        os.setpgid(0, 0)
+        os._exit(0)
+    os.waitid(os.P_PID, leader, os.WEXITED | os.WNOWAIT)
+    os.setpgid(0, leader)
+    os.waitpid(leader, 0)
     # Python's resource tracker ignores SIGTERM, and so lives on to remove the job's shared memory.
-    for owner, number in (os.getpid(), signal.SIGKILL), (-os.getpid(), signal.SIGTERM):
+    for owner, number in (os.getpid(), signal.SIGKILL), (-leader, signal.SIGTERM):
         own = os.open(f"/proc/self/fd/{inherited}", os.O_RDONLY | os.O_NONBLOCK)  # a duplicate would share its owner
         _tie(own, owner, number)
 

@@ -13,7 +13,7 @@ MOST_UNOWNED = 1000  # a block is told of this many files, the newest, that are 
 
 
 class CarriedFile(Struct, frozen=True, array_like=True):
-    """A file or folder on its way into a working directory."""
+    """A file, folder or symbolic link on its way into a working directory."""
 
     path: bytes  # relative to the working directory
     mode: int
@@ -21,6 +21,7 @@ class CarriedFile(Struct, frozen=True, array_like=True):
     in_use: bool
     blocks: list[int]  # those that use it
     data: memoryview
+    by_build: bool = False  # as in `StoredFile`
 
 
 class LeftBehind(Struct, frozen=True, array_like=True):
@@ -28,6 +29,8 @@ class LeftBehind(Struct, frozen=True, array_like=True):
 
     own: list[bytes] = []
     unowned: list[bytes] = []  # those that it has shared with other blocks, or whose user is not known
+    # The checksum of each file that it must find as it was, whether or not that has come along. Empty if none will do.
+    vital: dict[bytes, str] = {}
 
 
 class BlockFiles(Struct, frozen=True, array_like=True):

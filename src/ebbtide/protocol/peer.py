@@ -14,6 +14,7 @@ from msgspec import Struct
 from ebbtide.autoscale.priority import Priority
 from ebbtide.job.engine.collectives import CollectiveResult, Contribution
 from ebbtide.protocol.control import Change
+from ebbtide.protocol.files import LeftBehind
 from ebbtide.store.checkpoint import Extent, Manifest, Piece
 from ebbtide.store.files import StoredFile
 from ebbtide.transport.pacing import UploadPriority
@@ -52,7 +53,7 @@ class FilesToRestore(Struct, frozen=True, array_like=True):
     """One worker's share of a checkpoint's files."""
 
     files: list[StoredFile]
-    behind: dict[int, list[bytes]]  # by block, the paths of its files that are not among them
+    behind: dict[int, LeftBehind]  # by block
     unowned: list[bytes]  # left behind by all its blocks
 
 

@@ -39,6 +39,10 @@ class StoredFile(Struct, frozen=True):
     blocks: list[int] = []  # those that have used it, and get it back at a restore
     in_use: bool = False  # it is open, or has been opened more than once
     stray: bool = False  # only a build that never ran as a block has used it
+    by_build: bool = False  # nothing is known to have written it but the job's import, constructor or cache
+    is_rest: bool = False  # it continues a file of its name that its block has left behind
+    is_vital: bool = False  # its blocks use it in ways that cannot be watched, so they cannot go on without it
+    is_torn: bool = False  # and not even with it, since a transaction was open
 
     @property
     def size(self) -> int:

@@ -1,9 +1,9 @@
-"""Gives a new job its own copy of another job's states and variables, so that either job can be deleted alone.
+"""Gives a new job its own copy of another job's states, variables and files, so that either job can be deleted alone.
 
-    jobs/<id>/origin/<upload>/<nonce>/     the states and their manifest, kept for as long as the job
+    jobs/<id>/origin/<upload>/<nonce>/     the states, files and manifest, kept for as long as the job
 
 The new job cannot recompute these states, so they are stored end to end in chunks, with parity. Constant data is not
-copied, since the new job's code and parameters decide it. Nor is output.
+copied, since the new job's code and parameters decide it. Nor is output, or any file that only a build has written.
 """
 
 import secrets
@@ -14,8 +14,9 @@ from msgspec import structs
 from ebbtide.job.spec import ORIGIN_TERM, CheckpointRef
 from ebbtide.store.blobs import Blobs
 from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Draft, Extent
-from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, with_parity
-from ebbtide.store.redundancy import undoing_writes
+from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, Span, with_parity
+from ebbtide.store.files import StoredFile
+from ebbtide.store.redundancy import DamagedError, undoing_writes
 
 
 def origin_folder(upload: str) -> str:
@@ -24,13 +25,16 @@ def origin_folder(upload: str) -> str:
 
 def size_of_copy(blobs: Blobs, ref: CheckpointRef) -> int:
     """About how many bytes `copy_states` would store."""
-    return with_parity(sum(extent.length for extent in CheckpointReader(blobs).manifest(ref).blocks))
+    manifest = CheckpointReader(blobs).manifest(ref)
+    files = sum(file.size for file in manifest.files if not file.by_build)
+    return with_parity(sum(extent.length for extent in manifest.blocks)) + with_parity(files)
 
 
 def copy_states(blobs: Blobs, ref: CheckpointRef, job: str, upload: str, stopped: bool) -> CheckpointRef:
     """Checks each state, and holds only a few chunks in memory. A copy that fails deletes what it has stored."""
     reader, folder = CheckpointReader(blobs), f"{origin_folder(upload)}{secrets.token_hex(8)}/"
-    states = reader.manifest(ref).blocks
+    manifest = reader.manifest(ref)
+    states = manifest.blocks
     small = {(extent.kind, extent.block): extent for extent in states if extent.length <= CHUNK_BYTES}
     in_order: list[Extent] = []
     with undoing_writes(blobs) as undoable:
@@ -49,4 +53,27 @@ def copy_states(blobs: Blobs, ref: CheckpointRef, job: str, upload: str, stopped
             for extent, offset in zip(in_order, offsets, strict=False)
         ]
         draft = Draft(ref.iteration, ORIGIN_TERM, [], copied, None, b"", False, stopped)
-        return store.commit(structs.replace(draft, unused_libraries=ref.unused_libraries))[0]
+        with ChunkWriter(undoable, store.new_files_key(ref.iteration, ORIGIN_TERM)) as writer:
+            files = [(file, _copy_file(reader, file, writer)) for file in manifest.files if not file.by_build]
+        kept = [_as_copied(file, writer.span, offset) for file, offset in files]
+        return store.commit(structs.replace(draft, unused_libraries=ref.unused_libraries, files=kept))[0]
+
+
+def _copy_file(reader: CheckpointReader, file: StoredFile, writer: ChunkWriter) -> int | None:
+    """Returns where it begins, or None if it is damaged."""
+    offset = writer.written
+    try:
+        for span in file.spans:
+            writer.write(reader.chunks.read(span))
+    except DamagedError:
+        return None
+    return offset
+
+
+def _as_copied(file: StoredFile, stream: Span, offset: int | None) -> StoredFile:
+    """A damaged file keeps its spans, so that reading it names the loss. No task of the new job has the number -1."""
+    spans = file.spans
+    if offset is not None:
+        starts = accumulate((span.length for span in spans), initial=offset)
+        spans = [stream.part(start, span.length) for span, start in zip(spans, starts, strict=False)]
+    return structs.replace(file, seat=-1, term=ORIGIN_TERM, spans=spans)

@@ -9,7 +9,7 @@ from typing import Any
 
 class _Finder:
     def __init__(self) -> None:
-        self.waiting: dict[str, Callable[[Any], None]] = {}
+        self.waiting: dict[str, list[Callable[[Any], None]]] = {}
 
     def find_spec(self, name: str, path: Sequence[str] | None, target: ModuleType | None = None) -> ModuleSpec | None:
         if name not in self.waiting:
@@ -21,7 +21,7 @@ class _Finder:
 
             def execute_and_adapt(module: ModuleType) -> None:
                 execute(module)
-                if adapt := self.waiting.pop(name, None):
+                for adapt in self.waiting.pop(name, ()):
                     adapt(module)
 
             spec.loader.exec_module = execute_and_adapt  # type: ignore[method-assign]
@@ -36,6 +36,7 @@ def after_import(name: str, adapt: Callable[[Any], None]) -> None:
     if name in sys.modules:
         adapt(sys.modules[name])
         return
-    _finder.waiting[name] = adapt
+    if adapt not in (waiting := _finder.waiting.setdefault(name, [])):
+        waiting.append(adapt)
     if _finder not in sys.meta_path:
         sys.meta_path.insert(0, _finder)

@@ -52,7 +52,7 @@ def _caller() -> str:
     return ""
 
 
-def _is_building() -> bool:
+def is_building() -> bool:
     return process.current.while_current is not nullcontext
 
 
@@ -73,7 +73,7 @@ def watch() -> None:
         setattr(owner, name, noting)
 
     def note_process(child: BaseProcess, _: None, file: str) -> None:
-        if type(child).__name__ == "Process" and not child.daemon and not _is_building() and is_users_file(file):
+        if type(child).__name__ == "Process" and not child.daemon and not is_building() and is_users_file(file):
             _tasks[child] = BaseProcess.is_alive
 
     def note_in_threads(pool: Any, future: Future[Any], _: str) -> None:
@@ -87,7 +87,7 @@ def watch() -> None:
 
     def start(thread: threading.Thread) -> None:
         if _caller():
-            _threads[thread] = _is_building()
+            _threads[thread] = is_building()
         real_start(thread)
 
     real_get, real_start = queue.Queue.get, threading.Thread.start

@@ -84,6 +84,11 @@ class Rank:
         self.overhead_s = 0.0  # the part of `make_cache` that was not the job's own code
         self.lost: list[losses.Lost] = []  # what stands for the variables that its last restore could not bring back
 
+    @property
+    def descriptors(self) -> set[int]:
+        """Those that its build has opened."""
+        return set()
+
     @contextmanager
     def entered(self) -> Iterator[None]:
         if not (context := self.context):
@@ -225,6 +230,10 @@ class MovableRank(Rank):
         self._built = self._built.successor()
         self._last_save = LastSave(self._built)
         self._list_variables()
+
+    @property
+    def descriptors(self) -> set[int]:
+        return self._built.descriptors
 
     @contextmanager
     def _building(self) -> Iterator[None]:

@@ -100,6 +100,11 @@ def _streams(descriptors: Collection[int]) -> list[Any]:
     return [stream for key in keys for one in _found[key] if (stream := one()) is not None]
 
 
+def has_stream(descriptor: int) -> bool:
+    """Whether one of Python's file objects writes to it."""
+    return bool(_streams([descriptor]))
+
+
 def flushes_whole(descriptor: int) -> bool:
     """Whether the writer keeps state of its own about the file, and yet `flush` leaves all the data readable."""
     if h5py := sys.modules.get("h5py"):

@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import structs
 
-from ebbtide.protocol.files import choose_carried, newest_unowned
+from ebbtide.protocol.files import LeftBehind, choose_carried, newest_unowned
 from ebbtide.protocol.peer import FilesLeft, FilesToRestore
 from ebbtide.store.files import StoredFile
 
@@ -45,17 +45,18 @@ class FileList:
                 blocks = sorted(block for block in {*known, *file.blocks} if owners[block] == task)
                 carried[task][file.path] = structs.replace(file, seat=task, blocks=blocks)
                 given.add(id(file))
-        own: defaultdict[int, list[bytes]] = defaultdict(list)
-        for file in self.files:
-            if len(file.blocks) == 1 and file.path not in carried[owners[file.blocks[0]]]:
-                own[file.blocks[0]].append(file.path)
+        behind: defaultdict[int, dict[int, LeftBehind]] = defaultdict(dict)
+        for file in sorted(self.files, key=lambda file: (file.term, file.modified_ns)):
+            for block in file.blocks:
+                its = behind[owners[block]].setdefault(block, LeftBehind([], [], {}))
+                if len(file.blocks) == 1 and (file.is_rest or file.path not in carried[owners[block]]):
+                    its.own.append(file.path)
+                if file.is_vital:
+                    its.vital[file.path] = "" if file.is_torn else file.checksum
         others = (file for file in self.files if len(file.blocks) != 1 and stat.S_ISREG(file.mode) and not file.stray)
         unowned = [file.path for file in newest_unowned(others)]
         self.files = [file for file in self.files if id(file) not in given]
         self.files += (file for files in carried.values() for file in files.values())
-        behind: defaultdict[int, dict[int, list[bytes]]] = defaultdict(dict)
-        for block, paths in own.items():
-            behind[owners[block]][block] = paths
         return {
             task: FilesToRestore([*carried[task].values()], behind[task], unowned)
             for task in set(owners)

@@ -249,12 +249,14 @@ class Worker:
         """Takes the contents of the files that `FetchFiles` named. A damaged one counts as left behind."""
         order, carried = self._files_to_restore, []
         assert order
-        behind = {block: LeftBehind([*order.behind.get(block, ())], order.unowned) for block in self._mine}
+        known = {block: order.behind.get(block, LeftBehind()) for block in self._mine}
+        behind = {block: LeftBehind([*one.own], order.unowned, one.vital) for block, one in known.items()}
         for file, data in zip(order.files, contents, strict=True):
             if data is None:
                 behind[file.blocks[0]].own.append(file.path)
             else:
-                carried.append(CarriedFile(file.path, file.mode, file.modified_ns, file.in_use, file.blocks, data))
+                facts = file.mode, file.modified_ns, file.in_use, file.blocks
+                carried.append(CarriedFile(file.path, *facts, data, file.by_build))
         self._restored_files = BlockFiles(carried, behind)
         self._restore_with_files()
 

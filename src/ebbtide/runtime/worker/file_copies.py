@@ -20,6 +20,7 @@ from typing import IO
 
 from msgspec import structs
 
+from ebbtide.base.other_writers import may_have_writer
 from ebbtide.job.values import checksum
 from ebbtide.runtime.worker.open_files import Patches
 from ebbtide.store.blobs import Buffer, Objects
@@ -41,6 +42,16 @@ def version_of(status: os.stat_result) -> Version:
     return status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino
 
 
+def checksum_of(path: str) -> str:
+    """As the file's entry would have it."""
+    with open(path, "rb") as file:
+        return _joined(checksum([data]) for data in iter(partial(file.read, SEGMENT_BYTES), b""))
+
+
+def _joined(checksums: Iterable[str]) -> str:
+    return checksum([one.encode() for one in checksums])
+
+
 @dataclass(eq=False)
 class _Segment:
     checksum: str
@@ -58,6 +69,7 @@ class Source:
     version: Version
     is_open: bool = False
     patches: Patches = field(default_factory=list)
+    target: bytes = b""  # of a symbolic link
 
 
 @dataclass
@@ -87,7 +99,10 @@ class FileCopier:
         unchanged, self._unchanged = self._unchanged, {}
         for source in sources:
             version, segments = unchanged.get(source.path, (None, []))
+            is_settled = source.version[2] < settled_ns - CLOCK_TICK_NS and not source.is_open
             if source.is_open or version != source.version or not all(one.checksum in known for one in segments):
+                # Stores through a memory map need not change a file's times.
+                is_settled = is_settled and stat.S_ISREG(source.entry.mode) and not may_have_writer(source.path)
                 try:
                     segments = list(self._read(source, known, staging, copy))
                 except FileNotFoundError:  # a thread or a child program has just removed it
@@ -95,7 +110,7 @@ class FileCopier:
                 except PermissionError as error:
                     print(f"ebbtide: the file {source.entry.name} cannot be stored: {error.strerror}", file=sys.stderr)
                     continue
-            if not source.is_open and source.version[2] < settled_ns - CLOCK_TICK_NS:
+            if is_settled:
                 self._unchanged[source.path] = source.version, segments
             copy.files.append((source.entry, segments))
         self._segments = {one.checksum: one for _, segments in copy.files for one in segments}
@@ -115,7 +130,7 @@ class FileCopier:
                 offset += segment.length
         files = [*copy.damaged]
         for entry, segments in copy.files:
-            whole, spans = checksum([one.checksum.encode() for one in segments]), [one.span for one in segments]
+            whole, spans = _joined(one.checksum for one in segments), [one.span for one in segments]
             files.append(structs.replace(entry, seat=task, term=attempt, checksum=whole, spans=spans))
         return [structs.replace(file, seat=task) for file in files]
 
@@ -148,6 +163,9 @@ class FileCopier:
 
     @staticmethod
     def _read(source: Source, known: dict[str, _Segment], staging: "_Staging", copy: FileCopy) -> Iterator[_Segment]:
+        if source.target:
+            name = checksum([source.target])
+            yield known.setdefault(name, _Segment(name, len(source.target), source=source.target))
         if not stat.S_ISREG(source.entry.mode):
             return
         size = max([source.version[0], *(at + len(data) for at, data in source.patches)])

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from ebbtide.base import linux
 
-# Of inotify. Closings are asked for only because the kernel merges equal events that follow each other.
+# Of inotify. _CLOSED is of a file that was open for writing.
 _CLOSED, _OPENED, _MOVED_TO, _CREATED, _IS_FOLDER = 0x08, 0x20, 0x80, 0x100, 0x4000_0000
 _EVENT = struct.Struct("iIII")
 _READ_BYTES = 1 << 16
@@ -24,8 +24,8 @@ class FileEvents:
         self._poller.register(self._descriptor, select.POLLIN)
         self._watch(root)
 
-    def take(self) -> Iterator[str]:
-        """A path for each opening since the last call, and for each new folder and all that it holds."""
+    def take(self) -> Iterator[tuple[str, bool]]:
+        """The paths that were opened since the last call, new folders included, and whether each was written."""
         while self._poller.poll(0):
             data, at = os.read(self._descriptor, _READ_BYTES), 0
             while at < len(data):
@@ -36,9 +36,9 @@ class FileEvents:
                     continue
                 path = os.path.join(self._folders[watch], name)
                 if mask & _IS_FOLDER:
-                    yield from self._watch(path) if mask & (_CREATED | _MOVED_TO) else ()
-                elif mask & (_OPENED | _MOVED_TO):
-                    yield path
+                    yield from ((new, True) for new in (self._watch(path) if mask & (_CREATED | _MOVED_TO) else ()))
+                else:
+                    yield path, not mask & _OPENED
 
     def _watch(self, top: str) -> list[str]:
         found = []

@@ -10,8 +10,8 @@ import os
 import sys
 import threading
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Collection, Container, Iterator
+from contextlib import contextmanager, suppress
 from functools import wraps
 from time import perf_counter
 from typing import Any
@@ -20,16 +20,19 @@ from weakref import WeakKeyDictionary
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.process.position import tracker
+from ebbtide.job.ranks.background import is_building
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.objects import LostError
 from ebbtide.runtime.worker.file_events import FileEvents
 
-_EVENTS = frozenset({"open", "sqlite3.connect", "os.mkdir", "os.rename", "os.remove", "os.listdir", "os.scandir"})
+_RENAMES = frozenset({"os.rename", "os.link", "os.symlink"})  # the second argument is the new path
+_EVENTS = frozenset({"open", "sqlite3.connect", "os.mkdir", "os.remove", "os.listdir", "os.scandir"}) | _RENAMES
 _STARTS = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"})
 _LOADS = frozenset({"ctypes.dlopen", "import"})
 _THREADS = frozenset({"_thread.start_new_thread", "_thread.start_joinable_thread"})
 _WATCHED = _EVENTS | _STARTS | _LOADS | _THREADS
 _WRITING_MODULES = frozenset({"_cffi_backend", "netCDF4", "tables"})
+_WRITES = os.O_WRONLY | os.O_RDWR
 _BRIEF_S = 5e-6  # a block that has run for less has opened nothing, so the kernel is not asked
 
 
@@ -39,6 +42,8 @@ class FileUsers:
     def __init__(self, root: str) -> None:
         self._root = f"{root}/"
         self._users: defaultdict[str, set[int]] = defaultdict(set)
+        self._writers: defaultdict[str, set[int]] = defaultdict(set)  # those that have written it since their builds
+        self._readers: defaultdict[str, set[int]] = defaultdict(set)  # and those that have read it since
         self._opens: Counter[str] = Counter()
         self._events: FileEvents | None = None
         self._has_asked_kernel = self._is_own_work = False
@@ -88,6 +93,21 @@ class FileUsers:
         """Whether it has users that were seen to open it, and not only to be running when it was opened."""
         return bool(self._users.get(path))
 
+    def sharers(self, path: str) -> set[int]:
+        """Its users, less those that have only closed it in their builds while another has written it since."""
+        writers = self._writers.get(path, set()) & self.of(path)
+        return (
+            writers | (self._readers.get(path, set()) & self.of(path))
+            if writers and path not in self._held_open
+            else self.of(path)
+        )
+
+    def is_written_since_builds(self, path: str) -> bool:
+        return path in self._writers
+
+    def is_behind(self, path: str) -> bool:
+        return any(self.behind.get(user, {}).get(path) for user in self.of(path))
+
     def remove(self, path: str, user: int) -> None:
         for users in (self._users, self._inferred):
             users.get(path, set()).discard(user)
@@ -110,13 +130,15 @@ class FileUsers:
     def reopened(self, path: str) -> bool:
         return self._opens[path] > 1
 
-    def add(self, path: str, users: Iterable[int], opens: int) -> None:
+    def add(self, path: str, users: Collection[int], opens: int, as_writers: bool) -> None:
         self._users[path].update(users)
         self._opens[path] += opens
+        if as_writers:
+            self._writers[path].update(users)
 
     def forget(self, path: str) -> None:
-        self._users.pop(path, None)
-        self._inferred.pop(path, None)
+        for users in (self._users, self._inferred, self._writers, self._readers):
+            users.pop(path, None)
         del self._opens[path]
 
     def _ask_kernel(self) -> None:
@@ -139,13 +161,17 @@ class FileUsers:
 
     def _catch_up(self, discard: bool = False) -> None:
         self._is_own_work = True
-        for path in self._events.take() if self._events else ():
-            if not (discard or self._users.get(path)) and process.current.index >= 0:
-                self._infer(path, self.number(process.current))
+        for path, written in self._events.take() if self._events else ():
+            if not discard and process.current.index >= 0:
+                self._infer(path, self.number(process.current), written and not is_building(), opens=not written)
         self._is_own_work = False
 
-    def _infer(self, path: str, user: int) -> None:
-        self._opens[path] += 1
+    def _infer(self, path: str, user: int, writes: bool, opens: int = 1) -> None:
+        if writes and user in self._users.get(path, {user}):
+            self._writers[path].add(user)
+        if self._users.get(path):
+            return
+        self._opens[path] += opens
         while path.startswith(self._root) and user not in self._inferred[path]:
             self._inferred[path].add(user)
             path = os.path.dirname(path)
@@ -161,7 +187,7 @@ class FileUsers:
         if event in _THREADS:
             self._note_thread(args[0], user)
         elif event in ("open", "os.mkdir", "os.rename") and (path := self._within(args[event == "os.rename"])):
-            self._infer(path, user)
+            self._infer(path, user, writes=event != "open" or bool(args[2] & _WRITES))
 
     def leave_behind(self, user: int, paths: dict[str, bool]) -> None:
         self.behind[user] = paths
@@ -175,38 +201,56 @@ class FileUsers:
 
         @wraps(real_stat)
         def stat(path: Any, **options: Any) -> os.stat_result:
-            try:
-                return real_stat(path, **options)
-            except FileNotFoundError:
-                if tracker.in_job and not self._is_own_work and (within := self._within(path)):
-                    self._need([within] * self.behind.get(self.number(process.current), {}).get(within, False))
-                raise
+            within = self._within(path) if tracker.in_job and not (self._is_own_work or is_building()) else None
+            if within and self.behind.get(self.number(process.current), {}).get(within):
+                raise lost(within)
+            return real_stat(path, **options)
 
         for supported in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks):
             supported.add(stat)
         vars(os)["stat"] = stat
 
     def _on_event(self, event: str, args: tuple[Any, ...]) -> None:
-        if (path := self._within(args[0] if args[0] is not None else ".")) is None:
+        user, path = self.number(process.current), self._within(args[0] if args[0] is not None else ".")
+        if path and event != "os.symlink" and (behind := self.behind.get(user)):
+            self._check_behind(behind, event, path, args[2] if event == "open" else 0)
+        if event in _RENAMES:
+            former, path = path, self._within(args[1])
+            if former and path and os.path.isdir(former):
+                self._rename_folder(former, path)
+            self.behind.get(user, {}).pop(path or "", None)
+        if path is None or event in ("os.remove", "os.listdir", "os.scandir"):
             return
-        user = self.number(process.current)
-        behind = self.behind.get(user, {})
-        if event in ("os.listdir", "os.scandir"):
-            if behind and not sys._getframe(2).f_code.co_filename.startswith("<frozen importlib"):
-                self._need(one for one, own in behind.items() if own and os.path.dirname(one) == path)
-            return
-        if path in behind and event != "os.mkdir":
-            if event != "open" or not args[2] & os.O_CREAT:
-                self._need([path])
-            if event == "open" and args[2] & os.O_TRUNC:
-                del behind[path]
-        if event == "os.remove":
-            return
-        if event == "os.rename" and (path := self._within(args[1])) is None:
-            return
-        self.add(path, [user], opens=1)
+        flags = args[2] if event == "open" else os.O_RDWR
+        self.add(path, [user], 2 if flags & os.O_APPEND else 1, bool(flags & _WRITES) and not is_building())
+        if not (flags & _WRITES or is_building()):
+            self._readers[path].add(user)
         while (path := os.path.dirname(path)).startswith(self._root) and user not in self._users[path]:
             self._users[path].add(user)
+
+    def _check_behind(self, behind: dict[str, bool], event: str, path: str, flags: int) -> None:
+        """Raises LostError if the call would show that a file has not come along."""
+        if event in ("os.listdir", "os.scandir"):
+            missing = [one for one, own in behind.items() if own and os.path.dirname(one) == path]
+            if missing and not sys._getframe(3).f_code.co_filename.startswith("<frozen importlib"):
+                raise lost(missing[0])
+        elif event == "os.rename" and (inside := [one for one in behind if one.startswith(f"{path}/") and behind[one]]):
+            raise lost(inside[0])
+        elif path not in behind or event == "os.mkdir":
+            return
+        elif event == "os.remove" or flags & os.O_TRUNC:
+            del behind[path]
+            if event == "os.remove" and not os.path.lexists(path):  # so that there is something to remove
+                with suppress(OSError):
+                    os.mknod(path)
+        elif not flags & os.O_WRONLY if behind[path] else not (flags & os.O_CREAT or os.path.lexists(path)):
+            raise lost(path)  # appending shows nothing, and a shared file may have a version here
+
+    def _rename_folder(self, former: str, path: str) -> None:
+        for users in (self._users, self._inferred, self._writers, self._readers):
+            for inside in [one for one in users if one.startswith(f"{former}/")]:
+                users[path + inside.removeprefix(former)] = users.pop(inside)
+                del self._opens[inside]
 
     def _within(self, name: object) -> str | None:
         if not isinstance(name, str | bytes | os.PathLike):
@@ -217,14 +261,12 @@ class FileUsers:
             return None
         return path if path.startswith(self._root) and "/__pycache__" not in path else None
 
-    @staticmethod
-    def _need(paths: Iterable[str]) -> None:
-        for path in paths:
-            if not os.path.lexists(path):
-                raise LostError(
-                    f"the file {os.path.relpath(path)} did not come with its block at a move or a restore. "
-                    "Keep data that the job reads back in `state`"
-                )
+
+def lost(path: str) -> LostError:
+    return LostError(
+        f"the file {os.path.basename(path)} did not come with its block, as it was, at a move or a restore. "
+        "Keep data that the job reads back in `state`"
+    )
 
 
 def _may_open_files(event: str, args: tuple[Any, ...]) -> bool:
