@@ -12,6 +12,8 @@ with the native memory that travels. A part of an unchanged long collection is s
 again. A state that views static variables is copied while they are its block's. A buffer that each build aligns by its address is restored
 where the new build has it, which a later tester found.
 
+The same generator showed that `ebbtide.run` parted such views too, and shared the globals of functions from `exec`. Its copier now uses the same code.
+
 **Cost.** A block with such overlaps is pickled twice. A long collection of lists or dicts is walked at each save.
 
 **Test.** `test_a_graph_of_objects_keeps_its_values_and_all_that_they_share` and `test_a_habit_moves` in `tests/ranks/test_generated.py`.

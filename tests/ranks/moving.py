@@ -1,7 +1,8 @@
 """`python moving.py FILE:CLASS PARAMS...` runs a job twice for each JSON object of parameters, and prints what differs.
 
 The reference gives each block a plain process, in which Ebbtide does nothing. In the other run the blocks share a
-process, and go to a fresh one every other iteration. The job must not communicate.
+process, and go to a fresh one every other iteration. With LOCAL in the environment it is `ebbtide.run`
+instead. The job has two blocks, which must not communicate.
 """
 
 import json
@@ -76,13 +77,25 @@ def segment(file, name, params, first, saved):
     return [[values.loads(output.value) for output in one.outputs] for one in held], saved
 
 
-def trial(file, name, params):
-    """Returns None if both runs emit the same."""
+def moved_run(file, name, params):
     emitted, saved = [[], []], {}
     for first in range(0, ITERATIONS, 2):
         if type(outcome := forked(segment, file, name, params, first, saved)) is str:
             return outcome
         emitted, saved = [old + new for old, new in zip(emitted, outcome[0], strict=True)], outcome[1]
+    return emitted
+
+
+def local_run(file, name, params):
+    sys.path.insert(0, str(file.parent))
+    outputs = ebbtide.run(getattr(__import__(file.stem), name)(**params), ITERATIONS).outputs
+    return [[output.value for output in outputs if output.block == index] for index in (0, 1)]
+
+
+def trial(file, name, params):
+    """Returns None if both runs emit the same."""
+    if type(emitted := forked(local_run if "LOCAL" in os.environ else moved_run, file, name, params)) is str:
+        return emitted
     for index, moved in enumerate(emitted):
         if type(plain := forked(alone, file, name, params, index)) is str:
             return f"in plain Python: {plain}"

@@ -32,6 +32,13 @@ def test_a_graph_of_objects_keeps_its_values_and_all_that_they_share(tmp_path, f
     assert differences(tmp_path, "graphs.py:Graph", *seeds, preload="pandas scipy.sparse") == []
 
 
+def test_a_local_run_gives_each_block_a_true_copy_of_a_graph_of_objects(tmp_path, monkeypatch):
+    monkeypatch.setenv("LOCAL", "1")
+    seeds = [{"seed": seed} for seed in range(12)]
+    assert differences(tmp_path, "graphs.py:Graph", *seeds, preload="pandas scipy.sparse") == []
+    assert differences(tmp_path, "habits.py:ModuleByPath", {"folder": str(tmp_path)}) == []
+
+
 def test_inputs_that_differ_in_any_way_never_share_a_value(tmp_path):
     cases = [{"kind": kind, "seed": seed, "folder": str(tmp_path)} for seed, kind in enumerate([*pairs.PAIRS] * 2)]
     assert differences(tmp_path, "pairs.py:Pairs", *cases) == []

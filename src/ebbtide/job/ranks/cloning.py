@@ -32,6 +32,7 @@ from ebbtide.job.ranks import (
     frames,
     heap,
     inventory,
+    memory,
     memos,
     module_attributes,
     native,
@@ -84,8 +85,10 @@ def _new_member(cls: type, original: Any) -> Any:
     return member
 
 
-def _new_function(original: FunctionType, module: ModuleType | None, cells: Any) -> FunctionType:
-    function = FunctionType(original.__code__, vars(module) if module else original.__globals__, closure=cells)
+def _new_function(original: FunctionType, home: Any, cells: Any) -> FunctionType:
+    """`home` is the copy of its module or of its globals, or None if it is a library's."""
+    space = original.__globals__ if home is None else home if type(home) is dict else vars(home)
+    function = FunctionType(original.__code__, space, closure=cells)
     for name in functools.WRAPPER_ASSIGNMENTS:
         setattr(function, name, getattr(original, name))
     return function
@@ -117,9 +120,12 @@ class _Original:
 
 
 class _Copier(pickle.Pickler):
-    """Pickles a job once, with the user's code by value. Each load gives a copy."""
+    """Pickles a job once, with the user's code by value. Each load gives a copy.
 
-    def __init__(self, job: Job, extras: Any) -> None:
+    If `needs_second_pass`, some objects are tied in ways that only a copier which is given this one as `first` keeps.
+    """
+
+    def __init__(self, job: Job, extras: Any, first: "_Copier | None" = None) -> None:
         self._file = io.BytesIO()
         super().__init__(self._file, 5)
         self.own = effects.own_modules(job)
@@ -130,6 +136,10 @@ class _Copier(pickle.Pickler):
         self._names: set[str] = set()
         self._sets: dict[int, Any] = {}
         self._frames: dict[int, Any] = {}
+        self._dicts: set[int] = set()
+        self._owners: dict[int, Any] = first._owners if first else {}
+        self._hosts: list[memory.Span] = first._hosts if first else []
+        self._memories = memory.Memories(inventory.Inventory({}, "", ""), self._hosts)
         self._texts: set[str] = set()  # that could be names
         self.addresses: set[int] = set()  # that the job holds, as ints or in ctypes pointers
         self.reimport = Reimport(self.own)
@@ -141,6 +151,9 @@ class _Copier(pickle.Pickler):
         modules = {name: module for name, module in self.own.items() if module.__name__ in self.modules}
         orders = [(one, *sets.order_of(one)) for one in self._sets.values()]
         self.dump((modules, orders, frames.links_of(list(self._frames.values()))))
+        met = [one for _, one in self.memo.copy().values()]
+        self._owners, self._hosts = memory.owners_of(self._dicts, met, self.own), self._memories.overlaps(met)
+        self.needs_second_pass = bool(self._owners or self._hosts)
 
     def _named_globals(self) -> list[tuple[ModuleType, str]]:
         for name, module in self.own.items():  # a function may import it
@@ -177,7 +190,9 @@ class _Copier(pickle.Pickler):
         originals = self._originals
 
         class Loader(pickle.Unpickler):
-            def persistent_load(self, place: int) -> Any:
+            def persistent_load(self, place: Any) -> Any:
+                if type(place) is tuple:
+                    return vars(*place)
                 return originals[place] if place >= 0 else addresses.get(-place, -place)
 
         loader = Loader(io.BytesIO(self._file.getvalue()))
@@ -192,8 +207,13 @@ class _Copier(pickle.Pickler):
         context.modules = loaded[0]
         return job, extras, loader.memo.copy()
 
-    def persistent_id(self, obj: Any) -> int | None:
+    def persistent_id(self, obj: Any) -> Any:
+        """A place among the originals, an address with a minus sign, or a tuple of the owner of a `__dict__`."""
         cls = type(obj)
+        if cls is dict and (owner := builtins if obj is vars(builtins) else self._owners.get(id(obj))) is not None:
+            return (_Original(owner) if owner is builtins else owner,)
+        if cls is dict:
+            self._dicts.add(id(obj))
         if cls in (set, frozenset):
             self._sets[id(obj)] = obj
         elif frames.is_frame(cls):
@@ -202,7 +222,7 @@ class _Copier(pickle.Pickler):
             self._texts.add(obj)
         if cls is int and obj >= heap.LEAST_HIGH and heap.is_address(obj):
             self.addresses.add(obj)
-            return -obj  # type: ignore[no-any-return]
+            return -obj
         if c_copies.is_pointer(obj) or resources.typed_address(obj):
             return None
         if cls in inventory.SCALARS or cls in (tuple, list, dict) or cls in _WRAPPERS or cls is MethodType:
@@ -258,6 +278,10 @@ class _Copier(pickle.Pickler):
             return resources.recipe(obj)
         if c_copies.is_pointer(obj):
             return c_copies.new_pointer, (cls, int.from_bytes(bytes(obj), sys.byteorder))
+        if (borrowed := memory.borrowed_by(obj)) is not None:
+            return memory.data_over, (cls, borrowed)
+        if cls is ModuleType and objects.is_loose(obj):
+            return _new_module, (_Original(obj),), objects.entries(obj), None, None, objects.fill
         if cls is ModuleType:
             self.modules[obj.__name__] = obj
             return _new_module, (_Original(obj),)
@@ -268,7 +292,8 @@ class _Copier(pickle.Pickler):
             module = module if module and vars(module) is obj.__globals__ else None
             self._names |= _names_in(obj.__code__) if module else set()
             module_attributes.watch_named(obj.__code__, vars(module) if module else {})
-            made: Any = _new_function, (_Original(obj), module, obj.__closure__)
+            home = obj.__globals__ if objects.has_loose_globals(obj) else module
+            made: Any = _new_function, (_Original(obj), home, obj.__closure__)
         elif issubclass(cls, type):
             made = _new_class, (_Original(obj), obj.__bases__)
         elif cls is CellType:
@@ -279,7 +304,7 @@ class _Copier(pickle.Pickler):
         return *made, {k: v for k, v in objects.entries(obj).items() if type(v) is not slots}, None, None, objects.fill
 
     def _array(self, array: Any) -> Any:
-        root = objects.root_of(array)
+        root = self._memories.root_of(array)
         if not array.size or array.dtype.hasobject or not objects.is_flat(root) or type(root) is not np.ndarray:
             return NotImplemented
         if array is root and (owner := objects.owner_of(root)):
@@ -317,7 +342,8 @@ class ClonedRanks(Ranks):
             if not any(obj is effects.GENERATORS[name] for name in unseeded)
         ]
         fields = {name: vars(caller)[name] for name in ("signals", "loggers", "handlers", "stdout", "stderr")}
-        self.copier = copier = _Copier(job, (fields, self._record and self._record.arguments, patches))
+        copier = _Copier(job, extras := (fields, self._record and self._record.arguments, patches))
+        self.copier = copier = _Copier(job, extras, copier) if copier.needs_second_pass else copier
         caller.modules |= {name: module for name, module in copier.own.items() if module.__name__ in copier.modules}
         c_copies.find_libraries(copier.modules.values(), copier.libraries)
         for module in sys.modules.copy().values():

@@ -2,8 +2,9 @@
 
 import ctypes
 from bisect import bisect_right
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from functools import cached_property
+from types import ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -102,6 +103,13 @@ class Memories:
         items = self._built.items
         whole.sort(key=lambda one: (not one.flags.owndata, not objects.owner_of(one), id(one) not in items))
         return whole[0] if whole else array_at(low, high)
+
+
+def owners_of(dicts: Container[int], met: Iterable[Any], own: Container[str]) -> dict[int, Any]:
+    """By the id of its `__dict__`: each object whose `__dict__` is one of these dicts, which a variable holds."""
+    holders = (one for one in met if type(one) is ModuleType or objects.has_only_attributes(one))
+    found = {key: one for one in holders if (key := id(objects.attributes_of(one))) in dicts}
+    return {key: one for key, one in found.items() if objects.kind_of(one, own) is Kind.MUTABLE}
 
 
 def borrowed_by(obj: Any) -> Array | None:

@@ -263,13 +263,7 @@ class Saver(pickle.Pickler):
         pickled = (one for _, one in self.memo.copy().values() if type(one) not in (str, tuple))
         met = [*self._state_parts, *(one.obj for one in self._items.values()), *pickled]
         by_id = {id(one): one for one in met if id(one) in self._large_ints} if self._large_ints else {}
-        holders = (one for one in met if type(one) is ModuleType or objects.has_only_attributes(one))
-        owners = {
-            key: one
-            for one in holders
-            if (key := id(objects.attributes_of(one))) in self._dicts
-            and objects.kind_of(one, self._built.own) is Kind.MUTABLE
-        }
+        owners = memory.owners_of(self._dicts, met, self._built.own)
         self.aliases = Aliases(by_id, owners, self._addresses.overlaps(met))
 
     @property
