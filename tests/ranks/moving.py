@@ -73,7 +73,9 @@ def segment(file, name, params, first, saved):
             return f"lost: {loss}"
         raise
     held = [engine.held[index] for index in blocks]
-    saved = {i: (values.dumps(one.constant), values.dumps(one.state), variables[i]) for i, one in enumerate(held)}
+    saved = {
+        i: (values.dumps(one.constant), values.dumps(one.readable_state), variables[i]) for i, one in enumerate(held)
+    }
     return [[values.loads(output.value) for output in one.outputs] for one in held], saved
 
 

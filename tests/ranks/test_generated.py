@@ -96,3 +96,31 @@ class Draws(ebbtide.Job):
 def test_a_drawn_number_is_no_descriptor_in_code_that_asks_for_none(tmp_path):
     (tmp_path / "draws.py").write_text(DRAWS)
     assert differences(tmp_path, f"{tmp_path}/draws.py:Draws", {}) == []
+
+
+VIEWS_STATICS = """
+import ctypes, numpy as np, ebbtide
+library = ctypes.CDLL(__file__.replace("views.py", "field.so"))
+def view(): return np.ctypeslib.as_array((ctypes.c_double * 4).in_dll(library, "u"))
+class Views(ebbtide.Job):
+    blocks = 2
+    def __init__(self): self.built = view()
+    def setup(self, block):
+        self.later = view()[1:]
+        return {"u": view()}
+    def step(self, block, state):
+        self.later += block.index + 1
+        library.add()
+        block.emit([self.built.tolist(), state["u"].tolist()])
+"""
+
+
+def test_views_of_a_librarys_static_array_stay_views_and_the_saved_state_is_the_blocks_own(tmp_path):
+    (tmp_path / "views.py").write_text(VIEWS_STATICS)
+    source = "double u[4]; void add(void) { u[0] += u[1]; }"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "field.so"], input=source, text=True, check=True
+    )
+    assert differences(tmp_path, f"{tmp_path}/views.py:Views", {}) == []
+    saved = f"segment(Path({str(tmp_path)!r}, 'views.py'), 'Views', {{}}, 0, {{}})[1]"
+    in_process(tmp_path, f"assert [values.loads(one[1])['u'][1] for one in {saved}.values()] == [2, 4]")
