@@ -9,6 +9,7 @@ import msgspec
 import uvloop
 from msgspec import Struct
 
+from ebbtide.base.job_ids import plain_id
 from ebbtide.base.linux import raise_file_limit
 from ebbtide.cloud.provider import Instance
 from ebbtide.cloud.simulated import messages as m
@@ -40,7 +41,8 @@ class Observations(Struct):
             if not crowd.traits and sum(order.role == "worker" for order in agent.tasks.values()) > agent.slots:
                 self.overfull.add(machine)
         whole = set()
-        for (job, task), coordinator in crowd.coordinators.items():
+        for (full_id, task), coordinator in crowd.coordinators.items():
+            job = plain_id(full_id)
             self.terms[job] = max(self.terms.get(job, 0), coordinator.order.term)
             if coordinator.in_charge and coordinator.members:
                 sizes = self.sizes.setdefault(job, [])
@@ -48,7 +50,7 @@ class Observations(Struct):
                     sizes.append(len(coordinator.members))
                 if len(sizes) > 1:
                     self.resized_at.setdefault(job, now)
-                if not coordinator.broken and all((job, n) in tasks for n in (task, *coordinator.members)):
+                if not coordinator.broken and all((full_id, n) in tasks for n in (task, *coordinator.members)):
                     whole.add(job)
         for job in self.sizes:
             outages = self.outages.setdefault(job, [])
