@@ -24,7 +24,7 @@ MUTANTS = [
         "raise-into-leavers",
         "No claim rises into cores that a handoff has yet to free",
         SHARING + "no_claim_rises_into_cores_that_another_job_has_not_yet_left",
-        (CLAIMS, "taken[machine] += weight * tenant.has", "pass"),
+        (CLAIMS, " + occupancy.leaving[machine]", ""),
     ),
     mutant(
         "narrowing-loses-claim",
@@ -55,7 +55,7 @@ MUTANTS = [
         "held-back-stays",
         "A job leaves a machine that holds its claim back",
         SHARING + "a_job_that_one_machine_holds_back_leaves_it_even_for_a_machine_where_it_has_its_fill",
-        ("scheduler/allocator.py", "balancer.run(self._held_back)", "balancer.run(())"),
+        ("scheduler/allocator.py", "balancer.run(self._held_back | squeezed)", "balancer.run(squeezed)"),
     ),
     mutant(
         "held-back-unserved",
