@@ -163,6 +163,7 @@ def test_a_database_with_one_damaged_page_is_set_aside_and_rebuilt(garage):
     garage.kill(1)
     database = sqlite3.connect(path := garage.members[1].data / "meta/db.sqlite")
     (page,) = database.execute("SELECT rootpage FROM sqlite_master WHERE name = 'tree_object_COLON_table'").fetchone()
+    database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
     database.close()
     with path.open("r+b") as file:
         file.seek((page - 1) * 4096)
@@ -170,6 +171,7 @@ def test_a_database_with_one_damaged_page_is_set_aside_and_rebuilt(garage):
     garage.start(1)
     garage.ready()
     assert through(garage, 1).keys("page/") == ["page/before-damage"]
+    assert not disk_state.is_malformed(garage.members[1].data)
 
 
 def test_volumes_that_are_mounted_late_are_waited_for_and_a_loss_can_be_accepted(tmp_path):
