@@ -58,3 +58,12 @@ def test_pinning_sets_only_the_choice_of_kernels():
         "NPY_DISABLE_CPU_FEATURES": "X86_V4",
         "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1:glibc.cpu.hwcaps=-FMA",
     }
+
+
+@pytest.mark.parametrize(("installed", "status"), [("pyfftw-2.0.dist-info", -9), ("other-2.0.dist-info", 0)])
+def test_a_worker_ends_before_it_imports_a_library_that_was_installed_after_it_started(tmp_path, installed, status):
+    (tmp_path / "pyfftw.py").touch()
+    os.utime(tmp_path, (0, 0))
+    code = f"from ebbtide.arithmetic.libraries import imports; import os; imports.start(); os.mkdir({installed!r})"
+    command, environment = [sys.executable, "-c", f"{code}; import pyfftw"], os.environ | {"PYTHONPATH": str(tmp_path)}
+    assert subprocess.run(command, cwd=tmp_path, env=environment).returncode == status

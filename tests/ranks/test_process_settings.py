@@ -151,3 +151,23 @@ def test_a_build_does_not_empty_a_file_that_compiled_code_has_written_for_anothe
     build(tmp_path, source)
     moves.write_probe(tmp_path, CALLS, LOADS)
     assert moves.moved(tmp_path)[1][: moves.STEPS_IN_A_PROCESS] == ["1.0", "2.0", "3.0", "4.0"]
+
+
+@pytest.mark.parametrize(
+    "solver", ["odeint(slope, [1.0], [0, 1], tfirst=True)[-1]", "solve('dopri5')", "solve('vode')"]
+)
+def test_blocks_may_leave_a_scipy_solver_while_others_wait_in_its_callback(tmp_path, solver):
+    top = "from scipy.integrate import ode, odeint"
+    body = f"""
+        def see(self, block):
+            def slope(time, y):
+                calls.append(time)
+                if len(calls) == 3:
+                    block.Barrier()
+                return 1 - (1 + block.index) * y
+            calls = []
+            solve = lambda name: ode(slope).set_integrator(name).set_initial_value([1.0]).integrate(1.0)
+            return {solver}.tolist() if block.iteration % 4 == 0 else None
+    """
+    moves.write_probe(tmp_path, body, top)
+    assert_right(tmp_path)

@@ -8,7 +8,6 @@ import os
 import re
 import signal
 import sys
-import time
 from collections.abc import Collection
 from contextlib import suppress
 
@@ -27,11 +26,14 @@ class ImportWatch:
 
     def __init__(self) -> None:
         self._unused: tuple[str, ...] = ()
-        self._started_ns = 0
+        self._installed: dict[str, tuple[int, set[str]]] = {}  # each folder of the path, as it was at the start
 
     def start(self) -> None:
         """Call it before any of the job's code is imported."""
-        self._unused, self._started_ns = tuple(OPTIONAL), time.time_ns()
+        self._unused = tuple(OPTIONAL)
+        for folder in sys.path:
+            with suppress(OSError):
+                self._installed[folder] = os.stat(folder).st_mtime_ns, set(os.listdir(folder))
         sys.meta_path.insert(0, self)
 
     def find_spec(self, name: str, *_: object) -> None:
@@ -45,11 +47,11 @@ class ImportWatch:
 
     def _has_changed(self, package: str) -> bool:
         """An installer makes a new folder of metadata, whose name has the version."""
-        for folder in sys.path:
+        for folder, (modified_ns, first) in self._installed.items():
             with suppress(OSError):
-                if os.stat(folder).st_mtime_ns > self._started_ns:
-                    found = (one for one in os.scandir(folder) if re.fullmatch(rf"{package}-.*\.dist-info", one.name))
-                    if any(one.stat().st_ctime_ns > self._started_ns for one in found):
+                if os.stat(folder).st_mtime_ns != modified_ns:
+                    changed = first.symmetric_difference(os.listdir(folder))
+                    if any(re.fullmatch(rf"{package}-.*\.dist-info", name) for name in changed):
                         return True
         return False
 

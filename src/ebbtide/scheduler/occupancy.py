@@ -166,6 +166,7 @@ class Occupancy:
         self.cores: dict[str, int] = {}  # of the machines that may take new workers
         self.open: dict[Fingerprint, list[str]] = defaultdict(list)
         self._vacancies: dict[tuple[Fingerprint, bool], Vacancies] = {}
+        self._arithmetic: dict[str, Fingerprint] = {}  # by machine
         tied_up = self.tied_up
         for tenant in tenants:
             self.count(tenant, 1)
@@ -184,6 +185,7 @@ class Occupancy:
         for machine in machines:
             self.cores[machine.id] = machine.slots
             self.open[machine.arithmetic].append(machine.id)
+            self._arithmetic[machine.id] = machine.arithmetic
 
     def count(self, tenant: Tenant, sign: int) -> None:
         """Adds a tenant's claim to the counts, or takes it out so that it can be divided anew."""
@@ -234,6 +236,8 @@ class Occupancy:
 
     def workers_that_fit(self, tenant: Tenant, machine: str) -> int:
         """How many more of a tenant's workers the machine can hold, even if every other job's handoff is declined."""
+        if (kind := tenant.demand.arithmetic) and self._arithmetic.get(machine, kind) != kind:
+            return 0  # a library has been upgraded there since the tenant came
         owed = self.granted[machine] + self.leaving[machine] - tenant.leaving(machine)
         unowed = self.cores.get(machine, 0) * (1 + OVERBOOKING) - owed + ROUNDING
         return min(max(int(unowed / tenant.has), 0), self.processes_that_fit(tenant, machine))

@@ -19,6 +19,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     fortran     GNU Fortran's generators and units
     compiled_mpi  refuses the MPI calls of compiled code
     module_attributes, packages  what the job sets on a library's module, and the options that it sets in packages
+    scipy_callbacks  the thread-local variables of SciPy's solvers
     finalizers  frees a block in its own context
     objects     sorts Python objects by how they can be saved; `resources` deals with files, pools and the like
     inventory   notes what a build has made; `saving` and `restoring` carry the variables from one build to another

@@ -11,7 +11,7 @@ from typing import Any
 
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.user_code import is_own_installation
-from ebbtide.job.ranks import c_settings, construction, native, rewriting
+from ebbtide.job.ranks import c_settings, construction, native, rewriting, scipy_callbacks
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.heap import Heap
 
@@ -23,6 +23,7 @@ _before: dict[str, set[str]] = {}  # by the path of a compiled module: the libra
 
 @cache
 def watch() -> None:
+    process.thread_followers.append(scipy_callbacks.follow_thread)
     for name, opener in (("ctypes", "_dlopen"), ("_cffi_backend", "load_library")):
         after_import(name, partial(_watch_opener, opener))
     create, execute = ExtensionFileLoader.create_module, ExtensionFileLoader.exec_module

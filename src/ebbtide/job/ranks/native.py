@@ -14,7 +14,7 @@ from bisect import bisect_right
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import cache, lru_cache
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -251,12 +251,9 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
         return
     parts = [memory_at(base + start, end - start) for group in groups for start, end, _ in group]
     local_parts = slice(len(groups[0]), len(groups[0]) + len(groups[1]))
-    module = (ctypes.c_size_t * 2)()  # its number, for finding a thread's copy of its variables
-    if groups[1]:
-        ctypes.CDLL(None).dlinfo(ctypes.c_void_p(fortran.open_loaded(path)._handle), _TLS_MODULE, module)
 
     def follow_thread() -> None:
-        parts[local_parts] = [memory_at(_tls_address(module) + at, end - at) for at, end, _ in groups[1]]
+        parts[local_parts] = [memory_at(thread_locals_of(path) + at, end - at) for at, end, _ in groups[1]]
 
     def reset() -> None:
         library.write(library.split(load.share_of(process.current)[0][library]))
@@ -268,6 +265,18 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
     signature = xxh3_64_hexdigest(repr(variables).encode() if all(one.name for one in statics) else file.data)
     library: Library = Library(path, parts, reset, variables, signature, frozenset(imports), load)
     load.images[library] = library.image()
+
+
+def thread_locals_of(path: str) -> int:
+    """The address of this thread's copy of a loaded library's thread-local variables."""
+    return int(_tls_address(_tls_module(path)))
+
+
+@cache
+def _tls_module(path: str) -> Any:
+    module = (ctypes.c_size_t * 2)()  # its number, and an offset
+    heap.libc.dlinfo(ctypes.c_void_p(fortran.open_loaded(path)._handle), _TLS_MODULE, module)
+    return module
 
 
 def _statics(

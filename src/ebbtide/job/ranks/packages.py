@@ -9,6 +9,7 @@ import re
 import sys
 import threading
 from collections.abc import Iterator
+from contextlib import suppress
 from types import ModuleType
 from typing import Any
 
@@ -20,11 +21,12 @@ _SCALARS = frozenset({type(None), bool, int, float, complex, str})
 _DEPTH, _MOST_ENTRIES = 5, 1000
 
 _scanned: set[str] = set()
+_noted: set[tuple[int, str]] = set()  # many modules of a package may name one table
 _first: dict[Path, tuple[Any, Any]] = {}  # the holder of each option, and the value that it was first seen with
 
 
 def is_installed(module: Any) -> bool:
-    return "-packages/" in str(getattr(module, "__dict__", {}).get("__file__"))
+    return "-packages/" in str(_entries(module).get("__file__"))
 
 
 def note(package: str) -> None:
@@ -33,10 +35,10 @@ def note(package: str) -> None:
         return
     for name in [name for name in sys.modules.copy() if name.partition(".")[0] == package and name not in _scanned]:
         _scanned.add(name)
-        if isinstance(module := sys.modules.get(name), ModuleType):
+        if issubclass(type(module := sys.modules.get(name)), ModuleType):
             is_for_options = bool(_OPTIONS.search(name.rpartition(".")[2]))
-            for key, value in list(vars(module).items()):
-                is_public = name == package and key[0] != "_" and type(value).__module__.startswith(package)
+            for key, value in list(_entries(module).items()):
+                is_public = name == package and key[:1] != "_" and str(type(value).__module__).startswith(package)
                 if is_for_options or is_public or _OPTIONS.search(key):
                     _note_entry((name, key), module, value)
 
@@ -48,7 +50,12 @@ def _is_plain(value: Any) -> bool:
 def _entries(holder: Any) -> dict[Any, Any]:
     if issubclass(type(holder), dict):
         return holder  # type: ignore[no-any-return]
-    return object.__getattribute__(holder, "__dict__") if not isinstance(holder, threading.local) else vars(holder)
+    if issubclass(type(holder), threading.local):
+        return vars(holder)  # type: ignore[no-any-return]
+    with suppress(AttributeError):  # an ordinary look-up would make a lazy module load
+        if type(attributes := object.__getattribute__(holder, "__dict__")) is dict:
+            return attributes
+    return {}
 
 
 def _inner(value: Any) -> Iterator[tuple[Any, Any]]:
@@ -61,7 +68,8 @@ def _inner(value: Any) -> Iterator[tuple[Any, Any]]:
 def _note_entry(path: Path, holder: Any, value: Any) -> None:
     if _BOOKKEEPING.search(path[-1]) and not issubclass(type(value), threading.local):
         return
-    if _is_plain(value):
+    if _is_plain(value) and (id(holder), path[-1]) not in _noted:
+        _noted.add((id(holder), path[-1]))
         _first[path] = holder, list(value) if type(value) is list else value
     elif len(path) <= _DEPTH:
         for key, one in _inner(value):
@@ -77,12 +85,12 @@ def changes() -> dict[Path, Any]:
 
 
 def restore(options: dict[Path, Any]) -> None:
-    for path, value in options.items():
-        if path not in _first:
-            note(importlib.import_module(path[0]).__name__.partition(".")[0])
-        if path in _first:
-            entries = _entries(_first[path][0])
-            if type(old := dict.get(entries, path[-1])) is list and type(value) is list:
-                old[:] = value
-            else:
-                dict.__setitem__(entries, path[-1], value)
+    for (module, *keys, last), value in options.items():
+        entries = _entries(importlib.import_module(module))
+        note(module.partition(".")[0])
+        for key in keys:
+            entries = _entries(dict.get(entries, key))
+        if type(old := dict.get(entries, last)) is list and type(value) is list:
+            old[:] = value
+        else:
+            dict.__setitem__(entries, last, value)
