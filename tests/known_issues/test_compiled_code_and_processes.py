@@ -95,3 +95,24 @@ def test_a_run_walks_a_set_of_strings_as_a_worker_does(tmp_path):
     command = [sys.executable, "-c", "import ebbtide, probe; print(ebbtide.run(probe.Probe()).digest)"]
     environments = (os.environ | {"PYTHONHASHSEED": seed} for seed in "01")
     assert len({subprocess.check_output(command, cwd=tmp_path, env=one) for one in environments}) == 1
+
+
+@pytest.mark.xfail(reason="libgfortran holds a unit's lock until the statement ends", strict=True)
+def test_a_block_may_communicate_within_a_fortran_print(tmp_path):
+    source = "subroutine go(total) bind(c)\nreal(8), external :: total\nprint *, total()\nend"
+    build(tmp_path, source, language="f95")
+    total = "ctypes.CFUNCTYPE(ctypes.c_double)(lambda: block.allreduce(1))"
+    moves.write_probe(tmp_path, f"def see(self, block): ctypes.CDLL('./libk.so').go({total})")
+    command = [sys.executable, "-c", "import ebbtide, probe; ebbtide.run(probe.Probe())"]
+    subprocess.run(command, cwd=tmp_path, capture_output=True, timeout=10, check=True)
+
+
+@pytest.mark.xfail(reason="`ebbtide.run` does not copy the callbacks that C holds", strict=True)
+def test_a_run_gives_each_block_its_own_callback_from_the_import(tmp_path):
+    build(tmp_path, "static int (*f)(void); void keep(int (*g)(void)) { f = g; } double go(int x) { return f(); }")
+    top = (
+        "library, INDEX = load('./libk.so'), [0]\nlibrary.keep(own := ctypes.CFUNCTYPE(ctypes.c_int)(lambda: INDEX[0]))"
+    )
+    body = "def start(self, block): INDEX[0] = block.index\ndef see(self, _): return library.go(0)"
+    moves.write_probe(tmp_path, body, LOADS + top)
+    assert moves.by_run(tmp_path)[0] == moves.plainly(tmp_path)

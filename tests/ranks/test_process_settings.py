@@ -3,7 +3,9 @@
 import os
 import platform
 import sys
+import sysconfig
 
+import cffi
 import pytest
 
 from ebbtide.job.loading import shipping
@@ -89,6 +91,19 @@ def test_the_thread_local_data_of_another_thread_counts_as_lost(tmp_path):
     )
     moves.write_probe(tmp_path, body, top)
     assert (outcome := moves.moved(tmp_path)).startswith("lost: ") and "thread-local" in outcome
+
+
+def test_each_block_has_its_own_extern_function_of_cffi(tmp_path):
+    ffi = cffi.FFI()
+    ffi.cdef('extern "Python" int source(void); int go(void);')
+    ffi.set_source("kernel", "static int source(void); int go(void) { return source(); }")
+    ffi.emit_c_code(str(tmp_path / "kernel.c"))
+    build(tmp_path, (tmp_path / "kernel.c").read_text(), "kernel.so", "-I", sysconfig.get_path("include"))
+    top = "from kernel import ffi, lib\nINDEX = [0]\n@ffi.def_extern()\ndef source(): return INDEX[0]"
+    moves.write_probe(
+        tmp_path, "def start(self, block): INDEX[0] = block.index\ndef see(self, _): return lib.go()", top
+    )
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)
 
 
 def build_with_mpi(folder, call):

@@ -7,11 +7,9 @@ The rank and the size of `MPI.COMM_WORLD` are those of the running block.
 """
 
 import ast
-import ctypes
-import gc
 import inspect
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
@@ -19,6 +17,7 @@ from ebbtide.job.api import Job, JobError
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks.context import process
+from ebbtide.job.ranks.module_attributes import replace_members
 
 _MODULE = "mpi4py.MPI"
 _PROPERTIES = ("rank", "size")
@@ -77,7 +76,7 @@ class _Guard:
                     members[name] = property(self._wrap(name, member.__get__))
                 elif name[0] != "_" and callable(member) and not isinstance(member, classmethod | staticmethod):
                     members[name] = self._wrap(name, member)
-            _replace_members(kind, members)
+            replace_members(kind, members)
 
     def _wrap(self, call: str, method: Callable[..., Any]) -> Callable[..., Any]:
         def guarded(communicator: Any, /, *args: Any, **kwargs: Any) -> Any:
@@ -146,13 +145,3 @@ def _always_run(body: list[ast.stmt], job_class: str) -> Iterator[ast.stmt]:
             yield statement
         elif isinstance(statement, ast.ClassDef | ast.FunctionDef) and statement.name in (job_class, "__init__"):
             yield from _always_run(statement.body, job_class)
-
-
-def _replace_members(kind: type, members: Mapping[str, object]) -> None:
-    """Reaches every object of a compiled class, however early the job got hold of it.
-
-    Such a class refuses `setattr`, which leaves writing to the dict behind its read-only `__dict__`.
-    """
-    (namespace,) = gc.get_referents(vars(kind))
-    namespace.update(members)
-    ctypes.pythonapi.PyType_Modified(ctypes.py_object(kind))

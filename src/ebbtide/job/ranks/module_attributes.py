@@ -5,13 +5,16 @@ the job's code assigns to an attribute of a name that it has imported.
 """
 
 import builtins
+import ctypes
 import dis
+import gc
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from functools import cache, lru_cache, wraps
 from types import CodeType, ModuleType
 from typing import Any
 
+from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks import packages
 from ebbtide.job.ranks.context import process
@@ -94,8 +97,39 @@ def _bound_by_imports(code: CodeType) -> dict[int, list[tuple[str, str]]]:
     return found
 
 
+def replace_members(kind: type, members: Mapping[str, object]) -> None:
+    """Reaches every object of a compiled class, however early the job got hold of it.
+
+    Such a class refuses `setattr`, which leaves writing to the dict behind its read-only `__dict__`.
+    """
+    (namespace,) = gc.get_referents(vars(kind))
+    namespace.update(members)
+    ctypes.pythonapi.PyType_Modified(ctypes.py_object(kind))
+
+
+def _adapt_cffi(backend: ModuleType) -> None:
+    """cffi keeps one function for each `extern "Python"`. That is made to call an attribute of cffi's own module."""
+    real = vars(backend)["FFI"].def_extern
+
+    def def_extern(ffi: Any, name: str | None = None, *args: Any, **options: Any) -> Any:
+        def register(function: Any) -> Any:
+            modules = (vars(one) for one in sys.modules.copy().values() if type(one) in (ModuleType, _Watched))
+            homes = (one["__name__"] for one in modules if one.get("ffi") is ffi and ".so" in str(one.get("__file__")))
+            key = f"extern {next(homes, '')} {name or function.__name__}"
+            real(ffi, name or function.__name__, *args, **options)(lambda *values: vars(backend)[key](*values))
+            if process.current.index >= 0:
+                process.note_builtin(f"{backend.__name__}:{key}")
+            vars(backend)[key] = function
+            return function
+
+        return register
+
+    replace_members(vars(backend)["FFI"], {"def_extern": def_extern})
+
+
 @cache
 def install() -> None:
+    after_import("_cffi_backend", _adapt_cffi)
     real = builtins.__import__
 
     @wraps(real)

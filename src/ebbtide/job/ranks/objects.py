@@ -500,4 +500,5 @@ class Fingerprint(pickle.Pickler):
         self.has_factors |= cls.__name__ == "SuperLU"
         is_seen_whole = cls is GeneratorType or hasattr(cls, "hexdigest") or cls.__module__ in self._own
         self.opaque |= not (is_seen_whole or cls.__name__ in _STATELESS or _holds_only_objects(obj))
-        return slice, (cls.__name__, inside), gc.get_referents(obj)
+        fills_on_use = cls.__module__ == "_cffi_backend" and cls.__name__ in ("Lib", "FFI")  # with names looked up
+        return slice, (cls.__name__, inside), None if fills_on_use else gc.get_referents(obj)
