@@ -117,7 +117,8 @@ def _kind_of_instances(cls: Any, own: bool) -> Kind:
         return Kind.MUTABLE
     if issubclass(cls, _MEMORY_FILES):
         return Kind.MUTABLE
-    if issubclass(cls, _HANDLE_TYPES) or packages & _HANDLE_PACKAGES:
+    is_cffi_library = cls.__name__ == "Lib" and "_cffi_backend" in packages  # it passes itself off as a module
+    if issubclass(cls, _HANDLE_TYPES) or packages & _HANDLE_PACKAGES or is_cffi_library:
         return Kind.HANDLE
     if cls is CellType or (issubclass(cls, _GENERATORS) and cls is not random.SystemRandom):
         return Kind.MUTABLE
@@ -500,5 +501,4 @@ class Fingerprint(pickle.Pickler):
         self.has_factors |= cls.__name__ == "SuperLU"
         is_seen_whole = cls is GeneratorType or hasattr(cls, "hexdigest") or cls.__module__ in self._own
         self.opaque |= not (is_seen_whole or cls.__name__ in _STATELESS or _holds_only_objects(obj))
-        fills_on_use = cls.__module__ == "_cffi_backend" and cls.__name__ in ("Lib", "FFI")  # with names looked up
-        return slice, (cls.__name__, inside), None if fills_on_use else gc.get_referents(obj)
+        return slice, (cls.__name__, inside), gc.get_referents(obj)
