@@ -19,7 +19,8 @@ once, even with no slack. We tried holding swaps to the same rule. Full machines
 | `desk` on machines of 4 cores, two seeds | 1,091 (1.038) | 1,109 (1.044) | 1,235 (1.087) |
 | 40 jobs of `fleet` | 892 (1.001) | 893 (1.005) | 912 (1.004) |
 
-Jobs lost more time to that than to a rare overbooking, so we kept the middle column. A whole fix needs two coordinators to switch together.
+Jobs lost more time to that than to a rare overbooking, so we kept the middle column, which came to 257, 1,096 and 894 once finished.
+A whole fix needs two coordinators to switch together.
 
 **Tests.** The three seeds are in `tests/sim/test_seeds.py` and `tests/scheduler/test_sharing.py`. Since a seed's meaning shifts, the latter
 also has a test for each cause. The open part is in `tests/known_issues/test_pool.py`.

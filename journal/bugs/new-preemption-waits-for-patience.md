@@ -9,6 +9,9 @@ Status: fixed
 **Fix.** Workers on a preempted machine that have nowhere to go get machines at once. The pool does not shrink meanwhile: our first version
 released the new machine as surplus in the moment that it came up.
 
+Starts and recoveries had the same wait, which broke the promise of a start within 10 s and a boot: `desk` on machines of 4 cores showed it.
+They now get machines in the same way.
+
 **Cost.** Sometimes a machine that would not have been needed.
 
-**Test.** `tests/scheduler/test_quota.py::test_a_preempted_machine_is_replaced_at_once_where_the_free_cores_are_in_fractions`.
+**Test.** `tests/scheduler/test_quota.py::test_a_preempted_machine_is_replaced_at_once_where_the_free_cores_are_in_fractions`, and the test after it.

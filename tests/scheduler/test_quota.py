@@ -174,6 +174,17 @@ def test_a_preempted_machine_is_replaced_at_once_where_the_free_cores_are_in_fra
     assert len(pool.inventory.machines) == len(machines) + preempted
 
 
+@pytest.mark.parametrize(("stage", "within_s"), [(Stage.NEW, 100), (Stage.RECOVERING, 92)])
+def test_a_job_starts_within_a_boot_where_the_free_cores_are_in_fractions(stage: Stage, within_s: float) -> None:
+    pool, machines = pool_of(12, slots=2, quota=100)
+    for machine in machines:
+        place(pool, f"sharer-{machine}", {machine: 2}, claim=1.4)
+    job = pool.submit("job", 4, least=4)
+    job.stage = stage
+    pool.until(lambda: job.size == 4, within_s)
+    assert len(pool.inventory.machines) == len(machines) + 2
+
+
 @pytest.mark.parametrize(("workers", "cap", "held"), [(0, 0, 0), (0, 1, 1), (SLOTS, 3, 3), (2 * SLOTS, 1, 2)])
 def test_no_spare_machine_is_kept_beyond_a_lowered_cap(workers: int, cap: int, held: int) -> None:
     pool = Pool(min_spare_slots=3 * SLOTS)

@@ -29,7 +29,7 @@ class Placement:
         """`closed` gives the machines that are to be emptied, each with the reason."""
         self.waits: list[Wait] = []
         self.queued = 0.0  # the cores that they wait for
-        self.stranded = 0.0  # the part of those for which no machine has room, and that a preemption makes urgent
+        self.stranded = 0.0  # the part of those with no room anywhere, for a start, a recovery or a preemption
         self._supply, self._occupancy, self._closed, self._tenants = supply, occupancy, closed, tenants
         self._picker = Picker(occupancy, supply.last_resort)
 
@@ -85,7 +85,7 @@ class Placement:
                 more = least - tenant.size
                 picker.take(tenant, more, self._rooms_to_run(tenant, more, wanted=False))
             else:
-                self._wait(tenant, least, keep=least, size=least)
+                self.stranded += self._wait(tenant, least, keep=least, size=least)
         served = [tenant for tenant in tenants if tenant.size]
         for tenant in served:
             picker.reclaim(tenant, tenant.allowed - tenant.size)
@@ -106,7 +106,8 @@ class Placement:
                 later.append(tenant)
                 counted_on += cores
             elif not self._start(tenant):
-                self._wait(tenant, tenant.demand.size, keep=tenant.demand.size - int(in_time / tenant.wants))
+                keep = tenant.demand.size - int(in_time / tenant.wants)
+                self.stranded += self._wait(tenant, tenant.demand.size, keep)
                 counted_on += in_time
         return later
 
@@ -233,17 +234,22 @@ class Placement:
             self._occupancy.shift(tenant, machine, -count)
             picker.take(tenant, count, rooms)
 
-    def _wait(self, tenant: Tenant, workers: int, keep: int, size: int | None = None, what: str = "") -> None:
-        """Lists a tenant as waiting for room for so many workers, and keeps room for `keep` of them from others."""
+    def _wait(self, tenant: Tenant, workers: int, keep: int, size: int | None = None, what: str = "") -> float:
+        """Lists a tenant as waiting for room for so many workers, and keeps room for `keep` of them from others.
+
+        Returns the cores of new machines that the rest of those would take, or 0 if room may be about to come.
+        """
         demand, occupancy, size = tenant.demand, self._occupancy, size or tenant.demand.size
         free, cores = max(occupancy.free(demand.arithmetic), 0.0), workers * tenant.wants
         self.waits.append(self._supply.explain(tenant, size, cores, self.queued, free, what))
         self.queued += self._cores_for(tenant, workers)
-        if keep > 0:
-            placeholder = tenant.placeholder()
-            left = self._picker.take(placeholder, keep, self._picker.rooms(placeholder, keep))
-            if left and left * tenant.wants <= occupancy.free(demand.arithmetic) + ROUNDING:
-                self._join_gaps(tenant, left)
+        if keep <= 0:
+            return 0.0
+        placeholder = tenant.placeholder()
+        left = self._picker.take(placeholder, keep, self._picker.rooms(placeholder, keep))
+        if left and left * tenant.wants <= occupancy.free(demand.arithmetic) + ROUNDING:
+            self._join_gaps(tenant, left)
+        return 0.0 if self._supply.may_gain_room else self._cores_for(tenant, left)
 
     def _join_gaps(self, tenant: Tenant, count: int) -> None:
         """The cores for these workers are there, but in fractions. So other jobs' workers have to move."""

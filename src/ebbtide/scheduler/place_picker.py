@@ -67,9 +67,8 @@ class Picker:
         vacancies = occupancy.vacancies(tenant.demand.arithmetic, wanted=False)
 
         def fits(machine: str) -> bool:
-            is_within = occupancy.granted[machine] + tenant.has <= occupancy.cores[machine] * (1 + OVERBOOKING)
             is_usable = machine not in self._last or machine in tenant.workers
-            return is_within and is_usable and occupancy.workers_that_fit(tenant, machine) > 0
+            return is_usable and occupancy.workers_that_fit(tenant, machine) > 0
 
         least = tenant.has - OVERBOOKING * next(iter(occupancy.cores.values()), 0)
         while count and (fitting := list(islice(filter(fits, chain.from_iterable(vacancies.groups(least))), count))):

@@ -84,8 +84,8 @@ class Provisioner:
     ) -> None:
         """Adds releases and launches to the plan. `empty` gives the reason for each closed machine that is empty.
 
-        `leaving` machines are being emptied. Workers wait for `queued` cores; those on preempted machines that have
-        nowhere to go, for `stranded` cores. The jobs in `held_back` wait for room for their claims.
+        `leaving` machines are being emptied. Workers wait for `queued` cores, of which `stranded` are urgent and have
+        no room on any machine. The jobs in `held_back` wait for room for their claims.
         """
         now, ledger, slots, missing = supply.now, supply.ledger, supply.slots, need.missing()
         # If passes come seldom, the next may be too late.
@@ -105,7 +105,7 @@ class Provisioner:
                 surplus -= slots
 
         is_short = missing > (0 if queued else need.tolerable())
-        is_explained = supply.coming or supply.freeing or is_short or len(ledger.reachable) < len(supply.up)
+        is_explained = supply.coming or supply.may_gain_room or is_short
         waiting = [*held_back, *[None] * bool(queued)]
         blocked = [] if is_explained or need.match.mixed else waiting
         self._blocked_since = {job: self._blocked_since.get(job, now) for job in blocked}
@@ -113,7 +113,7 @@ class Provisioner:
         overdue = [job for job, since in self._blocked_since.items() if now - since >= PATIENCE_S]
         self._adding_for.update(overdue)
         plan.too_many_coming = supply.coming > 0 and missing <= -slots
-        # A preemption's notice leaves no time to see whether scattered cores can be brought together.
+        # A start, a recovery or a preemption cannot wait to see whether scattered cores can be brought together.
         urgent = 0.0 if need.match.mixed else stranded - supply.coming - ROUNDING
         if urgent > 0:
             self._adding_for.add(None)

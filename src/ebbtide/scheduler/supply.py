@@ -56,6 +56,7 @@ class Supply:
         shortest_boot_s = min(ledger.totals.boots_s, default=0.0)
         due = sum(now - machine.launched_at >= shortest_boot_s for machine in self.booting)
         self.coming_soon = freeing + due * self.slots * SOON_PART
+        self.may_gain_room = freeing > 0 or len(ledger.reachable) < len(self.up)  # with no machine added
         self.obstacle = ledger.obstacle(now)
 
         self.barred = {d.barred for d in jobs if d.barred is not None and d.barred in self.up}

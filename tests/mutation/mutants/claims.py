@@ -4,6 +4,7 @@ from tests.mutation.mutant import OCCUPANCY, PLACEMENT, TASKS, mutant
 
 CLAIMS, PROVISION = "scheduler/claim.py", "scheduler/provision.py"
 SHARING, CONTROL = "tests/scheduler/test_sharing.py::test_", "tests/control/test_claims.py::test_"
+QUOTA = "tests/scheduler/test_quota.py::test_"
 STORM = SHARING + "after_any_storm_every_job_is_served_and_nothing_moves"
 
 MUTANTS = [
@@ -29,14 +30,26 @@ MUTANTS = [
     mutant(
         "narrowing-loses-claim",
         "The workers that stay take over the claim of those that go",
-        SHARING + "a_narrowed_job_keeps_its_claim_though_its_neighbour_wants_more",
-        (PLACEMENT, "self._picker.thin_out(", "self._picker.give_up("),
+        QUOTA + "a_job_that_wants_fewer_workers_keeps_its_claim",
+        (PLACEMENT, "min(claim, tenant.cores) if is_shrink", "claim * size / tenant.size if is_shrink"),
     ),
     mutant(
         "widening-overbooks",
         "A job is widened only where its claim fits",
         STORM,
-        ("scheduler/place_picker.py", "return is_within and is_usable", "return is_usable"),
+        ("scheduler/place_picker.py", "occupancy.workers_that_fit(", "occupancy.processes_that_fit("),
+    ),
+    mutant(
+        "place-into-leavers",
+        "No worker is placed in cores that a handoff has yet to free",
+        SHARING + "no_worker_is_placed_in_cores_that_another_job_has_not_yet_left",
+        (OCCUPANCY, " + self.leaving[machine] - tenant.leaving(machine)", ""),
+    ),
+    mutant(
+        "memory-from-claim",
+        "A job's memory is not inferred from its claim",
+        SHARING + "the_memory_of_a_job_that_waits_for_whole_cores_is_not_inferred_from_its_claim",
+        (OCCUPANCY, "max(self.size, 1), demand.memory_share)", "max(self.size, 1), 1 / 16)"),
     ),
     mutant(
         "memory-ignored",
