@@ -15,6 +15,9 @@ emptied a file in a rebuild.
 saved, and maps are made again. A rebuild reads what it has written, and leaves the files that it found as they were: in the
 worker's folder they are set aside and put back, and elsewhere Python reads a private copy.
 
+A later tester found that the folder's name went stale in a command line, in bytes, in the state and in C's memory. It is now
+replaced there too, and in C counts as lost if its length differs.
+
 **Cost.** A compressed file has one member for each checkpoint. A build does not give way while a file is set aside.
 
 **Tests.** `tests/ranks/test_files.py`, which draws file operations, and the last test of `test_process_settings.py`.

@@ -170,6 +170,7 @@ def test_a_run_gives_each_block_its_own_numba_list_and_functions_that_are_picked
         ("void init(void) { u = malloc(1 << 21); } double go(int x) { u = realloc(u, 1 << 22); return u[x] = x; }", ""),
         ("void init(void) { u = calloc(9, 8); } double go(int x) { p = (char *)u + x; return *p += x; }", "p of libk"),
         ("void init(void) { u = mmap(0, 4096, 3, 34, -1, 0); } double go(int x) { return *u += x; }", "`mmap`"),
+        ("void init(void) { *(void **)(p = malloc(8)) = mmap(0, 9, 3, 34, -1, 0); } void go(void) {}", "`mmap`"),
         ('void init(void) { f = popen("seq 99", "r"); } double go(int x) { return fgetc(f); }', "a pipe"),
     ],
 )

@@ -25,6 +25,12 @@ SETTINGS = {
         "locale.setlocale(locale.LC_TIME)",
     ),
     "rounding": (f"ctypes.CDLL('libm.so.6').fesetround({UPWARD} * (block.index % 2))", "np.float64(1) / 3"),
+    "NumPy's buffer": ("np.setbufsize(16384 * (1 + block.index))", "np.getbufsize()"),
+    "temporary name in a command": (
+        "self.command = f'echo >> {tempfile.mkdtemp()}/lines; cat {tempfile.gettempdir()}/*/lines | wc -l'",
+        "os.popen(self.command).read()",
+    ),
+    "temporary name as bytes": ("self.name = os.fsencode(tempfile.mkstemp()[1])", "append(self.name)"),
     "attribute of a module": ("np.step, np.linalg.table = block.index, np.zeros(1)", "np.step, add(np.linalg.table)"),
     "patched function": ("setattr(shutil, 'which', lambda _, at=block.index: at)", "shutil.which('sh')"),
     "TMPDIR of a program": ("", "subprocess.check_output('cd $TMPDIR; echo >> lines; wc -l < lines', shell=True)"),
@@ -64,6 +70,36 @@ def test_a_library_that_changes_the_rounding_as_it_loads_does_so_for_each_block(
     build(tmp_path, source, "libk.so", "-lm")
     body = f"def {hook}(self, block): ctypes.CDLL('./libk.so')\ndef see(self, block): return np.float64(1) / 3"
     moves.write_probe(tmp_path, body)
+    assert_right(tmp_path)
+
+
+def test_a_temporary_name_in_the_state_finds_its_file(tmp_path):
+    body = """
+        def setup(self, block): return [("in a tuple", {"name": tempfile.mkstemp()[1]})]
+        def step(self, block, seen):
+            seen.append(append(seen[0][1]["name"]))
+    """
+    moves.write_probe(tmp_path, body, TOP)
+    assert [seen[1:] for seen in moves.moved(tmp_path)] == [[*range(1, moves.STEPS + 1)]] * moves.BLOCKS
+
+
+def test_compiled_code_keeps_the_name_of_a_temporary_file_and_a_variable_of_the_environment(tmp_path):
+    source = """
+        #include <stdio.h>
+        #include <stdlib.h>
+        static char path[400];
+        void init(void) {}
+        double go(int x) {
+            if (!*path) sprintf(path, "%d", x), setenv("CASE", path, 1), sprintf(path, "%s/lines", getenv("TMPDIR"));
+            FILE *file = fopen(path, "a");
+            fputs(getenv("CASE"), file);
+            x = ftell(file);
+            fclose(file);
+            return 100 * x + atoi(getenv("CASE"));
+        }
+    """
+    build(tmp_path, source)
+    moves.write_probe(tmp_path, CALLS, LOADS)
     assert_right(tmp_path)
 
 

@@ -9,7 +9,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     construction, effects      how a job object was constructed and what that changed, so that `cloning` can repeat it
     context     what the blocks of a process take turns with: modules, global generators, environment, loggers
     settings    the streams, loggers and warning filters that a hook has changed
-    temporary   the block's temporary folder
+    temporary   the block's temporary folder; `renaming` keeps its name right in text, in the state and in C
     background  waits for the job's threads and pools; `writers` flushes its files, and `hdf5_flags` mends their copies
     rewriting   what happens to the files that a build writes again
     c_settings  the time zone, the locale, the umask and the floating-point mode

@@ -57,7 +57,7 @@ class Allocations:
         self.starts: list[int] = []
         self.first: list[bytes] = []  # empty for a C `FILE`
         self.pointers: list[Pointer] = []  # the first that has each target is the one by which it was found
-        self.unknown: list[Root] = []  # that point to memory from `mmap`, whose size nothing tells
+        self.unknown: list[Root] = []  # that lead to memory from `mmap`, whose size nothing tells
         self._found_by: list[Pointer] = []
         if roots:
             self._follow(sorted(others), deep)
@@ -79,8 +79,8 @@ class Allocations:
             if address in numbers:
                 start = address
             elif not (found := self._resolve(memory, holder, word, address)):
-                if holder < 0 and address % mmap.PAGESIZE == 0 and memory.is_anonymous(address):
-                    self.unknown.append(self.roots[~holder])
+                if address % mmap.PAGESIZE == 0 and address > libc.sbrk(0) and memory.is_anonymous(address):
+                    self.unknown.append(self._root_of(holder))
                 continue
             else:
                 start, size = found

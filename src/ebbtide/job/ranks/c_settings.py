@@ -53,6 +53,27 @@ def _set_umask(mask: int) -> None:
     _last["umask"] = mask
 
 
+def _setenv(name: bytes, value: bytes, overwrite: int = 1) -> int:
+    if not name or b"=" in name:
+        return -1
+    if overwrite or name not in os.environb:
+        os.environb[name] = value or b""
+    return 0
+
+
+def _unsetenv(name: bytes) -> int:
+    os.environb.pop(name, None)
+    return 0
+
+
+# For the job's libraries to call in place of C's own, since only a change that Python knows of is the block's.
+ENVIRONMENT_CALLS = {
+    "setenv": ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_char_p, ctypes.c_char_p, ctypes.c_int)(_setenv),
+    "unsetenv": ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_char_p)(_unsetenv),
+    "putenv": ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_char_p)(lambda text: _setenv(*text.partition(b"=")[::2])),
+}
+
+
 class Setting(NamedTuple):
     read: Callable[[], Any]
     write: Callable[[Any], object]

@@ -30,7 +30,6 @@ _QUESTIONS = ("mpi_comm_rank", "mpi_comm_size")
 _MPICH_WORLD, _STANDARD_WORLD = 0x44000000, 0x101
 _Call = ctypes.CFUNCTYPE(ctypes.c_int, *[ctypes.c_size_t] * 14)  # none takes more, and none a float
 
-_hooks: list[Any] = []
 _refused: weakref.WeakKeyDictionary[Context, str] = weakref.WeakKeyDictionary()
 
 
@@ -39,9 +38,7 @@ def add_library(path: str, base: int, imports: Mapping[str, list[int]]) -> None:
         if (name := symbol.lower().rstrip("_")) in _COMMUNICATOR_AT or name in _QUESTIONS:
             library = fortran.open_loaded(path)
             if hasattr(library, symbol):
-                _hooks.append(hook := _guarded(symbol, library, path.rpartition("/")[2]))
-                for slot in heap.writable_slots(base, offsets):
-                    heap.set_word(slot, ctypes.cast(hook, ctypes.c_void_p).value or 0)
+                heap.divert(base, offsets, _guarded(symbol, library, path.rpartition("/")[2]))
 
 
 def _guarded(symbol: str, library: ctypes.CDLL, file_name: str) -> Any:

@@ -26,7 +26,7 @@ _HAS_FILE = 1 << 8  # in the flags of an INQUIRE, which then has no unit
 _MODULUS, _MULTIPLIER = 2**31 - 1, 16807  # of RAND
 
 _generators: set[int] = set()  # the addresses of the functions that seed those that are regions
-_hooks: list[Any] = []
+_opening_units: list[str] = []  # the libraries that do
 _OUTSIDE = process.current  # stands for every context that is no block's
 _spare_numbers = itertools.count(1 << 24)
 
@@ -46,12 +46,11 @@ def add_library(path: str, base: int, imports: Imports) -> None:
     if not used.isdisjoint(("rand", "irand", "srand")):
         _add_generator("rand", library._gfortran_srand, _Rand, library)
     if "st_open" in used:
+        _opening_units.append(path)
         # Allows all that Fortran 2018 does, which is to open one file on the units of several blocks.
         library._gfortran_set_options(4, (c_int * 4)(0, -1, 0, 0))
-    for name in used & _UNIT_AT.keys() if "st_open" in used or _hooks else ():
-        _hooks.append(hook := ctypes.CFUNCTYPE(None, c_size_t)(_with_own_unit(name, library)))
-        for slot in heap.writable_slots(base, imports[_PREFIX + name]):
-            heap.set_word(slot, ctypes.cast(hook, ctypes.c_void_p).value or 0)
+    for name in used & _UNIT_AT.keys() if _opening_units else ():
+        heap.divert(base, imports[_PREFIX + name], ctypes.CFUNCTYPE(None, c_size_t)(_with_own_unit(name, library)))
 
 
 def _add_generator(name: str, seed: Any, kind: Callable[[str, ctypes.CDLL], Region], library: ctypes.CDLL) -> None:

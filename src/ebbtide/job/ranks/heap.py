@@ -32,6 +32,7 @@ libc.dlopen.restype = ctypes.c_size_t
 libc.mincore.argtypes = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_char_p
 IS_LOW = libc.sbrk(0) < LEAST_HIGH
 _memory = memory_at(8, END)
+_diverted_to: list[Any] = []
 _words = _memory.cast("Q")
 
 
@@ -52,6 +53,13 @@ def writable_slots(base: int, offsets: Iterable[int]) -> list[int]:
     """The addresses of words in a library's table of imports, which the loader may have made read-only."""
     slots, how = (base + offset for offset in offsets), mmap.PROT_READ | mmap.PROT_WRITE
     return [slot for slot in slots if not libc.mprotect(slot & -mmap.PAGESIZE, mmap.PAGESIZE, how)]
+
+
+def divert(base: int, offsets: Iterable[int], function: Any) -> None:
+    """Makes a library call this ctypes function in place of one that it imports, for good."""
+    _diverted_to.append(function)
+    for slot in writable_slots(base, offsets):
+        set_word(slot, ctypes.cast(function, ctypes.c_void_p).value or 0)
 
 
 def words_of(data: bytes | memoryview) -> Words:

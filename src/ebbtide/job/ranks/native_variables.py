@@ -6,7 +6,7 @@ that the build allocated. A word that has come to hold an address cannot.
 
 import re
 import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -71,6 +71,14 @@ class NativeVariables:
             spans |= {(keys.get(path[0], ""), *path[1:]): span for path, span in memory.spans()}
         return spans
 
+    def memories(self) -> Iterator[tuple[str, memoryview]]:
+        """All that travels, each piece with a name for the log."""
+        for library in native.libraries():
+            yield from ((f"a static variable of {library.file_name}", part) for part in library.parts)
+        for memory in self._all_allocations():
+            for start, first in zip(memory.starts, memory.first, strict=True):
+                yield "memory that compiled code has allocated", heap.view(start, len(first))
+
     def save(self) -> Saved:
         native.refuse_changed_modules()
         self._restore_pending()
@@ -94,7 +102,7 @@ class NativeVariables:
             for root in memory.unknown:
                 if root[0] in by_path and not by_path[root[0]].imports.isdisjoint(("mmap", "mmap64")):
                     name = allocations.describe(root)
-                    saved[name] = f"{name} points to memory from `mmap`, which cannot be saved"
+                    saved[name] = f"{name} leads to memory from `mmap`, which cannot be saved"
             if changes := memory.save(value_of):
                 roots = {at: root for at, root in changes["roots"].items() if not native.is_scratch(root[0])}
                 used = {by_path[path] for path, _, _ in roots.values() if path}

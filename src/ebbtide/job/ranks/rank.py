@@ -43,6 +43,7 @@ from ebbtide.job.ranks import (
     objects,
     older_releases,
     packages,
+    renaming,
     resources,
     rewriting,
     saving,
@@ -346,6 +347,7 @@ class MovableRank(Rank):
                 for key in {key for key, _ in self._first_environ.items() ^ context.environ.items()}
             },
             "c": dict(sorted(c_settings.read().items() - self._first_c_settings.items())),
+            "folders": renaming.hidden(self._built.folders),
             "packages": packages.changes(),
             "float_mode": c_settings.float_mode(),
             "signals": context.signals,
@@ -422,8 +424,12 @@ class MovableRank(Rank):
                 for number, handler in settings["signals"].items():
                     signal.signal(number, handler)
             self.contextvars.run(self._settings.restore, settings["python"])
+            renamed = renaming.Renaming(settings.get("folders", {}), self._built.folders)
+            restorer.state = renamed.in_state(restorer.state)
             try:
                 self._native.restore(settings["native"], inherits)
+                for holder, memory in self._native.memories() if settings["native"] else ():
+                    renamed.in_memory(memory, holder)
             except (JobError, losses.LostError) as error:
                 cause = None if inherits else losses.LostError(str(error))
                 raise JobError(f"block {self.block.index} could not be restored: {error}") from cause

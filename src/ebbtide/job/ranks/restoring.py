@@ -119,6 +119,11 @@ class Restorer(pickle.Unpickler):
             os.makedirs(path, exist_ok=True)
         return cls(path)
 
+    def text(self, cls: type, *pieces: str) -> str | bytes:
+        """Every second piece is the key of a folder."""
+        text = "".join(self._built.folders.get(one, one) if at % 2 else one for at, one in enumerate(pieces))
+        return text if cls is str else os.fsencode(text)
+
     def nan(self) -> float:
         return np.nan
 

@@ -15,6 +15,7 @@ import marshal
 import operator
 import os
 import pickle
+import re
 import sqlite3
 import struct
 import sys
@@ -23,6 +24,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import PurePath
 from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
@@ -39,6 +41,7 @@ from ebbtide.job.ranks import (
     native,
     objects,
     readers,
+    renaming,
     resources,
     sets,
     structures,
@@ -275,6 +278,12 @@ class Saver(pickle.Pickler):
         cls, key = type(obj), id(obj)
         if cls in _UNCHECKED:
             return ("nan",) if obj is np.nan else None  # jobs test for it with `is`
+        if (
+            (cls is bytes or (cls is str and "/" in obj))
+            and key not in self._items
+            and (pieces := self._with_folders(obj))
+        ):
+            return "text", cls, *pieces
         if key not in self._items and (
             cls is tuple or obj is Keep or (cls is str and not obj.startswith(self._prefixes))
         ):
@@ -318,6 +327,20 @@ class Saver(pickle.Pickler):
                 temporary.is_temporary(text) and os.path.isdir(text),
             )
         return ("itself",) if obj is RESTORER else None
+
+    @cached_property
+    def _folder_pattern(self) -> re.Pattern[str]:
+        return renaming.pattern_of(self._folders)
+
+    def _with_folders(self, obj: str | bytes) -> list[str] | None:
+        """For text that names a folder of the block's, and is not merely a path: its pieces and the folders' keys."""
+        if isinstance(obj, bytes) and (len(obj) > renaming.MOST_BYTES or b"/" not in obj or b"\0" in obj):
+            return None
+        if len(pieces := self._folder_pattern.split(os.fsdecode(obj))) == 1:
+            return None
+        if isinstance(obj, str) and len(pieces) == 3 and not pieces[0]:
+            return None
+        return [self._folders[piece] if at % 2 else piece for at, piece in enumerate(pieces)]
 
     def _ordered_set(self, members: Any) -> Any:
         """The persistent id of a set whose order only a `sets.OrderedSet` can keep."""

@@ -30,6 +30,7 @@ class Settings:
     def __init__(self) -> None:
         self._streams = {"stdout": sys.stdout, "stderr": sys.stderr}
         self._errors, self._printing, self._digits = np.geterr(), dict(np.get_printoptions()), _digits()
+        self._buffer = np.getbufsize()
         self._filters = list(warnings.filters)
         self._loggers = {name: (one.level, one.propagate, one.handlers[:]) for name, one in _loggers().items()}
 
@@ -64,6 +65,7 @@ class Settings:
             "streams": {name: now for name, first in self._streams.items() if (now := vars(sys)[name]) is not first},
             "loggers": loggers,
             "positions": {key: stream.tell() for key, stream in self._files()},
+            "buffer": None if np.getbufsize() == self._buffer else np.getbufsize(),
             "depth": sys.getrecursionlimit(),
         }
 
@@ -72,6 +74,7 @@ class Settings:
             stream.flush()
             if 0 <= (position := saved.get("positions", {}).get(key, -1)) <= os.fstat(stream.fileno()).st_size:
                 stream.seek(position)
+        np.setbufsize(saved.get("buffer") or np.getbufsize())
         np.seterr(**saved["errors"])
         np.set_printoptions(**saved["printing"])
         decimal.setcontext(saved["digits"] or decimal.getcontext())
