@@ -1,6 +1,7 @@
 """Each block has its own share of the job's compiled libraries, and it moves with the block."""
 
 import subprocess
+import sys
 import sysconfig
 
 import pytest
@@ -270,3 +271,28 @@ def test_a_fortran_unit_that_a_step_opens_counts_as_lost(tmp_path):
     build(tmp_path, FORTRAN % ("", step), language="f95")
     moves.write_probe(tmp_path, CALLS, LOADS)
     assert (outcome := moves.moved(tmp_path)).startswith("lost: ") and "Fortran unit 10" in outcome
+
+
+OLD_FORMAT = """
+import numpy as np, time
+from ebbtide.job.engine.core import Engine
+from ebbtide.job.loading.program import Program
+from ebbtide.job.ranks.rank import ProgramRanks
+rank = Engine(ProgramRanks(Program(".", "probe.py:Probe").__enter__(), {}), time.time).build(0, None).rank
+second = lambda value: (np.packbits([0, 1]), np.array([value], np.uint64))
+with rank.entered():
+    rank._native.restore({"libk.so": second(40), "the static variable s of libk.so (word 0)->2": second(2)}, None)
+    print(rank.job.library.go(0))
+"""
+
+
+def test_statics_and_memory_are_restored_by_the_names_of_format_2(tmp_path):
+    source = """
+        #include <stdlib.h>
+        struct { long **table, calls; } s;
+        void init(void) { s.table = calloc(9, 8); s.table[2] = calloc(9, 8); }
+        double go(int x) { return s.calls + s.table[2][1]; }
+    """
+    build(tmp_path, source)
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert subprocess.check_output([sys.executable, "-c", OLD_FORMAT], cwd=tmp_path, text=True) == "42.0\n"
