@@ -12,4 +12,7 @@ Status: fixed
 **Test.** `test_clusters_that_share_a_folder_or_follow_an_erased_one_keep_their_own_jobs`, and
 `test_a_rebuild_takes_only_the_deployments_own_jobs`.
 
-**Left.** Jobs that 0.4.0 or earlier archived name no owner. An upgraded cluster that loses its catalogue takes all of those.
+Jobs that 0.4.0 or earlier archived name no owner, so the first leader stores a list of those that its catalogue has.
+`test_a_lost_catalogue_is_rebuilt_without_the_jobs_of_another_old_cluster_in_the_same_store` shows it.
+
+**Left.** A cluster whose catalogue is lost already when it is upgraded takes all such jobs.

@@ -5,6 +5,7 @@ import json
 import re
 import secrets
 import shutil
+import sqlite3
 import tarfile
 from pathlib import Path
 
@@ -157,6 +158,27 @@ def test_the_variables_and_files_of_0_4_0_are_kept_even_if_its_empty_folders_are
                 assert_whole_answer(stored, client, name)
                 files = {path.name: path.read_text() for path in client.save_files(name, tmp_path / name)}
                 assert files == {f"page-{page}.txt": f"written in iteration {page}" for page in pages}
+
+
+def test_a_lost_catalogue_is_rebuilt_without_the_jobs_of_another_old_cluster_in_the_same_store(tmp_path):
+    ours, theirs = Stored("0.4.0"), unpack(Stored("0.3.0"), tmp_path / "theirs")
+    with unpack(ours, tmp_path) as cluster, cluster.client() as client:
+        store = cluster.directory / "checkpoints"
+        run_command("up", "-C", cluster.directory, cwd=tmp_path)
+        client.delete(deleted := ours.jobs["failed-archived"]["status"]["id"])
+        eventually(lambda: not (store / "jobs" / deleted).exists() and any(store.glob("owners/*.inherited")))
+        eventually(lambda: "erasing" not in stored_folders(cluster))
+        cluster.down()
+        shutil.copytree(theirs.directory / "checkpoints/jobs" / deleted, store / "jobs" / deleted)
+        shutil.rmtree(store / "archive")
+        run_command("up", "-C", cluster.directory, cwd=tmp_path)
+        assert {job.name for job in client.jobs()} == set(ours.jobs) - {"failed-archived"}
+
+
+def stored_folders(cluster):
+    (path,) = cluster.directory.glob("records/*.sqlite")
+    with contextlib.closing(sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True)) as database:
+        return {key.decode().partition("/")[0] for (key,) in database.execute("SELECT key FROM records")}
 
 
 def test_a_cluster_that_was_configured_and_never_started_gets_its_records(tmp_path):

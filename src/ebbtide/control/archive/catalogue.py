@@ -9,6 +9,7 @@ size/<bytes>-<job>            no value: an index by stored size
 
 import re
 from collections.abc import Collection, Iterable, Iterator, Sequence
+from contextlib import suppress
 
 import msgspec
 from msgspec import structs
@@ -18,7 +19,7 @@ from ebbtide.control.archive.formats import ArchiveRecord, Entry, Query, Spendin
 from ebbtide.control.core import records
 from ebbtide.control.core.job_log import LogSnapshot
 from ebbtide.protocol.api import list_position, sortable
-from ebbtide.store.blobs import Blobs, MissingBlobError
+from ebbtide.store.blobs import MARKS, Blobs, MissingBlobError
 from ebbtide.store.redundancy import DamagedError, original, read_and_mend_document, write_document
 from ebbtide.store.tree import Root, Row, Tree
 
@@ -103,19 +104,33 @@ class Catalogue:
     def collect(self, root: Root) -> None:
         self._tree.collect(root)
 
+    def note_inherited(self, root: Root, owner: str) -> None:
+        """Stores which of an earlier release's jobs are this owner's, since those jobs do not say so themselves."""
+        with suppress(DamagedError):
+            keys = [entry.key for entry in self.by_submission(View(root, frozenset()))]
+            write_document(self._blobs, _inherited_key(owner), keys)
+
     def rebuild(self, record: ArchiveRecord, hidden: Collection[str], owners: Collection[str]) -> ArchiveRecord:
         """Adds the jobs of `owners` that this version lacks, from their own objects, and counts them off `missing`."""
         stored, listed = self._blobs.keys("jobs/"), record.totals.jobs
         with_data = {_folder_of(key) for key in stored if not is_stored_job(key)}
         ids = {original(key): plain_id(_folder_of(key)) for key in stored if is_stored_job(key)}
         lacking = (key for key, id in ids.items() if id not in hidden and not self._tree.get(record.root, f"id/{id}"))
-        keys = sorted(lacking, key=_write_order)
+        keys, inherited = sorted(lacking, key=_write_order), self._inherited(owners)
         for start in range(0, len(keys), _REBUILT_AT_ONCE):
-            own = (job.entry for job in self._readable(keys[start : start + _REBUILT_AT_ONCE]) if job.owner in owners)
+            jobs = (job for job in self._readable(keys[start : start + _REBUILT_AT_ONCE]) if job.owner in owners)
+            own = (job.entry for job in jobs if job.owner or inherited is None or job.entry.key in inherited)
             # An entry whose data is all gone was written by a deposed leader, after the job had been deleted.
             entries = {entry.id: entry for entry in own if entry.full_id in with_data or not entry.summary.stored_bytes}
             record = self.update(record, list(entries.values()), ())
         return structs.replace(record, missing=max(0, record.missing - (record.totals.jobs - listed)))
+
+    def _inherited(self, owners: Collection[str]) -> set[str] | None:
+        """What `note_inherited` stored, if anything. Without it, any job that names no owner may be ours."""
+        for owner in filter(None, owners if "" in owners else ()):
+            with suppress(DamagedError):
+                return read_and_mend_document(self._blobs, _inherited_key(owner), set[str])
+        return None
 
     def _readable(self, keys: Iterable[str]) -> Iterator[StoredJob]:
         for key in keys:
@@ -146,6 +161,10 @@ def _rows_of(entry: Entry) -> dict[str, bytes]:
         f"ended/{sortable(entry.ended_at)}-{entry.id}": encode(entry.spending),
         f"size/{sortable(entry.summary.stored_bytes or 0)}-{entry.id}": b"",
     }
+
+
+def _inherited_key(owner: str) -> str:
+    return f"{MARKS}{owner}.inherited"
 
 
 def _folder_of(key: str) -> str:

@@ -4,6 +4,7 @@ In the checkpoint store, where each object is stored twice:
 
     jobs/<full id>/ended-<leader>-<serial>   `StoredJob`: the job's records and its log
     archive/<name>/...                       the pages of the catalogue, a tree that holds an `Entry` for each job
+    owners/<deployment>.inherited            the keys of the jobs that it had archived before 0.5.0
 
 In the record store, whose size does not grow with the archive:
 

@@ -12,6 +12,7 @@ from itertools import islice
 
 from msgspec import structs
 
+from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.core import records as stored
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.owner import OWNER, OwnerRecord
@@ -81,6 +82,8 @@ class Ownership:
                 await asyncio.to_thread(marks.check_mark, self._blobs, name)
                 self._health.warn("mark", None)
                 if not self._owner.marked:
+                    if self._owner.earlier == ("",):
+                        await asyncio.to_thread(Catalogue(self._blobs).note_inherited, core.archiver.record.root, name)
                     self._owner = structs.replace(self._owner, marked=True)
                     await leadership.commit({OWNER: stored.encode(self._owner)})
             except UnmarkedError as error:
