@@ -12,6 +12,9 @@ key, and each block computes it. Kernels are keyed by Numba's types, since two n
 whose layout a copy keeps, and keeps a lone int or string apart as Python does. Objects of the user's classes in a `once` value are copied
 for each block: they had the first block's class, and nothing stopped a change to them.
 
+A later tester found more inputs: the environment, the working directory, a module's `__getattr__`, a generator that SciPy draws from, and
+Numba's `overload`. The first three are now in the key, and the last two prevent sharing.
+
 **Cost.** A `once` function that reads an open file, a lock or a global that differs by block now runs for each block.
 
 **Test.** `tests/ranks/test_generated.py`: seeded pairs of inputs against plain processes, and `test_equal_inputs_are_worked_on_once`.

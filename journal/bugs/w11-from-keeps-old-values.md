@@ -10,7 +10,8 @@ counted as changed. Only Python's own scalars were compared. Structures were pat
 **Fix.** The saved values are written into whatever the state has become, or the job asks for `--variables`. A module is listed as soon as
 it is imported. What `constant` sets counts as built. NumPy scalars and short tuples are compared. A ctypes structure is taken by field.
 The log names each default that differs. A piece of a graph sends its node numbers with its first exchange in each process.
-C statics are in `job/ranks/native.py`.
+A later tester found that an old list, array or named tuple still beat a new parameter in it, so their first contents are compared too,
+unless the constructor draws unseeded numbers. C statics are in `job/ranks/native.py`.
 
 **Cost.** A changed structure is saved twice. The default is announced in the log, and not by `submit`, which does not know the old code.
 

@@ -14,4 +14,6 @@ A set that is hashed by address keeps its order, as a subclass of `set`.
 **Cost.** A job that keeps an opaque but harmless object, such as an FFTW plan, starts again once and loses its elasticity, unless it makes that
 under `lru_cache`.
 
+**What failed.** At first an open `.npz`, a `frompyfunc`, a match and a finished child process counted as lost, which a tester found.
+
 **Test.** `test_a_habit_moves` and `test_a_habit_that_cannot_move_is_reported_as_a_loss` in `tests/ranks/test_generated.py`.

@@ -3,13 +3,16 @@
 import ctypes
 import functools
 import importlib.util
+import json
 import os
+import re
 import sqlite3
 import subprocess
 import tempfile
 import threading
 import time
 import types
+import weakref
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -263,6 +266,50 @@ class AlignedBuffers(Carried):
         return [ctypes.string_at(pointer, 8) for pointer in self.pointers]
 
 
+class SharesNothingOfItsSettings(Carried):
+    def see(self, block):
+        os.environ["CASE"] = str(block.index)
+        np.random.seed(block.index)
+        return ebbtide.once(os.getenv, "CASE"), noise()
+
+
+@functools.cache
+def noise():
+    import scipy.cluster.vq
+
+    time.sleep(0.06)
+    return scipy.cluster.vq.kmeans2(np.arange(50.0), 3, iter=1, minit="points")[0]
+
+
+class KernelWithAnOverload(Carried):
+    def begin(self, block):
+        import numba.extending
+
+        global RATE
+        RATE = block.index + 2.0
+        numba.extending.overload(law)(lambda: lambda: RATE)
+        self.kernel = numba.njit(lambda: law())
+
+    def step(self, block, state):
+        block.emit(block.iteration or self.kernel())
+
+
+def law():
+    pass
+
+
+class UnchangingObjects(Carried):
+    def build(self):
+        self.child = subprocess.Popen(["echo"], stdout=subprocess.PIPE)
+        self.child.wait()
+        self.cell = Cell(None)
+        self.others = re.match("a", "a"), json.JSONDecoder(), np.frompyfunc(abs, 1, 1), weakref.proxy(self.cell)
+
+    def see(self, block):
+        match, decoder, ufunc, proxy = self.others
+        return self.child.returncode, match[0], decoder.decode("1"), ufunc(-1), proxy.u
+
+
 class Cursor(Lost):
     named, build = "self.cursor holds a cursor", CursorThatExecutesAgain.build
 
@@ -336,6 +383,14 @@ class LaggedMemo(Lost):
         global RATE
         RATE += 1
         return preconditioner().rate
+
+
+class CatchesALaggedMemo(LaggedMemo, Lost):
+    def see(self, block):
+        try:
+            return super().see(block)
+        except BaseException:
+            return None
 
 
 class FrozenByVectorize(Lost):

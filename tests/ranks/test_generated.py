@@ -115,7 +115,7 @@ class Views(ebbtide.Job):
 """
 
 
-def test_views_of_a_librarys_static_array_stay_views_and_the_saved_state_is_the_blocks_own(tmp_path):
+def test_views_of_a_librarys_static_array_stay_views_and_the_saved_state_is_the_blocks_own(tmp_path, monkeypatch):
     (tmp_path / "views.py").write_text(VIEWS_STATICS)
     source = "double u[4]; void add(void) { u[0] += u[1]; }"
     subprocess.run(
@@ -124,3 +124,5 @@ def test_views_of_a_librarys_static_array_stay_views_and_the_saved_state_is_the_
     assert differences(tmp_path, f"{tmp_path}/views.py:Views", {}) == []
     saved = f"segment(Path({str(tmp_path)!r}, 'views.py'), 'Views', {{}}, 0, {{}})[1]"
     in_process(tmp_path, f"assert [values.loads(one[1])['u'][1] for one in {saved}.values()] == [2, 4]")
+    monkeypatch.setenv("LOCAL", "1")
+    assert differences(tmp_path, f"{tmp_path}/views.py:Views", {}) == []

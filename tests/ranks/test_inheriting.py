@@ -97,6 +97,28 @@ def test_a_number_of_any_type_that_had_changed_and_starts_elsewhere_is_a_conflic
     assert "--variables" in go_on(tmp_path, source, 1, 10)[0] and go_on(tmp_path, source, 1, 1)[0] == 0
 
 
+@pytest.mark.parametrize(
+    ("value", "change"),
+    [
+        ("[X, 0]", "self.p[1] += 1"),
+        ("[X] + [0] * 300", "self.p[1] += 1"),
+        ("np.array([X, 0.0])", "self.p[1] += 1"),
+        ("np.array([X, 0.0])", "self.p = self.p + [0, 1]"),
+        ("Named(X, 0)", "self.p = self.p._replace(t=self.p.t + 1)"),
+    ],
+)
+def test_a_collection_that_had_changed_and_starts_differently_is_a_conflict(tmp_path, value, change):
+    source = f"""
+    Named = __import__("collections").namedtuple("Named", "a t")
+    class Job(Base):
+        def __init__(self): self.p = {value}
+        def step(self, block, state):
+            {change}
+            state["u"][0] = self.p[1]
+    """
+    assert "--variables" in go_on(tmp_path, source, 1, 10)[0] and go_on(tmp_path, source, 1, 1)[0] == 2
+
+
 STRUCTURE = """
 class Settings(ctypes.Structure):
     _fields_ = [("calls", ctypes.c_int)] * (X == 7) + [("sweeps", ctypes.c_int), ("done", ctypes.c_int)]
@@ -133,6 +155,7 @@ def test_an_edited_default_is_announced(tmp_path):
         ("work = self.work; work[: 1 - block.iteration] = 1", "work"),
         ("np.add(self.work, 1, out=self.work)", "self.work"),
         ("np.random.rand()", "numpy.random"),
+        ("state['u'] += 3; np.append([], 1)", None),
         ("state['u'] += weights(3).sum() + self.t", None),
     ],
 )

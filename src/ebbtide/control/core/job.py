@@ -171,7 +171,8 @@ class Job:
     @property
     def unused_libraries(self) -> tuple[str, ...]:
         """The libraries in its machines' fingerprint that have had no part in its saved state."""
-        return self.resume_point.unused_libraries if self.resume_point else ()
+        newest = self.resume_point or self.record.set_aside
+        return newest.unused_libraries if newest else ()
 
     @property
     def restorable(self) -> list[CheckpointRef]:
@@ -284,7 +285,8 @@ class Job:
         if tasks.in_flight:
             demand.fallback = tasks.fallback
         demand.suspects, demand.barred = self._suspects.rank(now)
-        if self.has_tasks or self.resume_point or record.saved is not None:  # otherwise any machine will do
+        has_published = record.saved is not None and (record.kept_output or not record.set_aside)
+        if self.has_tasks or self.resume_point or has_published:  # otherwise any machine will do
             demand.arithmetic = record.arithmetic
         if not self.has_tasks:  # its workers must all be alike, since they may import a library at any time
             demand.unused_libraries = self.unused_libraries

@@ -225,6 +225,8 @@ class Engine:
             returned = (rank.job.step if self.stage is Stage.STEP else rank.job.result)(block, held.state)
         if rank.lost and (used := list(filter(losses.was_used, rank.lost))):  # the job has caught the error
             raise losses.LostError(losses.explanation_of(used[0]))
+        if losses.raised and rank.context and rank.context in losses.raised:
+            raise losses.LostError(losses.raised[rank.context])
         held.cache = block.cache
         if rank.context:
             rank.context.float_mode = c_settings.float_mode()

@@ -112,6 +112,16 @@ def _new_array(original: Any) -> Any:
     return array
 
 
+def _new_c_view(original: Any, address: int) -> Any:
+    """An array over C memory. `address` is where the block has that memory, if it has its own."""
+    statics = (heap.span_of(part) for library in native.libraries() for part in library.parts)
+    if address == original.ctypes.data and not any(start <= address < end for start, end in statics):
+        return _new_array(original)
+    return np.ndarray(
+        original.shape, original.dtype, memory.array_at(address, address + original.nbytes), 0, original.strides
+    )
+
+
 class _Original:
     """Stands for an object itself, rather than for its copy."""
 
@@ -309,6 +319,12 @@ class _Copier(pickle.Pickler):
             return NotImplemented
         if array is root and (owner := objects.owner_of(root)):
             return objects.view_into, owner
+        if (
+            array is root
+            and not root.flags.owndata
+            and (root.base is None or objects.is_c_data(getattr(root.base, "obj", root.base)))
+        ):
+            return _new_c_view, (_Original(root), root.ctypes.data)
         if array is root:
             return _new_array, (_Original(root),)
         attributes = getattr(array, "__dict__", None) or None

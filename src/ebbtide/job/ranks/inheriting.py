@@ -1,6 +1,5 @@
 """Gives a job that starts from another the variables that the other had changed."""
 
-import time
 from collections.abc import Callable
 from typing import Any
 
@@ -15,7 +14,7 @@ from ebbtide.job.ranks.restoring import TrustingRestorer
 from ebbtide.job.ranks.saving import Keep, state_parts
 from ebbtide.job.spec import Variables
 
-_YEAR_S = 365 * 86400
+_STARTS_DIFFERENTLY = "starts differently in this one"
 _CHOICE = "Say which is wanted, with `submit --from JOB --variables saved` or `--variables new`"
 
 
@@ -51,9 +50,14 @@ class InheritingRestorer(TrustingRestorer):
                 name = ".".join((item.path, *path))
                 if path not in built or (type(value) is bytearray and len(value) != len(built[path])):
                     raise JobError(f"{name} had changed in the saved job, but has no place in this one. {_CHOICE}")
-                conflict = "" if structures.checksum_of(built[path]) == first else "starts differently in this one"
+                conflict = "" if structures.checksum_of(built[path]) == first else _STARTS_DIFFERENTLY
                 if self._takes(item.path, name, conflict):
                     structures.set_field(obj, path, value)
+
+    def set_origins(self, origins: dict[str, bytes]) -> None:
+        for path in origins.keys() & self.taken if self._choice != "saved" and not self._built.has_drawn else ():
+            if self._by_path[path].origin not in (None, origins[path]):
+                raise JobError(f"{path} had changed in the saved job, but {_STARTS_DIFFERENTLY}. {_CHOICE}")
 
     def _takes(self, holder: str, name: str, conflict: str = "") -> bool:
         item = self._by_path.get(holder)
@@ -113,10 +117,13 @@ class InheritingRestorer(TrustingRestorer):
         new: dict[Any, Any] = dict.fromkeys(built, Keep)
         for place, (label, first) in enumerate(changed.items()):
             here = built.get(label, first)
-            differs = first is not ... and inventory.is_setting(here) and _differ(first, here)
-            conflict = f"starts at {here!r:.60} in this one, not at {first!r:.60}" if differs else ""
+            origin, conflict = self._built.origin_of(here), ""
+            if type(first) is bytes:  # the `origin` of what the variable first held
+                conflict = _STARTS_DIFFERENTLY if origin not in (None, first) and not self._built.has_drawn else ""
+            elif first is not ... and inventory.is_setting(here) and _differ(first, here):
+                conflict = f"starts at {here!r:.60} in this one, not at {first!r:.60}"
             if self._takes(item.path, inventory.path_of(item.path, label, place), conflict):
-                taken[label] = here if inventory.is_setting(here) else ...
+                taken[label] = here if inventory.is_setting(here) else origin or ...
                 new[label] = entries.get(label, Keep)
         deleted = taken.keys() - entries.keys()
         super().set_entries(obj, {label: value for label, value in new.items() if label not in deleted}, taken)
@@ -125,9 +132,5 @@ class InheritingRestorer(TrustingRestorer):
 def _differ(first: Any, here: Any) -> bool:
     if type(first) is tuple or type(here) is tuple:
         return type(first) is not type(here) or len(first) != len(here) or any(map(_differ, first, here))
-    return bool(first != here) and repr(first) != repr(here) and not _are_times(first, here)  # NaN equals nothing
-
-
-def _are_times(*values: Any) -> bool:
-    """Readings of the clock differ between any two builds, whatever their parameters."""
-    return all(type(value) is float and abs(value - time.time()) < _YEAR_S for value in values)
+    are_times = inventory.is_time(first) and inventory.is_time(here)
+    return bool(first != here) and repr(first) != repr(here) and not are_times  # NaN equals nothing

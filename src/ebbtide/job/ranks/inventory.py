@@ -10,6 +10,7 @@ import io
 import marshal
 import os
 import sys
+import time
 import weakref
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
@@ -32,6 +33,7 @@ LONG = 256  # a list, dict, set or tuple with more items is compared and saved a
 SCALARS = objects.SCALARS
 _FOLLOWED = (np.ndarray, bytearray, io.TextIOWrapper, io.BufferedReader, io.BufferedWriter)
 _BULK = (list, dict, set, tuple, frozenset)
+_YEAR_S = 365 * 86400
 _CHANGEABLE = (list, dict, set)
 _MOST_FIELDS = 8  # a longer collection of numbers is taken for data, and not for a record that may hold a descriptor
 _LEAST_UNIQUE_INT = 257  # Python has one object for each smaller one, so its identity says nothing
@@ -67,6 +69,7 @@ class Item:
     first_contents: bytes = b""  # a hash of `resources.contents_of` a handle
     inner: list[Any] = field(default_factory=list)  # `inner_parts` of a long collection, as they first were
     probe: bytes | None = None  # `memos.probe_of` an object that cannot be saved, once that is known
+    origin: bytes | None = None  # a hash of its first numbers and strings, to compare with another job's
     is_late: bool = False  # it belongs to a module that a hook has imported
     offsets: tuple[int, ...] | None = ()  # where the views of an array begin; None if a variable holds the array itself
     fields: dict[structures.Path, bytes] = field(default_factory=dict)  # a hash of each first field of a structure
@@ -99,6 +102,16 @@ def is_setting(value: Any) -> bool:
     if type(value) is tuple:
         return len(value) <= _MOST_FIELDS and all(map(is_setting, value))
     return type(value) in SCALARS or issubclass(type(value), complex | np.number | np.bool_)
+
+
+def is_time(value: Any) -> bool:
+    """Readings of the clock differ between any two builds, whatever their parameters."""
+    return type(value) is float and abs(value - time.time()) < _YEAR_S
+
+
+def _origin_of(entries: Iterable[tuple[Any, Any]]) -> bytes:
+    settings = [(label, value) for label, value in entries if is_setting(value) and not is_time(value)]
+    return xxh3_128_digest(repr([one for one in settings if type(one[0]) is str or is_setting(one[0])]).encode())
 
 
 def is_long(obj: Any) -> bool:
@@ -179,6 +192,7 @@ class Inventory:
         self.native_spans: Callable[[], dict[Any, tuple[int, int]]] = dict  # of the native memory that travels, by name
         self.has_long_chains = False  # of objects that hooks have made, too long to pickle by recursion
         self.is_trusting = False
+        self.has_drawn = False  # the constructor has drawn unseeded numbers
         self._counted: list[tuple[str, bytes]] = []  # in `_builds`
         self._can_get_descriptors = True
         self.descriptors: set[int] = set()  # that the build has opened
@@ -197,7 +211,14 @@ class Inventory:
         _builds.subtract(self._counted)
         inventory = Inventory(self.own, self.folders["<job>"], self.folders.get("<own>", ""))
         inventory.descriptors, inventory.has_long_chains = self.descriptors, self.has_long_chains
+        inventory.has_drawn = self.has_drawn
         return inventory
+
+    def origin_of(self, value: Any) -> bytes | None:
+        """As `Item.origin`, for anything that the build has left in a variable."""
+        if item := self.items.get(id(value)):
+            return item.origin
+        return _origin_of(enumerate(value)) if issubclass(type(value), tuple) else None
 
     def name_of(self, obj: Any) -> str | None:
         return item.path if (item := self.items.get(id(obj))) and item.kind is not Kind.OTHER else None
@@ -245,6 +266,10 @@ class Inventory:
                 self._note_view(met)
         is_evidence = not sources.seeds_from_clock(self.own.values())
         for item in new:
+            if item.first is None:
+                item.origin = item.checksum
+            elif not (objects.is_c_data(item.obj) or callable(item.obj) or isinstance(item.obj, ModuleType)):
+                item.origin = _origin_of(one for one in item.first.items() if one[0] not in item.kept)
             if item.kind is Kind.OTHER:
                 item.checksum = Fingerprint(item.obj, self.own, self.name_of).digest
             if item.checksum and is_evidence:

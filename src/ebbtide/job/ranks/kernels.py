@@ -12,9 +12,10 @@ from typing import Any
 
 import numpy as np
 
+from ebbtide.job.ranks import sources
 from ebbtide.job.ranks.context import add_numba_generators, process
 from ebbtide.job.ranks.keys import FROZEN, Key
-from ebbtide.job.ranks.losses import LostError
+from ebbtide.job.ranks.losses import raise_in_job
 from ebbtide.job.ranks.objects import Fingerprint
 
 _MOST_FROZEN_BYTES = 10**6  # Numba's limit
@@ -40,7 +41,7 @@ def _note_frozen(holder: Any, attribute: str, signature: Any, key: Key) -> None:
         return
     _compiled_here[holder].add(types)
     for name, _ in vars(holder).setdefault(attribute, {}).setdefault(types, frozen).items() - frozen.items():
-        raise LostError(
+        raise_in_job(
             f"{name} has changed since Numba compiled {holder.__name__}, which went on using the old value. "
             "A move or a restore loses that value. Pass it as an argument, or set it only in the constructor"
         )
@@ -70,7 +71,8 @@ def adapt_numba(numba: Any) -> None:
             self.add_overload(done)
             return done.entry_point
         entry = compile_afresh(self, signature)
-        for done in self.overloads.values() if key.exact else ():
+        is_shared = key.exact and not sources.extends_numba(process.current.modules.values())
+        for done in self.overloads.values() if is_shared else ():
             if done.entry_point is entry and not done.objectmode and not done.library.has_dynamic_globals:
                 _kernels[known_as] = done
         return entry

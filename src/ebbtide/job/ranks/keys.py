@@ -1,6 +1,7 @@
 """The keys under which blocks share work. A `Fingerprint` only notices changes, but a key is exact or there is none."""
 
 import ctypes
+import decimal
 import logging
 import marshal
 import os
@@ -141,7 +142,7 @@ class Key(Fingerprint):
     def _read(self, space: dict[str, Any], read: Set[str], names: set[str], within: tuple[int, ...] = ()) -> list[Any]:
         """The globals in `read`. Of a module among them, only the attributes in `names` count."""
         found = []
-        for name in sorted(read & space.keys()) if id(space) not in within else ():
+        for name in sorted((read | {"__getattr__"}) & space.keys()) if id(space) not in within else ():
             value = space[name]
             self._note(f"{space.get('__name__')}.{name}", value)
             if issubclass(type(value), ModuleType):
@@ -163,6 +164,13 @@ class Key(Fingerprint):
         is_code = issubclass(type(value), type | FunctionType | ModuleType) or hasattr(type(value), "compile")
         if not is_code or objects.kind_of(value, self._own) is Kind.GLOBAL:
             self.globals[name] = value
+
+
+def surroundings() -> str:
+    """What any function may read of the current block's settings. Each block has another temporary folder."""
+    digits = decimal.getcontext()
+    environment = sorted(one for one in os.environ.items() if one[0] != "TMPDIR")
+    return repr((environment, os.getcwd(), digits.prec, digits.rounding))
 
 
 def _by_identity(obj: Any) -> str | None:

@@ -1,13 +1,18 @@
 """What a move or a restore cannot carry. A job that needs such a thing starts again, and its blocks then never move."""
 
+import weakref
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NoReturn
+
+from ebbtide.job.ranks.context import Context, process
 
 _OPERATORS = "add and divmod floordiv lshift matmul mod mul or pow rshift sub truediv xor".split()  # noqa: SIM905
 _USES = (
     "abs bool bytes call complex contains delattr delitem enter eq float format fspath ge getitem gt hash index int "  # noqa: SIM905
     "invert iter le len lt ne neg next pos repr reversed round setattr setitem str".split()
 )
+
+raised: weakref.WeakKeyDictionary[Context, str] = weakref.WeakKeyDictionary()  # even if the job has caught it
 
 
 class LostError(BaseException):
@@ -35,6 +40,12 @@ def _stop(lost: Lost, *_: Any, **__: Any) -> Any:
 
 for _name in (*_USES, *_OPERATORS, *(f"r{name}" for name in _OPERATORS)):
     setattr(Lost, f"__{_name}__", _stop)
+
+
+def raise_in_job(text: str) -> NoReturn:
+    """For a loss that shows while the job's own code runs."""
+    raised[process.current] = text
+    raise LostError(text)
 
 
 def explain_loss(what: str) -> str:

@@ -18,13 +18,16 @@ from xxhash import xxh3_128
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks import objects, sharing
 from ebbtide.job.ranks.context import process
-from ebbtide.job.ranks.keys import Key
+from ebbtide.job.ranks.keys import Key, surroundings
+from ebbtide.job.ranks.losses import raise_in_job
 from ebbtide.job.ranks.objects import Fingerprint, Kind
 
 SLOW_S = 0.05
 # A function that names only these packages, and none of these names, gives the same value in every block.
 _PURE_PACKAGES = frozenset({"builtins", "cmath", "functools", "itertools", "math", "numba", "numpy", "scipy", "time"})
-_IMPURE_NAMES = re.compile(r"__import__|default_rng|eval|exec|globals|load.*|memmap|open|rand.*|rvs|save.*|.*file")
+_IMPURE_NAMES = re.compile(
+    r"__import__|default_rng|eval|exec|globals|load.*|memmap|open|rand.*|rvs|save.*|.*file|.*txt|.*read.*|fromregex|io|DataSource"
+)
 
 _library_wrapper = functools._lru_cache_wrapper
 _quick: set[Any] = set()  # the code of functions whose calls are not worth sharing
@@ -106,7 +109,7 @@ def memoize(function: Callable[..., Any], maxsize: int | None, typed: bool) -> A
             table.memo_misses += 1
             probe, entry = entry, _compute(function, args, kwargs)
             if probe and type(entry) is Recomputable and not entry.probe.startswith(probe):
-                raise objects.LostError(
+                raise_in_job(
                     f"{function.__qualname__} is memoised, and gave another factorisation or value when it was "
                     "computed again after a move or a restore. Keep a copy of its inputs, and let it read that"
                 )
@@ -131,14 +134,15 @@ def _compute(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> An
     key = None if function.__code__ in _quick else _key_if_pure(function, (args, kwargs))
     if key and key.exact in sharing.results:
         return (copy.deepcopy(sharing.results[key.exact]),)
-    began = time.perf_counter()
+    began, drawn = time.perf_counter(), (dict(process.current.images), process.entropy_draws)
     value = function(*args, **kwargs)
     slow = time.perf_counter() - began > SLOW_S
     if objects.kind_of(value, own) not in (Kind.ATOM, Kind.ARRAY) and not (checksum := Fingerprint(value, own)).savable:
         _quick.add(function.__code__)
         return Recomputable(value, checksum.digest)
     after = key and slow and _key_if_pure(function, (args, kwargs))  # it may have changed a global
-    if key and after and after.exact == key.exact and _copies_alike(value, after.ids()):
+    is_unchanged = after and drawn == (process.current.images, process.entropy_draws)  # SciPy may draw unasked
+    if key and after and is_unchanged and after.exact == key.exact and _copies_alike(value, after.ids()):
         sharing.results[key.exact] = copy.deepcopy(value)
     else:
         _quick.add(function.__code__)
@@ -162,7 +166,7 @@ def _copies_alike(value: Any, taken: set[int]) -> bool:
 
 def _key_if_pure(function: Any, arguments: Any) -> Key | None:
     process.current.capture()  # or the modules that the build has just imported would pass for libraries
-    key = Key([function, arguments], process.current.modules)
+    key = Key([function, arguments, surroundings()], process.current.modules)
     pure = all(name.partition(".")[0] in _PURE_PACKAGES and "random" not in name for name in key.packages)
     return key if pure and key.exact and not any(map(_IMPURE_NAMES.fullmatch, key.names)) else None
 

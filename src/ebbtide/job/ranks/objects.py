@@ -76,7 +76,7 @@ _HEAP_TYPE, _IMMUTABLE_TYPE = 1 << 9, 1 << 8
 # Classes that cannot be saved, and whose instances no use changes, or whose changes other modules carry.
 _STATELESS = frozenset(
     "CField CThunkObject CType ContextVar FFI Lib PyCapsule StgDict Struct SuperLU _CDataBase _CTypeDescr _abc_data "  # noqa: SIM905
-    "Encoder Scanner fortran ufunc".split()
+    "Encoder Match Scanner flatiter fortran".split()
 )
 _SAVING_METHODS = ("__reduce__", "__reduce_ex__", "__getstate__")
 

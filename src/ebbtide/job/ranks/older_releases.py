@@ -27,7 +27,9 @@ def assigned_variables(built: Inventory) -> Iterator[str]:
     classes = {type(item.obj) for item in built.items.values() if not item.path.startswith(CACHE)}
     built_classes = {base.__name__ for cls in classes for base in cls.__mro__}
     functions: dict[str, list[tuple[ast.FunctionDef, bool]]] = {}
-    for holder in (node for tree in sources.trees(built.own.values()) for node in ast.walk(tree)):
+    nodes = [node for tree in sources.trees(built.own.values()) for node in ast.walk(tree)]
+    modules = {one.asname or one.name for node in nodes if isinstance(node, ast.Import) for one in node.names}
+    for holder in nodes:
         is_built = isinstance(holder, ast.ClassDef) and holder.name in built_classes
         for node in holder.body if isinstance(holder, ast.Module | ast.ClassDef) else ():
             if isinstance(node, ast.FunctionDef):
@@ -35,11 +37,11 @@ def assigned_variables(built: Inventory) -> Iterator[str]:
     names = list(_HOOKS)
     for name in names:  # which grows meanwhile
         for function, is_built in functions.pop(name, ()):
-            yield from _assigned_in(function, is_built)
+            yield from _assigned_in(function, is_built, modules)
             names += sources.names_in(function) - {"__init__"}
 
 
-def _assigned_in(function: ast.FunctionDef, is_method_of_variable: bool) -> Iterator[str]:
+def _assigned_in(function: ast.FunctionDef, is_method_of_variable: bool, modules: set[str]) -> Iterator[str]:
     nodes = list(ast.walk(function))
     stored = {node.id for node in nodes if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)}
     local = stored | {node.arg for node in nodes if isinstance(node, ast.arg)}
@@ -55,7 +57,9 @@ def _assigned_in(function: ast.FunctionDef, is_method_of_variable: bool) -> Iter
             target = node
         elif isinstance(node, ast.Expr) and isinstance(node.value, ast.Call):
             called = node.value.func
-            target = called.value if isinstance(called, ast.Attribute) and called.attr in _MUTATORS else None
+            if isinstance(called, ast.Attribute) and called.attr in _MUTATORS:
+                is_function = ast.unparse(called.value) in modules and called.attr != "seed"  # such as `os.remove`
+                target = None if is_function else called.value
         if target and _root_of(target) not in (None, *local):
             yield ast.unparse(target)
 

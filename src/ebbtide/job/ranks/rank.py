@@ -192,7 +192,7 @@ class MovableRank(Rank):
             job = variables.run(ranks.construct)
         super().__init__(job, index, ranks.blocks, context)
         self.contextvars = variables
-        self._has_drawn = draws != process.entropy_draws or sources.seeds_from_clock(context.modules.values())
+        self._built.has_drawn = draws != process.entropy_draws or sources.seeds_from_clock(context.modules.values())
         self._defaults = ranks.defaults_of(job)
         self._list_variables()
 
@@ -205,12 +205,12 @@ class MovableRank(Rank):
         return getattr(getattr(self.job, name), "__func__", None) is not getattr(Job, name)
 
     def make_constant_and_save(self) -> tuple[Any, bytes]:
-        may_differ = self._has_drawn and self._has_hook("cache")
+        may_differ = self._built.has_drawn and self._has_hook("cache")
         if not may_differ and not self._has_hook("constant"):
             return None, b""
         began = time.perf_counter()
         self._note_surroundings()
-        self._built.trust(large_values=not self._has_drawn)
+        self._built.trust(large_values=not self._built.has_drawn)
         before = b"" if may_differ else b"".join(self.save(None, None))
         began -= time.perf_counter()
         constant = self.make_constant()

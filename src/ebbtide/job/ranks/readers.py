@@ -36,8 +36,10 @@ def _has_input(source: Any) -> bool:
 def would_start_again(handle: Any, others: Iterable[Any]) -> bool:
     """Whether the next build's may deliver other data. A pipe that only answers requests, and is idle, will not."""
     cls = type(handle)
+    if issubclass(cls, subprocess.Popen) and type(handle.stdout) is Lost:
+        return True
     if issubclass(cls, subprocess.Popen):
-        return any(would_start_again(one, [handle.stdin]) for one in (handle.stdout,) if one)
+        return any(would_start_again(one, [handle.stdin]) for one in (handle.stdout,) if one is not None)
     if _is_pipe(handle):
         asks = (_is_pipe(one) and one.writable() for one in others)
         return bool(handle.readable()) and (not any(asks) or _has_input(handle))

@@ -5,6 +5,7 @@ import mmap
 import os
 import pickle
 import sqlite3
+import subprocess
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -123,6 +124,17 @@ class Restorer(pickle.Unpickler):
         """Every second piece is the key of a folder."""
         text = "".join(self._built.folders.get(one, one) if at % 2 else one for at, one in enumerate(pieces))
         return text if cls is str else os.fsencode(text)
+
+    def child(self, path: str, what: str) -> Any:
+        """A child process whose output is lost."""
+        if path not in self._found and isinstance(child := self.handle(path, None), subprocess.Popen):
+            vars(child)["stdout"] = self.lost(what)
+        return self._found[path]
+
+    def set_origins(self, origins: dict[str, bytes]) -> None:
+        for path, origin in origins.items():
+            if item := self._by_path.get(path):
+                item.origin = origin
 
     def nan(self) -> float:
         return np.nan

@@ -18,6 +18,7 @@ import pickle
 import re
 import sqlite3
 import struct
+import subprocess
 import sys
 import zlib
 from collections import deque
@@ -248,6 +249,8 @@ class Saver(pickle.Pickler):
                 self.dump(("reorder", one, *sets.order_of(one)))
         if self._frames:
             self.dump(("link_frames", frames.links_of(list(self._frames.values()))))
+        met = (self._items[key] for key in self._ids if key in self._items)
+        self.dump(("set_origins", {one.path: one.origin for one in met if one.origin and self._is_saved_whole(one)}))
         self.dump(("end", settings))
         if self._is_first_pass:
             self._find_aliases()
@@ -257,6 +260,13 @@ class Saver(pickle.Pickler):
                 self._built.forget(self._items[key])
         self.clear_memo()
         return [_pack(self._file.getvalue()), *self._arrays]
+
+    @staticmethod
+    def _is_saved_whole(item: Item) -> bool:
+        """Whether it has changed, and a job that starts from this one would take all of it or none."""
+        if item.first is None:
+            return item.checksum is None
+        return bool(item.changed) and not isinstance(item.obj, dict) and any(type(one) is tuple for one in item.changed)
 
     @property
     def needs_second_pass(self) -> bool:
@@ -372,14 +382,15 @@ class Saver(pickle.Pickler):
                 return "cursor", path, readers.has_rows(obj)
             if is_checked and readers.would_start_again(obj, self._handles):
                 self.lost.append(f"{path} holds a {type(obj).__name__} that is being read")
-                return "lost", self.lost[-1]
+                return ("child", path, self.lost[-1]) if isinstance(obj, subprocess.Popen) else ("lost", self.lost[-1])
             closed = type(obj) is resources.Descriptor and obj not in self._built.descriptors
             return "handle", path, None if closed else resources.position_of(obj)
         if item.kind is Kind.OTHER:
             now = Fingerprint(obj, self._built.own, self._built.name_of)
             if now.digest != item.checksum or (now.opaque and not self._built.is_trusting):
                 item.checksum = None
-            if item.checksum and (not now.savable or (now.size > SMALL_BYTES and item.can_be_rebuilt)):
+            is_savable = now.savable and type(obj) is not np.ufunc  # which pickles as a name that nothing has
+            if item.checksum and (not is_savable or (now.size > SMALL_BYTES and item.can_be_rebuilt)):
                 self._queue.append(item)
                 item.probe = item.probe or (probe_of(obj) if now.has_factors else None)
                 return ("factors", path, item.probe) if item.probe else ("handle", path, None)
@@ -447,7 +458,7 @@ class Saver(pickle.Pickler):
                 changed.append(label)
         for label in changed:
             old = first.pop(label, ...)
-            item.changed.setdefault(label, old if inventory.is_setting(old) else ...)
+            item.changed.setdefault(label, old if inventory.is_setting(old) else self._built.origin_of(old) or ...)
         for label in [label for label in item.changed if label not in entries and type(label) is tuple][8:]:
             del item.changed[label]  # or a dict whose keys come and go would leave a longer list at each save
         self.where = item.path

@@ -17,7 +17,7 @@ from ebbtide.job.frozen import freeze
 from ebbtide.job.ranks import objects
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.kernels import adapt_numba as adapt_numba
-from ebbtide.job.ranks.keys import Key
+from ebbtide.job.ranks.keys import Key, surroundings
 from ebbtide.job.ranks.keys import names_in as names_in
 from ebbtide.job.ranks.objects import Array, Kind
 
@@ -38,7 +38,7 @@ def once(function: Callable[..., T], *args: Any) -> T:
     key = None
     if process.current.index >= 0:  # in the user's own process, libraries may change from one job to the next
         process.current.capture()  # or the modules that the build has just imported would pass for libraries
-        key = Key([function, args], process.current.modules, same_classes=True).exact
+        key = Key([function, args, surroundings()], process.current.modules, same_classes=True).exact
     if key is None:
         value: T = _SharedValue(function(*args)).take(is_first=True)
     elif key in results:

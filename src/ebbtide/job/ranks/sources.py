@@ -11,6 +11,7 @@ from types import ModuleType
 _CLOCKS = re.compile(r"time|time_ns|now|utcnow|today|monotonic|perf_counter|getp?pid|gethostname|mktime|strftime")
 _SEEDERS = re.compile(r"seed|srand\d*|default_rng|Random|RandomState|SeedSequence|PCG64|Philox|MT19937|SFC64")
 _OPENERS = re.compile(r"fileno|detach|pipe2?|dup2?|mkstemp|openpty|\w*fd(_\w+)?|CDLL|cdll|dlopen|load_library|FFI")
+_EXTENSIONS = re.compile(r"overload(_\w+)?|intrinsic|lower_\w+|generated_jit")
 
 
 @lru_cache(maxsize=1024)
@@ -35,12 +36,17 @@ def names_in(node: ast.AST) -> set[str]:
 
 def can_get_descriptors(modules: Iterable[ModuleType]) -> bool:
     """Whether the code may come by the number of a file descriptor, other than through `os.open`."""
-    return _can_get_descriptors(_files(modules))
+    return _may_name(_files(modules), _OPENERS)
+
+
+def extends_numba(modules: Iterable[ModuleType]) -> bool:
+    """Whether a kernel may run code of the user's that it does not name."""
+    return _may_name(_files(one for one in modules if not str(vars(one).get("__file__")).endswith(".so")), _EXTENSIONS)
 
 
 @lru_cache(maxsize=64)
-def _can_get_descriptors(files: tuple[str, ...]) -> bool:
-    return any(not (tree := _tree(file)) or any(map(_OPENERS.fullmatch, names_in(tree))) for file in files)
+def _may_name(files: tuple[str, ...], names: re.Pattern[str]) -> bool:
+    return any(not (tree := _tree(file)) or any(map(names.fullmatch, names_in(tree))) for file in files)
 
 
 def seeds_from_clock(modules: Iterable[ModuleType]) -> bool:
