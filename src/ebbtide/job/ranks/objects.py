@@ -76,7 +76,7 @@ _HEAP_TYPE, _IMMUTABLE_TYPE = 1 << 9, 1 << 8
 # Classes that cannot be saved, and whose instances no use changes, or whose changes other modules carry.
 _STATELESS = frozenset(
     "CField CThunkObject CType ContextVar FFI Lib PyCapsule StgDict Struct SuperLU _CDataBase _CTypeDescr _abc_data "  # noqa: SIM905
-    "Encoder Match Scanner flatiter fortran".split()
+    "Encoder Match Scanner flatiter fortran ufunc".split()
 )
 _SAVING_METHODS = ("__reduce__", "__reduce_ex__", "__getstate__")
 
@@ -485,7 +485,7 @@ class Fingerprint(pickle.Pickler):
             return slice, (str(obj.dtype), layout, contents)
         if cls is not Lost and (kind is Kind.GLOBAL or isinstance(obj, type | FunctionType | ModuleType | CodeType)):
             return slice, (str(getattr(obj, "__qualname__", None) or getattr(obj, "__name__", cls.__name__)),)
-        if kind is not Kind.HANDLE and (reduced := reduce(obj)):
+        if kind is not Kind.HANDLE and cls is not np.ufunc and (reduced := reduce(obj)):  # no module has this ufunc
             return reduced
         self.savable &= id(obj) in shared
         if kind is Kind.HANDLE:

@@ -389,8 +389,7 @@ class Saver(pickle.Pickler):
             now = Fingerprint(obj, self._built.own, self._built.name_of)
             if now.digest != item.checksum or (now.opaque and not self._built.is_trusting):
                 item.checksum = None
-            is_savable = now.savable and type(obj) is not np.ufunc  # which pickles as a name that nothing has
-            if item.checksum and (not is_savable or (now.size > SMALL_BYTES and item.can_be_rebuilt)):
+            if item.checksum and (not now.savable or (now.size > SMALL_BYTES and item.can_be_rebuilt)):
                 self._queue.append(item)
                 item.probe = item.probe or (probe_of(obj) if now.has_factors else None)
                 return ("factors", path, item.probe) if item.probe else ("handle", path, None)
