@@ -106,7 +106,7 @@ def test_no_figure_name_or_reason_is_cut_off(page, shared_cluster, width):
 
 def test_an_ended_job_that_was_late_says_so(page, shared_cluster):
     replies, late = made_up(jobs=1, machines=40), "late: 1.31 times its fixed-size time"
-    replies["jobs"] = [structs.replace(replies["jobs"][0], state="completed", late=late)]
+    replies["jobs"] = [structs.replace(replies["jobs"][0], id="j-ended", state="completed", late=late)]
     serve(page, replies)
     open_page(page, shared_cluster)
     expect(page.locator(".card", has_text="Ended").locator(".bad")).to_contain_text(late)
