@@ -1,0 +1,14 @@
+# NumPy refuses to resize an array that a call has used
+
+Status: open
+
+**Found by** the project's own tests; the manual admitted it.
+
+**Cause.** To notice two blocks that pass one array to their calls, the engine keeps a weak reference to it until the hook ends,
+and NumPy does not resize an array that has one.
+
+**Why it stays.** Keeping only the array's address would refuse correct jobs, since the next block's new array often gets the
+address that the last one freed. Letting go when the call returns would miss a block that overwrites the array later, and so turn
+this loud failure into a silent wrong answer.
+
+**Test.** `tests/known_issues/test_calls.py`.
