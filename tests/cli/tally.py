@@ -41,6 +41,6 @@ class Forgetful(Tally):
     """Keeps a count in an installed module."""
 
     def step(self, block, state):
-        sys.calls = getattr(sys, "calls", 0) + 1
+        vars(sys)["calls"] = getattr(sys, "calls", 0) + 1  # an assignment would be the block's own, and would move
         state["sum"] += sys.calls
         return False

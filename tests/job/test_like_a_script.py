@@ -77,8 +77,8 @@ HABITS = {
     ),
     "a scratch file with a fixed name": (
         "",
-        "self.file = open('scratch', 'w+'); self.file.write(str(os.getpid())); self.file.flush()",
-        "state['seen'] = open('scratch').read() == str(os.getpid())",
+        "self.file, self.mark = open('scratch', 'w+'), str(os.getpid()); self.file.write(self.mark); self.file.flush()",
+        "state['seen'] = open('scratch').read() == self.mark",
     ),
     "a bare fork": (
         "def forked():\n    return os.waitpid(os.fork() or sys.exit(0), 0)[1]",
