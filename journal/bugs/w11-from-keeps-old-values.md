@@ -1,6 +1,6 @@
 # `--from` zeroed a state, and let old values beat new code
 
-Status: fixed
+Status: partly fixed
 
 **Found by** independent testers (models). The edited default was an admitted limit.
 
@@ -16,3 +16,5 @@ unless the constructor draws unseeded numbers. C statics are in `job/ranks/nativ
 **Cost.** A changed structure is saved twice. The default is announced in the log, and not by `submit`, which does not know the old code.
 
 **Test.** `tests/ranks/test_inheriting.py`, and `test_a_pattern_that_is_not_symmetric_is_refused_at_any_iteration` in `tests/job/test_helpers.py`.
+
+**Left.** That exception, which `tests/known_issues/test_variables.py` shows. Without it, every job with an unseeded field would be asked to choose.
