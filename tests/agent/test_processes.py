@@ -309,7 +309,9 @@ async def test_a_job_that_signals_its_process_group_ends_only_its_own_worker(rig
     neighbour = await rig.running(1)
     rig.order(1, ("careless", 2))
     assert await rig.ended(2) == "killed by SIGTERM"
-    assert rig.task(1) == neighbour and rig.agent.poll() is None
+    rig.order(1, 3)
+    await rig.running(3)
+    assert rig.task(1) == neighbour
 
 
 async def test_a_bundle_that_no_machine_could_unpack_is_the_jobs_error(rig, tmp_path):

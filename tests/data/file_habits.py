@@ -56,6 +56,19 @@ class Logger(Habit):
         logging.getLogger("steps").error(iteration)
 
 
+class CStream(Habit):
+    def cache(self, block):
+        libc, name = ctypes.CDLL(None), f"{block.index}.txt"
+        libc.fopen.restype = ctypes.c_void_p
+        open(name, "a").close()
+        return libc, ctypes.c_void_p(libc.fopen(name.encode(), b"w"))
+
+    def write(self, block, index, iteration):
+        libc, stream = block.cache
+        libc.fputs(b"%d\n" % iteration, stream)
+        libc.fflush(stream)
+
+
 class Printer(Habit):
     def cache(self, block):
         sys.stdout = open(f"{block.index}.txt", "w")  # noqa: SIM115

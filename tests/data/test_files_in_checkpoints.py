@@ -110,12 +110,21 @@ def test_a_file_that_only_a_program_or_a_thread_opens_goes_with_its_block(saving
     assert client.files(job) == {f"made/for/it/lines-{block}": status.iteration for block in range(2)}
 
 
-KEPT = (
-    "Logger Printer RenamedFolders Linked EmptiedByEachBuild ClearsAProgramsOutput Hdf5 CompressedInANewFolder Database"
-)
+KEPT = [
+    "Logger",
+    "CStream",
+    "Printer",
+    "RenamedFolders",
+    "Linked",
+    "EmptiedByEachBuild",
+    "ClearsAProgramsOutput",
+    "Hdf5",
+    "CompressedInANewFolder",
+    "Database",
+]
 
 
-@pytest.mark.parametrize("habit", [*KEPT.split(), "OpenTransaction", "OneMapForAll"])
+@pytest.mark.parametrize("habit", [*KEPT, "OpenTransaction", "OneMapForAll"])
 def test_a_block_finds_its_files_again_or_else_the_job_starts_again(client, tmp_path, habit):
     def run_on():
         reached = eventually(lambda: (status := client.job(job)).state == "running" and status, 100).iteration
@@ -134,7 +143,7 @@ def test_a_block_finds_its_files_again_or_else_the_job_starts_again(client, tmp_
     finally:
         (tmp_path / "until").touch()
     status = client.wait(job, 100)
-    assert (status.state, status.rollbacks) == ("completed", 0 if habit in KEPT.split() else 1), status.error
+    assert (status.state, status.rollbacks) == ("completed", 0 if habit in KEPT else 1), status.error
     assert client.result(job) == [status.iteration] * 2
 
 

@@ -3,12 +3,15 @@
 import contextlib
 import ctypes
 import os
+import subprocess
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
 import ebbtide
+from ebbtide.protocol.files import OTHER_BYTES
 from ebbtide.transport.authority import Authority
 from ebbtide.transport.bulk import BulkListener, BulkSender
 from ebbtide.transport.network import Network
@@ -19,6 +22,18 @@ from tests.runtime.test_stall_leaks import machines_kept_s
 @pytest.mark.xfail(reason="with no controller, a silent step of over 110 s cannot be told from a hang", strict=True)
 def test_a_job_with_silent_steps_of_200_s_keeps_its_machines_with_no_controller():
     assert machines_kept_s({now: now == 200 for now in range(1, 201)}, iteration_s=200) > 200
+
+
+def run_through_a_suspension(client, job_class, until):
+    job = client.submit(job_class, {"until": str(until)}, policy="fixed").id
+    try:
+        eventually(lambda: client.job(job).iteration > 2)
+        client.suspend(job)
+        eventually(lambda: client.job(job).state == "suspended")
+        client.resume(job)
+    finally:
+        until.touch()
+    return client.wait(job, 100)
 
 
 class LogsFromC(ebbtide.Job):
@@ -39,16 +54,8 @@ class LogsFromC(ebbtide.Job):
 
 @pytest.mark.xfail(reason="compiled code would not find its place in the file again, so it begins another", strict=True)
 def test_a_file_that_compiled_code_holds_open_goes_on_after_a_suspension(client, tmp_path):
-    job = client.submit(LogsFromC, {"until": str(tmp_path / "until")}, policy="fixed").id
-    try:
-        eventually(lambda: client.job(job).iteration > 2)
-        client.suspend(job)
-        eventually(lambda: client.job(job).state == "suspended")
-        client.resume(job)
-    finally:
-        (tmp_path / "until").touch()
-    iterations = client.wait(job, 100).iteration
-    assert client.files(job) == {"log.txt": iterations}
+    status = run_through_a_suspension(client, LogsFromC, tmp_path / "until")
+    assert client.files(status.id) == {"log.txt": status.iteration}
 
 
 @pytest.mark.xfail(reason="Python's TLS needs the GIL for every 16 KiB", strict=False)
@@ -62,3 +69,27 @@ def test_an_encrypted_transfer_goes_on_while_a_kernel_keeps_the_gil():
         has_arrived = arrived.is_set()
         arrived.wait(60)
     assert has_arrived
+
+
+class ListsInAShell(ebbtide.Job):
+    blocks = 1
+
+    def __init__(self, until):
+        self.until = until
+
+    def setup(self, block):
+        Path("frame").write_bytes(bytes(OTHER_BYTES + 1))
+        return {}
+
+    def step(self, block, state):
+        time.sleep(0.02)
+        return os.path.exists(self.until)
+
+    def result(self, block, state):
+        return subprocess.run(["test", "-e", "frame"]).returncode == 0
+
+
+@pytest.mark.xfail(reason="only Python's own calls show that a block wants an old file that stayed behind", strict=True)
+def test_a_child_program_finds_a_large_old_file_after_a_suspension(client, tmp_path):
+    status = run_through_a_suspension(client, ListsInAShell, tmp_path / "until")
+    assert client.result(status.id)
