@@ -76,8 +76,8 @@ def test_a_stopped_cluster_starts_on_a_full_disk_with_new_settings_and_deletes_a
 
 @may_mount
 def test_a_store_with_room_for_two_checkpoints_lets_a_job_finish_and_refuses_a_copy_of_it(tmp_path):
-    disk = SmallDisk(tmp_path / "disk", 20)
-    params = {"iterations": 60, "nap_s": 0.02, "words": 240_000}  # 7.3 MiB in all
+    disk = SmallDisk(tmp_path / "disk", 40)
+    params = {"iterations": 60, "nap_s": 0.02, "words": 240_000}  # 7.3 MiB in all, and stored twice
     stores = {"checkpoints": str(disk.folder / "store")}
     with quick_cluster(tmp_path, tuning=TUNING, stores=stores) as cluster, cluster.client() as client:
         job = client.submit(chain.Chain, params, workers=2, policy="fixed").id

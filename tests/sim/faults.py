@@ -199,8 +199,9 @@ class Faults:
                 data[at] ^= 1 << self.draw.randrange(8)
                 if (remains := self.draw.choice((data, data, data[:at], None))) is not None:
                     objects[key] = bytes(remains)
-            if key != ref.key and "/state/" in key:  # or the job would never have to go back
-                objects.pop(f"{key}.copy", None)
+                # Two times in three the states' copy goes too, so that the job has to go back.
+                if key != ref.key and "/state/" in key and at % 3:
+                    objects.pop(f"{key}.copy", None)
         if task := self._pick(self.world.tasks(name)):
             self.crash_task(task)
 

@@ -180,7 +180,9 @@ def test_volumes_that_are_mounted_late_are_waited_for_and_a_loss_can_be_accepted
         rig.kill(0, 1, 2)
         for member in rig.members:
             member.data.rename(member.data.with_name("old"))
-        rig.start(0, 1, 2)
+        rig.start(0)
+        rig.says(0, "waiting for another node")
+        rig.start(1, 2)
         for number in range(3):
             rig.says(number, "garage-0 and garage-1 and garage-2 are empty")
         rig.kill(0, 1, 2)

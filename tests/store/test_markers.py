@@ -2,6 +2,7 @@
 
 import itertools
 
+import msgspec
 import pytest
 
 from ebbtide.store import markers
@@ -67,6 +68,14 @@ def adopt_in_a_race(interrupted, call):
 @pytest.mark.parametrize("interrupted", ["coordinator", "controller"])
 def test_what_is_adopted_is_never_deleted_by_a_coordinator_that_runs_on(interrupted):
     assert len(list(itertools.takewhile(lambda call: adopt_in_a_race(interrupted, call), itertools.count()))) >= 5
+
+
+def test_an_earlier_releases_marker_is_adopted():
+    blobs = MemoryBlobs()
+    markers.announce(blobs, "j", ref := save(blobs, 10), None)
+    (key,) = blobs.keys("jobs/j/offers/")
+    blobs.objects[key] = msgspec.msgpack.encode({"format": 1, "ref": ref})
+    assert markers.adopt(blobs, "j", 1, None) == ref
 
 
 @pytest.mark.parametrize("folder", ["offers", "state"])

@@ -1,4 +1,4 @@
-"""Checkpoint markers (format 1): they let a controller find checkpoints that were stored while none was listening.
+"""Checkpoint markers (format 2): they let a controller find checkpoints that were stored while none was listening.
 
     jobs/<id>/offers/<attempt>/<order>-<nonce>    a marker: names one complete checkpoint, written after its manifest
     jobs/<id>/offers/<attempt>/closed-<nonce>     a controller is about to adopt (record) the attempt's newest marker
@@ -18,18 +18,20 @@ import msgspec
 from msgspec import Struct
 
 from ebbtide.job.spec import CheckpointRef
+from ebbtide.job.values import checksum
 from ebbtide.store.blobs import Blobs, MissingBlobError
 from ebbtide.store.checkpoint import CheckpointStore
-from ebbtide.store.redundancy import DamagedError
+from ebbtide.store.redundancy import DamagedError, verify
 
-FORMAT = 1
+FORMAT = 2  # 1 had no checksum
 _CLOSED = "closed"
 _MARKER_KEY = re.compile(r".*/\d{12}-[01]{2}u?-[0-9a-f]+")
 
 
 class _Marker(Struct, frozen=True):
     format: int
-    ref: CheckpointRef
+    ref: msgspec.Raw  # a `CheckpointRef`
+    checksum: str = ""
 
 
 def announce(blobs: Blobs, job: str, ref: CheckpointRef, replaced: CheckpointRef | None) -> bool:
@@ -38,7 +40,9 @@ def announce(blobs: Blobs, job: str, ref: CheckpointRef, replaced: CheckpointRef
     If a controller has closed the attempt, deletes nothing and returns True.
     """
     folder, name = _folder(job, ref.term), _name(ref)
-    blobs.put(f"{folder}{name}-{secrets.token_hex(8)}", [msgspec.msgpack.encode(_Marker(FORMAT, ref))])
+    encoded = msgspec.msgpack.encode(ref)
+    marker = _Marker(FORMAT, msgspec.Raw(encoded), checksum([encoded]))
+    blobs.put(f"{folder}{name}-{secrets.token_hex(8)}", [msgspec.msgpack.encode(marker)])
     keys = blobs.keys(folder)
     if any(key.startswith(folder + _CLOSED) for key in keys):
         return True
@@ -64,10 +68,13 @@ def adopt(blobs: Blobs, job: str, attempt: int, after: CheckpointRef | None) -> 
     # A damaged marker or manifest costs only the work since the last recorded checkpoint.
     with contextlib.suppress(MissingBlobError, DamagedError, msgspec.DecodeError):
         if key := newest():
-            ref = msgspec.msgpack.decode(blobs.get(key), type=_Marker).ref
+            marker = msgspec.msgpack.decode(blobs.get(key), type=_Marker)
+            if marker.format != 1:
+                verify(key, [bytes(marker.ref)], marker.checksum)
+            ref = msgspec.msgpack.decode(marker.ref, type=CheckpointRef)
             manifest = CheckpointStore(blobs, job).manifest(ref)
             if key.startswith(f"{folder}{_name(ref)}-") and manifest.term == ref.term == attempt:
-                return msgspec.structs.replace(ref, size_bytes=manifest.size_bytes)  # the marker has no checksum
+                return msgspec.structs.replace(ref, size_bytes=manifest.size_bytes)  # format 1 has no checksum
     return None
 
 

@@ -47,6 +47,8 @@ def why_disk_must_wait(me: str, disks: Mapping[str, DiskReport]) -> str | None:
     """Two empty disks may have lost a write, and three would found a new store. `disks` has those that answered."""
     empty, reports = sorted(name for name, disk in disks.items() if disk.empty), disks.values()
     was_in_use = any(disk.has_served for disk in reports) and not any(disk.accepts_loss for disk in reports)
+    if me in empty and len(disks) == 1 and was_in_use:
+        return "waiting for another node, since this disk is empty or not mounted"
     if me in empty and len(empty) >= 2 and was_in_use:
         return (
             f"stopped: the disks of {' and '.join(empty)} are empty, so stored objects may be gone. "
