@@ -34,6 +34,12 @@ MUTANTS = [
         (PLACEMENT, "min(claim, tenant.cores) if is_shrink", "claim * size / tenant.size if is_shrink"),
     ),
     mutant(
+        "narrowing-bunches",
+        "A job that shares gives up workers on its fullest machines",
+        SHARING + "memory_is_not_overbooked_by_jobs_that_never_state_theirs",
+        (PLACEMENT, "self._picker.thin_out(", "self._picker.give_up("),
+    ),
+    mutant(
         "widening-overbooks",
         "A job is widened only where its claim fits",
         STORM,
