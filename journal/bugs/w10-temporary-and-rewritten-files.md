@@ -13,7 +13,7 @@ emptied a file in a rebuild.
 
 **Fix.** Writers are settled first. A compressed stream ends its member, so the file is whole. Times, hard links and folders are
 saved, and maps are made again. A rebuild reads what it has written, and leaves the files that it found as they were: in the
-worker's folder they are set aside and put back, and elsewhere Python reads a private copy.
+worker's folder they are set aside and put back, and elsewhere Python and C's `fopen` and `open` read a private copy.
 
 A later tester found that the folder's name went stale in a command line, in bytes, in the state and in C's memory. It is now
 replaced there too, and in C counts as lost if its length differs.
@@ -22,5 +22,5 @@ replaced there too, and in C counts as lost if its length differs.
 
 **Tests.** `tests/ranks/test_files.py`, which draws file operations, and the last test of `test_process_settings.py`.
 
-**Still open.** Outside the worker's folder, compiled code and child programs still empty a file in a rebuild, and read the old
+**Still open.** Outside the worker's folder, Fortran, C++ streams, other libraries and child programs still empty a file in a rebuild, and read the old
 tail of one that Python wrote. Setting such a file aside would race with the block's old owner.

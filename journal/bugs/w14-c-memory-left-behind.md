@@ -12,15 +12,16 @@ pointer that the build had freed made a restore write over other objects. Pairs 
 **Cause.** Only pointers to the start of an allocation were known, and whatever could not be followed was silently left.
 
 **Fix.** glibc's heap is walked, so any pointer finds its allocation, with no cap. Memory is saved with the pointers that lead to
-it. What has grown, comes from `mmap`, or is a pipe counts as lost, and the job starts again at a fixed size. Statics are matched
+it. What has grown, comes from `mmap`, or is a pipe counts as lost, and the job starts again at a fixed size. A stream or descriptor from the build keeps its position.
+Statics are matched
 by name. See [the design](../following-c-memory.md).
 
 **Cost.** For a job with its own library: two walks of the heap at each build, and about 15 µs an allocation.
 
 **Tests.** `tests/ranks/test_compiled.py`.
 
-**Still open.** A pointer that is disguised, or lies more than a word outside its allocation, is not followed. Nor is a
-descriptor's position, if only C holds it. A freed pointer can still mislead in a compiled module or a threaded library, whose
+**Still open.** A pointer that is disguised, or lies more than a word outside its allocation, is not followed.
+A freed pointer can still mislead in a compiled module or a threaded library, whose
 calls of `free` are not held back.
 
 **What failed.** The first version crashed or lost its jobs in a quarter of the drawn layouts. The words that `malloc` adds to an

@@ -16,17 +16,10 @@ def assert_right_or_stopped(folder):
     assert isinstance(outcome, str) or outcome == moves.plainly(folder)
 
 
-@pytest.mark.xfail(reason="nothing shows that such memory or such a position is the block's", strict=True)
-@pytest.mark.parametrize(
-    "source",
-    [
-        "long u; void init(void) { u = ~(long)calloc(1, 8); } double go(int x) { return *(double *)~u += x; }",
-        'int f; void init(void) { f = open("probe.py", 0); } double go(int x) { read(f, &x, 1); return x; }',
-    ],
-    ids=["disguised pointer", "descriptor"],
-)
-def test_what_c_holds_as_a_number_moves(tmp_path, source):
-    build(tmp_path, f"#include <fcntl.h>\n#include <stdlib.h>\n#include <unistd.h>\n{source}")
+@pytest.mark.xfail(reason="nothing shows that such memory is the block's", strict=True)
+def test_memory_behind_a_disguised_pointer_moves(tmp_path):
+    source = "long u; void init(void) { u = ~(long)calloc(1, 8); } double go(int x) { return *(double *)~u += x; }"
+    build(tmp_path, f"#include <stdlib.h>\n{source}")
     moves.write_probe(tmp_path, CALLS, LOADS)
     assert_right_or_stopped(tmp_path)
 
@@ -45,7 +38,7 @@ def test_a_library_that_can_start_threads_has_each_blocks_own_vector(tmp_path):
     assert_right_or_stopped(tmp_path)
 
 
-@pytest.mark.xfail(reason="a rebuild cannot protect a file outside the worker's folder from compiled code", strict=True)
+@pytest.mark.xfail(reason="a rebuild cannot protect a file outside the worker's folder from a program", strict=True)
 def test_a_program_that_a_build_runs_does_not_empty_a_file_elsewhere(tmp_path):
     (folder := tmp_path / "job").mkdir()
     body = f"""

@@ -182,6 +182,35 @@ def test_memory_that_cannot_travel_counts_as_lost(tmp_path, source, named):
     assert (outcome := moves.moved(tmp_path)).startswith("lost: ") and named in outcome
 
 
+@pytest.mark.parametrize(
+    ("opens", "step"),
+    [
+        ('d = open("probe.py", O_RDONLY)', "read(d, &x, 1)"),
+        ('errno = 0, fopen("absent", "r"), d = errno, errno = 0, open("absent", 0), d += errno', "x = d"),
+        ("d = open(path, O_RDWR | O_CREAT | O_TRUNC, 0600)", 'write(d, "x", 1), x = ones(path)'),
+        ('f = fopen(path, "w")', "fputc('x', f), fflush(f), x = ones(path)"),
+    ],
+)
+def test_a_file_that_c_has_opened_in_the_build_keeps_its_contents_and_position(tmp_path, opens, step):
+    (folder := tmp_path / "job").mkdir()
+    heads = "".join(f"#include <{name}.h>\n" for name in ("errno", "fcntl", "stdio", "unistd"))
+    source = f"""
+        static int d; static FILE *f; static char path[400];
+        static int ones(char *name) {{
+            int count = 0, one;
+            FILE *file = fopen(name, "r");
+            while ((one = fgetc(file)) != EOF) count += one == 'x';
+            return fclose(file) + count;
+        }}
+        void init(int index) {{ sprintf(path, "{tmp_path}/%d", index); {opens}; }}
+        double go(int x) {{ {step}; return x; }}
+    """
+    build(folder, heads + source)
+    body = "def cache(self, block): library.init(block.index)\ndef see(self, block): return library.go(0)"
+    moves.write_probe(folder, body, LOADS + "library = load('./libk.so')")
+    assert moves.moved(folder) == moves.plainly(folder)
+
+
 @pytest.mark.parametrize("holder", ["self.field.u", "self.pointers[0]"])
 def test_an_address_within_an_array_does_not_travel_as_a_number(tmp_path, holder):
     body = f"""

@@ -16,7 +16,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     native      the static variables of the job's own compiled libraries; `library_loads` finds them, `elf` reads them
     allocations the C memory that those lead to; `heap` knows `malloc`, and `frees` keeps freed memory from misleading
     native_variables, patches  save and restore both; `c_copies` copies them for `ebbtide.run`
-    fortran     GNU Fortran's generators and units
+    fortran     GNU Fortran's generators and units; `c_files` has the files that C opens
     compiled_mpi  refuses the MPI calls of compiled code
     module_attributes, packages  what the job sets on a library's module, and the options that it sets in packages
     scipy_callbacks  the thread-local variables of SciPy's solvers

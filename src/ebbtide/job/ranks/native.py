@@ -24,7 +24,7 @@ from xxhash import xxh3_64_hexdigest
 
 from ebbtide.job.api import JobError
 from ebbtide.job.loading.user_code import is_users_file
-from ebbtide.job.ranks import c_settings, compiled_mpi, elf, fortran, frees, heap
+from ebbtide.job.ranks import c_files, c_settings, compiled_mpi, elf, fortran, frees, heap
 from ebbtide.job.ranks.allocations import Allocations, Root
 from ebbtide.job.ranks.context import Context, Region, memory_at, process
 from ebbtide.job.ranks.elf import Variable
@@ -237,6 +237,8 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
     compiled_mpi.add_library(path, base, imports)
     for name in imports.keys() & c_settings.ENVIRONMENT_CALLS.keys():
         heap.divert(base, imports[name], c_settings.ENVIRONMENT_CALLS[name])
+    if not any(map(_STARTS_THREADS.match, imports)) and not _RUNTIMES.match(os.path.basename(path)):
+        c_files.add_library(base, imports)
     if not is_module and not any(_STARTS_THREADS.match(name) or name.startswith("GOMP_") for name in imports):
         frees.add_library(base, imports)
     statics, later = _statics(path, base, file, is_module, memory)

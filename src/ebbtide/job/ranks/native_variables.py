@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job.api import JobError
-from ebbtide.job.ranks import allocations, fortran, frees, heap, native, patches, rewriting
+from ebbtide.job.ranks import allocations, c_files, fortran, frees, heap, native, patches, rewriting
 from ebbtide.job.ranks.allocations import Allocations, Root
 from ebbtide.job.ranks.context import Context
 from ebbtide.job.ranks.heap import Span, words_of
@@ -21,7 +21,7 @@ from ebbtide.job.ranks.native import Library, Load
 
 Saved = dict[str, Any]  # by a name for the log. A text says why something could not be saved
 
-_UNITS = "its Fortran units"
+_UNITS, _DESCRIPTORS = "its Fortran units", "the descriptors of its compiled code"
 _COMPILED = "<compiled>"  # begins the key of a library that the job has made, whose path says nothing
 _OLD_NAME = re.compile(r"(?:.* of (?P<library>.+) \(word (?P<word>\d+)\)|(?P<handle>.+?))(?P<words>(?:->\d+)*)")
 
@@ -41,6 +41,7 @@ class NativeVariables:
         self._built = Allocations(roots, arrays)
         self._units = fortran.units_of(context)
         self._units.note_built()
+        self._descriptors = c_files.Descriptors(context)
         frees.release(freed, set(self._built.starts))
 
     def _is_untouched(self, load: Load) -> bool:
@@ -90,6 +91,8 @@ class NativeVariables:
                 saved[key] = _save_statics(library, first, images[library])
         if units := self._units.save():
             saved[_UNITS] = units
+        if positions := self._descriptors.save():
+            saved[_DESCRIPTORS] = positions
         by_path = {library.name: library for library in keys}
 
         def value_of(root: Root) -> int | None:
@@ -123,8 +126,8 @@ class NativeVariables:
         for name, changes in saved.items():
             if isinstance(changes, str):
                 raise LostError(changes)
-            if name == _UNITS:
-                self._units.restore(changes, bool(self._inherits))
+            if name in (_UNITS, _DESCRIPTORS):
+                (self._units if name == _UNITS else self._descriptors).restore(changes, bool(self._inherits))
                 continue
             if not isinstance(changes, dict):
                 is_done = self._restore_old(name, changes)
