@@ -1,5 +1,7 @@
 """What the controller tells the allocator about a job that is between attempts, or between assignments."""
 
+import pytest
+
 from ebbtide.control.core.backoff import PROMPT_RETRIES
 from ebbtide.protocol.control import Broken
 from tests.control.world import SLOTS, World
@@ -24,3 +26,16 @@ def test_until_a_move_has_settled_the_allocator_is_told_which_workers_stay_if_it
     world.until(lambda: world.status(job).phase == "preparing")
     demand = world.core.jobs[job].demand(world.now)
     assert (sum(demand.members.values()), demand.fallback) == (2 * SLOTS, {machine: 2})
+
+
+@pytest.mark.parametrize(("pin", "starts_with"), [(SLOTS - 2, SLOTS - 2), (SLOTS, 1), (2 * SLOTS, 1)])
+def test_a_queued_job_starts_without_a_pin_that_does_not_fit_and_blocks_nobody(pin: int, starts_with: int) -> None:
+    world = World(max_machines=1)
+    older, job, younger = (world.submit(1) for _ in range(3))
+    world.scale(job, pin)
+    world.until(lambda: all(world.status(each).state == "running" for each in (older, job, younger)))
+    assert [len(note["workers"]) for note in world.noted("assignment") if note["job"] == job] == [starts_with]
+    if pin == SLOTS:
+        for other in (older, younger):
+            world.commands.cancel(world.now, world.key(), other)
+        world.until(lambda: world.status(job).workers == pin, within_s=60)

@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
 from ebbtide.scheduler.occupancy import ROUNDING
@@ -16,7 +17,10 @@ def admit(demands: Sequence[Demand], quota_slots: int) -> tuple[list[Demand], li
     waits = []
     promised = math.ceil(sum(d.reserved for d in admitted) - ROUNDING)
     ahead = 0
-    for demand in sorted((d for d in demands if d.stage is Stage.NEW), key=lambda d: d.submitted_at):
+    for asked in sorted((d for d in demands if d.stage is Stage.NEW), key=lambda d: d.submitted_at):
+        demand = asked
+        if 0 < asked.size_before_pin < asked.size and promised + asked.reserved > quota_slots:
+            demand = structs.replace(asked, size=asked.size_before_pin, reason="its pin does not fit the quota yet")
         need = math.ceil(demand.reserved)
         if need > quota_slots:
             reason = f"it needs {need} slots, and the whole quota has {quota_slots}"

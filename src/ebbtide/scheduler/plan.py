@@ -53,6 +53,7 @@ class Demand(Struct):
     arithmetic: Fingerprint = ""  # it may use only machines with this fingerprint; if empty, any that are alike
     unused_libraries: Sequence[str] = ()  # it has no workers, and may start on machines that differ only in these
     fallback: Slots = {}  # the workers that it keeps if the assignment in flight is declined; empty if none is
+    size_before_pin: int = 0  # if `size` has yet to be granted: what it starts with where that does not fit the quota
     kept_quota: float = 0.0  # the cores that stay reserved for it while it wants no workers
 
     @property

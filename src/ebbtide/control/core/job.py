@@ -282,6 +282,8 @@ class Job:
         )
         if self.sizing.resize_reason and not record.pinned:
             demand.reason = self.sizing.resize_reason
+        if pinned != record.granted_pin:
+            demand.size_before_pin = max(record.granted_pin or record.limits.workers, record.memory_floor)
         if tasks.in_flight:
             demand.fallback = tasks.fallback
         demand.suspects, demand.barred = self._suspects.rank(now)
