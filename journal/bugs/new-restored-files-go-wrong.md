@@ -15,6 +15,7 @@ Status: fixed
 | Removing a file that had stayed behind restarted the job. | It counted as reading. | It succeeds. |
 | A block with an open `.gz` was built twice, and the second build met the first's folder. | Compressors were taken to need their files at opening. | Only HDF5 and SQLite's log do. If that second build fails or replaces the file, the job goes back to setup. |
 | `--from` brought no files. | Only states were copied. | All are copied, except those that only a build wrote, which the new code and parameters decide. |
+| A checkpoint whose files were missing or damaged was restored without them. | They counted as left behind. | It is given up, like one with a damaged state. |
 | `os.setsid()` failed in a job. | Its worker led its process group. | A process that exits at once leads it. |
 
 **Cost.** `--from` copies the files. A job with an open SQLite transaction, or with one map for blocks on several workers, loses its elasticity.

@@ -169,3 +169,17 @@ def test_stores_through_a_map_are_copied_though_they_change_no_time(tmp_path, mo
     before = checksums()
     ctypes.memset(address, 2, 1)
     assert checksums() != before
+
+
+def test_a_checkpoint_is_not_restored_without_its_files(cluster, client, tmp_path):
+    job = client.submit(writers.Delegates, {"until": str(tmp_path / "until"), "helper": "shell"}, policy="fixed").id
+    try:
+        eventually(lambda: client.job(job).iteration > 2)
+        client.suspend(job)
+        eventually(lambda: client.job(job).state == "suspended", 100)
+        (written,) = cluster.directory.glob(f"checkpoints/jobs/{job}*/written")
+        written.rename(tmp_path / "lost")
+        client.resume(job)
+    finally:
+        (tmp_path / "until").touch()
+    assert client.wait(job, 100).state == "completed" and client.result(job) == 0

@@ -89,7 +89,7 @@ class StoreFiles:
 
 @dataclass(slots=True)
 class FetchFiles:
-    """Read files from a checkpoint. Answered by `on_files_fetched`."""
+    """Read files from a checkpoint. Answered by `on_files_fetched` or `on_damaged`."""
 
     files: list[StoredFile]
 

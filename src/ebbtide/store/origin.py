@@ -60,20 +60,22 @@ def copy_states(blobs: Blobs, ref: CheckpointRef, job: str, upload: str, stopped
 
 
 def _copy_file(reader: CheckpointReader, file: StoredFile, writer: ChunkWriter) -> int | None:
-    """Returns where it begins, or None if it is damaged."""
+    """Returns where it begins, or None if it is damaged and no block is using it."""
     offset = writer.written
     try:
         for span in file.spans:
             writer.write(reader.chunks.read(span))
     except DamagedError:
+        if file.in_use:
+            raise
         return None
     return offset
 
 
 def _as_copied(file: StoredFile, stream: Span, offset: int | None) -> StoredFile:
     """A damaged file keeps its spans, so that reading it names the loss. No task of the new job has the number -1."""
-    spans = file.spans
-    if offset is not None:
-        starts = accumulate((span.length for span in spans), initial=offset)
-        spans = [stream.part(start, span.length) for span, start in zip(spans, starts, strict=False)]
+    if offset is None:
+        return structs.replace(file, seat=-1, term=ORIGIN_TERM, blocks=[])
+    starts = accumulate((span.length for span in file.spans), initial=offset)
+    spans = [stream.part(start, span.length) for span, start in zip(file.spans, starts, strict=False)]
     return structs.replace(file, seat=-1, term=ORIGIN_TERM, spans=spans)

@@ -245,18 +245,16 @@ class Worker:
         else:
             self._restore_with_files()
 
-    def on_files_fetched(self, contents: list[memoryview | None]) -> None:
-        """Takes the contents of the files that `FetchFiles` named. A damaged one counts as left behind."""
-        order, carried = self._files_to_restore, []
+    def on_files_fetched(self, contents: list[memoryview]) -> None:
+        """Takes the contents of the files that `FetchFiles` named."""
+        order = self._files_to_restore
         assert order
         known = {block: order.behind.get(block, LeftBehind()) for block in self._mine}
-        behind = {block: LeftBehind([*one.own], order.unowned, one.vital) for block, one in known.items()}
-        for file, data in zip(order.files, contents, strict=True):
-            if data is None:
-                behind[file.blocks[0]].own.append(file.path)
-            else:
-                facts = file.mode, file.modified_ns, file.in_use, file.blocks
-                carried.append(CarriedFile(file.path, *facts, data, file.by_build))
+        behind = {block: LeftBehind(one.own, order.unowned, one.vital) for block, one in known.items()}
+        carried = [
+            CarriedFile(file.path, file.mode, file.modified_ns, file.in_use, file.blocks, data, file.by_build)
+            for file, data in zip(order.files, contents, strict=True)
+        ]
         self._restored_files = BlockFiles(carried, behind)
         self._restore_with_files()
 

@@ -26,7 +26,6 @@ from ebbtide.runtime.worker.open_files import Patches
 from ebbtide.store.blobs import Buffer, Objects
 from ebbtide.store.chunks import ChunkReader, ChunkWriter, Span, in_background
 from ebbtide.store.files import StoredFile
-from ebbtide.store.redundancy import DamagedError
 
 SEGMENT_BYTES = 4 << 20
 SPARE_DISK_BYTES = 64 << 20  # staging leaves the job this much, and as much again as it has taken
@@ -77,7 +76,6 @@ class FileCopy:
     """All of a worker's files, as they were at one boundary."""
 
     files: list[tuple[StoredFile, list[_Segment]]] = field(default_factory=list)
-    damaged: list[StoredFile] = field(default_factory=list)  # stay listed, so that fetching them names the loss
     # The CPU time that any later checkpoint will take too. Copying new bytes is left out: waiting would not lessen it.
     cpu_s: float = 0.0
     copy_s: float = 0.0  # all the time that copying took
@@ -90,11 +88,10 @@ class FileCopier:
         self._scratch = scratch
         self._segments: dict[str, _Segment] = {}  # by checksum
         self._unchanged: dict[str, tuple[Version, list[_Segment]]] = {}  # by path
-        self._damaged: list[StoredFile] = []
         self._lock = threading.Lock()
 
     def copy(self, sources: Iterable[Source]) -> FileCopy:
-        copy, staging, settled_ns = FileCopy(damaged=self._damaged), _Staging(self._scratch), time.time_ns()
+        copy, staging, settled_ns = FileCopy(), _Staging(self._scratch), time.time_ns()
         began, known = time.monotonic(), self._worth_keeping()
         unchanged, self._unchanged = self._unchanged, {}
         for source in sources:
@@ -128,21 +125,17 @@ class FileCopier:
             for segment in unstored:
                 segment.span, segment.source = writer.span.part(offset, segment.length), b""
                 offset += segment.length
-        files = [*copy.damaged]
+        files = []
         for entry, segments in copy.files:
             whole, spans = _joined(one.checksum for one in segments), [one.span for one in segments]
             files.append(structs.replace(entry, seat=task, term=attempt, checksum=whole, spans=spans))
-        return [structs.replace(file, seat=task) for file in files]
+        return files
 
-    def fetch(self, reader: ChunkReader, files: list[StoredFile]) -> list[memoryview | None]:
-        """The contents of each file, or None for one that is damaged beyond repair."""
+    def fetch(self, reader: ChunkReader, files: list[StoredFile]) -> list[memoryview]:
+        """The contents of each file. Raises `DamagedError`."""
 
-        def read(file: StoredFile) -> memoryview | None:
-            try:
-                parts = [reader.read(span) for span in file.spans]
-            except DamagedError:
-                self._damaged.append(structs.replace(file, blocks=[]))
-                return None
+        def read(file: StoredFile) -> memoryview:
+            parts = [reader.read(span) for span in file.spans]
             for span, part in zip(file.spans, parts, strict=True):
                 segment = _Segment(checksum([part]), span.length, span)
                 self._segments[segment.checksum] = segment
