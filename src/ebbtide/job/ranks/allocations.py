@@ -104,6 +104,8 @@ class Allocations:
     def _resolve(self, memory: Heap, holder: int, word: int, address: int) -> tuple[int, int] | None:
         """One address ends an allocation and is a word before the next, where an array that counts from 1 points."""
         found = memory.allocation(address)
+        if found and address == sum(found) and address % mmap.PAGESIZE == 0:  # another mapping may begin there
+            return found if any(found[0] <= one < address for one in self._near(holder, word)) else None
         if address % 16 == 8 and (not found or address == sum(found)):
             near = self._near(holder, word)
             if not (found and any(found[0] <= one < address for one in near)):
