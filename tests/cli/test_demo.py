@@ -1,14 +1,14 @@
 """The demo: its report, and that the default policy resizes its work. No time or bill is asserted."""
 
 import json
-import time
 
 import pytest
 
-from ebbtide.cli.demo.command import demo
-from ebbtide.cli.demo.run import PolicyRun, iterations_for, make_plan
+from ebbtide.cli.demo.run import make_plan
 from ebbtide.cluster.cluster import up
-from tests.conftest import run_command
+from ebbtide.protocol.api import ENDED
+from tests.cli.held_sweep import HeldSweep
+from tests.conftest import eventually, run_command
 
 
 def test_the_demo_checks_its_answers_and_says_that_time_is_shortened(tmp_path):
@@ -27,21 +27,21 @@ def test_the_cloud_holds_the_fixed_sizes_and_no_more_cores_than_were_given(cores
     assert sum(solver.workers for solver in plan.solvers) <= machines * cloud.slots_per_machine <= cores
 
 
-@pytest.mark.alone
-def test_the_default_policy_grows_and_shrinks_the_job_of_a_four_core_demo(tmp_path):
-    """The job is sized to this host by a pilot, as in the demo, and is followed only until it has done both."""
-    seconds = next(option.default for option in demo.params if option.name == "seconds")
-    pilot = make_plan(4, {})
-    with up(pilot.cluster(tmp_path / "cluster")) as cluster, cluster.client() as client:
-        timed = PolicyRun(cluster, client, pilot, "fixed")
-        while not timed.over:
-            time.sleep(0.25)
-            timed.poll()
-        policy_run = PolicyRun(cluster, client, make_plan(4, iterations_for(timed.finish(), seconds / 2)), "adaptive")
-        grew = shrank = False
-        while not (grew and shrank):
-            assert not policy_run.over, client.explain(policy_run.jobs[0].id).decisions
-            time.sleep(0.25)
-            policy_run.poll()
-            steps = [resize.to_workers - resize.from_workers for resize in client.resizes(policy_run.jobs[0].id)]
-            grew, shrank = any(step > 0 for step in steps), any(step < 0 for step in steps)
+@pytest.mark.parametrize("options", [{}, {"lend": 0}], ids=["its claim or its workers", "its workers"])
+def test_the_default_policy_grows_and_shrinks_the_job_of_a_four_core_demo(tmp_path, options):
+    """The lull lasts until the job has shrunk, and the swell until it has grown, however fast this host is."""
+    plan = make_plan(4, {})
+    (solver,) = plan.solvers
+    with up(plan.cluster(tmp_path / "cluster")) as cluster, cluster.client() as client:
+        params = solver.params | {"swell_file": str(tmp_path / "swell")}
+        job = client.submit(HeldSweep, params, workers=solver.workers, policy_options=options).id
+
+        def cores():
+            status = client.job(job)
+            assert status.state not in ENDED, client.explain(job).decisions
+            return status.claim or status.workers
+
+        fewer = eventually(lambda: (held := cores()) <= solver.workers / 2 and held, 120)
+        (tmp_path / "swell").touch()
+        eventually(lambda: cores() >= fewer + 1, 120)
+        client.cancel(job)
