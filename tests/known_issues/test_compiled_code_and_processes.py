@@ -109,3 +109,27 @@ def test_a_run_gives_each_block_its_own_callback_from_the_import(tmp_path):
     body = "def start(self, block): INDEX[0] = block.index\ndef see(self, _): return library.go(0)"
     moves.write_probe(tmp_path, body, LOADS + top)
     assert moves.by_run(tmp_path)[0] == moves.plainly(tmp_path)
+
+
+@pytest.mark.xfail(reason="the collector runs finalizers in whichever block is current", strict=True)
+def test_a_finalizer_of_a_live_blocks_garbage_acts_on_that_block(tmp_path):
+    build(tmp_path, "static double total; double go(int x) { return total += x; }")
+    top = """
+import gc
+library = load("./libk.so")
+class Cycle:
+    def __init__(self): self.itself = self
+    def __del__(self): library.go(1)
+"""
+    moves.write_probe(tmp_path, "def see(self, _): return gc.collect() * 0, library.go(0), Cycle() and 0", LOADS + top)
+    assert_right_or_stopped(tmp_path)
+
+
+@pytest.mark.xfail(reason="`ebbtide.run` does not copy a C stream", strict=True)
+def test_a_run_gives_each_block_its_own_c_stream_from_the_import(tmp_path):
+    source = 'FILE *f; void init(void) { f = fopen("probe.py", "r"); } double go(int x) { return fgetc(f); }'
+    build(tmp_path, f"#include <stdio.h>\n{source}")
+    moves.write_probe(
+        tmp_path, "def see(self, _): return library.go(0)", f"{LOADS}(library := load('./libk.so')).init()"
+    )
+    assert moves.by_run(tmp_path)[0] == moves.plainly(tmp_path)
