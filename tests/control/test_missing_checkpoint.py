@@ -51,3 +51,20 @@ def test_down_names_only_the_jobs_that_resume_all_will_continue(world):
     stopping, running = world.start(), world.start()
     world.commands.suspend(world.now, world.key(), stopping)
     assert world.commands.tear_down(world.now, world.key()) == [running]
+
+
+def test_readers_are_sent_to_it_first_though_its_job_has_gone_back_and_ended(world, monkeypatch):
+    monkeypatch.setattr("ebbtide.control.store_io.is_all_there", lambda blobs, ref: False)
+    job = world.start()
+    world.until(lambda: world.status(job).saved == 30)
+    world.coordinator(job).broken = Broken("it broke")
+    world.until(lambda: recovered(world, job, 2))
+    for term in 3, 4:
+        world.coordinator(job).broken = Broken("it is missing or cut short", damaged=True)
+        world.until(lambda term=term: recovered(world, job, term))
+    assert [ref.iteration for ref in world.core.jobs[job].restorable] == [30]
+    world.until(lambda: world.core.jobs[job].record.checkpoints)
+    world.commands.cancel(world.now, world.key(), job)
+    world.until(lambda: world.status(job).state == "cancelled")
+    newest, older, *_ = world.core.jobs[job].restorable
+    assert world.status(job).saved == newest.iteration == 30 > older.iteration

@@ -10,6 +10,7 @@ from msgspec import structs
 
 from ebbtide.base.work import finish
 from ebbtide.control.core import records, views
+from ebbtide.control.core.outages import PULSE_S
 from ebbtide.control.core.outbox import Adopt
 from ebbtide.control.shell import leader
 from ebbtide.control.shell.clock import ClusterClock
@@ -48,7 +49,7 @@ def test_an_outage_counts_towards_no_limit_and_no_bill(world, crashes_again):
         crash(world)
         world.take_over()
     world.until(lambda: world.status(job).term == 2 and world.status(job).state == "running", 60)
-    assert world.status(job).run_s == pytest.approx(before.run_s, abs=2)
+    assert world.status(job).run_s == pytest.approx(before.run_s + PULSE_S, abs=2)
     assert world.status(job).machine_minutes == pytest.approx(before.machine_minutes, abs=0.1)
     assert world.report().machine_minutes == math.ceil((20 + ABANDONED_S) / 60) + 1  # its lease, and the new machine
 
@@ -142,3 +143,15 @@ def test_a_broken_job_is_not_shown_as_running_while_the_store_is_away(world):
     world.run(20)
     status = world.status(job)
     assert (status.state, status.workers) == ("recovering", 0) and "waits for the checkpoint store" in status.reason
+
+
+def test_what_was_shown_between_two_pulses_is_not_taken_back(world):
+    job = world.start()
+    world.run(20)
+    before = world.status(job)
+    crash(world)
+    world.store[records.CLOCK] = records.encode(records.ClockRecord(world.now - PULSE_S + 0.1))
+    world.now += OUTAGE_S
+    world.take_over()
+    after = world.status(job)
+    assert before.run_s <= after.run_s < before.run_s + 1 and before.machine_minutes <= after.machine_minutes

@@ -133,3 +133,19 @@ def test_a_run_gives_each_block_its_own_c_stream_from_the_import(tmp_path):
         tmp_path, "def see(self, _): return library.go(0)", f"{LOADS}(library := load('./libk.so')).init()"
     )
     assert moves.by_run(tmp_path)[0] == moves.plainly(tmp_path)
+
+
+@pytest.mark.xfail(reason="writable memory from `mmap` counts as lost, even if it has not changed", strict=True)
+def test_a_job_moves_with_an_unchanging_table_that_its_build_has_mapped(tmp_path):
+    source = """
+        #include <sys/mman.h>
+        static char *table;
+        void init(void) {
+            table = mmap(0, 64, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+            table[1] = 7;
+        }
+        double go(int x) { return table[x]; }
+    """
+    build(tmp_path, source)
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)

@@ -1,8 +1,14 @@
 """Open bugs of the controller. The README's known issues describe them."""
 
+from contextlib import suppress
+
 import pytest
 
+from ebbtide.control.core.commands import Refusal
 from ebbtide.store.blobs import Space
+from tests.control.test_archive import archive, objects
+from tests.control.test_incarnations import remove, running
+from tests.control.test_lost_catalogue import lose_catalogue, take_away
 from tests.control.world import World
 
 MIB = 1 << 20
@@ -18,3 +24,29 @@ def test_a_burst_of_large_jobs_leaves_the_stores_reserve_to_the_jobs_that_run():
     world.core.machines.set_limits(2, None)
     world.run(30)
     assert world.status(second).state == "queued"
+
+
+@pytest.mark.xfail(reason="the catalogue knows only how many jobs are missing, and not which", strict=True)
+def test_the_submission_id_of_a_job_that_is_missing_from_the_store_makes_no_second_job():
+    world = World()
+    world.commands.cancel(world.now, world.key(), job := world.submit_uploaded("nightly"))
+    archive(world, job)
+    take_away(world, objects(world, job))
+    lose_catalogue(world)
+    world.until(lambda: world.core.archiver.warning)
+    with suppress(Refusal), world.restoring(job):
+        world.submit_uploaded("nightly")
+    assert job not in world.core.jobs
+
+
+@pytest.mark.xfail(reason="nothing looks at a job's folder again once it has been emptied", strict=True)
+def test_what_a_cut_off_job_stores_after_its_deletion_is_deleted_too():
+    world = World()
+    job = running(world, "nightly")
+    late = f"jobs/{world.core.jobs[job].full_id}/output/1"
+    remove(world, job)
+    world.run(30)  # its machine counts as gone, though the cloud has only promised to end it
+    world.blobs.put(late, [b"late"])
+    world.take_over()
+    world.run(300)
+    assert not objects(world, job)

@@ -7,16 +7,20 @@ import subprocess
 import threading
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 import ebbtide
+from ebbtide.agent import code
+from ebbtide.job import values
 from ebbtide.protocol.files import OTHER_BYTES
 from ebbtide.transport.authority import Authority
 from ebbtide.transport.bulk import BulkListener, BulkSender
 from ebbtide.transport.network import Network
 from tests.conftest import eventually
 from tests.runtime.test_stall_leaks import machines_kept_s
+from tests.sim.tasks import MemoryBlobs
 
 
 @pytest.mark.xfail(reason="with no controller, a silent step of over 110 s cannot be told from a hang", strict=True)
@@ -93,3 +97,19 @@ class ListsInAShell(ebbtide.Job):
 def test_a_child_program_finds_a_large_old_file_after_a_suspension(client, tmp_path):
     status = run_through_a_suspension(client, ListsInAShell, tmp_path / "until")
     assert client.result(status.id)
+
+
+@pytest.mark.xfail(reason="code that a marked store lacks for 3 s counts as lost", strict=True)
+def test_a_job_waits_for_code_that_is_missing_for_ten_seconds(tmp_path, monkeypatch):
+    data, pauses = b"code", []
+    blobs = MemoryBlobs()
+
+    def pause(seconds):
+        pauses.append(seconds)
+        if sum(pauses) >= 10:
+            blobs.put("code.zip", [data])
+
+    monkeypatch.setattr(code, "time", SimpleNamespace(sleep=pause))
+    blobs.retry = lambda call: call()
+    launch = SimpleNamespace(code_key="code.zip", code_checksum=values.checksum([data]))
+    assert code._download(blobs, launch, print) == data

@@ -29,6 +29,19 @@ def test_a_variable_that_a_function_changed_before_an_old_checkpoint_is_missed(t
     assert str(go_on(tmp_path, source, how="old")[0]).startswith(("4.0", "lost"))
 
 
+@pytest.mark.xfail(reason="nothing shows that no later step needs what the old checkpoint lacks", strict=True)
+@pytest.mark.parametrize("step", ["np.add(state['u'], 1, out=self.work)", "np.random.seed(block.iteration)"])
+def test_a_job_that_keeps_all_in_its_state_goes_on_from_an_old_checkpoint(tmp_path, step):
+    source = f"""
+    class Job(Base):
+        def __init__(self): self.work = np.zeros(3)
+        def step(self, block, state):
+            {step}
+            state["u"] += 3
+    """
+    assert go_on(tmp_path, source, how="old")[0] == 6
+
+
 @pytest.mark.xfail(reason="`fileno` returns a plain int", strict=True)
 def test_a_drawn_number_is_no_descriptor_in_code_that_asks_for_one(tmp_path):
     (tmp_path / "draws.py").write_text(f"{DRAWS}\ndef descriptor_of(file): return file.fileno()")

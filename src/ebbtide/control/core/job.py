@@ -176,8 +176,8 @@ class Job:
 
     @property
     def restorable(self) -> list[CheckpointRef]:
-        """The checkpoints that can be read, newest first."""
-        refs = self.record.set_aside, *reversed(self.record.checkpoints), self.submitted.origin
+        """The checkpoints that can be read, newest first. A missing one counts, so that readers find it or name it."""
+        refs = self.record.set_aside, self.record.missing, *reversed(self.record.checkpoints), self.submitted.origin
         return [ref for ref in refs if ref]
 
     @property

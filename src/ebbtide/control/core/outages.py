@@ -32,7 +32,7 @@ class Outages:
             self._answers_due = now + _MACHINES_ANSWER_S
             self._ledger.unheard_since(alive_at * self._speed)
             for job in self._active.values():
-                job.tasks.stop_meter(alive_at)
+                job.tasks.stop_meter(alive_at + PULSE_S)  # clients may have been shown its meter until then
         self._unheard = list(self._active.values())
         self.tick()
 
