@@ -8,8 +8,8 @@ Status: fixed
 **Cause.** A new leader metered every recorded task and machine up to its own present. Jobs were metered by the setting, and the bill by its
 records.
 
-**Fix.** A leader records its clock every 5 s while machines are billed. After a gap of 15 s or more, each meter stands at that time. It
-goes on when the job or machine is heard from or listed. Otherwise it moves only to the time of an adopted checkpoint, or to the end that
+**Fix.** A leader records its clock every 5 s while machines are billed. After a gap of 15 s or more, each meter stands at that time
+(a job's [5 s later](new-run-time-falls-after-an-outage.md)). It goes on when the job or machine is heard from or listed. Otherwise it moves only to the time of an adopted checkpoint, or to the end that
 the cloud states; a machine of which the cloud cannot say is given its lease of 90 s. The period of the bill is not closed meanwhile. Each
 period records its end, and jobs are metered by the recorded periods. A job's time against its stretch still includes outages, as the manual
 says.

@@ -1,6 +1,6 @@
 # A full disk left no controller
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model), and admitted in part.
 
@@ -15,3 +15,4 @@ empty database with a long tail is kept, and the copy overwrites it, so no other
 **Test.** The last two of `tests/store/test_full_disk.py`.
 
 **Left.** A second paused leader cannot be replaced while the disk stays full and the first still holds its file.
+`tests/known_issues/test_stores.py` shows it.

@@ -1,6 +1,6 @@
 # One `list` on an incomplete store lost every archived job
 
-Status: fixed
+Status: partly fixed
 
 **Found by** independent testers (models): with the checkpoints still being copied back, and with a web page at the S3 endpoint.
 
@@ -14,5 +14,6 @@ A 0.2.0 log that is away when its job is archived is kept, and read later.
 
 **Test.** `tests/control/test_lost_catalogue.py`, `test_stores_that_are_not_there_yet_are_waited_for`, `tests/store/test_marks.py`.
 
-**Left.** While jobs are missing, their submission ids count as unused. We first meant to keep the old root too, but the jobs' own
+**Left.** While jobs are missing, their submission ids count as unused (`tests/known_issues/test_controller.py`).
+We first meant to keep the old root too, but the jobs' own
 objects hold all that it does.

@@ -1,6 +1,6 @@
 # A passing outage was taken for damage
 
-Status: fixed
+Status: partly fixed
 
 **Found by** independent testers (models): with a folder that came and went, one that a write made anew, and a web server at one S3
 endpoint. Sound checkpoints were given up for good.
@@ -14,3 +14,4 @@ remembers it and looks for it every 2 s. If it comes back before the job has pas
 `test_a_job_whose_checkpoints_were_away_goes_on_from_them_when_they_are_back`.
 
 **Left.** A job fails if both copies of its code stay missing from a marked store for 3 s. It keeps its work, and can be resumed.
+`tests/known_issues/test_runtime.py` shows it.

@@ -23,6 +23,8 @@ by name. See [the design](../following-c-memory.md).
 **Still open.** A pointer that is disguised, or lies more than a word outside its allocation, is not followed.
 A freed pointer can still mislead in a compiled module or a threaded library, whose
 calls of `free` are not held back.
+A table in writable, anonymous memory from `mmap` counts as lost even if it never changes. One that is read-only does not.
+`tests/known_issues/test_compiled_code_and_processes.py` shows the disguised pointer and the table. The freed pointer has no test.
 
 **What failed.** The first version crashed or lost its jobs in a quarter of the drawn layouts. The words that `malloc` adds to an
 allocation held old pointers, and a false header led into a guard page.

@@ -1,6 +1,6 @@
 # One flipped bit in a record changed a job's parameters
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model), in one etcd member's file. A job of 200 iterations completed with 201.
 
@@ -21,3 +21,4 @@ source, which another tester showed with one bit. It is alike in every database,
 
 SQLite also takes a damaged frame of its log for the log's end. So the log is merged within a second of each commit, and only a
 crash and such damage within that second can still lose a commit.
+`tests/known_issues/test_stores.py` shows it.

@@ -10,7 +10,8 @@ Status: partly fixed
 assignments to variables in the source that the hooks lead to, and every later save looks for a variable that has changed. Either counts as
 a [lost variable](../replays.md). Memos and the cache are exempt, as 0.3.0 allowed them. A job that keeps all in its state resumes as before.
 
-**Cost.** A job that only reuses a work array on `self`, or seeds a global generator, starts again too.
+**Cost.** A job that only reuses a work array on `self`, or seeds a global generator, starts again too. It resumed under 0.4.0.
+`tests/known_issues/test_variables.py` shows it.
 
 **Test.** `test_a_checkpoint_without_variables_is_a_loss_only_for_a_job_that_changes_some` in `tests/ranks/test_inheriting.py`, and the last test of
 `tests/control/test_replays.py`.
