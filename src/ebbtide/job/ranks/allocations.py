@@ -161,7 +161,8 @@ class Allocations:
                 changed.append(number), olds.append(first), news.append(now + first[size:])  # type: ignore[func-returns-value]
         now_words, bounds = words_of(b"".join(news)), np.cumsum([0, *map(len, olds)]) // 8
         patch = patches.between(old_words := words_of(b"".join(olds)), now_words)
-        for place in patches.places_of(patch)[heap.addresses(patch[1])]:
+        places = patches.places_of(patch)
+        for place in places[heap.addresses(patch[1], np.searchsorted(places, bounds))]:
             if old_words[place] == now_words[place] >> 32 << 32:
                 continue  # a small number at the end of an allocation, before what an earlier owner left
             number = changed[np.searchsorted(bounds, place, "right") - 1]

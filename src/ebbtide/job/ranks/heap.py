@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from ebbtide.job.ranks.context import memory_at
 
@@ -18,7 +18,7 @@ Span = tuple[int, int]  # the first address, and the one after the last
 
 LEAST_HIGH, LEAST_LOW, END = 1 << 32, 1 << 24, 1 << 48  # Python's heap has low addresses on some systems
 _MOST_ASKED = 256  # beyond this many candidates, reading the list of mappings is quicker than asking about each
-_INDEX_PAIRS, _MOST_INDEX = 7, 1 << 24
+_MOST_INDEX, _SIMILAR_INDEX, _FEWEST_SIMILAR, _NEIGHBOUR_WORDS = 1 << 24, 1024, 4, 3
 _WALKS = 5
 _IS_MAPPED, _IN_THREADS_HEAP = 2, 4  # flags in the header of a chunk
 _CACHED_SIZES = [*range(24, 1040, 16)] * 7  # of the freed chunks that glibc keeps for each thread
@@ -31,6 +31,7 @@ libc.mprotect.argtypes = ctypes.c_size_t, ctypes.c_size_t, ctypes.c_int
 libc.dlopen.restype = ctypes.c_size_t
 libc.mincore.argtypes = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_char_p
 IS_LOW = libc.sbrk(0) < LEAST_HIGH
+_BELOW_ALL_MEMORY = (libc._handle if IS_LOW else min(libc._handle, libc.sbrk(0))) // 2  # that has high addresses
 _memory = memory_at(8, END)
 _diverted_to: list[Any] = []
 _words = _memory.cast("Q")
@@ -76,26 +77,41 @@ def is_pointer(value: int) -> bool:
     return is_address(value) if value >= LEAST_HIGH else size_at(value) is not None
 
 
-def candidates(words: Words) -> NDArray[np.intp]:
-    """The places of the words that have the size of an address, less pairs of 32-bit indices among more."""
+def candidates(words: Words, starts: ArrayLike = ()) -> NDArray[np.intp]:
+    """The places of the words that may be addresses. `starts` has those where variables or allocations begin."""
     low = (words >= LEAST_LOW) & (words < libc.sbrk(0)) if IS_LOW else False
     places = np.flatnonzero((words >= LEAST_HIGH) & (words < END) | low)
-    if len(words) < _INDEX_PAIRS:
-        return places
-    # Pointers that lie together have one upper half, and seldom a small lower one.
-    firsts = np.clip(places - _INDEX_PAIRS // 2, 0, len(words) - _INDEX_PAIRS)
-    are_indices, differ = np.ones(len(places), bool), np.zeros(len(places), bool)
-    for step in range(_INDEX_PAIRS):
-        near = words[firsts + step]
-        are_indices &= (near % LEAST_HIGH < _MOST_INDEX) | (near % LEAST_HIGH == LEAST_HIGH - 1)
-        differ |= (near >= LEAST_HIGH) & (near // LEAST_HIGH != words[places] // LEAST_HIGH)
-        differ |= (near % 2 == 1) & (near >= LEAST_HIGH)
-    return places[~(are_indices & differ)]
+    pairs = np.flatnonzero((words[places] >= LEAST_HIGH) & (words[places] % LEAST_HIGH < _MOST_INDEX))
+    return np.delete(places, pairs[_are_indices(words, places[pairs], starts)]) if len(pairs) else places
 
 
-def addresses(words: Words) -> list[int]:
-    """The places of the words that point into this process's memory."""
-    places = candidates(words)
+def _are_indices(words: Words, pairs: NDArray[np.intp], starts: ArrayLike) -> NDArray[np.bool_]:
+    """Which of the words at these places, which have two small halves, are pairs of 32-bit indices.
+
+    One address in 256 has such halves. An index equals the upper half of an address only by chance, so its array has
+    other numbers of about that size, whereas addresses have few different upper halves.
+    """
+    values = words[pairs]
+    uppers = (values // LEAST_HIGH).astype(np.int64)
+    keys = np.searchsorted(np.asarray(starts), pairs, "right") * LEAST_HIGH + uppers
+    distinct, which = np.unique(keys, return_inverse=True)
+    similar = np.searchsorted(distinct, distinct + _SIMILAR_INDEX) - np.searchsorted(
+        distinct, distinct - _SIMILAR_INDEX
+    )
+    has_neighbour = np.zeros(len(pairs), bool)
+    is_next = (np.diff(pairs) <= _NEIGHBOUR_WORDS) & (np.diff(keys) != 0)
+    has_neighbour[1:] |= is_next
+    has_neighbour[:-1] |= is_next
+    are_indices: NDArray[np.bool_] = (similar[which] >= _FEWEST_SIMILAR) & has_neighbour
+    # A pointer may lie right beside an array of indices. Most of those lead to the start of an allocation in the heap.
+    for at in np.flatnonzero(are_indices & (abs(uppers - libc.sbrk(0) // LEAST_HIGH) <= 1) & (values % 16 == 0)):
+        are_indices[at] = size_at(int(values[at])) is None
+    return are_indices | (values < _BELOW_ALL_MEMORY)
+
+
+def addresses(words: Words, starts: ArrayLike = ()) -> list[int]:
+    """The places of the words that point into this process's memory. `starts` is as for `candidates`."""
+    places = candidates(words, starts)
     if len(places) > _MOST_ASKED:
         bounds = np.array([bound for low, high, _, _ in _mappings() for bound in (low, high)], np.uint64)
         places = places[np.searchsorted(bounds, words[places], "right") % 2 == 1]

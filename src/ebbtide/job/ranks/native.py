@@ -89,10 +89,14 @@ class Library(Region):
     def variable_at(self, byte: int) -> Variable:
         return self.variables[max(bisect_right(self.variables, (byte + 1,)) - 1, 0)]
 
+    def first_words(self) -> list[int]:
+        """The place in the image of each variable's first word."""
+        return [one.offset // 8 for one in self.variables]
+
     def roots(self, image: bytes, key: str) -> dict[Root, int]:
         """The words that may be pointers, by their bytes in the image. `key` stands for the library."""
         roots: dict[Root, int] = {}
-        for byte in (8 * heap.candidates(words_of(image))).tolist():
+        for byte in (8 * heap.candidates(words_of(image), self.first_words())).tolist():
             offset, _, name = self.variable_at(byte)
             roots.setdefault((key, name, byte - offset), byte)
         return roots

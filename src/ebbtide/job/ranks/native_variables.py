@@ -198,7 +198,7 @@ def _patched(name: str, patch: patches.Patch, image: bytes) -> bytes:
 def _save_statics(library: Library, first: bytes, now: bytes) -> Saved | str:
     patch = patches.between(words_of(first), words_of(now))
     places = 8 * patches.places_of(patch)
-    for at in heap.addresses(patch[1]):
+    for at in heap.addresses(patch[1], np.searchsorted(places // 8, library.first_words())):
         return patches.holds_address(allocations.describe((library.name, library.variable_at(places[at]).name, 0)))
     starts, sizes = np.array([one[:2] for one in library.variables]).T
     touched = np.searchsorted(places, starts + sizes) > np.searchsorted(places, starts & -8)
