@@ -19,6 +19,7 @@ import tarfile
 import tempfile
 import threading
 import weakref
+import zipfile
 from collections.abc import Container, Iterator, MutableMapping, MutableSequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -363,4 +364,9 @@ def close(resource: Any) -> None:
         elif isinstance(resource, Executor):
             resource.shutdown(wait=False)
         elif isinstance(resource, Pool) or isinstance(_file_in(resource), io.IOBase):
+            if type(resource) in (io.BufferedRandom, io.BufferedWriter):
+                for archive in writers.streams_over([resource.fileno()]):
+                    if isinstance(archive, zipfile.ZipFile):
+                        with suppress(ValueError):  # a member of it is being written
+                            archive.close()
             resource.close()

@@ -183,7 +183,7 @@ class Rewrites:
     def _set_aside(self, real: str) -> None:
         if real not in self.set_aside:
             self.set_aside.add(real)
-            writers.flush(_descriptors_of(real))
+            writers.flush(writers.descriptors_of(real))
             self._at_end.callback(_put_back, real, self._copy(real), os.stat(real))
 
     def leave_out(self, path: str, name: str, create: Callable[[Any], object]) -> None:
@@ -203,13 +203,9 @@ class Rewrites:
         return copy
 
 
-def _descriptors_of(path: str) -> list[int]:
-    return [one for one, name in writers.open_descriptors(os.path.dirname(path)).items() if name == path]
-
-
 def _put_back(path: str, copy: str, status: os.stat_result) -> None:
     """In place, since the build may have left the file open."""
-    writers.flush(descriptors := _descriptors_of(path))
+    writers.flush(descriptors := writers.descriptors_of(path))
     with _real_open(copy, "rb") as source, _real_open(_real_os_open(path, os.O_WRONLY | os.O_CREAT), "wb") as file:
         shutil.copyfileobj(source, file)
         file.truncate()

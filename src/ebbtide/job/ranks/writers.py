@@ -24,7 +24,6 @@ from typing import Any
 from ebbtide.job.ranks import background
 
 COMPRESSORS = (gzip.GzipFile, bz2.BZ2File, lzma.LZMAFile)
-_ARCHIVES = (zipfile.ZipFile, tarfile.TarFile)
 # Outer layers go first. Any other class counts as 1, since it may be a compressor between text and a buffer.
 _FLUSH_ORDER: dict[type, int] = {io.TextIOWrapper: 0, io.BufferedWriter: 2, io.BufferedRandom: 2, io.FileIO: 3}
 _GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"
@@ -51,21 +50,25 @@ def open_descriptors(folder: str | os.PathLike[str]) -> dict[int, str]:
     return found
 
 
+def descriptors_of(path: str) -> list[int]:
+    return [one for one, name in open_descriptors(os.path.dirname(path)).items() if name == path]
+
+
 def flush(descriptors: Collection[int], close: bool = False) -> None:
     """Writes out what Python, h5py, C and GNU Fortran hold in buffers for these descriptors."""
     if not descriptors:
         return
     if close:
         _found.clear()
-        for archive in _instances(_ARCHIVES):
-            if _descriptor_of(archive.fp if isinstance(archive, zipfile.ZipFile) else archive.fileobj) in descriptors:
-                with suppress(Exception):  # a member of it is still being written
+        for archive in instances(tarfile.TarFile):
+            if _descriptor_of(archive.fileobj) in descriptors:
+                with suppress(Exception):
                     archive.close()
-    for stream in sorted(_streams(descriptors), key=lambda one: _FLUSH_ORDER.get(type(one), 1)):
+    for stream in sorted(streams_over(descriptors), key=lambda one: _FLUSH_ORDER.get(type(one), 1)):
         with suppress(Exception):  # it is closed, or is of a class of the job's own
             stream.close() if close else flush_stream(stream)
     if h5py := sys.modules.get("h5py"):
-        for file in h5py.h5f.get_obj_ids(types=h5py.h5f.OBJ_FILE):
+        for file in [*h5py.h5f.get_obj_ids(types=h5py.h5f.OBJ_FILE), *hdf5_files(descriptors)]:
             if file.valid:
                 h5py.File(file).close() if close else h5py.h5f.flush(file)
     for library in set(re.findall(rb"(/.*/libgfortran[^/ \n]*)\n", Path("/proc/self/maps").read_bytes())):
@@ -73,7 +76,7 @@ def flush(descriptors: Collection[int], close: bool = False) -> None:
     _libc.fflush(None)
 
 
-def _instances(bases: Any) -> list[Any]:
+def instances(bases: Any) -> list[Any]:
     objects = gc.get_objects()
     kinds = {kind for kind in set(map(type, objects)) if issubclass(kind, bases)}
     return [one for one in objects if type(one) in kinds]
@@ -81,18 +84,19 @@ def _instances(bases: Any) -> list[Any]:
 
 def _descriptor_of(stream: Any) -> int | None:
     with suppress(Exception):  # it is closed, has no descriptor, or is of a class of the job's own
-        return int(stream.fileno())
+        file: Any = stream.fp if isinstance(stream, zipfile.ZipFile) else stream
+        return int(file.fileno())
     return None
 
 
-def _streams(descriptors: Collection[int]) -> list[Any]:
+def streams_over(descriptors: Collection[int]) -> list[Any]:
     """Searching all objects takes milliseconds, so it is repeated only when other files are open than last time."""
     keys = []
     for descriptor in descriptors:
         with suppress(OSError):
             keys.append((descriptor, os.fstat(descriptor).st_ino))
     if not all(key in _found and all(_descriptor_of(one()) == key[0] for one in _found[key]) for key in keys):
-        streams = [(_descriptor_of(one), one) for one in _instances(io.IOBase)]
+        streams = [(_descriptor_of(one), one) for one in instances((io.IOBase, zipfile.ZipFile))]
         for key in [key for key in _found if key[0] in descriptors]:
             del _found[key]
         for key in keys:
@@ -102,22 +106,45 @@ def _streams(descriptors: Collection[int]) -> list[Any]:
 
 def has_stream(descriptor: int) -> bool:
     """Whether one of Python's file objects writes to it."""
-    return bool(_streams([descriptor]))
+    return bool(streams_over([descriptor]))
+
+
+def hdf5_files(descriptors: Collection[int]) -> list[Any]:
+    """h5py's identifier of each opening of these files, even of one that only a dataset or a group keeps open."""
+    found = {}
+    if h5py := sys.modules.get("h5py"):
+        for one in h5py.h5f.get_obj_ids(types=h5py.h5f.OBJ_FILE | h5py.h5f.OBJ_GROUP | h5py.h5f.OBJ_DATASET):
+            with suppress(Exception):  # its driver has no descriptor
+                if (file := h5py.h5i.get_file_id(one)).get_vfd_handle() in descriptors:
+                    found[file.id] = file
+    return list(found.values())
 
 
 def flushes_whole(descriptor: int) -> bool:
     """Whether the writer keeps state of its own about the file, and yet `flush` leaves all the data readable."""
-    if h5py := sys.modules.get("h5py"):
-        for file in h5py.h5f.get_obj_ids(types=h5py.h5f.OBJ_FILE):
-            with suppress(Exception):  # its driver has no descriptor
-                if file.get_vfd_handle() == descriptor:
-                    return True
-    streams = _streams([descriptor])
-    return any(isinstance(one, COMPRESSORS) and not str(underlying(one).name).endswith(".lzma") for one in streams)
+    return bool(hdf5_files([descriptor])) or any(
+        _is_between_members(one) or (isinstance(one, COMPRESSORS) and not str(underlying(one).name).endswith(".lzma"))
+        for one in streams_over([descriptor])
+    )
+
+
+def _is_between_members(archive: Any) -> bool:
+    return isinstance(archive, zipfile.ZipFile) and vars(archive)["_seekable"] and not vars(archive)["_writing"]
+
+
+def _write_directory(archive: Any) -> None:
+    """The next member is written over it."""
+    if _is_between_members(archive) and archive._didModify:
+        archive.fp.seek(archive.start_dir)
+        archive._write_end_record()
+        archive.fp.seek(archive.start_dir)
 
 
 def flush_stream(stream: Any) -> None:
     """A compressed file is left whole: its member is ended, and the next write begins another, which readers join."""
+    if isinstance(stream, zipfile.ZipFile):
+        _write_directory(stream)
+        return
     inner = getattr(stream, "buffer", stream)
     stream.flush()
     if not isinstance(inner, COMPRESSORS) or not inner.writable():

@@ -1,0 +1,99 @@
+"""Gives other contents to a file that a library holds open, and has the library notice.
+
+A block's files are put in place after its build, which may have opened them. HDF5, SQLite and `zipfile` keep what they
+know of a file in memory, and would write that over the new contents.
+"""
+
+import os
+import sqlite3
+import sys
+import tempfile
+import zipfile
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
+from typing import Any
+
+from ebbtide.job.ranks import writers
+
+_SQLITE = b"SQLite format 3"
+
+
+def put(path: str, write: Callable[[str], None]) -> None:
+    """`write` puts the contents in the file that it is given, in place."""
+    if not os.path.isfile(path) or not (descriptors := writers.descriptors_of(path)):
+        write(path)
+        return
+    if path.endswith(("-wal", "-shm")) and os.path.exists(path[:-4]):  # SQLite's log, which was folded in
+        return
+    writers.flush(descriptors)
+    if not _put_in_database(path, write):
+        with _hdf5_closed(path, descriptors):
+            write(path)
+    for archive in writers.streams_over(descriptors):
+        if isinstance(archive, zipfile.ZipFile) and zipfile.is_zipfile(path):
+            archive.filelist.clear()
+            archive.NameToInfo.clear()
+            archive.fp.seek(0, os.SEEK_END)  # type: ignore[union-attr]  # which drops what it has buffered
+            archive._RealGetContents()  # type: ignore[attr-defined]
+
+
+def _is_database(path: str) -> bool:
+    with open(path, "rb") as file:
+        return file.read(len(_SQLITE)) == _SQLITE
+
+
+def _put_in_database(path: str, write: Callable[[str], None]) -> bool:
+    """The contents are copied in a transaction, which other connections see as they see any."""
+    if not _is_database(path):
+        return False
+    with tempfile.TemporaryDirectory() as folder:
+        write(copy := f"{folder}/database")
+        if not _is_database(copy):
+            return False
+        for connection in writers.instances(sqlite3.Connection):
+            with suppress(sqlite3.Error):  # it is closed, or is another thread's
+                if connection.in_transaction and connection.execute("pragma database_list").fetchone()[2] == path:
+                    connection.commit()
+        with closing(sqlite3.connect(copy)) as source, closing(sqlite3.connect(path, timeout=0)) as target:
+            source.backup(target, progress=_refuse_to_wait)
+    return True
+
+
+def _refuse_to_wait(status: int, *_: int) -> None:
+    if status in (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED):
+        raise sqlite3.OperationalError("the database is locked")
+
+
+@contextmanager
+def _hdf5_closed(path: str, descriptors: list[int]) -> Iterator[None]:
+    """Afterwards each of h5py's objects stands for the one of its name in the file, or stays closed if none has it."""
+    if not (files := writers.hdf5_files(descriptors)):
+        yield
+        return
+    h5py = sys.modules["h5py"]
+    h5f, number = h5py.h5f, files[0].fileno
+    access, has_readers = files[0].get_access_plist(), files[0].get_intent() & h5f.ACC_SWMR_WRITE
+    held = [
+        (one, *_place_of(h5py, one._id))
+        for one in writers.instances(h5py._hl.base.CommonStateObject)
+        if getattr(one, "_id", None) and one._id.fileno == number
+    ]
+    for file in files:
+        h5py.File(file).close()
+    yield
+    reopened = {key: h5f.open(os.fsencode(path), h5f.ACC_RDWR, access) for key in {one[1] for one in held}}
+    for one, key, name, options in held:
+        with suppress(KeyError, TypeError):  # the object has been removed, or never had a name
+            if isinstance(one._id, h5f.FileID):
+                one._id = reopened[key]
+            else:
+                one._id = h5py.h5d.open(reopened[key], name, options) if options else h5py.h5o.open(reopened[key], name)
+            getattr(one, "_cache_props", {}).clear()
+    if has_readers and reopened:
+        next(iter(reopened.values())).start_swmr_write()
+
+
+def _place_of(h5py: Any, identifier: Any) -> tuple[int, bytes | None, Any]:
+    """Which opening of the file the object belongs to, its name there, and a dataset's settings of access."""
+    options = identifier.get_access_plist() if isinstance(identifier, h5py.h5d.DatasetID) else None
+    return h5py.h5i.get_file_id(identifier).id, h5py.h5i.get_name(identifier), options
