@@ -23,7 +23,9 @@ from ebbtide.agent.logs import TASK_BYTES
 from ebbtide.job import values
 from ebbtide.protocol.agent_settings import ENLISTED_FILE, PREEMPTED_FILE
 from ebbtide.protocol.control import Orders
+from ebbtide.runtime.mesh import AGENT, BUSY_AGENT
 from ebbtide.store.blobs import open_blobs
+from ebbtide.transport import link, sockets
 from ebbtide.transport.network import Network
 
 
@@ -331,3 +333,31 @@ async def test_a_job_may_start_a_session(rig):
     await rig.start()
     rig.order(1)
     assert await rig.ended(1) == "exited"
+
+
+async def test_a_coordinator_is_told_whether_a_worker_that_is_long_in_a_hook_computes_even_in_a_child(rig):
+    await rig.start()
+    labels, servers = {"busy": [], "asleep": []}, []
+    for job, program in ("busy", "while True: pass"), ("asleep", "import time; time.sleep(600)"):
+        listener, identity = sockets.listen("127.0.0.1"), rig.authority.issue(f"job-{job}")
+        act = f"""
+            from ebbtide.job.process.position import tracker
+            child = subprocess.Popen([sys.executable, "-c", "print(flush=True)\\n{program}"], stdout=subprocess.PIPE)
+            child.stdout.readline()
+            context.coordinated_by({sockets.address_of(listener)!r}, 0)
+            tracker.enter("step", 0, 0)
+            child.wait()
+        """
+        rig.add_job(job, act)
+
+        def on_link(one, job=job):
+            labels[job].append(one.label)
+            one.close()
+
+        options = {"target": "1/0", "secret_for": rig.authority.secret_for, "large_records": True}
+        servers.append(link.Server(listener, identity, Network(), on_link=on_link, **options))
+    rig.order(("busy", 1), ("asleep", 2))
+    await rig.until(lambda: f"1/{BUSY_AGENT}" in labels["busy"] and len(labels["asleep"]) >= 2, 90)
+    for server in servers:
+        server.close()
+    assert set(labels["asleep"]) == {f"1/{AGENT}"}

@@ -1,6 +1,7 @@
 """Known issues of the reaper, the watchdog and `down`."""
 
 import asyncio
+import math
 from types import SimpleNamespace
 
 import pytest
@@ -10,6 +11,7 @@ from ebbtide.cloud.reaper import BootTimer, FreezeTimer
 from ebbtide.cluster import shutdown
 from tests.cloud.test_ec2 import BOOTSTRAP, ec2, opened  # noqa: F401
 from tests.cloud.test_reaper import DEFAULTS, first_overdue, shown
+from tests.runtime.test_stall_leaks import after_a_silent_step
 
 
 @pytest.mark.xfail(reason="until the longest boot has passed, a dead machine looks like a slow one", strict=True)
@@ -39,3 +41,13 @@ def test_down_with_no_controller_ends_or_names_a_machine_that_ec2_lists_late(ec2
     ec2.errors["DescribeInstances"] += ["lagging"] * 100
     cluster = SimpleNamespace(name="ours", provider=ec2.spec(), config=SimpleNamespace(speed=100))
     assert shutdown.sweep_machines(cluster) != ([], [])
+
+
+@pytest.mark.xfail(reason="a first long step cannot be told from an endless loop", strict=True)
+def test_a_job_whose_steps_grow_from_5_s_to_200_s_keeps_its_machines_with_no_controller():
+    assert after_a_silent_step(5, computes_for_s=5 + 200) > 200
+
+
+@pytest.mark.xfail(reason="an endless loop cannot be told from one more long step", strict=True)
+def test_a_job_with_long_steps_that_loops_for_ever_loses_its_machines_within_two_minutes():
+    assert after_a_silent_step(100, computes_for_s=math.inf) < 120

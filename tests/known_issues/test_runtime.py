@@ -19,13 +19,7 @@ from ebbtide.transport.authority import Authority
 from ebbtide.transport.bulk import BulkListener, BulkSender
 from ebbtide.transport.network import Network
 from tests.conftest import eventually
-from tests.runtime.test_stall_leaks import machines_kept_s
 from tests.sim.tasks import MemoryBlobs
-
-
-@pytest.mark.xfail(reason="with no controller, a silent step of over 110 s cannot be told from a hang", strict=True)
-def test_a_job_with_silent_steps_of_200_s_keeps_its_machines_with_no_controller():
-    assert machines_kept_s({now: now == 200 for now in range(1, 201)}, iteration_s=200) > 200
 
 
 def run_through_a_suspension(client, job_class, until):

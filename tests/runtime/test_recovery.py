@@ -123,8 +123,8 @@ def test_a_job_that_stalls_outside_its_iterations_does_not_keep_its_machines_on(
     stage.finish_right()
 
 
-@pytest.mark.parametrize(("iteration_s", "off_after_s"), [(1, 110), (15, 110), (36, 110), (100, 110)])
-def test_a_stalled_job_keeps_its_machines_for_110_s_however_long_its_iterations(iteration_s, off_after_s):
+@pytest.mark.parametrize(("iteration_s", "off_after_s"), [(1, 110), (15, 110), (36, 110), (100, 300)])
+def test_a_stalled_job_keeps_its_machines_for_110_s_or_three_iterations(iteration_s, off_after_s):
     watchdog, now = Watchdog(0.0, 600.0), 0
     while not watchdog.overdue(iteration_s):
         watchdog.tick(now := now + 1, None, iteration_s)

@@ -25,7 +25,7 @@ MAX_TRIES = 3  # one death may be bad luck, but three in a row are a fault of th
 REMEMBERED_TASKS = 4096  # that have run and been dismissed, in case a late order names one again
 GATHER_S = 0.05  # ports are reported together, since each report makes the controller restate the job's whole directive
 SUSPECT_SHARE = 0.1  # of `stall_s`: a task that has spent this long on one hook leaves its stack in the log
-ASK_EVERY_S = 5.0  # while the lease runs low
+ASK_EVERY_S = 5.0  # while the lease runs low, or a worker has been in one hook for this long
 FETCH_SILENT_S = 300.0  # a template that has ended no call to the store for this long is not waiting for the store
 FROZEN_AFTER_S = 3 * HEARTBEAT_S  # a longer gap between ticks means that the agent itself was not running
 
@@ -97,6 +97,7 @@ class AskCoordinator:
     address: str
     term: int
     task: int
+    pids: tuple[int, ...]  # of its workers that have long been in a hook: the question says whether any computes
 
 
 @dataclass(frozen=True)
@@ -335,7 +336,7 @@ class TaskManager:
         self._ticked_at, self._suspended_s = now, suspended_s
         if now >= self._lease.ends_at:
             return [PowerOff("no controller has been heard and no live job served")]
-        self._ask_coordinators(now)
+        self._ask_coordinators(now, positions)
         for process in self._processes.values():
             if isinstance(process.owner, _Job):
                 process.awaits_store = now - process.store_called_at < FETCH_SILENT_S
@@ -363,14 +364,19 @@ class TaskManager:
         for task in self._tasks.values():
             task.ended = task.ended or Ending(why, "machine")
 
-    def _ask_coordinators(self, now: float) -> None:
-        if not self._lease.runs_low(now) or now - self._asked_at < ASK_EVERY_S:
+    def _ask_coordinators(self, now: float, positions: Container[int]) -> None:
+        if now - self._asked_at < ASK_EVERY_S:
             return
-        self._asked_at = now
-        running = (task for task in self._tasks.values() if task.process and task.ordered)
-        for job, term, place in {(task.order.job, task.order.term, task.coordinator): None for task in running}:
-            if place:
-                self._actions.append(AskCoordinator(self._jobs[job].launch, place[0], term, place[1]))
+        long_in_hook: dict[tuple[str, int, tuple[str, int]], list[int]] = {}
+        for task in self._tasks.values():
+            if (process := task.process) and task.ordered and task.coordinator:
+                pids = long_in_hook.setdefault((task.order.job, task.order.term, task.coordinator), [])
+                if process.number in positions and process.hook_s >= ASK_EVERY_S:
+                    pids.append(process.pid)
+        for (job, term, (address, number)), pids in long_in_hook.items():
+            if pids or self._lease.runs_low(now):
+                self._asked_at = now
+                self._actions.append(AskCoordinator(self._jobs[job].launch, address, term, number, tuple(pids)))
 
     def _template_failed(self, job: _Job, why: str) -> None:
         """Tasks that would wait for ever are ended, so that their job can go on elsewhere."""

@@ -19,12 +19,12 @@ from ebbtide.agent.children import Base, Children, remove_in_background, room_fo
 from ebbtide.agent.logs import Logs
 from ebbtide.arithmetic import probes
 from ebbtide.base.history import History
-from ebbtide.base.linux import file_limit
+from ebbtide.base.linux import file_limit, tree_cpu_s
 from ebbtide.job.process import crashes
 from ebbtide.protocol.agent_settings import ENLISTED_FILE, LEASE_FILE, LEASE_FORMAT, PREEMPTED_FILE, Settings
 from ebbtide.protocol.control import HEARTBEAT_S, MachineReport, Orders
 from ebbtide.runtime.core_table import Cores, CoreTable
-from ebbtide.runtime.mesh import AGENT, target_name
+from ebbtide.runtime.mesh import AGENT, BUSY_AGENT, target_name
 from ebbtide.store import disk
 from ebbtide.store.blobs import S3Spec
 from ebbtide.transport import sockets
@@ -32,6 +32,7 @@ from ebbtide.transport.link import DialledLink
 from ebbtide.transport.uplink import Uplink
 
 REPORT_GAP_S = 0.003  # a first change is reported at once, and the rest of its burst together
+COMPUTES_S = 0.1  # of processor time between two questions. A loop that sleeps and polls takes less
 
 log = logging.getLogger(__name__)
 _orders_decoder = msgspec.msgpack.Decoder(Orders)
@@ -71,6 +72,7 @@ class Agent:
         self._cores = Cores.create(settings.slots, settings.cpus)
         self._core_table = CoreTable(self._cores, self._history)
         self._children = Children(self, first_base)
+        self._cpu_s: dict[int, float] = {}  # by pid, as of the last question
         self._logs = Logs()
         self._log_owners: dict[int, tuple[str, int]] = {}  # by process, the job and task in whose log its output goes
         # By job; one that returns gets a new folder, as the old may still be being removed.
@@ -135,6 +137,7 @@ class Agent:
             self.on_output(number, f"ebbtide: this worker ended, {ending.why}{ending.place}\n".encode())
         if number in self._log_owners:
             self._logs.end(*self._log_owners.pop(number))
+        self._cpu_s.pop(self._machine.pid(number), None)
         self._core_table.remove(self._machine.pid(number))
         self._act(self._machine.gone(number, ending, time.monotonic()))
 
@@ -240,13 +243,16 @@ class Agent:
     def _ask(self, question: machine.AskCoordinator) -> None:
         """The answer counts from the asking, so one that a cut link has held up renews the lease no further."""
         asked_at, identity = time.monotonic(), question.launch.identity
+        used_s = {pid: tree_cpu_s(pid) for pid in question.pids}
+        computes = any(cpu_s - self._cpu_s.get(pid, cpu_s) >= COMPUTES_S for pid, cpu_s in used_s.items())
+        self._cpu_s |= used_s
         link = DialledLink(
             question.address,
             identity,
             pkgutil.resolve_name(self._settings.network)(),
             server=identity.name,
             target=target_name(question.term, question.task),
-            label=target_name(question.term, AGENT),
+            label=target_name(question.term, BUSY_AGENT if computes else AGENT),
             on_frame=lambda age_s: self._machine.served_at(asked_at - max(_decode_seconds(age_s), 0.0)),
             on_close=lambda _: None,
             large_records=True,

@@ -100,14 +100,15 @@ def children_cpu_s() -> float:
         os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
     except ChildProcessError:  # none is left, so /proc need not be read
         return sum(os.times()[2:4])
-    return _descendants_cpu_s(os.getpid())
+    return tree_cpu_s(os.getpid(), own=False)
 
 
-def _descendants_cpu_s(pid: int) -> float:
+def tree_cpu_s(pid: int, own: bool = True) -> float:
+    """The processor time of all that a process has started, and also of the process itself if `own`."""
     ticks = 0
     for process in with_descendants(pid):
         with suppress(OSError):  # it has just ended
-            ticks += sum(map(int, status_fields(process)[13 if process == pid else 11 : 15]))
+            ticks += sum(map(int, status_fields(process)[11 if own or process != pid else 13 : 15]))
     return ticks / os.sysconf("SC_CLK_TCK")
 
 

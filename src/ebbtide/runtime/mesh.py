@@ -30,6 +30,7 @@ _LATE_S = 0.25
 # that is gone or out of reach is found out much sooner, by its link.
 PATIENCE_S = 86_400.0
 AGENT = "agent"  # stands for a task's number in the label of a link from an agent
+BUSY_AGENT = "busy-agent"  # the same, from an agent that sees a worker of the job computing
 
 _decode_one = msgspec.msgpack.Decoder(PeerMessage).decode
 
@@ -134,7 +135,8 @@ class Mesh:
         self._congested: set[int] = set()  # tasks whose link may hold bytes that the kernel has not taken
         self._unpulled = False  # a link has data that only the event loop can read
         self._on_room = on_room
-        self.on_agent: Callable[[Link], None] = Link.close  # takes a link on which an agent asks about the job
+        # Takes a link on which an agent asks about the job, and whether that agent sees the job computing.
+        self.on_agent: Callable[[Link, bool], None] = lambda link, _: link.close()
 
     async def listen(self) -> None:
         identity = self._context.launch.identity
@@ -266,8 +268,8 @@ class Mesh:
 
     def _accept(self, link: Link) -> None:
         attempt, _, number = link.label.partition("/")
-        if link.label == target_name(self._context.order.term, AGENT):
-            self.on_agent(link)
+        if attempt == str(self._context.order.term) and number in (AGENT, BUSY_AGENT):
+            self.on_agent(link, number == BUSY_AGENT)
             return
         if attempt != str(self._context.order.term) or (task := int(number)) in self._lost:
             link.close()

@@ -169,6 +169,10 @@ class Coordinator:
         self.checkpointer.delayed(cause)
         self._review(now)
 
+    def on_computing(self) -> None:
+        """An agent has seen one of the job's workers use the processor, in a long hook."""
+        self._watchdog.computes()
+
     def on_uplink(self, now: float) -> None:
         """A link to a controller has opened, and that controller needs a report."""
         self._review(now, heartbeat=True)

@@ -75,8 +75,10 @@ class CoordinatorShell(Shell):
             self._context.serving()
         self._act()
 
-    def _answer_agent(self, link: Link) -> None:
+    def _answer_agent(self, link: Link, computes: bool) -> None:
         """Says how long ago the job last renewed its machines' leases."""
+        if computes:
+            self._core.on_computing()
         link.send(msgspec.msgpack.encode(_now() - self._served_at))
         link.close()
 

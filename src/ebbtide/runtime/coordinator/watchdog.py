@@ -29,6 +29,17 @@ class Stall:
     blame: Blame
 
 
+@dataclass
+class _Gap:
+    """The time since the job last gave some sign of life, and the longest such time that it has come through."""
+
+    present_s: float = 0.0
+    longest_s: float = 0.0
+
+    def end(self) -> None:
+        self.present_s, self.longest_s = 0.0, max(self.longest_s, self.present_s)
+
+
 class Watchdog:
     """Sends numbered probes to the workers of a quiet round.
 
@@ -44,7 +55,8 @@ class Watchdog:
         self._quiet_s = self._round_s = self._still_s = 0.0
         self._stalled_s = 0.0  # the part of `_round_s` in which the workers were guaranteed cores
         self._excused_s = 0.0  # the part of this round that `excuse` has taken out of `_round_s`
-        self._silent_s = 0.0  # since any worker was last known to have got further
+        self._silence = _Gap()  # in which no worker is known to have got further
+        self._sleep = _Gap()  # in which none is known to have computed either
         self._last_counts: dict[int, tuple[int, int, int]] = {}  # from each worker, since the last `Done`
         self._answers: dict[int, Blocked] = {}
         self._listening: dict[int, int] = {}  # the last probe that each finished worker has answered
@@ -55,10 +67,19 @@ class Watchdog:
     def progressed(self) -> None:
         """A worker has finished a round."""
         if self._quiet_s:
-            self._quiet_s = self._still_s = self._silent_s = 0.0
+            self._quiet_s = self._still_s = 0.0
+            self._got_further()
             self._last_counts.clear()
             self._before = None
             self.probe_id += 1
+
+    def computes(self) -> None:
+        """An agent has seen a worker use the processor in the job's code."""
+        self._sleep.end()
+
+    def _got_further(self) -> None:
+        self._silence.end()
+        self._sleep.end()
 
     def next_round(self) -> None:
         self._round_s = self._excused_s = self._stalled_s = 0.0
@@ -72,24 +93,32 @@ class Watchdog:
         self._awaits_store_until = now + AWAITS_STORE_S
 
     def overdue(self, iteration_s: float) -> bool:
-        """Whether the job has fallen silent, or this iteration has lasted three times as long as earlier ones.
+        """Whether this iteration, or the present silence or sleep in it, has lasted three times as long as any before.
 
         An overdue job stops renewing its machines' leases. With no controller they power off `ABANDONED_S` later, and
-        that wait counts towards the three times. A long silence cannot be told from a hang, however usual it is.
+        that wait counts towards the three times. Earlier sleeps count only if one has outlasted a lease, so that most
+        jobs that hang asleep lose their machines within two minutes, however long their steps.
         """
         round_s = self._round_s + self._excused_s
-        return min(self._silent_s, round_s) > OVERDUE_S or round_s > max(OVERDUE_S, 3 * iteration_s - ABANDONED_S)
+        # Until one has been seen, the whole iteration may be such a gap.
+        silence_s, sleep_s = (gap.longest_s or iteration_s for gap in (self._silence, self._sleep))
+        waits = (
+            (round_s, iteration_s),
+            (min(self._silence.present_s, round_s), silence_s),
+            (min(self._sleep.present_s, round_s), sleep_s if sleep_s > ABANDONED_S else 0.0),
+        )
+        return any(waited_s > max(OVERDUE_S, 3 * before_s - ABANDONED_S) for waited_s, before_s in waits)
 
     def answered(self, task: int, answer: Blocked | Listening) -> None:
         if isinstance(answer, Listening):
             if answer.working:
-                self._silent_s = 0.0
+                self._got_further()
             else:
                 self._listening[task] = answer.probe_id
             return
         counts = answer.sent, answer.received, answer.received_bytes
         if counts != self._last_counts.get(task, counts):
-            self._silent_s = 0.0
+            self._got_further()
         self._last_counts[task] = counts
         if answer.probe_id == self.probe_id:
             self._answers[task] = answer
@@ -107,7 +136,8 @@ class Watchdog:
         self._round_s += passed_s
         self._stalled_s += passed_s * min(share, 1.0) * (now >= self._awaits_store_until)
         self._quiet_s += passed_s
-        self._silent_s += passed_s
+        self._silence.present_s += passed_s
+        self._sleep.present_s += passed_s
         answers, self._answers = self._answers, {}
         answers = {task: answer for task, answer in answers.items() if answer.probe_id == self.probe_id}
         if self._stalled_s > self._stall_s + AGENTS_FIRST_S:
