@@ -2,23 +2,18 @@
 
 import contextlib
 import ctypes
-import os
-import subprocess
 import threading
-import time
-from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
-import ebbtide
 from ebbtide.agent import code
 from ebbtide.job import values
-from ebbtide.protocol.files import OTHER_BYTES
 from ebbtide.transport.authority import Authority
 from ebbtide.transport.bulk import BulkListener, BulkSender
 from ebbtide.transport.network import Network
 from tests.conftest import eventually
+from tests.known_issues.file_jobs import ListsInAShell, LogsFromC
 from tests.sim.tasks import MemoryBlobs
 
 
@@ -32,22 +27,6 @@ def run_through_a_suspension(client, job_class, until):
     finally:
         until.touch()
     return client.wait(job, 100)
-
-
-class LogsFromC(ebbtide.Job):
-    blocks = 1
-
-    def __init__(self, until):
-        self.until, self.libc = until, ctypes.CDLL(None)
-        self.log = self.libc.creat(b"log.txt", 0o644)
-
-    def setup(self, block):
-        return {}
-
-    def step(self, block, state):
-        time.sleep(0.02)
-        self.libc.write(self.log, b"x", 1)
-        return os.path.exists(self.until)
 
 
 @pytest.mark.xfail(reason="compiled code would not find its place in the file again, so it begins another", strict=True)
@@ -67,24 +46,6 @@ def test_an_encrypted_transfer_goes_on_while_a_kernel_keeps_the_gil():
         has_arrived = arrived.is_set()
         arrived.wait(60)
     assert has_arrived
-
-
-class ListsInAShell(ebbtide.Job):
-    blocks = 1
-
-    def __init__(self, until):
-        self.until = until
-
-    def setup(self, block):
-        Path("frame").write_bytes(bytes(OTHER_BYTES + 1))
-        return {}
-
-    def step(self, block, state):
-        time.sleep(0.02)
-        return os.path.exists(self.until)
-
-    def result(self, block, state):
-        return subprocess.run(["test", "-e", "frame"]).returncode == 0
 
 
 @pytest.mark.xfail(reason="only Python's own calls show that a block wants an old file that stayed behind", strict=True)
