@@ -24,9 +24,14 @@ clock, and not from when it was first listed.
 
 **A stalled job** is in [the entry on healthy machines](p5-healthy-machines-lost.md).
 
-**Open.** A machine whose healthy boot may take over 100 s cannot be told from a dead one within two minutes; ending it sooner
-would end sound machines. On EC2 a frozen machine's watchdog is frozen too, and only EC2's status check sees it. With no
-controller, `down` knows no ids, and trusts a listing that has been empty for 15 s.
+**A long `boot_s`** made the reaper wait as long. We first thought that no fix was possible, since a slow boot looks like a failed one. But
+with no leader neither is of use: a machine that came up would power off. So the reaper asks the controllers' `/health`, and after 100 s
+without a steady leader it waits for no boot. A reaper that has never reached a controller's host assumes a firewall, and waits as before.
+
+**`down` with no controller** knew no ids, and trusted a listing that had been empty for 15 s. It now reads the ledger from the record store.
+
+**Open.** On EC2 a frozen machine's watchdog is frozen too, and only EC2's status check sees it. `down` still trusts the listing for a
+launch that got no answer, or if the record store is down too.
 
 **Tests.** `tests/cloud/test_leaks.py` and `tests/cloud/test_reaper.py`; the open cases are in
 `tests/known_issues/test_machines.py`.

@@ -11,9 +11,23 @@ that blamed its own network never acted on that.
 for any kernel that keeps the GIL. A leader that hears few machines for 30 s resigns if it has standbys, but only once until it hears them
 again, so that machines that are really silent are still replaced.
 
-**Still open.** With no controller, a silent step cannot be told from a hang, and leaked machines must end within two minutes. That promise
-wins: a job loses its machines about 110 s into a silence, whatever its earlier steps took, and resumes from its newest checkpoint.
+**A first fix went too far.** To end a hung job's machines within two minutes, it ended every job's after 110 s of silence, where 0.4.0 had
+allowed three times the longest earlier silence, and two tests were changed to suit. Both are restored. An agent now tells the coordinator
+whether a worker that has been in one hook for 5 s uses the processor, its children included. A job that computes gets its three silences.
+One that sleeps gets 110 s, unless it has come through a sleep longer than a lease, as a job that waits for a device may.
 
-**Cost.** With three controllers, machines that all freeze at once are replaced up to 90 s later.
+| rule | why not |
+| --- | --- |
+| Keep every job that computes, until `stall_s`. | An endless loop in a job with steps of a second, the brief's kind, would be billed for ten minutes. |
+| Count every earlier sleep. | A job that slept for 50 s and then hangs would be billed for 150 s. |
+| Count none. | A job whose every step waits for 200 s could never outlast a controller. |
 
-**Test.** `tests/agent/test_machine.py`, `tests/control/test_reach.py`, and for the open part `tests/known_issues/test_runtime.py`.
+**Still open.** A first long step looks like an endless loop. There the brief's two minutes win, and the job resumes from its newest
+checkpoint. In a job whose steps are all long, a hang looks like one more step. There the job wins, for three steps: a living controller
+would keep those machines too, until `stall_s`, so its crash has not leaked them.
+
+**Cost.** With three controllers, machines that all freeze at once are replaced up to 90 s later. During a long hook, each agent dials the
+coordinator every 5 s.
+
+**Test.** `tests/agent/test_machine.py`, `tests/runtime/test_stall_leaks.py`, `tests/control/test_reach.py`, and for the open parts
+`tests/known_issues/test_machines.py`.

@@ -180,3 +180,16 @@ def test_down_ends_or_names_a_machine_that_ec2_does_not_list_yet(ec2, monkeypatc
         patch.setattr(shutdown, "SWEEP_S", 0)
         assert shutdown.sweep_machines(cluster, ids) == ([], [f"machines {ids[0]}"])
     assert shutdown.sweep_machines(cluster, ids) == (ids, [])
+
+
+def test_down_with_no_controller_waits_for_the_new_machines_that_are_on_record(start_cluster, monkeypatch):
+    cluster, waited_for = start_cluster(pool={"spare_machines": 1}), []
+    with cluster.client() as client:
+        (machine,) = eventually(client.machines)
+    cluster.service("controller-0").kill()
+    local = [service for service in cluster.local_services() if service.kind != "cloud"]  # as with EC2
+    with monkeypatch.context() as patch:
+        patch.setattr(cluster, "local_services", lambda: local)
+        patch.setattr(shutdown, "sweep_machines", lambda _, known: (waited_for.extend(known), []))
+        shutdown.shut_down(cluster, False, print)
+    assert waited_for == [machine.id]

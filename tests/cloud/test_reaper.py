@@ -4,13 +4,16 @@ import asyncio
 import time
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec import structs
 
 from ebbtide.cloud import reaper as reaper_module
+from ebbtide.cloud.leader_watch import keep_watching
 from ebbtide.cloud.provider import Instance
 from ebbtide.cloud.reaper import BootTimer, FreezeTimer, Reaper, Settings
 from ebbtide.cloud.spec import SimulatedSpec
+from ebbtide.protocol.api import Health
 
 DEFAULTS = Settings(SimulatedSpec("", ""), "ours")
 LAUNCHED_AT = 1_800_000_000.0
@@ -108,3 +111,66 @@ def test_a_machine_that_thaws_now_and_then_is_spared():
 
 def test_time_that_the_reaper_did_not_see_counts_against_no_machine():
     assert ended_at(lambda at: True, moments=[0, 3, 200, 203]) is None
+
+
+def ended_beside(health_at, boot_s, marked_at=1000):
+    """The age at which a machine is ended, given a controller's answer at each age. False stands for a timeout."""
+    boots = BootTimer(boot_s, DEFAULTS.lag_s)
+    for age in range(-30, 900, int(DEFAULTS.every_s)):
+        if (health := health_at(age)) is not False:
+            boots.leaders.answered(age, health)
+        if age >= 0 and boots.overdue(shown(age >= marked_at), age, LAUNCHED_AT + age):
+            return age
+    return None
+
+
+def leading(number=1, reaches_cloud=True):
+    return Health("c", True, number, 1, [], reaches_cloud)
+
+
+@pytest.mark.parametrize("dies_at", [1, 40])
+@pytest.mark.parametrize("afterwards", [None, False, Health("c", False, None, 1)])
+def test_a_failed_boot_ends_within_two_minutes_of_the_leaders_death_however_long_boots_take(dies_at, afterwards):
+    assert 95 <= ended_beside(lambda age: leading() if age < dies_at else afterwards, boot_s=300) - dies_at <= 110
+
+
+@pytest.mark.parametrize(
+    "health_at",
+    [
+        lambda age: leading(),
+        lambda age: leading(reaches_cloud=False),
+        lambda age: leading() if age < 90 else None if age < 150 else leading(2),
+        lambda age: False,
+    ],
+)
+def test_a_long_boot_is_waited_for_unless_no_leader_is_known_to_run(health_at):
+    assert ended_beside(health_at, boot_s=300, marked_at=310) is None
+
+
+def test_a_healthy_machine_whose_mark_is_listed_late_is_spared_while_a_leader_runs():
+    assert ended_beside(lambda age: leading(), boot_s=90, marked_at=85 + 45) is None
+
+
+@pytest.mark.parametrize(
+    "health_at",
+    [
+        lambda age: leading(reaches_cloud=False),
+        lambda age: leading(age // 9),
+        lambda age: leading() if age < 80 else None,
+    ],
+)
+def test_no_failed_boot_is_left_to_a_leader_that_cannot_end_it(health_at):
+    assert ended_beside(health_at, boot_s=90) == 105
+
+
+async def test_the_reaper_sees_its_clusters_leader_and_that_it_has_died(start_cluster):
+    cluster, answers = start_cluster(), []
+    given = msgspec.json.decode((cluster.service("reaper").folder / "settings.json").read_bytes(), type=Settings)
+    watch = SimpleNamespace(answered=lambda _, health: answers.append(health and health.reaches_cloud))
+    watching = asyncio.create_task(keep_watching(watch, given.controllers, given.ca_pem, 0.05))
+    async with asyncio.timeout(60):
+        for expected in True, None:
+            while expected not in answers:
+                await asyncio.sleep(0.05)
+            cluster.service("controller-0").kill()
+    assert watching.cancel()

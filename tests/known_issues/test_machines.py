@@ -6,18 +6,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from ebbtide.cloud.provider import Instance
-from ebbtide.cloud.reaper import BootTimer, FreezeTimer
+from ebbtide.cloud.reaper import FreezeTimer
 from ebbtide.cluster import shutdown
 from tests.cloud.test_ec2 import BOOTSTRAP, ec2, opened  # noqa: F401
 from tests.cloud.test_reaper import DEFAULTS, first_overdue, shown
 from tests.runtime.test_stall_leaks import after_a_silent_step
-
-
-@pytest.mark.xfail(reason="until the longest boot has passed, a dead machine looks like a slow one", strict=True)
-def test_a_machine_that_never_comes_up_ends_within_two_minutes_though_boots_take_130_s():
-    boots = BootTimer(130, DEFAULTS.lag_s)
-    assert any(boots.overdue([Instance("m", "t", 0)], age, age) for age in range(120))
 
 
 @pytest.mark.xfail(reason="only EC2's status check sees a frozen machine, a minute or more later", strict=True)
@@ -27,12 +20,12 @@ def test_a_machine_that_freezes_on_ec2_ends_within_two_minutes():
 
 
 @pytest.mark.xfail(reason="a mark that is listed late cannot be told from a failed boot", strict=True)
-def test_a_healthy_machine_is_spared_though_its_mark_is_listed_45_s_late():
+def test_a_healthy_machine_is_spared_with_no_controller_though_its_mark_is_listed_45_s_late():
     assert first_overdue(lambda age: shown(age >= 85 + 45) if age >= 0 else []) is None
 
 
-@pytest.mark.xfail(reason="with no controller, `down` knows only what the cloud lists", strict=True)
-def test_down_with_no_controller_ends_or_names_a_machine_that_ec2_lists_late(ec2):  # noqa: F811
+@pytest.mark.xfail(reason="with no controller and no record of it, `down` knows only what the cloud lists", strict=True)
+def test_down_with_no_controller_ends_or_names_an_unrecorded_machine_that_ec2_lists_late(ec2):  # noqa: F811
     async def launch():
         async with opened(ec2.spec()) as provider:
             await provider.launch("t", 1, BOOTSTRAP)

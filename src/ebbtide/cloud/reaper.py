@@ -1,7 +1,7 @@
 """`python -m ebbtide.cloud.reaper SETTINGS.json`: ends a deployment's machines that cannot end themselves.
 
 A machine powers itself off when abandoned. One that never came up, or has frozen, needs somebody else, even while no
-controller runs. So this process knows only what the cloud says, keeps nothing on disk, and may run in many copies.
+controller runs. So this process needs only the cloud, keeps nothing on disk, and may run in many copies.
 """
 
 import asyncio
@@ -18,14 +18,18 @@ from msgspec import Meta, Struct
 
 from ebbtide.base.history import History
 from ebbtide.base.service import run_service
+from ebbtide.cloud.leader_watch import LeaderWatch, keep_watching
 from ebbtide.cloud.provider import Instance, Provider
 from ebbtide.cloud.spec import ProviderSpec, open_provider
 from ebbtide.cloud.understudy import run_with_understudy
+from ebbtide.protocol.control import ABANDONED_S
 
 CALL_TIMEOUT_S = 10.0  # doubles while calls run out of time, since a large fleet is listed in many pages
 LONGEST_CALL_S = 160.0
 FORGET_AFTER_S = 600.0  # a machine may drop out of listings for a while, and come back
 LONGEST_GAP_S = 30.0  # between two reports that a machine is frozen; in a longer gap it may have run
+UNLED_S = 100.0  # with no leader for this long, a machine that came up would power off. So no boot is waited for
+LAGS_WITH_LEADER = 4  # a leader ends failed boots itself, and knows a healthy machine whose mark is late
 
 Seconds = Annotated[float, Meta(gt=0)]
 
@@ -33,7 +37,7 @@ log = logging.getLogger(__name__)
 
 
 class Settings(Struct, frozen=True, forbid_unknown_fields=True):
-    """In real seconds. A machine that never comes up is ended by the age of `boot_s + lag_s + every_s`."""
+    """In real seconds. A machine that never comes up is usually ended by the age of `boot_s + lag_s + every_s`."""
 
     provider: ProviderSpec
     deployment: str
@@ -42,6 +46,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     lag_s: Seconds = 15.0  # the longest from then until a listing shows the machine's mark
     every_s: Seconds = 3.0
     frozen_s: Seconds = 100.0  # a machine that the cloud reports as frozen for this long is ended
+    controllers: list[str] = []  # the addresses of their APIs
+    ca_pem: str | None = None  # the authority behind their certificates
 
 
 class _Known(Struct):
@@ -56,6 +62,7 @@ class BootTimer:
     def __init__(self, boot_s: float, lag_s: float) -> None:
         self._boot_s, self._lag_s = boot_s, lag_s
         self._known: dict[str, _Known] = {}
+        self.leaders = LeaderWatch()
 
     def has_new(self, listing: Sequence[Instance]) -> bool:
         return any(instance.id not in self._known and not instance.enlisted for instance in listing)
@@ -66,7 +73,11 @@ class BootTimer:
         `asked_at` is when the cloud was asked for the listing, on a monotonic clock. `cloud_time` is the cloud's own
         Unix time then, or earlier, so that neither this host's clock nor a slow reply makes a machine seem older.
         """
-        overdue = []
+        overdue, wait_s = [], self._boot_s + self._lag_s
+        if self.leaders.unled_s(asked_at) >= UNLED_S:
+            wait_s = min(self._boot_s, ABANDONED_S) + self._lag_s
+        elif self.leaders.leader_ends_machines(asked_at):
+            wait_s = self._boot_s + LAGS_WITH_LEADER * self._lag_s
         for instance in listing:
             known = self._known.get(instance.id)
             if known is None:
@@ -74,7 +85,7 @@ class BootTimer:
                 known = self._known[instance.id] = _Known(launched_at, asked_at)
             known.seen_at = asked_at
             known.enlisted |= instance.enlisted  # a later listing may be staler than an earlier one
-            if not known.enlisted and asked_at - known.launched_at >= self._boot_s + self._lag_s:
+            if not known.enlisted and asked_at - known.launched_at >= wait_s:
                 overdue.append(instance.id)
         self._known = {id: known for id, known in self._known.items() if asked_at - known.seen_at < FORGET_AFTER_S}
         return overdue
@@ -107,12 +118,14 @@ class Reaper:
     """Asks the cloud at intervals for machines that are overdue, and ends them. No error stops it."""
 
     def __init__(self, settings: Settings, provider: Provider) -> None:
-        self._provider, self._every_s = provider, settings.every_s
+        self._provider, self._settings = provider, settings
         self._boots, self._freezes = BootTimer(settings.boot_s, settings.lag_s), FreezeTimer(settings.frozen_s)
         self._history = History("reaper", settings.history, deployment=settings.deployment)
 
     async def run(self) -> None:
+        given = self._settings
         async with asyncio.TaskGroup() as sweeps:
+            sweeps.create_task(keep_watching(self._boots.leaders, given.controllers, given.ca_pem, given.every_s))
             sweeps.create_task(self._sweep(self._never_up, "never came up", "reaping"))
             sweeps.create_task(self._sweep(self._long_frozen, "are frozen", "reaping_frozen"))
 
@@ -141,7 +154,7 @@ class Reaper:
                 if isinstance(error, TimeoutError):
                     timeout_s = min(2 * timeout_s, LONGEST_CALL_S)
                 logged = type(error)
-            await asyncio.sleep(self._every_s)
+            await asyncio.sleep(self._settings.every_s)
 
 
 def main() -> None:

@@ -87,7 +87,7 @@ class FolderWriter:
         self._put(self._root / CA_FILE, authority.ca_pem.encode())
         provider = self._cloud(authority)
         addresses = self._controllers(authority, provider)
-        self._reaper(provider)
+        self._reaper(provider, addresses, authority.ca_pem)
         self._put(self._root / ACCESS_FILE, Access(addresses, authority.secret_for("operator"), authority.ca_pem))
         if is_new:
             (self._root / UNFINISHED).rename(self._root / RECORD)
@@ -103,9 +103,11 @@ class FolderWriter:
         except (OSError, BlobsError) as error:
             raise ClusterError(f"cannot make the checkpoint store in {self._checkpoints}: {error}") from None
 
-    def _reaper(self, provider: ProviderSpec) -> None:
+    def _reaper(self, provider: ProviderSpec, controllers: list[str], ca_pem: str) -> None:
         config = self._config
-        settings = reaper.Settings(provider, self._deployment.name, config.history)
+        settings = reaper.Settings(
+            provider, self._deployment.name, config.history, controllers=controllers, ca_pem=ca_pem
+        )
         settings = structs.replace(settings, boot_s=max(settings.boot_s, config.cloud.boot_s[1] / config.speed))
         self._service("reaper", "reaper", config.cloud.host, "ebbtide.cloud.reaper", settings)
 

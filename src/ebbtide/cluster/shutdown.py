@@ -6,12 +6,13 @@ import time
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING
 
+import msgspec
 from msgspec import Struct
 
 from ebbtide.client import Client, ClientError
 from ebbtide.cluster import ClusterError, deployment
 from ebbtide.cluster.processes import await_supervisors, marked
-from ebbtide.cluster.services import stop_all
+from ebbtide.cluster.services import SETTINGS, stop_all
 from ebbtide.store.blobs import means_full
 
 if TYPE_CHECKING:
@@ -64,7 +65,7 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
     stop_all(cluster.services("controller"))
     if known != [] and not own_cloud and cluster.services("reaper"):  # without one, no service was ever written
         report("terminating machines")
-        outcome.terminated, left = sweep_machines(cluster, known or ())
+        outcome.terminated, left = sweep_machines(cluster, known or _new_machines_on_record(cluster))
 
     report("stopping the other services")
     with contextlib.suppress(ClusterError):  # the next step names whatever is left
@@ -137,10 +138,36 @@ def _await_terminations(client: Client) -> None:
         time.sleep(0.05)
 
 
+def _new_machines_on_record(cluster: "Cluster") -> list[str]:
+    """The ledger's machines that may be too new for the cloud to list. None, if the record store does not answer."""
+    import asyncio
+
+    from ebbtide.control.settings import StoredSettings
+    from ebbtide.scheduler.ledger import PURGED_AFTER_S
+    from ebbtide.scheduler.ledger_records import MACHINES, Machine, State, decode
+    from ebbtide.store.records import DeposedError, RecordsError, open_records
+
+    async def load() -> dict[str, bytes]:
+        settings = (cluster.services("controller")[0].folder / SETTINGS).read_bytes()
+        records = open_records(msgspec.json.decode(settings, type=StoredSettings).records)
+        async with contextlib.AsyncExitStack() as stack, asyncio.timeout(LEADER_S):
+            stack.push_async_callback(records.close)
+            leadership = await records.lead("down")
+            stack.push_async_callback(leadership.resign)
+            return await leadership.load(MACHINES)
+
+    try:
+        machines = [decode(key, value, Machine) for key, value in asyncio.run(load()).items()]
+    except (OSError, ValueError, msgspec.DecodeError, RecordsError, DeposedError):
+        return []
+    since = (time.time() - PURGED_AFTER_S) * cluster.config.speed
+    return [machine.id for machine in machines if machine.state is not State.GONE and machine.launched_at > since]
+
+
 def sweep_machines(cluster: "Cluster", known: Iterable[str] = ()) -> tuple[list[str], list[str]]:
     """Terminates the deployment's machines through the cloud alone. Returns their ids, and what may be left.
 
-    `known` is a teardown's `machines_left`. Each machine in it is waited for, though the cloud may not list it yet.
+    `known` is what the ledger holds. Each machine in it is waited for, though the cloud may not list it yet.
     """
     import asyncio
 

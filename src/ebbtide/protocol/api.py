@@ -421,3 +421,4 @@ class Health(Struct, frozen=True):
     leader: int | None  # the number of its leader term
     pid: int
     warnings: list[str] = []  # what the operator must mend, such as a full disk
+    reaches_cloud: bool = False  # it leads, and its calls to the cloud succeed

@@ -140,8 +140,8 @@ MUTANTS = [
         "tests/runtime/test_recovery.py::test_a_job_that_gets_nowhere_does_not_keep_its_machines_on",
         (
             WATCHDOG,
-            "return min(self._silent_s, round_s) > OVERDUE_S or ",
-            "return False and ",
+            "return any(waited_s",
+            "return False and any(waited_s",
         ),
     ),
     mutant(

@@ -112,6 +112,9 @@ class Machines:
     def hears_cloud(self, now: float) -> bool:
         return now - self._listed_at < _CLOUD_SILENT_S
 
+    def calls_succeed(self, now: float) -> bool:
+        return self.hears_cloud(now) and not self.ledger.errors.describe(now * self._speed)
+
     def tick(self, now: float, all_idle: bool) -> None:
         self.needs_step = True
         if now >= self._reopen_at:

@@ -52,7 +52,8 @@ def application(
     async def get_health(request: web.Request) -> web.Response:
         leader = current_leader()
         number = leader.core.outbox.leader if leader else None
-        return _json(api.Health(settings.name, leader is not None, number, os.getpid(), health.warnings))
+        reaches_cloud = leader is not None and leader.core.machines.calls_succeed(leader.now())
+        return _json(api.Health(settings.name, leader is not None, number, os.getpid(), health.warnings, reaches_cloud))
 
     async def get_metrics(request: web.Request) -> web.Response:
         leader = current_leader()
