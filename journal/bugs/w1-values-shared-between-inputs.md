@@ -1,6 +1,6 @@
 # Kernels, `once` values and memos were handed out for other inputs
 
-Status: fixed
+Status: partly fixed
 
 **Found by** independent testers (models). With no fault, `once(inv, a.T)` returned the inverse of `a`, one lambda got another's table, and a
 Numba closure over `d.T` ran the kernel for `d`. A memo gave `f(1)` for `f(1.0)`, and a packed copy of a strided view.
@@ -15,9 +15,17 @@ for each block: they had the first block's class, and nothing stopped a change t
 A later tester found more inputs: the environment, the working directory, a module's `__getattr__`, a generator that SciPy draws from, and
 Numba's `overload`. The first three are now in the key, and the last two prevent sharing.
 
-**Cost.** A `once` function that reads an open file, a lock or a global that differs by block now runs for each block.
+A library's object and a large array inside the user's object were still shared. Hashing them at each save would have refused jobs whose libraries
+only fill a cache, so `job/ranks/shared_values.py` copies them, with large arrays mapped copy-on-write from one file in memory. That work found
+more faults: closures ran with the first block's globals, a named tuple lost its names, an input that the value viewed was no longer saved, and
+only the first block got a call's side effects. A call that changes its own key or a global generator is now made by each block.
+
+**Cost.** A `once` function that reads an open file, a lock or a global that differs by block, or that has side effects, now runs for each block.
+Each block holds its own copy of a library's object, less its large arrays, and hashes all of it at each save.
 
 **Test.** `tests/ranks/test_generated.py`: seeded pairs of inputs against plain processes, and `test_equal_inputs_are_worked_on_once`.
+`tests/ranks/test_once.py` changes values of each kind.
 
-**Left.** A library's object, or an array of 1 MiB or more inside the user's object, is still shared, and a job that changes it is not stopped.
-Hashing them at each save would refuse jobs whose libraries only fill a cache.
+**Left.** A library's object that `pickle` refuses is still shared, and a job that changes it is not stopped. Nothing shows such a change. To compute
+it in each block would make it a lost variable, and so take the elasticity of every job that shares a factorisation or a plan.
+`tests/known_issues/test_variables.py` shows it.

@@ -7,7 +7,7 @@ from tests.ranks.test_generated import DRAWS, differences
 from tests.ranks.test_inheriting import go_on
 
 JOB = """
-import collections, numpy as np, ebbtide
+import queue, numpy as np, ebbtide
 class Job(ebbtide.Job):
     blocks = 2
     def setup(self, block): return {{}}
@@ -48,9 +48,9 @@ def test_a_drawn_number_is_no_descriptor_in_code_that_asks_for_one(tmp_path):
     assert differences(tmp_path, f"{tmp_path}/draws.py:Draws", {}) == []
 
 
-@pytest.mark.xfail(reason="a library's object from `once` is shared, and is not checked for changes", strict=True)
-def test_a_change_to_a_librarys_object_from_once_is_the_blocks_own_or_is_refused(tmp_path):
-    step = "(seen := ebbtide.once(collections.deque)).append(1); block.emit(len(seen))"
+@pytest.mark.xfail(reason="an object that cannot be copied is shared, and its changes cannot be seen", strict=True)
+def test_a_change_to_an_unsavable_object_from_once_is_the_blocks_own_or_is_refused(tmp_path):
+    step = "(seen := ebbtide.once(queue.SimpleQueue)).put(1); block.emit(seen.qsize())"
     (tmp_path / "job.py").write_text(JOB.format(step=step))
     assert not any("emits" in found for found in differences(tmp_path, f"{tmp_path}/job.py:Job", {}))
 

@@ -3,7 +3,7 @@
 import ast
 import enum
 import json
-import random
+import os
 import subprocess
 import sys
 import sysconfig
@@ -357,7 +357,7 @@ SCALE = 1
 
 
 def scaled_draw():
-    return SCALE, random.random()
+    return SCALE, os.urandom(8)
 
 
 def test_once_is_shared_by_the_blocks_of_one_run_and_by_no_other(monkeypatch):

@@ -30,6 +30,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     constants   builds a block from its constant, with the variables as the cache hook first saw them
     inheriting, older_releases      restore a block from another job, or from a checkpoint that has no variables
     late_imports, sources      modules that a hook imports; what the user's source says about seeds and descriptors
-    sharing     work and memory that the blocks of a process can share unnoticed, under the exact keys of `keys`
+    sharing     work that the blocks of a process can share unnoticed, under the exact keys of `keys`
+    shared_values, pages      what each block gets of a value of `once`, and the pages that equal arrays share
     memos, kernels      the blocks' `lru_cache` and Numba kernels
 """

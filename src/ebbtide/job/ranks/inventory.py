@@ -24,7 +24,7 @@ from typing import Any
 import numpy as np
 from xxhash import xxh3_128_digest
 
-from ebbtide.job.ranks import native, objects, resources, sharing, sources, structures, temporary
+from ebbtide.job.ranks import native, objects, pages, resources, shared_values, sources, structures, temporary
 from ebbtide.job.ranks.context import memory_at
 from ebbtide.job.ranks.objects import SMALL_BYTES, Array, Fingerprint, Kind
 
@@ -258,7 +258,8 @@ class Inventory:
                 if kind is Kind.TUPLE and not (is_long(obj) and data_checksum_of(obj)):
                     queue += self._numbered(path, list(obj) if isinstance(obj, tuple) else objects.parts(obj))
                 elif id(obj) not in self.items and (kind is not Kind.ARRAY or objects.is_flat(obj)):
-                    item = Item(obj, self._unique(path), kind, reproducible)
+                    is_repeated = reproducible or (shared_values.is_made_once(obj) and not self.has_drawn)
+                    item = Item(obj, self._unique(path), kind, is_repeated)
                     self.items[id(obj)] = self.by_path[item.path] = self.by_former_path[path] = item
                     queue += self._look_into(item, path)
                     new.append(item)
@@ -275,8 +276,8 @@ class Inventory:
             if item.checksum and is_evidence:
                 _builds[item.path, item.checksum] += 1
                 self._counted.append((item.path, item.checksum))
-                if item.kind is Kind.ARRAY and _builds[item.path, item.checksum] > 1 and not reproducible:
-                    sharing.share_pages(item.obj, item.checksum)
+                if item.kind is Kind.ARRAY and _builds[item.path, item.checksum] > 1 and not item.reproducible:
+                    pages.share(item.obj, item.checksum)
         return new
 
     def _note_view(self, array: Array) -> None:

@@ -2,10 +2,12 @@
 
 import ctypes
 import decimal
+import itertools
 import logging
 import marshal
 import os
 import threading
+import weakref
 from collections.abc import Mapping, Set
 from concurrent.futures import Executor
 from types import CellType, CodeType, FunctionType, ModuleType
@@ -15,8 +17,9 @@ import numpy as np
 from xxhash import xxh3_128_digest
 
 from ebbtide.job.inputs import Input
+from ebbtide.job.numerics import is_sparse
 from ebbtide.job.ranks import objects
-from ebbtide.job.ranks.context import process
+from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.objects import Fingerprint, Kind, operands
 
 FROZEN = "<frozen>"  # the attribute in which a function notes what Numba has frozen; it is no input
@@ -24,7 +27,9 @@ _READ_ANY_GLOBAL = frozenset({"eval", "exec", "globals", "__import__", "import_m
 _READ_ANY_ATTRIBUTE = frozenset({"getattr", "vars", "__dict__"})
 # No use of these changes what they do, so each can count by its identity.
 _TOOLS: Any = (type(threading.Lock()), type(threading.RLock()), Executor, Input, ctypes._CFuncPtr)  # type: ignore[attr-defined]
-_named: dict[int, Any] = {}  # the objects that a key names by id, which must not pass to others
+_serials: dict[int, int] = {}  # by id, which may pass to another object: the numbers that stand for objects in keys
+_count = itertools.count()
+_blocks_own: set[int] = set()  # the ids in `objects.shared` that go with their block
 unsharing_blocks: set[int] = set()  # for `check`: these get no keys, and so do all their own work
 
 
@@ -43,7 +48,9 @@ class Key(Fingerprint):
         self.packages: set[str] = set()  # of the libraries that it names
         self.globals: dict[str, Any] = {}  # the data that it reads, by qualified name
         self._modules, self._same_classes, self._roots = own, same_classes, set[int]()
+        self.is_blocks_own = False  # it names an object that is likely to go with the current block
         super().__init__([value], own, _by_identity)
+        self.is_blocks_own |= not _blocks_own.isdisjoint(map(id, self.named))
         is_exact = self.savable and self.names.isdisjoint(_READ_ANY_GLOBAL)
         self.exact = self.digest if is_exact and process.current.index not in unsharing_blocks else None
 
@@ -69,6 +76,8 @@ class Key(Fingerprint):
             return None
         if kind is Kind.ARRAY:
             return self._array(obj)
+        if is_sparse(obj):  # SciPy notes on a matrix what it has found out about it
+            return [cls, {name: one for name, one in vars(obj).items() if not name.startswith("_has_")}]
         if cls is CodeType:
             return [marshal.dumps(obj, 2)]
         if kind is Kind.GLOBAL:
@@ -91,8 +100,15 @@ class Key(Fingerprint):
             return [obj.name if isinstance(obj, logging.Logger) else obj._name]
         if issubclass(cls, _TOOLS):
             self.packages.add("ctypes" if callable(obj) else cls.__module__)
-            return [id(_named.setdefault(id(obj), obj))]
+            return [self._serial_of(obj)]
         return None
+
+    def _serial_of(self, obj: Any) -> int:
+        self.is_blocks_own = True
+        if id(obj) not in _serials:
+            _serials[id(obj)] = next(_count)
+            weakref.finalize(obj, _serials.pop, id(obj), None).atexit = False
+        return _serials[id(obj)]
 
     def _array(self, array: Any) -> list[Any]:
         root = objects.root_of(array)
@@ -115,7 +131,7 @@ class Key(Fingerprint):
             properties = {name: one for name, one in vars(cls).items() if type(one) is property}
             members = {name: one.value for name, one in vars(cls).get("_member_map_", {}).items()}
             return [cls.__module__, cls.__qualname__, cls.__bases__, members or held, properties]
-        return [id(_named.setdefault(id(cls), cls))]
+        return [self._serial_of(cls)]
 
     def _memo(self, wrapper: Any) -> list[Any]:
         """The job may have changed a value in its table."""
@@ -134,7 +150,7 @@ class Key(Fingerprint):
         self.packages |= imported
         for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             self._note(f"{function.__qualname__}.{name}", objects.entries(cell).get("cell_contents"))
-        read = self._read(space, operands(code, "LOAD_GLOBAL", "LOAD_NAME"), names)
+        read = self._read(space, operands(code, "LOAD_GLOBAL", "LOAD_NAME", "STORE_GLOBAL"), names)
         late = [name for name in sorted(self._modules) if imported and not names.isdisjoint((name, *name.split(".")))]
         modules = [self._read(vars(self._modules[name]), names, names) for name in late]
         return [code, function.__closure__, attributes, read, modules]
@@ -175,4 +191,18 @@ def surroundings() -> str:
 
 def _by_identity(obj: Any) -> str | None:
     """A value of `ebbtide.once` never changes, so it need not be hashed."""
-    return str(id(obj)) if id(obj) in objects.shared and type(obj) not in (str, tuple) else None
+    is_shared = id(obj) in objects.shared and type(obj) is not tuple
+    return str(_serials.setdefault(id(obj), next(_count))) if is_shared else None
+
+
+def release_with(context: Context, ids: list[int]) -> None:
+    """These are in `objects.shared`, though only this block has them. Those still listed when it goes are freed."""
+    _blocks_own.update(ids)
+    weakref.finalize(context, _release, ids).atexit = False
+
+
+def _release(ids: list[int]) -> None:
+    for key in ids:
+        _blocks_own.discard(key)
+        _serials.pop(key, None)
+        objects.shared.pop(key, None)

@@ -143,7 +143,7 @@ def _compute(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> An
     after = key and slow and _key_if_pure(function, (args, kwargs))  # it may have changed a global
     is_unchanged = after and drawn == (process.current.images, process.entropy_draws)  # SciPy may draw unasked
     if key and after and is_unchanged and after.exact == key.exact and _copies_alike(value, after.ids()):
-        sharing.results[key.exact] = copy.deepcopy(value)
+        sharing.keep(key, copy.deepcopy(value))
     else:
         _quick.add(function.__code__)
     return (value,)

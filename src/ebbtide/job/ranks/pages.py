@@ -1,0 +1,63 @@
+"""Equal large arrays share their pages, which the kernel copies for an array that is written to."""
+
+import ctypes
+import mmap
+import os
+import weakref
+
+import numpy as np
+
+from ebbtide.base import linux
+from ebbtide.job.ranks import objects
+from ebbtide.job.ranks.objects import Array
+
+LEAST_SHARED_BYTES = 1 << 20
+_MAP_FIXED = 0x10
+_mmap = ctypes.CDLL(None).mmap
+_mmap.argtypes = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long
+_mmap.restype = ctypes.c_void_p
+
+# By checksum and place in a page. Each lasts as long as an array that uses it.
+_files: weakref.WeakValueDictionary[tuple[bytes, int], "PageFile"] = weakref.WeakValueDictionary()
+
+
+class PageFile:
+    """The present contents of an array, as a file in memory. They begin where the array does in its first page."""
+
+    def __init__(self, root: Array) -> None:
+        self._start, self._layout = root.ctypes.data % mmap.PAGESIZE, (root.shape, root.dtype, root.strides)
+        self._size, self._descriptor = self._start + root.nbytes, linux.memfd_create("shared")
+        weakref.finalize(self, os.close, self._descriptor).atexit = False
+        with open(self._descriptor, "wb", closefd=False) as file:
+            file.seek(self._start)
+            file.write(objects.bytes_of(root).data)
+
+    def _map(self, address: int, size: int, offset: int) -> None:
+        protection, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE | _MAP_FIXED
+        if _mmap(address, size, protection, flags, self._descriptor, offset) != address:
+            raise MemoryError("an array's pages could not be mapped")
+
+    def lay_under(self, root: Array) -> None:
+        """For an array that has these contents, and begins at the same place in its page."""
+        skip = -self._start % mmap.PAGESIZE
+        if root.flags.owndata and (size := (root.nbytes - skip) // mmap.PAGESIZE * mmap.PAGESIZE) > 0:
+            self._map(root.ctypes.data + skip, size, self._start + skip)
+            weakref.finalize(root, id, self).atexit = False  # which keeps this object for as long as the array
+
+    def new_array(self) -> Array:
+        shape, dtype, strides = self._layout
+        array: Array = np.ndarray(shape, dtype, mmap.mmap(-1, self._size), self._start, strides)
+        self._map(array.ctypes.data - self._start, self._size, 0)
+        return array
+
+
+def is_worth_sharing(root: Array) -> bool:
+    return root.nbytes >= LEAST_SHARED_BYTES and bool(objects.bytes_of(root).any())  # zeros will be written over
+
+
+def share(root: Array, checksum: bytes) -> None:
+    """The array gives up its own pages for those that all arrays with this checksum share."""
+    if root.flags.owndata and is_worth_sharing(root):
+        key = checksum, root.ctypes.data % mmap.PAGESIZE
+        file = _files[key] = _files.get(key) or PageFile(root)
+        file.lay_under(root)

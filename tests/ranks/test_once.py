@@ -1,0 +1,132 @@
+"""A value of `ebbtide.once` behaves as if each block had computed it."""
+
+import pytest
+
+from tests.ranks.test_generated import differences, in_process
+
+JOB = """
+import collections, functools, hashlib, itertools, os, random, threading, time, zlib
+import numpy as np, ebbtide
+from pathlib import Path
+LARGE, LOCK, INDEX, FACTOR = 200_000, threading.Lock(), 0, 1
+{imports}
+class Own:
+    def __init__(self, u): self.u, self.part = u, u[1:]
+def add(array, by):
+    array += by
+    return float(array.sum())
+def counter():
+    seen = []
+    return lambda: seen.append(1) or len(seen) + INDEX
+def set_factor():
+    global FACTOR
+    FACTOR = 5
+def make():
+    os.system("echo >> " + os.path.join(os.path.dirname(__file__), "calls"))
+    return {made}
+class Job(ebbtide.Job):
+    blocks = 2
+    def __init__(self):
+        np.random.seed(1)
+        self.input = np.ones(3)
+        self.value = {call}
+    def setup(self, block):
+        global INDEX
+        INDEX = block.index
+        return {{}}
+    def step(self, block, state):
+        value, by = self.value, block.index + 1
+        block.emit(repr(({used})))
+"""
+PANDAS, SCIPY = "import pandas as pd", "import scipy.sparse as sp, scipy.sparse.linalg, scipy.interpolate as fit"
+# What the function returns, what a step does with it, and the imports. Each is computed once in a process.
+COPIED = {
+    "deque": ("collections.deque()", "value.append(by), len(value)", ""),
+    "set": ("{'seen': set(range(9))}", "value['seen'].pop()", ""),
+    "counter": ("collections.Counter()", "value.update('ab'), value", ""),
+    "generator": ("np.random.default_rng(1)", "value.random()", ""),
+    "large array": ("Own(np.ones(LARGE))", "add(value.part, by), value.u[1]", ""),
+    "large zeros": ("Own(np.zeros((500, 500), order='F'))", "add(value.part, by), value.u[1, 1], value.u.strides", ""),
+    "array of objects": ("np.array([[], None], object)", "value[0].append(by), value[0]", ""),
+    "closure": ("counter()", "value()", ""),
+    "named tuple": ("np.linalg.eigh(np.eye(2))", "add(value.eigenvalues, by)", ""),
+    "frames": (
+        "(frame := pd.DataFrame({'a': np.ones(LARGE)}), frame['a'])",
+        "value[0].iloc.__setitem__((0, 0), value[0].iloc[0, 0] + by), value[0].a.sum(), value[1].sum()",
+        PANDAS,
+    ),
+    "sparse": ("sp.eye(3).tocsr()", "setattr(value, 'data', value.data + by), value.sum()", SCIPY),
+    "spline": ("fit.CubicSpline([0, 1, 2], [0, 1, 4])", "add(value.c, by), value(0.5)", SCIPY),
+    "factors": (
+        "[sp.linalg.splu(sp.eye(2).tocsc()), {0}]",
+        "value[0].solve(np.ones(2)), value[1].add(by)",
+        SCIPY,
+    ),
+}
+# Each block must compute these.
+COMPUTED = {
+    "file": ("open(__file__)", "value.readline()"),
+    "draw": ("np.random.rand(2)", "value, np.random.rand()"),
+    "global": ("set_factor()", "FACTOR"),
+}
+
+
+def write(folder, made, used, imports="", call="ebbtide.once(make)"):
+    (folder / "job.py").write_text(JOB.format(made=made, used=used, imports=imports, call=call))
+    return f"{folder}/job.py:Job"
+
+
+@pytest.mark.parametrize("name", COPIED)
+def test_a_change_to_the_value_is_the_blocks_own_and_moves(tmp_path, monkeypatch, name):
+    target = write(tmp_path, *COPIED[name])
+    assert differences(tmp_path, target, {}) == []
+    assert len((tmp_path / "calls").read_text()) == 3 + 2  # in each process that blocks share, and in each plain one
+    monkeypatch.setenv("LOCAL", "1")
+    assert differences(tmp_path, target, {}) == []
+
+
+@pytest.mark.parametrize("name", COMPUTED)
+def test_a_call_that_cannot_be_shared_is_made_by_each_block(tmp_path, name):
+    assert differences(tmp_path, write(tmp_path, *COMPUTED[name]), {}) == []
+
+
+@pytest.mark.parametrize("made", ["(n for n in range(99))", "iter(open(__file__).readline, '')"])
+def test_a_stream_is_each_blocks_own_or_is_lost(tmp_path, made):
+    assert all(one.startswith("lost: ") for one in differences(tmp_path, write(tmp_path, made, "next(value)"), {}))
+
+
+def test_an_input_that_the_value_views_is_still_a_variable(tmp_path):
+    target = write(tmp_path, "0", "add(self.input, by)", call="ebbtide.once(lambda u: u[1:], self.input)")
+    assert differences(tmp_path, target, {}) == []
+
+
+BUILDS = """
+import gc
+engine = Engine(ProgramRanks(Program({folder!r}, "job.py:Job").__enter__(), {{}}), time.time)
+def private():
+    gc.collect()
+    return int(Path("/proc/self/status").read_text().partition("RssAnon:")[2].split()[0]) << 10
+before = private()
+"""
+
+
+def test_copies_share_their_large_arrays_and_do_not_save_them(tmp_path):
+    write(tmp_path, "Own(np.ones(5_000_000))", "0")
+    code = """
+assert sum(map(len, engine.build(0, None).save_variables())) < 100_000
+held = [engine.build(1, None) for _ in range(8)]
+assert all(one.rank.job.value.u.all() for one in held) and private() - before < 40e6
+"""
+    in_process(tmp_path, BUILDS.format(folder=str(tmp_path)) + code)
+
+
+@pytest.mark.parametrize("argument", ["open(__file__)", "LOCK"])
+def test_a_value_that_one_block_has_to_itself_leaves_with_it(tmp_path, argument):
+    write(tmp_path, "0", "0", call=f"ebbtide.once(lambda _: np.ones(LARGE), {argument})")
+    code = """
+import weakref
+values = [weakref.ref(engine.build(1, None).rank.job.value) for _ in range(4)]
+private(), private()
+assert all(value() is None for value in values[1:])
+"""
+    in_process(tmp_path, BUILDS.format(folder=str(tmp_path)) + code)
