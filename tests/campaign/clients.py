@@ -94,6 +94,7 @@ class Clients:
         self._client, self._history, self._seed, self._iterations = client, history, seed, iterations
         self._closing = Event()
         self._deadline = float("inf")
+        self._unpinned: set[str] = set()  # the keys of requests whose pins must never hold again
         self._cancelled: set[str] = set()  # the jobs that this load has asked to cancel
         self._threads = ThreadPoolExecutor(2 * lanes)
         self._lanes = [self._threads.submit(self._lane, number) for number in range(lanes)]
@@ -171,8 +172,12 @@ class Clients:
     def _fell_back(self, status: JobStatus, asked: dict[str, int]) -> bool:
         """Whether the last request was refused, as by a cancellation, and the pin is that of the last granted one."""
         states = {key: self._retry(self._client.wait_scaled, status.id, key, 0.0).state for key in asked}
-        granted = [asked[key] for key, state in states.items() if state == "granted"]
+        granted = [asked[key] for key, state in states.items() if state == "granted" and key not in self._unpinned]
         return states[next(reversed(asked))] == "refused" and granted[-1:] == [status.pinned]
+
+    def _unpin(self, job: str, asked: dict[str, int]) -> None:
+        self._unless_ended(self._client.unpin, job)
+        self._unpinned.update(asked)
 
     def _on_status(self, status: JobStatus, plan: JobPlan, expected, draw: random.Random) -> bool:
         """Called with each status of a job that can still go on. Returns whether to keep following the job."""
@@ -192,7 +197,7 @@ class Clients:
         elif chance < 0.015:
             self._cancel(job)
         elif chance < 0.06:
-            self._unless_ended(client.unpin, job)
+            self._unpin(job, asked)
         elif chance < 0.2 and asked:
             key = draw.choice(list(asked))  # an old request, whose repetition must change nothing
             self._retry(lambda: client.scale(job, asked[key], key=key))

@@ -70,7 +70,7 @@ class SharingClients(SavedWorkClients):
         elif chance < 0.015:
             self._unless_ended(self._client.suspend, job)
         elif asked and chance < 0.3:
-            self._unless_ended(self._client.unpin, job)
+            self._unpin(job, asked)
 
     def _conclude(self, status: JobStatus, plan: JobPlan, expected, draw: random.Random) -> None:
         if status.state == "completed" and plan.kind is SerialChurn:

@@ -49,7 +49,7 @@ def test_an_outage_counts_towards_no_limit_and_no_bill(world, crashes_again):
         crash(world)
         world.take_over()
     world.until(lambda: world.status(job).term == 2 and world.status(job).state == "running", 60)
-    assert world.status(job).run_s == pytest.approx(before.run_s + PULSE_S, abs=2)
+    assert world.status(job).run_s == pytest.approx(before.run_s, abs=2)
     assert world.status(job).machine_minutes == pytest.approx(before.machine_minutes, abs=0.1)
     assert world.report().machine_minutes == math.ceil((20 + ABANDONED_S) / 60) + 1  # its lease, and the new machine
 

@@ -117,8 +117,7 @@ def test_slots_gather_for_the_job_with_least_slack() -> None:
     pool.until(lambda: small.size == 8)
 
 
-def test_quota_gathers_for_a_pin_above_its_fixed_size_and_it_is_granted_within_a_boot() -> None:
-    """No machine is kept idle for it meanwhile, since the borrower may never give the rest back."""
+def test_quota_gathers_for_a_pin_above_its_fixed_size_and_it_is_granted_at_once() -> None:
     pool = Pool(quota=4)
     giver = pool.start("giver", 20)
     large, small = pool.start("large", 4, slack_s=50.0, exact=True), pool.start("small", 4, slack_s=1.0)
@@ -128,8 +127,8 @@ def test_quota_gathers_for_a_pin_above_its_fixed_size_and_it_is_granted_within_a
         pool.run(10)
         assert (large.size, small.size) == (4, 4)
     giver.wants = 12
-    pool.until(lambda: large.size == 16, within_s=pool.settings.boot_s + 10)
-    assert {grant.size for grant in large.grants} == {4, 16} and small.size == 4
+    pool.run(10)
+    assert [grant.size for grant in large.grants] == [4, 16] and small.size == 4
     giver.wants = 8
     pool.until(lambda: small.size == 8)
 

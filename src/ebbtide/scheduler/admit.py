@@ -35,8 +35,8 @@ def admit(demands: Sequence[Demand], quota_slots: int) -> tuple[list[Demand], li
     return admitted, waits
 
 
-def within_quota(demands: Sequence[Demand], has: Sequence[float], quota_slots: int) -> list[float]:
-    """The cores that each job may have, if every job is to be able to return to its fixed size.
+def within_quota(demands: Sequence[Demand], has: Sequence[float], quota_slots: int) -> tuple[list[float], float]:
+    """The cores that each job may have, if all are to be able to return to its fixed size; and those kept for pins.
 
     No job is ever made to shrink, even by a quota that is lowered. So cores beyond a fixed size come only from the part
     of the quota that is neither reserved nor in use. Pins get that part first, each in full or not at all.
@@ -45,6 +45,7 @@ def within_quota(demands: Sequence[Demand], has: Sequence[float], quota_slots: i
     owed = [max(d.reserved, min(now, want)) for d, now, want in zip(demands, has, wanted, strict=True)]
     unreserved, unused = quota_slots - sum(d.reserved for d in demands), quota_slots - sum(owed)
     pins = [n for n, d in enumerate(demands) if d.exact and d.cores > owed[n]]
+    gathering = 0.0
     for n in sorted(pins, key=lambda n: demands[n].submitted_at):
         demand, more = demands[n], demands[n].cores - owed[n]
         if more > unused + ROUNDING:
@@ -52,10 +53,11 @@ def within_quota(demands: Sequence[Demand], has: Sequence[float], quota_slots: i
         # A pin that waits only for lent cores keeps others from borrowing them again.
         if more <= unreserved + ROUNDING:
             owed[n], unreserved, unused = demand.cores, unreserved - more, unused - more
+            gathering += demand.cores - wanted[n]
     if sum(map(max, wanted, owed)) <= quota_slots:
-        return wanted
+        return wanted, gathering
     levels = _fill(demands, owed, list(map(max, wanted, owed)), [d.limits.workers for d in demands], quota_slots)
-    return list(map(min, wanted, levels))
+    return list(map(min, wanted, levels)), gathering
 
 
 def within_capacity(demands: Sequence[Demand], has: Sequence[float], wanted: list[float], slots: int) -> list[float]:

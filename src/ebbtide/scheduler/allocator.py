@@ -51,7 +51,8 @@ class Allocator:
         freeing, stuck = self._handoffs.update(now, demands)
         supply = Supply(now, ledger, match.jobs, self._slow.update(now, match.jobs, ledger.by_state[State.UP]), freeing)
         has = [demand.granted for demand in match.jobs]
-        allowed = fair = within_quota(match.jobs, has, supply.quota * supply.slots)
+        allowed, gathering = within_quota(match.jobs, has, supply.quota * supply.slots)
+        fair = allowed
         if supply.short:
             fair = within_capacity(match.jobs, has, allowed, supply.cores + len(supply.booting) * supply.slots)
         tenants = [Tenant(demand, cores) for demand, cores in zip(match.jobs, fair, strict=True)]
@@ -60,7 +61,7 @@ class Allocator:
         occupancy = Occupancy([*tenants, *(Tenant(d, d.cores) for d in demands if d.job not in admitted and d.held)])
         yield
 
-        need = Need(supply, match, allowed, stuck, occupancy)
+        need = Need(supply, match, allowed, stuck, gathering, occupancy)
         if self._provisioner.is_adding_for_blocked_jobs:
             self._consolidator.cancel()
         else:

@@ -25,8 +25,17 @@ PATIENCE_S = 20.0  # if jobs wait this long though the cores are there, those ar
 class Need:
     """The cores that jobs want, with the operator's minimum of spare slots, against the cores that the pool has."""
 
-    def __init__(self, supply: Supply, match: Match, allowed: Sequence[float], stuck: float, occupancy: Occupancy):
-        self._supply, self.match = supply, match
+    def __init__(
+        self,
+        supply: Supply,
+        match: Match,
+        allowed: Sequence[float],
+        stuck: float,
+        gathering: float,
+        occupancy: Occupancy,
+    ):
+        """Pins wait for `gathering` cores, some of which are lent. Machines are kept for those, and none is bought."""
+        self._supply, self.match, self._gathering = supply, match, gathering
         self.shared = sum(cores for d, cores in zip(match.jobs, allowed, strict=True) if d.sharing)
         self.wanted = sum(allowed) + stuck - match.unobtainable
         self.spare = min(supply.ledger.settings.min_spare_slots, max(supply.quota * supply.slots - self.wanted, 0))
@@ -51,7 +60,9 @@ class Need:
         """The cores that are up, and could go. Beyond the quota, none is kept as a spare or as headroom."""
         idle = self.match.idle if self.match.mixed else self.cores - self.wanted
         beyond_quota = (len(self._supply.up) - self._supply.quota) * self._supply.slots
-        return max(idle - self._headroom(RELEASE_FILL) - self.spare, min(idle, beyond_quota)) + ROUNDING
+        return (
+            max(idle - self._headroom(RELEASE_FILL) - self.spare - self._gathering, min(idle, beyond_quota)) + ROUNDING
+        )
 
     def _headroom(self, fill: float) -> float:
         return self.shared * (1 / fill - 1)

@@ -11,7 +11,7 @@ from ebbtide.job.spec import CheckpointRef
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import State
 
-PULSE_S = 5.0  # while machines are billed, a leader records its clock at least this often
+PULSE_S = 1.0  # while machines are billed, a leader records its clock at least this often
 LONG_S = 15.0  # a shorter gap, as at a standby's takeover, is charged in full
 _MACHINES_ANSWER_S = 60.0
 
