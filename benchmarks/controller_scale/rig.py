@@ -21,7 +21,7 @@ from ebbtide.cloud.simulated.settings import HostSettings
 from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.cluster import CloudConfig, Cluster, ClusterConfig, ControllersConfig, attach, up
 from ebbtide.cluster.config import PoolConfig
-from ebbtide.cluster.services import SETTINGS
+from ebbtide.cluster.services import SETTINGS, stop_all
 from ebbtide.control.settings import Settings
 
 SLOTS, USUAL, MOST = 48, 40, 120  # a machine's cores; a job's workers before and after it grows
@@ -99,7 +99,10 @@ def stand_in_cluster(folder: Path, cap: int, speed: float) -> Iterator[tuple[Clu
 
         addresses = settings("cloud-host", HostSettings).cloud, settings("controller-0", Settings).controllers
         with child_process(run_host, *addresses, SLOTS, 2 * cap) as fetch_observed:
-            yield cluster, fetch_observed
+            try:
+                yield cluster, fetch_observed
+            finally:  # after a failure, `down` would wait for minutes for jobs whose stand-ins have gone
+                stop_all(cluster.services("controller"))
 
 
 def slowest_pass_ms(folder: Path) -> int:

@@ -8,13 +8,16 @@ Status: fixed
 **Cause.** A new leader metered every recorded task and machine up to its own present. Jobs were metered by the setting, and the bill by its
 records.
 
-**Fix.** A leader records its clock every 5 s while machines are billed. After a gap of 15 s or more, each meter stands at that time
-(a job's [5 s later](new-run-time-falls-after-an-outage.md)). It goes on when the job or machine is heard from or listed. Otherwise it moves only to the time of an adopted checkpoint, or to the end that
+**Fix.** A leader records its clock every second while machines are billed. After a gap of 15 s or more, each meter stands at that time
+(a job's [1 s later](new-run-time-falls-after-an-outage.md)). It goes on when the job or machine is heard from or listed. Otherwise it moves only to the time of an adopted checkpoint, or to the end that
 the cloud states; a machine of which the cloud cannot say is given its lease of 90 s. The period of the bill is not closed meanwhile. Each
 period records its end, and jobs are metered by the recorded periods. A job's time against its stretch still includes outages, as the manual
 says.
 
-**Cost.** One small commit each 5 s from an idle leader that holds machines.
+A launch in doubt that was repeated after an outage was still billed for all of it, since the reply also names machines that have ended.
+Such a machine now counts as unheard since its launch (`tests/scheduler/test_ledger.py`).
+
+**Cost.** One small commit each second from an idle leader that holds machines.
 
 **Test.** `tests/control/test_outages.py`, and `test_the_cloud_says_how_long_ago_a_machine_ended` in `tests/cloud/test_contract.py`.
 

@@ -15,9 +15,10 @@ Status: partly fixed
 lending them would end growth. The waiting job gets the first cores that come free, and its status now names the job that holds them.
 Fractions also stay apart if no worker fits in any of them.
 
-**Cost.** No machine is kept idle for a pin that waits for lent cores, so it may wait for a boot once they are free.
+**Cost.** Machines that come free are kept idle for a pin that waits for lent cores, as they are for a new job.
 
 **A test was wrong.** `test_slots_gather_for_the_job_with_least_slack` had a pin keep another job below its fixed size, which is the bug.
-The pinned job now has the fixed size that it asks for, and a second test has a pin above its fixed size.
+The pinned job now has the fixed size that it asks for, and a second test has a pin above its fixed size. That one at first
+allowed a boot more than the old test's 10 s, since no machine was kept for the pin. It now allows 10 s.
 
 **Tests.** `tests/scheduler/test_quota.py`, `tests/control/test_pool_limits.py`, and for the open parts `tests/known_issues/test_pool.py`.

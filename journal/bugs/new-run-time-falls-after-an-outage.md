@@ -7,9 +7,9 @@ Status: fixed
 
 **Cause.** Status shows a job's meter up to the present, but a new leader stopped it at the last recorded clock, which can be 5 s older.
 
-**Fix.** It stops 5 s after that clock. Recording the clock for every answer would be exact, but would make each read a commit.
+**Fix.** It stops one pulse after that clock. At first that charged 5 s of an outage, and a test was given those 5 s. So the pulse now comes
+every second, and the test is as it was. Recording the clock for every answer would be exact, but would make each read a commit.
 
-**Cost.** A job can be charged for up to 5 s of an outage in which it did not run.
+**Cost.** A job can be charged for up to 1 s of an outage in which it did not run.
 
-**Test.** `test_what_was_shown_between_two_pulses_is_not_taken_back` in `tests/control/test_outages.py`. The first test there now expects
-those 5 s, within the same tolerance.
+**Test.** `test_what_was_shown_between_two_pulses_is_not_taken_back` in `tests/control/test_outages.py`.

@@ -11,6 +11,7 @@ import pytest
 
 import ebbtide
 from ebbtide import JobError
+from ebbtide.base.history import History
 from ebbtide.client import RefusedError
 from ebbtide.client.errors import DamagedDataError
 from ebbtide.cluster import up
@@ -251,6 +252,25 @@ def test_output_outlives_the_damaged_checkpoint_that_published_it(start_cluster,
             client.resume(job)
             assert client.wait(job, 100).state == state
             assert client.outputs(job) == first + [(saved, block, "second") for block in more]
+
+
+def test_the_audit_accepts_a_fallback_from_a_damaged_checkpoint_unless_an_injector_lists_the_faults(
+    start_cluster, tmp_path
+):
+    cluster, orders = start_cluster(tuning={"save_every_s": 1000}), tmp_path / "orders"
+    with cluster.client() as client:
+        orders.write_text("first -1")
+        job = client.submit(Unrepeatable, {"orders": str(orders)}, workers=2, policy="fixed").id
+        eventually(lambda: client.job(job).iteration > 3)
+        client.cancel(job)
+        lose_both_copies(objects(cluster, job, "state")[0])
+        orders.write_text("first 2")
+        client.resume(job)
+        assert client.wait(job, 100).state == "completed"
+    cluster.down()
+    assert audit(cluster.history).complaints == []
+    History("injector", cluster.history).note("began")
+    assert any("was to begin from setup" in complaint for complaint in audit(cluster.history).complaints)
 
 
 def test_cancel_and_down_save_a_running_job(cluster, client, tmp_path):

@@ -6,7 +6,7 @@ import pytest
 from ebbtide.cloud.provider import CloudError, ThrottledError
 from ebbtide.lab.simulate.cloud import DEPLOYMENT
 from ebbtide.scheduler.ledger import Ledger
-from ebbtide.scheduler.ledger_records import TOTALS, TRANSITIONS, Actions, Sighting, State
+from ebbtide.scheduler.ledger_records import LAUNCHES, TOTALS, TRANSITIONS, Actions, Launch, Sighting, State
 from ebbtide.scheduler.plan import Cause
 from ebbtide.scheduler.settings import PoolSettings
 from tests.scheduler.rig import SLOTS, Pool
@@ -282,3 +282,14 @@ def test_a_cloud_whose_clock_differs_changes_neither_the_bill_nor_a_boot_deadlin
     ledger.launched(launched_at, token, [Sighting("m-1", token, launched_at + skew_s)])
     ended_s = next(age_s for age_s in range(200) if ledger.step(launched_at + age_s).terminate)
     assert 90 < ended_s < 120 and ledger.billed_minutes(launched_at + ended_s) == 2
+
+
+@pytest.mark.parametrize(("is_listed", "minutes"), [(False, 2), (True, 84)])
+def test_a_launch_in_doubt_is_billed_for_an_outage_only_if_its_machine_has_run_through_it(is_listed, minutes) -> None:
+    records = {LAUNCHES + "t": msgspec.json.encode(Launch("t", 1, 10, "a job waits"))}
+    ledger, sighting = Ledger(Pool().settings, 5000, "s", records), Sighting("m", "t", 10)
+    ledger.launched(5001, "t", [sighting])
+    ledger.listed(5002, [sighting] * is_listed)
+    assert ledger.step(5006).terminate == ["m"]
+    ledger.terminated(5007, ["m"])
+    assert ledger.billed_minutes(5007) == minutes

@@ -442,6 +442,8 @@ class Ledger:
                 self._dirty[MACHINES + known.id] = known
             return known
         machine = Machine(sighting.id, sighting.token, launched_at, State.BOOTING, now, "launched", slots)
+        if now - launched_at > self.settings.lease_s:  # the reply to a repeated launch also names machines long gone
+            machine.unheard_since = launched_at
         self._index(machine)
         self._sighted.append(machine)
         self._dirty[MACHINES + machine.id] = machine

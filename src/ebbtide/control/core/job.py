@@ -614,6 +614,7 @@ class Job:
         cause = "; ".join([broken.cause, *list(losses.values())[:3]])
         if broken.damaged and record.restore in record.checkpoints:
             record.checkpoints.remove(record.restore)
+            self._outbox.note("damaged", job=self.id, key=record.restore.key)
             if "missing" in broken.cause and record.returns < _MOST_RETURNS:
                 record.missing = record.missing or record.restore
             self._keep_output(record.restore.iteration, broken.output)

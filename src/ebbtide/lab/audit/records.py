@@ -38,6 +38,7 @@ class JobRecord:
         self.state: str | None = None  # the state in which the job ended, or None while it is unfinished
         self.endings: dict[int, str] = {}  # by attempt, since a job that is resumed ends again
         self.origin: Event | None = None  # the checkpoint copied from the job that this one started from
+        self.damaged = False  # an attempt could not read its checkpoint
         self.replayed = False  # it has set its checkpoints aside, since they lacked a variable
 
     def add(self, event: Event) -> None:
@@ -53,6 +54,8 @@ class JobRecord:
                 self.given_up.setdefault(event["seat"], event["t"])
             case "saved" | "resaved":
                 self.saved[event["key"]] = event
+            case "damaged":
+                self.damaged = True
             case "set_aside":
                 self.replayed = True
             case "term":

@@ -101,6 +101,8 @@ class _Audit:
         resumes = [event for event in client_lines if event["e"] == "request" and event["path"].endswith("/resume")]
         expected = {event["job"]: event for event in injector_lines if event["e"] == "expected"}
         damaged = {job for fault in self._injected if fault["what"] == "damage_checkpoint" for job in fault["jobs"]}
+        if not self._history.by_role["injector"]:  # where an injector lists the faults, any other damage is a bug
+            damaged = {job for job, record in self._jobs.items() if record.damaged}
         deaths: dict[object, float] = {event["machine"]: event["t"] for event in cloud_lines if event["e"] == "ended"}
         deaths |= {(job, event["seat"]): event["t"] for job, events in ends.items() for event in events}
         refused, end = capacity.refusals(cloud_lines), history.last_t

@@ -14,7 +14,7 @@ from .records import ENDED, JobRecord
 def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, resumes: int) -> None:
     """Checks that the controllers' record of the job only ever moved forward.
 
-    `damaged` says that an injector damaged one of the job's checkpoints, which is the only excuse for skipping one.
+    `damaged` says that one of the job's checkpoints was damaged, which is the only excuse for skipping one.
     `resumes` counts the requests to resume the job. Each allows it to be reopened once after a failure or cancellation.
     """
     attempt, assignment, ended = 1, 0, None
