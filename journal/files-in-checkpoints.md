@@ -15,7 +15,10 @@ that were shown as saved and would never run again. Now the manifest lists the f
   of a shared log. inotify sees compiled code and child programs too, and is read at each switch between blocks. A user gets only 128
   instances, so it is used only once a job loads its own library or starts a program. Fetching a file when it is opened would
   hide it from `os.path.exists` and from C.
-- **Old output stays behind,** or each move of a long run would be slower than the last. A block that then asks for it raises the
-  error of a lost variable, and the job gets the right answer at a fixed size.
+- **All of a block's files travel,** though each move of a long run is then slower than the last. Leaving old output behind was tried:
+  only Python's calls could show that a block wanted it, so compiled code and programs got wrong answers. Empty stand-ins, filled
+  when they are opened, would need a lease on each, which the kernel breaks after 45 s.
+- **A shared file is copied, unless blocks append to it.** Each version notes its checksum at the copying, so one that nothing has changed
+  since is not fetched beside its successor. A block that cannot have its version [misses it](bugs/shared-hdf5-reads-zeros-after-move.md).
 - **Files are put in place after the rebuild.** Before it, a constructor's `os.mkdir` or `open(..., "x")` would fail. A writer that keeps
   state, such as HDF5, must find its file when it opens it, so that block is built once more.

@@ -1,13 +1,12 @@
-# A file that several blocks write under one name stays behind at a move, so a program that reads it fails
+# A file that several blocks wrote under one name stayed behind, so a program that read it failed
 
-**Open, with no test yet.** Found by an independent tester (a model) at 4574233. 0.4.0 gets it wrong too.
+Status: fixed
 
-## What was seen, and the likely cause
+**Found by** an independent tester (a model).
 
-a program does not find an input that every block's `setup` wrote under one name, after a growth (mesh_tool). The cause has not been traced.
+**Cause.** A file went only with the last of its users to leave, so that no line of a shared log would be fetched twice.
 
-The cause is from reading the source. No fix has been tried.
+**Fix.** That rule now holds only for files that blocks append to. Of any other, each block that leaves takes a copy. A program is taken
+to append if the file has grown with each of its writes. A file whose writer was not seen at all counts as every block's.
 
-## How to avoid it
-
-Write it in the constructor, or name it by block.
+**Test.** `test_a_file_that_all_blocks_write_under_one_name_goes_with_each`, in `tests/data/test_travelling_files.py`.

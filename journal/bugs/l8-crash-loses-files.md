@@ -1,6 +1,6 @@
 # A crash lost a job's files, and a lost list of files was not named
 
-Status: partly fixed
+Status: fixed
 
 **Found by** independent testers (models). After one worker was killed the job completed, without any file of its saved iterations.
 
@@ -12,12 +12,14 @@ both copies of a manifest are lost, `result --files` gives the files of the one 
 The same change stores `../a`, which lay outside the folder that was searched. A fetch no longer takes a job's `.a.partial` for a draft,
 and a file named like another worker's folder gets another name.
 
-**Still open.** A file that compiled code holds open is stored whole up to the saved iteration, but is not given back: that code would write
-over its start. The job goes on in a second file of that name, and both are fetched. Nor do compiled code and child programs
-find an old file that was too large to come along (`tests/known_issues/test_runtime.py`).
+At first a file that compiled code held open was not given back, since that code would have written over its start. Now the positions
+of the build's descriptors go with the file. A descriptor that compiled code opens later is only a number to the saved variables, and
+after a move the job silently wrote to another file. Such a job now starts again at a fixed size.
+[Large old files](listing-large-output-restarts-job.md) come along too.
 
-**Cost.** Each checkpoint searches the working directory and stores what has changed. A move carries up to 16 MiB of a block's old
-files, and those that it is using. The audit hook adds a Python call to each audited event, `id()` included. A job with its own compiled code
+**Cost.** Each checkpoint searches the working directory and stores what has changed. A move carries all of a block's
+files. The audit hook adds a Python call to each audited event, `id()` included. A job with its own compiled code
 or child programs makes a system call at each switch between blocks.
 
-**Test.** `tests/data/test_files_in_checkpoints.py`, `tests/runtime/test_files.py`, `tests/data/test_files.py`.
+**Test.** `tests/data/test_files_in_checkpoints.py`, `tests/runtime/test_files.py`, `tests/data/test_files.py`,
+`tests/data/test_travelling_files.py`.

@@ -1,13 +1,14 @@
-# After a move or resume, listing a folder that holds over 16 MiB of a block's output starts the job again
+# After a move or resume, listing a folder that held over 16 MiB of a block's output started the job again
 
-**Open, with no test yet.** Found by an independent tester (a model) at 4574233. It is a regression: 0.4.0 gets it right.
+Status: fixed
 
-## What was seen, and the likely cause
+**Found by** an independent tester (a model). Keeping the last three snapshots by `glob` was enough. It was new in 0.5.0.
 
-It asks for none of them; file_users.py:234 raises on any listing. Keeping the last three 8 MB snapshots by glob does so too (drive.py big_prune --acts=4,1).
+**Cause.** A block took along only the newest 16 MiB of the files that it was not using. Python's listing of their folder counted as
+a loss. Compiled code and programs silently did not find them, and one that the job removed was still fetched.
 
-The cause is from reading the source. No fix has been tried.
+**Fix.** [A block takes all its files](../files-in-checkpoints.md). Beyond 16 MiB in one move or restore, they go from disk to disk.
 
-## How to avoid it
+**Cost.** A move or a restore takes as long as the block's files need, and the new worker stores them again. Its disk must hold them.
 
-Write snapshots in a subfolder that is never listed.
+**Test.** `test_a_block_takes_all_its_output_along`, in `tests/data/test_travelling_files.py`.

@@ -1,13 +1,13 @@
-# A file that several blocks hold open with "w" gains NUL bytes or loses lines at a move
+# A file that several blocks held open with "w" gained NUL bytes or lost lines at a move
 
-**Open, with no test yet.** Found by an independent tester (a model) at 4574233. 0.4.0 gets it wrong too.
+Status: fixed
 
-## What was seen, and the likely cause
+**Found by** an independent tester (a model).
 
-resources.set_position seeks the shared stream to the arriving block's old position. A plain `open(..., "w")` in the constructor gets NULs too (csv_ctor; 0.4.0 too).
+**Cause.** The file stayed with the other blocks, while the block that left got its old position back, in a shorter file. A stream
+from `once` counted as the first block's alone, and was wound to each arriving block's position.
 
-The cause is from reading the source. No fix has been tried.
+**Fix.** A block that has a stream of its own takes a copy of the file. The version that stays is not fetched if only the copy has
+changed since. A stream from `once` belongs to all of a worker's blocks, has no saved position, and goes on at the end.
 
-## How to avoid it
-
-Open it with "a".
+**Test.** `test_a_file_that_all_blocks_hold_open_has_each_line_once`, in `tests/data/test_travelling_files.py`.

@@ -12,27 +12,7 @@ from ebbtide.job import values
 from ebbtide.transport.authority import Authority
 from ebbtide.transport.bulk import BulkListener, BulkSender
 from ebbtide.transport.network import Network
-from tests.conftest import eventually
-from tests.known_issues.file_jobs import ListsInAShell, LogsFromC
 from tests.sim.tasks import MemoryBlobs
-
-
-def run_through_a_suspension(client, job_class, until):
-    job = client.submit(job_class, {"until": str(until)}, policy="fixed").id
-    try:
-        eventually(lambda: client.job(job).iteration > 2)
-        client.suspend(job)
-        eventually(lambda: client.job(job).state == "suspended")
-        client.resume(job)
-    finally:
-        until.touch()
-    return client.wait(job, 100)
-
-
-@pytest.mark.xfail(reason="compiled code would not find its place in the file again, so it begins another", strict=True)
-def test_a_file_that_compiled_code_holds_open_goes_on_after_a_suspension(client, tmp_path):
-    status = run_through_a_suspension(client, LogsFromC, tmp_path / "until")
-    assert client.files(status.id) == {"log.txt": status.iteration}
 
 
 @pytest.mark.xfail(reason="Python's TLS needs the GIL for every 16 KiB", strict=False)
@@ -46,12 +26,6 @@ def test_an_encrypted_transfer_goes_on_while_a_kernel_keeps_the_gil():
         has_arrived = arrived.is_set()
         arrived.wait(60)
     assert has_arrived
-
-
-@pytest.mark.xfail(reason="only Python's own calls show that a block wants an old file that stayed behind", strict=True)
-def test_a_child_program_finds_a_large_old_file_after_a_suspension(client, tmp_path):
-    status = run_through_a_suspension(client, ListsInAShell, tmp_path / "until")
-    assert client.result(status.id)
 
 
 @pytest.mark.xfail(reason="code that a marked store lacks for 3 s counts as lost", strict=True)

@@ -14,7 +14,7 @@ from msgspec import Struct
 from ebbtide.autoscale.priority import Priority
 from ebbtide.job.engine.collectives import CollectiveResult, Contribution
 from ebbtide.protocol.control import Change
-from ebbtide.protocol.files import LeftBehind
+from ebbtide.protocol.files import CarriedFile
 from ebbtide.store.checkpoint import Extent, Manifest, Piece
 from ebbtide.store.files import StoredFile
 from ebbtide.transport.pacing import UploadPriority
@@ -47,14 +47,6 @@ class SaveOrder(Struct, frozen=True, array_like=True):
 
     constants: bool  # store the blocks' constant data too, since no checkpoint has yet
     inline_bytes: int  # a part this small goes to the coordinator, which stores many as one object
-
-
-class FilesToRestore(Struct, frozen=True, array_like=True):
-    """One worker's share of a checkpoint's files."""
-
-    files: list[StoredFile]
-    behind: dict[int, LeftBehind]  # by block
-    unowned: list[bytes]  # left behind by all its blocks
 
 
 class FilesLeft(Struct, frozen=True, array_like=True):
@@ -92,7 +84,7 @@ class Go(_Message, frozen=True):
     new_constants: bool = False  # with `restore`: the states come from another job, so call this job's `constant`
     priority: Priority | None = None  # for shared cores; None if each worker keeps a whole core
     share: float = 1.0  # with `priority`: the job's claim, divided among its workers
-    files: FilesToRestore | None = None  # with `restore`
+    files: list[CarriedFile] | None = None  # with `restore`, and without their contents
     serving: bool = True  # as in `Probe`
 
 

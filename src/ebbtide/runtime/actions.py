@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.control import JobReport
+from ebbtide.protocol.files import CarriedFile
 from ebbtide.protocol.peer import Fragment, Move, PeerMessage, Place, Prefetch, WarmUp
 from ebbtide.runtime.worker.file_copies import FileCopy
 from ebbtide.store.blobs import Buffer
@@ -59,6 +60,7 @@ class SendPayload:
     head: Prefetch | Move | WarmUp
     parts: Sequence[Buffer]
     bulk: bool  # use the bulk channel, which keeps sending while user code computes
+    staged: Sequence[str] = ()  # with `bulk`: files in the worker's own folder, which go ahead to the receiver's
 
 
 @dataclass(slots=True)
@@ -91,7 +93,7 @@ class StoreFiles:
 class FetchFiles:
     """Read files from a checkpoint. Answered by `on_files_fetched` or `on_damaged`."""
 
-    files: list[StoredFile]
+    files: list[CarriedFile]
 
 
 @dataclass(slots=True)

@@ -15,6 +15,7 @@ import stat
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import PurePosixPath
+from typing import Literal
 
 from msgspec import Struct, structs
 
@@ -23,6 +24,9 @@ from ebbtide.store.chunks import Span
 from ebbtide.store.redundancy import DamagedError, original, read_document
 
 INDEX_SUFFIX = ".index"
+
+# How the blocks have written a file since their builds: not at all, each time anew, within it, or at its end.
+Writing = Literal["built", "whole", "in_place", "appended"]
 
 
 class StoredFile(Struct, frozen=True):
@@ -37,12 +41,15 @@ class StoredFile(Struct, frozen=True):
     path: bytes = b""  # as the job knows it, relative to the working directory
     mode: int = stat.S_IFREG | 0o644
     blocks: list[int] = []  # those that have used it, and get it back at a restore
-    in_use: bool = False  # it is open, or has been opened more than once
     stray: bool = False  # only a build that never ran as a block has used it
     by_build: bool = False  # nothing is known to have written it but the job's import, constructor or cache
-    is_rest: bool = False  # it continues a file of its name that its block has left behind
     is_vital: bool = False  # its blocks use it in ways that cannot be watched, so they cannot go on without it
     is_torn: bool = False  # and not even with it, since a transaction was open
+    is_unfinished: bool = False  # its writer had it open, and could not go on with this copy
+    writing: Writing = "whole"
+    missed_by: list[int] = []  # those of its blocks that had another version, which they have left on another worker
+    supersedes: list[str] = []  # the checksums that it had when it was copied to other workers
+    positions: dict[int, list[int]] = {}  # by block, of the descriptors that compiled code had opened in the build
 
     @property
     def size(self) -> int:
@@ -93,11 +100,15 @@ def with_distinct_names(files: list[StoredFile]) -> list[StoredFile]:
     """Resolves clashes of name: the file written last keeps the name, and the others get their task's number added.
 
     Files with the same name and contents are listed once. An empty file is dropped if another of that name is not
-    empty, and so is a stray if another of that name is no stray. A folder of other files always keeps its name.
+    empty, and so is a stray if another of that name is no stray. So is a copy that a newer version supersedes. A
+    folder of other files always keeps its name.
     """
     versions: defaultdict[str, dict[str, StoredFile]] = defaultdict(dict)
+    superseded: set[tuple[str, str]] = set()
     for file in sorted(files, key=lambda file: (not file.stray, file.term, file.modified_ns), reverse=True):
-        versions[file.name].setdefault(file.checksum, file)
+        if (file.name, file.checksum) not in superseded:
+            versions[file.name].setdefault(file.checksum, file)
+        superseded.update((file.name, checksum) for checksum in file.supersedes)
     folders = {str(folder) for name in versions for folder in PurePosixPath(name).parents}
     taken = {*versions, *folders}
     named = []

@@ -66,7 +66,7 @@ def _copy_file(reader: CheckpointReader, file: StoredFile, writer: ChunkWriter) 
         for span in file.spans:
             writer.write(reader.chunks.read(span))
     except DamagedError:
-        if file.in_use:
+        if file.blocks and file.writing != "whole":
             raise
         return None
     return offset

@@ -8,7 +8,7 @@ import logging
 import queue
 import socket
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -117,7 +117,7 @@ class BulkSender:
     ) -> None:
         self._address, self._identity, self._target, self._on_error = split_address(address), identity, target, on_error
         self._network, self._machine_local, self._stall_s = network, machine_local, stall_s
-        self._payloads: queue.SimpleQueue[list[memoryview] | None] = queue.SimpleQueue()
+        self._payloads: queue.SimpleQueue[Iterable[list[memoryview]] | None] = queue.SimpleQueue()
         self._closed = False
         threading.Thread(target=self._run, name="bulk-out", daemon=True).start()
 
@@ -125,7 +125,12 @@ class BulkSender:
         """Queues the parts, uncopied: they must not change until the receiver has them."""
         views = framed(header, parts)
         if not self._closed:
-            self._payloads.put(views)
+            self._payloads.put([views])
+
+    def send_each(self, payloads: Iterable[tuple[bytes, Part]]) -> None:
+        """Takes each header and body only when its turn has come, and in the sender's thread."""
+        if not self._closed:
+            self._payloads.put(framed(header, [body]) for header, body in payloads)
 
     def close(self) -> None:
         """Payloads already queued are still sent, but a failure is no longer reported."""
@@ -137,9 +142,11 @@ class BulkSender:
             stream = self._network.dial_stream(self._address, self._stall_s, self._machine_local)
             with contextlib.closing(stream):
                 stream.introduce(self._identity, self._target, self._stall_s)
-                while (views := self._payloads.get()) is not None:
-                    stream.write(views)
-                    del views
+                while (payloads := self._payloads.get()) is not None:
+                    for views in payloads:
+                        stream.write(views)
+                        del views
+                    del payloads
         except OSError as error:
             stalled = isinstance(error, BlockingIOError | TimeoutError)
             was_closed, self._closed = self._closed, True

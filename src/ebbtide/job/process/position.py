@@ -50,6 +50,11 @@ class Tracker:
     def in_job(self) -> bool:
         return self._depth > 0
 
+    @property
+    def in_hook(self) -> bool:
+        """Whether a round is running, and not a build or a restore between rounds."""
+        return self.in_job and ACTIVITIES[self.words[_ACTIVITY]] not in ("load", "cache")
+
     def record_in(self, memory: memoryview) -> None:
         self.words = memory.cast("q")
 

@@ -50,6 +50,7 @@ from ebbtide.job.ranks import (
     sharing,
     sources,
     temporary,
+    writers,
 )
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.inheriting import InheritingRestorer
@@ -242,7 +243,7 @@ class MovableRank(Rank):
         def while_current() -> Iterator[None]:
             before, self._slices = linux.open_descriptors(), self._slices + 1
             rewrites = self.rewrites.in_force() if self.again else nullcontext()
-            with resources.reproducible_memory(), frees.held_in(self._freed), rewrites:
+            with writers.around_build(), resources.reproducible_memory(), frees.held_in(self._freed), rewrites:
                 yield
             self._built.descriptors |= linux.open_descriptors() - before
 

@@ -42,6 +42,7 @@ _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threa
 _FILES = (io.TextIOWrapper, io.BufferedReader, io.BufferedWriter, io.BufferedRandom, io.FileIO)
 _WEAK_DICTS = (weakref.WeakKeyDictionary, weakref.WeakValueDictionary)
 _HOLDERS = (threading.Event, threading.local, SynchronizedBase, *_WEAK_DICTS)
+_reopened_for_all: dict[str, Any] = {}
 _readable: set[str] = set()  # the types of Numba's lists and dicts that have been read
 
 
@@ -215,6 +216,13 @@ def _compressor_in(file: Any) -> Any:
     return None
 
 
+def _is_written_by_all(file: Any) -> bool:
+    """Whether the worker's other blocks write through the same stream, so that its position is not this block's."""
+    if not writers.opened_for_all or type(file) not in _FILES or not file.writable():
+        return False
+    return os.readlink(f"/proc/self/fd/{file.fileno()}") in writers.opened_for_all
+
+
 def _writes_hdf5(resource: Any) -> bool:
     h5py = sys.modules.get("h5py")
     return h5py is not None and isinstance(resource, h5py.HLObject) and resource.id.valid and resource.file.mode != "r"
@@ -254,6 +262,8 @@ def position_of(resource: Any) -> Any:
             writers.flush_stream(file)
         if _compressor_in(file):
             return None, None
+        if _is_written_by_all(file):
+            return None
         compresses = file.writable() and type(getattr(file, "buffer", file)) not in _FILES
         if file.seekable() and "a" not in str(getattr(file, "mode", "")) and not compresses:
             name = f"/proc/self/fd/{file.fileno()}" if file.writable() else ""
@@ -292,6 +302,8 @@ def recipe(resource: Any) -> tuple[Any, ...] | None:
             text = {"encoding": resource.encoding, "errors": resource.errors} if cls is io.TextIOWrapper else {}
             buffering = 0 if cls is io.FileIO else 1 if getattr(resource, "line_buffering", False) else -1
             path = os.readlink(f"/proc/self/fd/{resource.fileno()}")
+            if _is_written_by_all(resource):
+                return _reopen_for_all, (path, resource.mode, buffering, text, position_of(resource))
             return _reopen, (path, resource.mode, buffering, text, position_of(resource))
     elif _is_typed(resource):
         described = pickle.dumps(resource._numba_type_) if resource._typed else None
@@ -344,6 +356,15 @@ def _reopen(path: str, mode: str, buffering: int, text: dict[str, Any], position
     file = open(path, mode, buffering, opener=_open_without_emptying, **text)  # noqa: SIM115
     if position:
         set_position(file, *position)
+    return file
+
+
+def _reopen_for_all(path: str, mode: str, *how: Any) -> Any:
+    """The blocks that arrive on one worker share one stream again."""
+    if (file := _reopened_for_all.get(path)) is None or file.closed:
+        file = _reopened_for_all[path] = _reopen(path, "a" + mode[1:], *how)
+        objects.shared[id(file)] = file
+        writers.opened_for_all.add(path)
     return file
 
 

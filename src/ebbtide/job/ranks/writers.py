@@ -16,7 +16,7 @@ import weakref
 import zipfile
 import zlib
 from collections.abc import Callable, Collection
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -29,6 +29,8 @@ _FLUSH_ORDER: dict[type, int] = {io.TextIOWrapper: 0, io.BufferedWriter: 2, io.B
 _GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"
 _libc = ctypes.CDLL(None)
 _found: dict[tuple[int, int], list[weakref.ref[Any]]] = {}  # the streams over each descriptor, by it and its inode
+opened_for_all: set[str] = set()  # the working files that `once` has opened, so that a worker's blocks share a stream
+around_build: Callable[[], AbstractContextManager[None]] = nullcontext  # each stretch in which a build is running
 
 
 def settle(folder: str | os.PathLike[str], final: bool) -> None:

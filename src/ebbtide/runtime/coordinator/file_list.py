@@ -6,8 +6,8 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import structs
 
-from ebbtide.protocol.files import LeftBehind, choose_carried, newest_unowned
-from ebbtide.protocol.peer import FilesLeft, FilesToRestore
+from ebbtide.protocol.files import CarriedFile, Share
+from ebbtide.protocol.peer import FilesLeft
 from ebbtide.store.files import StoredFile
 
 
@@ -23,42 +23,35 @@ class FileList:
         due = sorted((one for one in self.left if one.iteration < iteration), key=lambda one: one.iteration)
         self.left = [one for one in self.left if one.iteration >= iteration]
         newer = {one.task: one.files for one in due} | dict(members)
-        self.files = [file for file in self.files if file.seat not in newer]
+        # Any other file that has blocks is an earlier attempt's, and has been given to the workers that now list it.
+        others = (file for file in self.files if file.seat not in newer and (file.is_unfinished or not file.blocks))
+        self.files = [structs.replace(file, blocks=[]) if file.blocks else file for file in others]
         self.files += (file for files in newer.values() for file in files)
         return self.files[:]
 
-    def share_out(self, owners: Sequence[int]) -> dict[int, FilesToRestore]:
-        """Gives each file to the worker that now has the first of its blocks, which lists it from then on.
+    def share_out(self, owners: Sequence[int]) -> dict[int, list[CarriedFile]]:
+        """Gives each file to the workers that now have its blocks, which list it from then on.
 
-        A worker gets only one version of a path. A folder goes to the workers of all its blocks.
+        One that the blocks append to goes only to the first of them. A worker may get several versions of one path,
+        of which the one that a hook wrote last comes first.
         """
-        by_block: defaultdict[int, list[StoredFile]] = defaultdict(list)
-        for file in self.files:
-            for block in file.blocks if stat.S_ISDIR(file.mode) else file.blocks[:1]:
-                by_block[block].append(file)
-        chosen = [(file, owners[block]) for block, files in by_block.items() for file in choose_carried(files)[0]]
-        carried: defaultdict[int, dict[bytes, StoredFile]] = defaultdict(dict)
-        given = set()
-        for file, task in sorted(chosen, key=lambda pair: (pair[0].term, pair[0].modified_ns), reverse=True):
-            if stat.S_ISDIR(file.mode) or file.path not in carried[task]:
-                known = carried[task].get(file.path, file).blocks
-                blocks = sorted(block for block in {*known, *file.blocks} if owners[block] == task)
-                carried[task][file.path] = structs.replace(file, seat=task, blocks=blocks)
-                given.add(id(file))
-        behind: defaultdict[int, dict[int, LeftBehind]] = defaultdict(dict)
-        for file in sorted(self.files, key=lambda file: (file.term, file.modified_ns)):
-            for block in file.blocks:
-                its = behind[owners[block]].setdefault(block, LeftBehind([], [], {}))
-                if len(file.blocks) == 1 and (file.is_rest or file.path not in carried[owners[block]]):
-                    its.own.append(file.path)
-                if file.is_vital:
-                    its.vital[file.path] = "" if file.is_torn else file.checksum
-        others = (file for file in self.files if len(file.blocks) != 1 and stat.S_ISREG(file.mode) and not file.stray)
-        unowned = [file.path for file in newest_unowned(others)]
-        self.files = [file for file in self.files if id(file) not in given]
-        self.files += (file for files in carried.values() for file in files.values())
-        return {
-            task: FilesToRestore([*carried[task].values()], behind[task], unowned)
-            for task in set(owners)
-            if carried[task] or behind[task] or unowned
-        }
+        carried: defaultdict[int, dict[object, CarriedFile]] = defaultdict(dict)
+        for file in sorted(
+            self.files, key=lambda one: (one.writing != "built", one.term, one.modified_ns), reverse=True
+        ):
+            tasks = list(dict.fromkeys(owners[block] for block in file.blocks))
+            if len(tasks) > 1 and file.writing != "appended":
+                file = structs.replace(file, supersedes=sorted({*file.supersedes, file.checksum}))
+            for task in tasks:
+                share: Share = "own" if task == tasks[0] else "name" if file.writing == "appended" else "copy"
+                one = CarriedFile(file, "name" if file.is_unfinished else share)
+                one = one.for_blocks([block for block in file.blocks if owners[block] == task])
+                may_merge = file.writing in ("built", "whole") and not (file.positions or one.entry.missed_by)
+                key = (file.path, file.checksum, stat.S_IFMT(file.mode)) if may_merge else id(one)
+                carried[task][key] = _merged(carried[task][key], one) if key in carried[task] else one
+        return {task: [*files.values()] for task, files in carried.items()}
+
+
+def _merged(one: CarriedFile, equal: CarriedFile) -> CarriedFile:
+    entry = structs.replace(one.entry, blocks=sorted({*one.entry.blocks, *equal.entry.blocks}))
+    return CarriedFile(entry, "own" if "own" in (one.share, equal.share) else "copy")

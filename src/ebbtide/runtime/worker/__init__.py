@@ -5,7 +5,9 @@ migration.py         moves blocks in a handoff; builder.py builds them ahead, an
 copies.py            copies blocks for a checkpoint; spool.py stores large output
 workdir.py           the job's files; file_users.py finds their blocks, and open_files.py flushes them
 file_events.py       the kernel's reports of which of them are opened
-file_copies.py       copies those files for a checkpoint, and stores them
+missed_files.py      notices that a block reads one of which it has left a part on another worker
+carried_files.py     holds the contents of those that are on their way
+file_copies.py       copies the files for a checkpoint, and stores them
 traffic.py           carries the blocks' messages and collectives; rendezvous.py carries the large messages
 shared_memory.py     does that within a machine; shared_allreduce.py is a faster path for sums of one number
 turns.py             takes and lends a core; usage.py measures what the worker has used

@@ -28,7 +28,7 @@ from ebbtide.job.engine.core import SLICE_S, Engine, HeldBlock, Stage
 from ebbtide.job.ranks.rank import Ranks
 from ebbtide.job.spec import Variables
 from ebbtide.protocol import peer
-from ebbtide.protocol.files import BlockFiles, CarriedFile, LeftBehind
+from ebbtide.protocol.files import CarriedFile
 from ebbtide.runtime.actions import Fetch, FetchFiles, Note, Send, Store, StoreFiles, WorkerAction
 from ebbtide.runtime.worker import copies
 from ebbtide.runtime.worker.file_copies import FileCopy
@@ -94,8 +94,8 @@ class Worker:
         self._early: defaultdict[int, list[tuple[int, TrafficMessage]]] = defaultdict(list)
         self._describe_at = 0
         self._restoring: dict[tuple[str, int], memoryview] = {}  # pieces of blocks that are not restored yet
-        self._files_to_restore: peer.FilesToRestore | None = None
-        self._restored_files: BlockFiles | None = None  # once they are fetched
+        self._awaits_files = False
+        self._restored_files: list[CarriedFile] | None = None  # once they are fetched
         self._snapshot: copies.Snapshot | None = None
         self._file_copy: FileCopy | None = None  # for the checkpoint in progress
         self._stored_files: tuple[list[StoredFile], float] = [], 0.0  # and their entries, with the seconds they took
@@ -240,31 +240,23 @@ class Worker:
 
     def on_fetched(self, piece: Piece) -> None:
         self._restoring[piece.kind, piece.block] = piece.data
-        if piece.kind == "state" and not self._files_to_restore:
-            self._restore([piece.block], BlockFiles())
+        if piece.kind == "state" and not self._awaits_files:
+            self._restore([piece.block], [])
         else:
             self._restore_with_files()
 
-    def on_files_fetched(self, contents: list[memoryview]) -> None:
-        """Takes the contents of the files that `FetchFiles` named."""
-        order = self._files_to_restore
-        assert order
-        known = {block: order.behind.get(block, LeftBehind()) for block in self._mine}
-        behind = {block: LeftBehind(one.own, order.unowned, one.vital) for block, one in known.items()}
-        carried = [
-            CarriedFile(file.path, file.mode, file.modified_ns, file.in_use, file.blocks, data, file.by_build)
-            for file, data in zip(order.files, contents, strict=True)
-        ]
-        self._restored_files = BlockFiles(carried, behind)
+    def on_files_fetched(self, files: list[CarriedFile]) -> None:
+        """Takes the files that `FetchFiles` named, with their contents."""
+        self._restored_files = files
         self._restore_with_files()
 
     def _restore_with_files(self) -> None:
         """Blocks may share files, so with any to restore, none runs until all are built."""
         if (files := self._restored_files) and all(("state", block) in self._restoring for block in self._mine):
-            self._files_to_restore = self._restored_files = None
+            self._awaits_files, self._restored_files = False, None
             self._restore(self._mine, files)
 
-    def _restore(self, blocks: list[int], files: BlockFiles) -> None:
+    def _restore(self, blocks: list[int], files: list[CarriedFile]) -> None:
         if self.state is State.ENDED:
             return
         engine, pieces = self.engine, self._restoring
@@ -290,7 +282,7 @@ class Worker:
 
     def fail(self, error: JobError) -> None:
         self.state = State.ENDED
-        self._tell_coordinator(peer.Failed(str(error), self.engine.loss_behind(error)))
+        self._tell_coordinator(peer.Failed(str(error), self.engine.loss_behind(error) or self._host.files.loss()))
 
     def close(self) -> None:
         self.engine.close()
@@ -312,9 +304,9 @@ class Worker:
             self._new_constants = go.new_constants
             keys = sorted({extent.key for extent in go.restore if extent.kind == "state"})
             self._out.append(Note("restoring", {"iteration": go.iteration, "blocks": self._mine, "keys": keys}))
-            self._files_to_restore = go.files
+            self._awaits_files = bool(go.files)
             if go.files:
-                self._out.append(FetchFiles(go.files.files))
+                self._out.append(FetchFiles(go.files))
             if not go.pieces:
                 self._out.append(Fetch(go.restore))
         if self._mine:
@@ -357,6 +349,8 @@ class Worker:
 
     def _finish_round(self) -> None:
         assert self.epoch
+        if loss := self._host.files.loss():
+            raise JobError(loss)
         self._host.round_ended()
         engine, traffic = self.engine, self.traffic
         traffic.end()

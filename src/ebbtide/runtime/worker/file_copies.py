@@ -15,6 +15,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import islice
 from pathlib import Path
 from typing import IO
 
@@ -22,6 +23,8 @@ from msgspec import structs
 
 from ebbtide.base.other_writers import may_have_writer
 from ebbtide.job.values import checksum
+from ebbtide.protocol.files import CarriedFile
+from ebbtide.runtime.worker.carried_files import Packer
 from ebbtide.runtime.worker.open_files import Patches
 from ebbtide.store.blobs import Buffer, Objects
 from ebbtide.store.chunks import ChunkReader, ChunkWriter, Span, in_background
@@ -131,17 +134,17 @@ class FileCopier:
             files.append(structs.replace(entry, seat=task, term=attempt, checksum=whole, spans=spans))
         return files
 
-    def fetch(self, reader: ChunkReader, files: list[StoredFile]) -> list[memoryview]:
-        """The contents of each file. Raises `DamagedError`."""
+    def fetch(self, reader: ChunkReader, files: list[CarriedFile]) -> list[CarriedFile]:
+        """Gives the files their contents. Raises `DamagedError`."""
 
-        def read(file: StoredFile) -> memoryview:
-            parts = [reader.read(span) for span in file.spans]
-            for span, part in zip(file.spans, parts, strict=True):
-                segment = _Segment(checksum([part]), span.length, span)
-                self._segments[segment.checksum] = segment
-            return memoryview(b"".join(parts))
+        def read(span: Span) -> memoryview:
+            segment = _Segment(checksum([part := reader.read(span)]), span.length, span)
+            self._segments[segment.checksum] = segment
+            return part
 
-        return list(in_background(partial(read, file) for file in files))
+        parts = in_background(partial(read, span) for file in files for span in file.entry.spans)
+        packer = Packer(self._scratch)
+        return [packer.fill(file, islice(parts, len(file.entry.spans))) for file in files]
 
     def _worth_keeping(self) -> dict[str, _Segment]:
         live: Counter[str] = Counter()

@@ -1,4 +1,4 @@
-"""Notes which block opens which file of the working directory, so that the file can go with that block.
+"""Notes which block opens which file of the working directory, and how, so that the file can go with that block.
 
 Python's own calls, h5py and sqlite3 are seen as they are made, and a thread's are put down to the block that made it.
 Once the job loads compiled code of its own or starts a program, the kernel reports all other openings, and they are put
@@ -9,10 +9,11 @@ import itertools
 import os
 import sys
 import threading
-from collections import Counter, defaultdict
+import traceback
+from collections import defaultdict
 from collections.abc import Collection, Container, Iterator
 from contextlib import contextmanager, suppress
-from functools import wraps
+from dataclasses import dataclass, field
 from time import perf_counter
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -20,20 +21,40 @@ from weakref import WeakKeyDictionary
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.process.position import tracker
+from ebbtide.job.ranks import sharing, writers
 from ebbtide.job.ranks.background import is_building
 from ebbtide.job.ranks.context import Context, process
-from ebbtide.job.ranks.objects import LostError
-from ebbtide.runtime.worker.file_events import FileEvents
+from ebbtide.runtime.worker.file_events import FileEvents, Seen
+from ebbtide.runtime.worker.missed_files import MissedFiles
+from ebbtide.store.files import Writing
 
 _RENAMES = frozenset({"os.rename", "os.link", "os.symlink"})  # the second argument is the new path
-_EVENTS = frozenset({"open", "sqlite3.connect", "os.mkdir", "os.remove", "os.listdir", "os.scandir"}) | _RENAMES
+_HDF5 = "ebbtide.open_hdf5"
+_EVENTS = frozenset({"open", _HDF5, "sqlite3.connect", "mmap.__new__", "os.mkdir", "os.remove"}) | _RENAMES
 _STARTS = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"})
 _LOADS = frozenset({"ctypes.dlopen", "import"})
 _THREADS = frozenset({"_thread.start_new_thread", "_thread.start_joinable_thread"})
 _WATCHED = _EVENTS | _STARTS | _LOADS | _THREADS
 _WRITING_MODULES = frozenset({"_cffi_backend", "netCDF4", "tables"})
 _WRITES = os.O_WRONLY | os.O_RDWR
+_REPLACES, _ADDS = os.O_WRONLY | os.O_TRUNC, os.O_RDWR | os.O_APPEND
 _BRIEF_S = 5e-6  # a block that has run for less has opened nothing, so the kernel is not asked
+
+
+@dataclass
+class _Use:
+    """What is known of one path."""
+
+    certain: set[int] = field(default_factory=set)  # the users that were seen to open it
+    inferred: set[int] = field(default_factory=set)  # those that were running when the kernel reported an opening
+    writers: set[int] = field(default_factory=set)  # those that have written it since their builds
+    readers: set[int] = field(default_factory=set)  # and those that have read it since
+    writing: Writing = "built"
+    emptied_by: int | None = None  # if no other user has written to it since
+    size: int | None = None  # when the kernel last reported a write
+    only_grows: bool = True  # with each write that only the kernel has seen
+    is_seen: bool = False  # Python has opened it for writing, and the kernel's reports have not been read since
+    is_hdf5: bool = False
 
 
 class FileUsers:
@@ -41,21 +62,17 @@ class FileUsers:
 
     def __init__(self, root: str) -> None:
         self._root = f"{root}/"
-        self._users: defaultdict[str, set[int]] = defaultdict(set)
-        self._writers: defaultdict[str, set[int]] = defaultdict(set)  # those that have written it since their builds
-        self._readers: defaultdict[str, set[int]] = defaultdict(set)  # and those that have read it since
-        self._opens: Counter[str] = Counter()
+        self._uses: defaultdict[str, _Use] = defaultdict(_Use)
+        self._seen: list[_Use] = []
         self._events: FileEvents | None = None
         self._has_asked_kernel = self._is_own_work = False
         self._switched_at = 0.0
-        self._inferred: defaultdict[str, set[int]] = defaultdict(set)  # users, from the kernel's reports
         self._held_open: Container[str] = ()
         self._numbers: WeakKeyDictionary[Context, int] = WeakKeyDictionary()
         self._threads: WeakKeyDictionary[threading.Thread, int] = WeakKeyDictionary()
         self._counter = itertools.count()
-        # By user, the files that it has left on other workers, and whether each is known to be its own.
-        self.behind: dict[int, dict[str, bool]] = {}
-        self._watches_stat = False
+        self.missed = MissedFiles(self._running)
+        self.held_since_build: Container[str] = ()  # closing one of these does not show that it has been written
 
     def watch(self) -> None:
         """Begins to watch this process, for good."""
@@ -73,7 +90,7 @@ class FileUsers:
             elif event in _THREADS:
                 self._note_thread(args[0], self.number(process.current))
             elif not self._has_asked_kernel and (event in _STARTS or _may_open_files(event, args)):
-                self._ask_kernel()
+                self.ask_kernel()
 
         sys.addaudithook(on_event)
         after_import("h5py", _audit_hdf5)
@@ -86,31 +103,30 @@ class FileUsers:
         return self._numbers[context]
 
     def of(self, path: str) -> set[int]:
-        """Compiled code that holds a file open would not find its place in it again, so that file has no user."""
-        return self._users.get(path) or (self._inferred.get(path, set()) if path not in self._held_open else set())
+        use = self._uses.get(path)
+        return (use.certain or use.inferred) if use else set()
 
     def is_certain(self, path: str) -> bool:
         """Whether it has users that were seen to open it, and not only to be running when it was opened."""
-        return bool(self._users.get(path))
+        return path in self._uses and bool(self._uses[path].certain)
 
     def sharers(self, path: str) -> set[int]:
         """Its users, less those that have only closed it in their builds while another has written it since."""
-        writers = self._writers.get(path, set()) & self.of(path)
-        return (
-            writers | (self._readers.get(path, set()) & self.of(path))
-            if writers and path not in self._held_open
-            else self.of(path)
-        )
+        users = self.of(path)
+        if not users or path in self._held_open or users.isdisjoint((use := self._uses[path]).writers):
+            return users
+        return users & (use.writers | use.readers | self.missed.users.get(path, set()))
 
-    def is_written_since_builds(self, path: str) -> bool:
-        return path in self._writers
+    def writing(self, path: str) -> Writing:
+        """As far as its openings show."""
+        return self._uses[path].writing if path in self._uses else "built"
 
-    def is_behind(self, path: str) -> bool:
-        return any(self.behind.get(user, {}).get(path) for user in self.of(path))
-
-    def remove(self, path: str, user: int) -> None:
-        for users in (self._users, self._inferred):
-            users.get(path, set()).discard(user)
+    def remove(self, user: int) -> None:
+        for use in self._uses.values():
+            use.certain.discard(user)
+            use.inferred.discard(user)
+        for users in self.missed.users.values():
+            users.discard(user)
 
     @contextmanager
     def handling_files(self, held_open: Container[str]) -> Iterator[None]:
@@ -120,39 +136,59 @@ class FileUsers:
         try:
             yield
         finally:
-            if self._events:
-                self._catch_up(discard=True)
-                process.before_switch = self._before_switch
+            self._catch_up(discard=True)
+            process.before_switch = self._before_switch if self._events else None
 
-    def paths(self, user: int) -> list[str]:
-        return [path for path in {*self._users, *self._inferred} if user in self.of(path)]
+    def add(self, path: str, users: Collection[int], writing: Writing) -> None:
+        """These users have come with the file."""
+        use = self._uses[path]
+        use.certain |= {*users, *self.of(path)}
+        self._share_folders(path, users, certain=True)
+        if writing != "built":
+            use.writers.update(users)
+            use.writing, use.emptied_by = "appended" if use.writing == "appended" else writing, None
 
-    def reopened(self, path: str) -> bool:
-        return self._opens[path] > 1
+    def share(self, path: str, users: Collection[int], is_written: bool = False) -> None:
+        """Any of them may be using the file, in ways that have not been seen."""
+        use = self._uses[path]
+        (use.certain or use.inferred).update(users)
+        self._share_folders(path, users, certain=False)
+        if is_written and use.writing == "built":
+            use.writing = "whole"
 
-    def add(self, path: str, users: Collection[int], opens: int, as_writers: bool) -> None:
-        self._users[path].update(users)
-        self._opens[path] += opens
-        if as_writers:
-            self._writers[path].update(users)
+    def miss(self, path: str, users: Collection[int]) -> None:
+        self.missed.add(path, users)
+        self.ask_kernel()
+        self._watch_missed(path)
+
+    def loss(self) -> str | None:
+        """Why the blocks cannot go on, if one has read a file that it misses."""
+        if not self.missed.users:
+            return None
+        self._catch_up()
+        return self.missed.loss()
 
     def forget(self, path: str) -> None:
-        for users in (self._users, self._inferred, self._writers, self._readers):
-            users.pop(path, None)
-        del self._opens[path]
+        self._uses.pop(path, None)
+        self.missed.users.pop(path, None)
 
-    def _ask_kernel(self) -> None:
+    def ask_kernel(self) -> None:
+        if self._has_asked_kernel:
+            return
         self._has_asked_kernel = True
         try:
             self._is_own_work = True
             self._events = FileEvents(self._root.removesuffix("/"))
         except OSError as error:
-            what = "files that compiled code or programs open will not move with their blocks"
+            what = "which block opens a file through compiled code or a program cannot be seen"
             print(f"ebbtide: {what}: {error.strerror} (fs.inotify.max_user_instances)", file=sys.stderr)
         else:
             process.before_switch = self._before_switch
         finally:
             self._is_own_work = False
+
+    def _running(self) -> int | None:
+        return self.number(process.current) if tracker.in_hook and not is_building() else None
 
     def _before_switch(self) -> None:
         before, self._switched_at = self._switched_at, perf_counter()
@@ -161,20 +197,53 @@ class FileUsers:
 
     def _catch_up(self, discard: bool = False) -> None:
         self._is_own_work = True
-        for path, written in self._events.take() if self._events else ():
+        for path, seen in self._events.take() if self._events else ():
             if not discard and process.current.index >= 0:
-                self._infer(path, self.number(process.current), written and not is_building(), opens=not written)
+                self._on_report(path, seen, self.number(process.current))
         self._is_own_work = False
+        while self._seen:
+            self._seen.pop().is_seen = False
 
-    def _infer(self, path: str, user: int, writes: bool, opens: int = 1) -> None:
-        if writes and user in self._users.get(path, {user}):
-            self._writers[path].add(user)
-        if self._users.get(path):
-            return
-        self._opens[path] += opens
-        while path.startswith(self._root) and user not in self._inferred[path]:
-            self._inferred[path].add(user)
-            path = os.path.dirname(path)
+    def _on_report(self, path: str, seen: Seen, user: int) -> None:
+        use = self._uses[path]
+        if seen is Seen.CHANGED:
+            if use.writing == "whole":  # so it is being written anew
+                self.missed.users.pop(path, None)
+        elif seen in (Seen.READ, Seen.OPENED_TO_READ):
+            if self.missed.has(path, user) and not is_building() and not (use.is_hdf5 and seen is Seen.READ):
+                self.missed.note_read(path)
+        else:
+            self._infer(path, user)
+            if seen is Seen.WRITTEN and path not in self.held_since_build:
+                self._note_unseen_write(path, use, user)
+
+    def _note_unseen_write(self, path: str, use: _Use, user: int) -> None:
+        """Only its size shows whether a program appends to a file."""
+        before, use.size = use.size, _size(path)
+        self._watch_missed(path)
+        if not (is_building() or use.is_seen) and user in self.of(path):
+            use.writers.add(user)
+            if before is not None and before != use.size:
+                use.only_grows &= before < (use.size or 0)
+                use.writing = "appended" if use.only_grows else "whole"
+            elif use.writing == "built":
+                use.writing = "whole"
+
+    def _watch_missed(self, path: str) -> None:
+        if self._events and path in self.missed.users:
+            self._events.watch_contents(path, changes=self.writing(path) == "whole")
+
+    def _infer(self, path: str, user: int) -> None:
+        if not (use := self._uses[path]).certain and user not in use.inferred:
+            use.inferred.add(user)
+            self._share_folders(path, [user], certain=False)
+
+    def _share_folders(self, path: str, users: Collection[int], certain: bool) -> None:
+        while (path := os.path.dirname(path)).startswith(self._root):
+            known = self._uses[path].certain if certain else self._uses[path].inferred
+            if known.issuperset(users):
+                return
+            known.update(users)
 
     def _note_thread(self, function: object, user: int) -> None:
         if isinstance(thread := getattr(function, "__self__", None), threading.Thread):
@@ -186,71 +255,74 @@ class FileUsers:
             return
         if event in _THREADS:
             self._note_thread(args[0], user)
-        elif event in ("open", "os.mkdir", "os.rename") and (path := self._within(args[event == "os.rename"])):
-            self._infer(path, user, writes=event != "open" or bool(args[2] & _WRITES))
-
-    def leave_behind(self, user: int, paths: dict[str, bool]) -> None:
-        self.behind[user] = paths
-        if any(paths.values()) and not self._watches_stat:
-            self._watches_stat = True
-            self._watch_stat()
-
-    def _watch_stat(self) -> None:
-        """`os.path.exists` and its like raise no audit event."""
-        real_stat = os.stat
-
-        @wraps(real_stat)
-        def stat(path: Any, **options: Any) -> os.stat_result:
-            within = self._within(path) if tracker.in_job and not (self._is_own_work or is_building()) else None
-            if within and self.behind.get(self.number(process.current), {}).get(within):
-                raise lost(within)
-            return real_stat(path, **options)
-
-        for supported in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks):
-            supported.add(stat)
-        vars(os)["stat"] = stat
+        elif event in ("open", _HDF5, "os.mkdir", "os.rename") and (path := self._within(args[event == "os.rename"])):
+            self._infer(path, user)
+            if (flags := args[2] if event in ("open", _HDF5) else _REPLACES) & _WRITES:
+                self._note_write(path, user, flags)
+            elif self.missed.has(path, user):
+                self.missed.note_read(path)
 
     def _on_event(self, event: str, args: tuple[Any, ...]) -> None:
-        user, path = self.number(process.current), self._within(args[0] if args[0] is not None else ".")
-        if path and event != "os.symlink" and (behind := self.behind.get(user)):
-            self._check_behind(behind, event, path, args[2] if event == "open" else 0)
-        if event in _RENAMES:
-            former, path = path, self._within(args[1])
-            if former and path and os.path.isdir(former):
-                self._rename_folder(former, path)
-            self.behind.get(user, {}).pop(path or "", None)
-        if path is None or event in ("os.remove", "os.listdir", "os.scandir"):
+        user, path = self.number(process.current), self._within(args[0])
+        if event == "mmap.__new__":
+            with suppress(OSError):
+                if self.missed.has(path := os.readlink(f"/proc/self/fd/{args[0]}"), self._running()):
+                    self.missed.refuse(path)
+        elif event == "os.remove":
+            if path and args[1] == -1 and self._running() is not None:  # the second is a folder's descriptor
+                self.missed.users.pop(path, None)
+        elif event in _RENAMES:
+            if target := self._within(args[1]):
+                self._on_opening(target, user, _REPLACES)
+                if path and event == "os.rename":
+                    self._rename(path, target)
+        elif path:
+            flags = args[2] if event in ("open", _HDF5) else _REPLACES if event == "os.mkdir" else _ADDS
+            self._uses[path].is_hdf5 |= event == _HDF5
+            if self.missed.has(path, self._running()):
+                self._check_opening(path, user, os.O_RDONLY if event == "sqlite3.connect" else flags)
+            self._on_opening(path, user, flags)
+
+    def _check_opening(self, path: str, user: int, flags: int) -> None:
+        """Of a file that the user misses. The kernel reports no reading of an empty file."""
+        if flags & (os.O_WRONLY | os.O_TRUNC | os.O_APPEND):
             return
-        flags = args[2] if event == "open" else os.O_RDWR
-        self.add(path, [user], 2 if flags & os.O_APPEND else 1, bool(flags & _WRITES) and not is_building())
+        self._catch_up()  # a program may have just written it anew
+        if self.missed.has(path, user) and not (flags & os.O_RDWR and _size(path)):
+            self.missed.refuse(path)
+
+    def _on_opening(self, path: str, user: int, flags: int) -> None:
+        use = self._uses[path]
+        use.certain.add(user)
+        self._share_folders(path, [user], certain=True)
+        if flags & _WRITES and _is_within_once():
+            writers.opened_for_all.add(path)
         if not (flags & _WRITES or is_building()):
-            self._readers[path].add(user)
-        while (path := os.path.dirname(path)).startswith(self._root) and user not in self._users[path]:
-            self._users[path].add(user)
+            use.readers.add(user)
+        elif self._running() is not None:
+            self._note_write(path, user, flags)
 
-    def _check_behind(self, behind: dict[str, bool], event: str, path: str, flags: int) -> None:
-        """Raises LostError if the call would show that a file has not come along."""
-        if event in ("os.listdir", "os.scandir"):
-            missing = [one for one, own in behind.items() if own and os.path.dirname(one) == path]
-            if missing and not sys._getframe(3).f_code.co_filename.startswith("<frozen importlib"):
-                raise lost(missing[0])
-        elif event == "os.rename" and (inside := [one for one in behind if one.startswith(f"{path}/") and behind[one]]):
-            raise lost(inside[0])
-        elif path not in behind or event == "os.mkdir":
-            return
-        elif event == "os.remove" or flags & os.O_TRUNC:
-            del behind[path]
-            if event == "os.remove" and not os.path.lexists(path):  # so that there is something to remove
-                with suppress(OSError):
-                    os.mknod(path)
-        elif not flags & os.O_WRONLY if behind[path] else not (flags & os.O_CREAT or os.path.lexists(path)):
-            raise lost(path)  # appending shows nothing, and a shared file may have a version here
+    def _note_write(self, path: str, user: int, flags: int) -> None:
+        use = self._uses[path]
+        use.writers.add(user)
+        if not use.is_seen and self._events:
+            use.is_seen = True
+            self._seen.append(use)
+        if flags & (os.O_TRUNC | os.O_EXCL):
+            use.writing, use.emptied_by = "whole", user
+            self.missed.users.pop(path, None)
+        elif use.emptied_by != user:
+            use.writing = "appended" if flags & os.O_APPEND or use.writing == "appended" else "in_place"
+            use.emptied_by = None
 
-    def _rename_folder(self, former: str, path: str) -> None:
-        for users in (self._users, self._inferred, self._writers, self._readers):
-            for inside in [one for one in users if one.startswith(f"{former}/")]:
-                users[path + inside.removeprefix(former)] = users.pop(inside)
-                del self._opens[inside]
+    def _rename(self, former: str, path: str) -> None:
+        inside = [one for one in self._uses if one.startswith(f"{former}/")] if os.path.isdir(former) else []
+        for one in inside:
+            self._uses[path + one.removeprefix(former)] = self._uses.pop(one)
+        for one in (former, *inside):
+            if users := self.missed.users.pop(one, None):
+                self.missed.add(renamed := path + one.removeprefix(former), users)
+                self.add(renamed, users, "appended")
 
     def _within(self, name: object) -> str | None:
         if not isinstance(name, str | bytes | os.PathLike):
@@ -262,11 +334,14 @@ class FileUsers:
         return path if path.startswith(self._root) and "/__pycache__" not in path else None
 
 
-def lost(path: str) -> LostError:
-    return LostError(
-        f"the file {os.path.basename(path)} did not come with its block, as it was, at a move or a restore. "
-        "Keep data that the job reads back in `state`"
-    )
+def _is_within_once() -> bool:
+    return any(frame.f_code is sharing.once.__code__ for frame, _ in traceback.walk_stack(sys._getframe()))
+
+
+def _size(path: str) -> int | None:
+    with suppress(OSError):  # it has just been removed
+        return os.path.getsize(path)
+    return None
 
 
 def _may_open_files(event: str, args: tuple[Any, ...]) -> bool:
@@ -281,8 +356,7 @@ def _audit_hdf5(h5py: Any) -> None:
     initialize = h5py.File.__init__
 
     def open_file(file: Any, name: Any, mode: str = "r", *args: Any, **options: Any) -> None:
-        flags = os.O_RDONLY if mode in ("r", "r+") else os.O_CREAT | (os.O_TRUNC if mode == "w" else 0)
-        sys.audit("open", name, mode, flags)
+        sys.audit(_HDF5, name, mode, os.O_RDONLY if mode == "r" else _ADDS if mode in ("a", "r+") else _REPLACES)
         initialize(file, name, mode, *args, **options)
 
     h5py.File.__init__ = open_file

@@ -16,7 +16,7 @@ from ebbtide.job import values
 from ebbtide.job.api import JobError
 from ebbtide.job.engine.core import Engine, HeldBlock
 from ebbtide.job.output import Emitted
-from ebbtide.protocol.files import BlockFiles
+from ebbtide.protocol.files import CarriedFile
 from ebbtide.protocol.peer import Acknowledge, Cleared, Delayed, Move, Prefetch, Prepare, Ready
 from ebbtide.runtime.actions import Connect, Note, Send, SendPayload, WorkerAction
 from ebbtide.runtime.worker.copies import dump_block, size_of
@@ -26,7 +26,7 @@ BULK_BYTES = 64 << 10  # a larger payload takes the bulk channel
 DEADLINE_FACTOR = 3  # the coordinator is asked to allow this many times what building or warming up should take
 SLOW_BUILD_S = 0.5  # a quicker build needs no extension of the deadline
 
-_decode_belongings = msgspec.msgpack.Decoder(tuple[list[Emitted], BlockFiles]).decode
+_decode_belongings = msgspec.msgpack.Decoder(tuple[list[Emitted], list[CarriedFile]]).decode
 
 
 class Migration:
@@ -131,10 +131,11 @@ class Migration:
         states = {block: held.readable_state for block, held in kept.items()}
         files = self._files.take(kept, self._engine.held)
         for block, task in owners.items():
-            belongings = msgspec.msgpack.encode((kept[block].outputs, files.pop(block, BlockFiles())))
+            staged = [file.staged for file in files.get(block, ()) if file.staged]
+            belongings = msgspec.msgpack.encode((kept[block].outputs, files.pop(block, [])))
             head = Move(iteration, block, len(belongings), size_of(variables[block]), imports.unused())
             parts = [*dump_block(block, states[block]), *variables[block], belongings]
-            self._out.append(SendPayload(task, head, parts, size_of(parts) > BULK_BYTES))
+            self._out.append(SendPayload(task, head, parts, bool(staged) or size_of(parts) > BULK_BYTES, staged))
 
     def acknowledged(self, sender: int, ack: Acknowledge) -> Cleared | None:
         """Frees the block. Returns a `Cleared` for the coordinator if it was the last of its boundary."""

@@ -4,8 +4,10 @@ import fcntl
 import os
 import re
 import sqlite3
-from collections.abc import Iterable
-from contextlib import closing, suppress
+import sys
+from collections import defaultdict
+from collections.abc import Container, Iterator, Mapping
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from ebbtide.job.ranks import hdf5_flags, writers
@@ -13,8 +15,9 @@ from ebbtide.job.ranks import hdf5_flags, writers
 Patches = list[tuple[int, bytes]]  # bytes, each to be written at an offset
 
 # How the files begin whose writer keeps state of its own: gzip, bzip2, xz, zip, HDF5.
-_STATEFUL = (b"\x1f\x8b", b"BZh", b"\xfd7zXZ", b"PK\x03\x04", b"\x89HDF")
-_STATEFUL_SUFFIXES = (".gz", ".bz2", ".xz", ".zip", ".npz")
+_COMPRESSED, _COMPRESSED_SUFFIXES = (b"\x1f\x8b", b"BZh", b"\xfd7zXZ"), (".gz", ".bz2", ".xz")
+_STATEFUL = (*_COMPRESSED, b"PK\x03\x04", b"\x89HDF")
+_STATEFUL_SUFFIXES = (*_COMPRESSED_SUFFIXES, ".zip", ".npz")
 _HDF5, _SQLITE = b"\x89HDF", b"SQLite format 3"
 _HEAD_BYTES = 64 << 10
 
@@ -62,22 +65,142 @@ def settle_databases(root: Path) -> set[str]:
 
 def must_be_found(root: Path) -> set[str]:
     """The open files whose writers read them only as they open them, and so cannot be given other contents later."""
-    found = {path for path, ending in endings(root).items() if ending is None or _begins_with(path, _HDF5)}
-    return found | {path for path in writers.open_descriptors(root).values() if os.path.exists(f"{path}-wal")}
+    return {path for path, ending in endings(root).items() if ending is None}
 
 
-def write_on_at_end(root: Path, descriptors: Iterable[int]) -> set[str]:
+def is_compressed(path: str) -> bool:
+    return path.endswith(_COMPRESSED_SUFFIXES) or _begins_with(path, _COMPRESSED)
+
+
+def is_databases_own(path: str, status: os.stat_result) -> bool:
+    """Whether SQLite keeps it beside a database, and it holds no data."""
+    name, _, suffix = path.rpartition("-")
+    return (suffix == "shm" or (suffix == "wal" and not status.st_size)) and _begins_with(name, _SQLITE)
+
+
+class Survey:
+    """The files that are open for writing. `blocks` is by user, and `built` has each block's build's descriptors."""
+
+    def __init__(self, root: Path, blocks: dict[int, int], built: Mapping[int, set[int]], torn: set[str]) -> None:
+        self.blocks, self.torn, self.mapped = blocks, torn, mapped(root)
+        descriptors = writers.open_descriptors(root)
+        self.opened = {*descriptors.values(), *self.mapped}
+        # Those in which a writer goes on from what all the others have written.
+        self.appended = stateful(root) | {
+            path
+            for descriptor, path in descriptors.items()
+            if _flags(descriptor) & os.O_APPEND or path in writers.opened_for_all or _begins_with(path, _SQLITE)
+        }
+        self.positions: defaultdict[str, dict[int, list[int]]] = defaultdict(dict)
+        for (path, block), bare in _of_compiled_code(descriptors, built).items():
+            self.positions[path][block] = [os.lseek(descriptor, 0, os.SEEK_CUR) for descriptor in bare]
+
+
+def _of_compiled_code(opened: Mapping[int, str], built: Mapping[int, set[int]]) -> dict[tuple[str, int], list[int]]:
+    """By path and block, the descriptors that neither a file object nor a known library has."""
+    found = defaultdict(list)
+    for block, descriptors in built.items():
+        for descriptor in sorted(opened.keys() & descriptors):
+            if _is_bare(descriptor, opened[descriptor]):
+                found[opened[descriptor], block].append(descriptor)
+    return found
+
+
+def _is_bare(descriptor: int, path: str) -> bool:
+    return not (writers.has_stream(descriptor) or _begins_with(path.removesuffix("-wal"), (_HDF5, _SQLITE)))
+
+
+def held_by_compiled_hooks(root: Path, by_builds: Container[str]) -> set[str]:
+    """The files that compiled code has opened since the builds. Its descriptors mean nothing in another process."""
+    opened = writers.open_descriptors(root).items()
+    return {path for descriptor, path in opened if path not in by_builds and _is_bare(descriptor, path)} - mapped(root)
+
+
+def find_positions(root: Path, built: Mapping[int, set[int]], saved: Mapping[tuple[str, int], list[int]]) -> set[str]:
+    """Brings the descriptors of arriving blocks' builds to where they were, or else to the ends of their files.
+
+    Returns the files that compiled code has open for reading too, at positions that are not known and are left alone.
+    """
+    opened = writers.open_descriptors(root)
+    unsure = {one for its in built.values() for one in opened.keys() & its if not go_to_end(one, opened[one])}
+    for key, descriptors in _of_compiled_code(opened, built).items():
+        if len(positions := saved.get(key, ())) == len(descriptors):
+            unsure -= {*descriptors}
+            for descriptor, position in zip(descriptors, positions, strict=True):
+                os.lseek(descriptor, position, os.SEEK_SET)
+    return {opened[descriptor] for descriptor in unsure} - mapped(root)
+
+
+def go_to_end(descriptor: int, path: str) -> bool:
     """A stream that no variable holds, such as a logger's, gets no position back, and must not write over its file.
 
-    Returns the files that compiled code has open for reading too, as Fortran does. Their positions are left alone.
+    Returns False if its writer may do so nonetheless.
     """
-    unsure, opened = set(), writers.open_descriptors(root)
-    for descriptor in opened.keys() & descriptors:
-        if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_WRONLY or writers.has_stream(descriptor):
-            os.lseek(descriptor, 0, os.SEEK_END)
-        elif not _begins_with(opened[descriptor], (_HDF5, _SQLITE)):
-            unsure.add(opened[descriptor])
-    return unsure - mapped(root)
+    if _flags(descriptor) & os.O_ACCMODE == os.O_WRONLY or writers.has_stream(descriptor):
+        os.lseek(descriptor, 0, os.SEEK_END)
+        return True
+    return _begins_with(path, (_HDF5, _SQLITE))
+
+
+class AsBuilt:
+    """Tells whether anything but a build has written to a file that a build has left open."""
+
+    def __init__(self, root: Path) -> None:
+        self._root = root
+        self._versions: dict[str, set[tuple[int, int]]] = {}  # the sizes and times that builds have left
+        self._changed: set[str] = set()
+
+    def __contains__(self, path: object) -> bool:
+        return path in self._versions
+
+    def watch(self) -> None:
+        writers.around_build = self._building
+
+    def has_changed(self, path: str, is_open: bool) -> bool:
+        if path in self._changed or path not in self._versions:
+            return is_open or path in self._changed
+        return _size_and_time(path) not in self._versions[path]
+
+    def note_changed(self, path: str) -> None:
+        self._changed.add(path)
+
+    def note_placed(self, path: str) -> None:
+        if path in self._versions:
+            self._note(path)
+
+    @contextmanager
+    def _building(self) -> Iterator[None]:
+        before = self._flushed()
+        self._changed |= {path for path in {*before, *self._versions} if self.has_changed(path, path in before)}
+        yield
+        for path in self._flushed() - before:
+            self._versions.setdefault(path, set())
+        for path in self._versions.keys() - self._changed:
+            self._note(path)
+
+    def _flushed(self) -> set[str]:
+        opened = writers.open_descriptors(self._root)
+        if "h5py" in sys.modules:
+            writers.flush([descriptor for descriptor, path in opened.items() if writers.hdf5_files([descriptor])])
+        return set(opened.values())
+
+    def _note(self, path: str) -> None:
+        """The file's time is put back a little, so that a write in the same tick of the clock changes it."""
+        if (version := _size_and_time(path)) and version not in self._versions[path]:
+            os.utime(path, ns=(version[1], version[1] - 1000))
+            self._versions[path].add(_size_and_time(path) or version)
+
+
+def _size_and_time(path: str) -> tuple[int, int] | None:
+    with suppress(OSError):  # it has been removed
+        return (status := os.stat(path)).st_size, status.st_mtime_ns
+    return None
+
+
+def _flags(descriptor: int) -> int:
+    with suppress(OSError):  # a thread has just closed it
+        return fcntl.fcntl(descriptor, fcntl.F_GETFL)
+    return 0
 
 
 def _begins_with(path: str, heads: bytes | tuple[bytes, ...]) -> bool:

@@ -183,9 +183,8 @@ class WorkerShell(Shell):
         assert workdir
 
         def fetch(_: CheckpointStore) -> None:
-            io.answer(
-                self._core.on_files_fetched, workdir.copier.fetch(io.retrying_store().chunk_reader(), action.files)
-            )
+            files = workdir.copier.fetch(io.retrying_store().chunk_reader(), action.files)
+            io.answer(self._core.on_files_fetched, files)
 
         io.start(fetch, blocks_wait=True)
 

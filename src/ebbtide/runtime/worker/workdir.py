@@ -1,8 +1,9 @@
 """A worker's working directory: the files that the job has written there, and those that come and go with blocks.
 
-The blocks of a worker share the directory. A file goes with the last of its users to leave, and is put in place after
-that block has been built again, so that the build finds what the first build found. Nothing that the job wrote is ever
-overwritten by another worker's version: one of the two is *set aside*, where it is still stored under its name.
+The blocks of a worker share the directory. A block takes all its files along, and they are put in place after it has
+been built again, so that the build finds what the first build found. Of a file that blocks which stay use too, it takes
+a copy, unless they append to it. Nothing that the job wrote is ever overwritten by another worker's version: one of the
+two is *set aside*, where it is still stored under its name. A block that lacks its version [misses](missed_files) it.
 """
 
 import itertools
@@ -10,9 +11,9 @@ import os
 import shutil
 import stat
 import time
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack, suppress
-from dataclasses import dataclass
 from pathlib import Path
 
 from msgspec import structs
@@ -21,11 +22,13 @@ from ebbtide.base.other_writers import may_have_writer
 from ebbtide.job.api import JobError
 from ebbtide.job.engine.core import HeldBlock
 from ebbtide.job.ranks import writers
-from ebbtide.protocol.files import MOST_UNOWNED, BlockFiles, CarriedFile, LeftBehind, choose_carried, newest_unowned
-from ebbtide.runtime.worker import open_files
+from ebbtide.job.ranks.losses import LostError
+from ebbtide.protocol.files import CarriedFile, Share
+from ebbtide.runtime.worker import missed_files, open_files
+from ebbtide.runtime.worker.carried_files import Packer, Unpacker
 from ebbtide.runtime.worker.file_copies import FileCopier, FileCopy, Source, checksum_of, version_of
-from ebbtide.runtime.worker.file_users import FileUsers, lost
-from ebbtide.store.files import StoredFile
+from ebbtide.runtime.worker.file_users import FileUsers
+from ebbtide.store.files import StoredFile, Writing
 
 ABOVE = "_parent"  # stands for ".." in the name of a file that lies above the working directory
 # Within a worker's own folder. The shipped files lie some levels down, so that `../results` is stored too.
@@ -43,24 +46,21 @@ class Files:
         """The files as they are now, or None if there never were any. With `closing`, the job will not run again."""
         return None
 
-    def take(self, leaving: Held, staying: Held) -> dict[int, BlockFiles]:
+    def take(self, leaving: Held, staying: Held) -> dict[int, list[CarriedFile]]:
         """Closes the blocks that are leaving, and removes the files that go with them."""
         for one in leaving.values():
             one.rank.close()
         return {}
 
-    def receive(self, files: BlockFiles, built: Mapping[int, HeldBlock | None], build: Build, held: Held) -> Held:
+    def receive(
+        self, files: list[CarriedFile], built: Mapping[int, HeldBlock | None], build: Build, held: Held
+    ) -> Held:
         """Puts the files of arriving blocks in place, and builds each block that is not built. Raises JobError."""
         return {block: one or build(block) for block, one in built.items()}
 
-
-@dataclass(frozen=True)
-class _Found:
-    path: str
-    mode: int
-    size: int
-    modified_ns: int
-    in_use: bool
+    def loss(self) -> str | None:
+        """Why the blocks cannot go on, if one has read a file that is not as it had left it."""
+        return None
 
 
 class WorkingDirectory(Files):
@@ -72,11 +72,23 @@ class WorkingDirectory(Files):
         self._shipped = {path: _identity(status) for path, status in self._walk()}
         self.users = FileUsers(str(self._root))
         self.copier = FileCopier(self._scratch)
+        self._unpacker = Unpacker(self._scratch)
+        self._as_built = open_files.AsBuilt(self._root)
+        self.users.held_since_build = self._as_built
         self._left: set[str] = set()  # written by blocks that have left
         self._given: dict[str, tuple[int, int, int]] = {}  # gone with a block but still open, and stored if they change
-        self._aside: dict[str, str] = {}  # where each version that is set aside is, and where it was
+        self._aside: dict[str, StoredFile] = {}  # by where each version that is set aside is
+        self._copied: defaultdict[str, set[str]] = defaultdict(set)  # the checksums that a file had when it was copied
         self._numbers = itertools.count()
         self._had_files = False
+
+    def watch(self) -> None:
+        """Begins to watch this process, for good."""
+        self.users.watch()
+        self._as_built.watch()
+
+    def loss(self) -> str | None:
+        return self.users.loss()
 
     def copy(self, held: Held, closing: bool = False) -> FileCopy | None:
         began = time.thread_time()
@@ -85,154 +97,129 @@ class WorkingDirectory(Files):
             return self._copy(held, opened, began)
 
     def _copy(self, held: Held, opened: set[str], began: float) -> FileCopy | None:
-        torn = open_files.settle_databases(self._root) if opened else set()
+        torn = self._torn() if opened else set()
         written = dict(self._written())
         if not (written or self._had_files):
             return None
-        self._had_files, blocks = True, self._blocks_by_user(held)
-        endings, mapped, sources = open_files.endings(self._root), open_files.mapped(self._root), []
+        self._had_files, survey, sources = True, self._survey(written, held, torn), []
+        endings = open_files.endings(self._root)
         for path, status in written.items():
-            users, ending = self.users.sharers(path), endings.get(path, [])
-            its_blocks = sorted(blocks[user] for user in users if user in blocks)
-            if not its_blocks and stat.S_ISDIR(status.st_mode):
+            entry, ending = self._describe(path, status, survey), endings.get(path, [])
+            if not entry.blocks and stat.S_ISDIR(status.st_mode):
                 continue
-            stray = self.users.is_certain(path) and not (its_blocks or path in opened or path in self._left)
-            in_use = path in opened or self.users.reopened(path)
-            entry = self._entry(path, status, its_blocks if ending is not None else [], in_use, stray)
-            entry = structs.replace(
-                entry,
-                by_build=bool(users) and not self.users.is_written_since_builds(path),
-                is_rest=self.users.is_behind(path),
-                is_vital=path in mapped or path in torn,
-                is_torn=path in torn,
-            )
+            if ending is None:  # no writer could go on with the copy
+                entry = structs.replace(entry, is_unfinished=True)
             target = self._target(path) if stat.S_ISLNK(status.st_mode) else b""
             sources.append(Source(path, entry, version_of(status), path in opened, ending or [], target))
-        for place, path in self._aside.items():
-            sources.append(Source(place, self._entry(path, status := os.stat(place)), version_of(status)))
+        sources += (Source(place, entry, version_of(os.stat(place))) for place, entry in self._aside.items())
         looked_s = time.thread_time() - began
         copy = self.copier.copy(sources)
         copy.cpu_s += looked_s
         return copy
 
-    def take(self, leaving: Held, staying: Held) -> dict[int, BlockFiles]:
+    def _torn(self) -> set[str]:
+        """The open files that no other process could go on with."""
+        return open_files.settle_databases(self._root) | open_files.held_by_compiled_hooks(self._root, self._as_built)
+
+    def _survey(self, written: Mapping[str, os.stat_result], held: Held, torn: set[str]) -> open_files.Survey:
+        """Also gives all blocks the files whose users cannot be told."""
+        blocks = self._blocks_by_user(held)
+        descriptors = {block: one.rank.descriptors for block, one in held.items()}
+        survey = open_files.Survey(self._root, blocks, descriptors, torn)
+        for path, status in written.items():
+            if path in survey.opened and path in writers.opened_for_all:
+                self.users.share(path, blocks)
+            elif not (stat.S_ISDIR(status.st_mode) or self.users.of(path) or path in self._left):
+                self.users.ask_kernel()
+                self.users.share(path, blocks, is_written=True)
+        return survey
+
+    def _describe(self, path: str, status: os.stat_result, survey: open_files.Survey) -> StoredFile:
+        users, missing = self.users.sharers(path), self.users.missed.users.get(path, ())
+        blocks = sorted(survey.blocks[user] for user in users if user in survey.blocks)
+        return structs.replace(
+            self._entry(path, status),
+            blocks=blocks,
+            stray=self.users.is_certain(path) and not (blocks or path in survey.opened or path in self._left),
+            by_build=bool(users) and self.users.writing(path) == "built",
+            writing=self._writing(path, survey),
+            is_vital=path in survey.mapped or path in survey.torn,
+            is_torn=path in survey.torn,
+            missed_by=sorted(survey.blocks[user] for user in missing if user in survey.blocks),
+            supersedes=sorted(self._copied.get(path, ())),
+            positions=survey.positions.get(path, {}),
+        )
+
+    def _writing(self, path: str, survey: open_files.Survey) -> Writing:
+        seen = self.users.writing(path)
+        if path in survey.mapped:
+            return "in_place"
+        if seen == "built" and not self._as_built.has_changed(path, path in survey.opened):
+            return "built"
+        if path in survey.opened and path not in survey.appended and seen != "appended":
+            return "in_place"
+        return "appended" if path in survey.opened or seen == "built" else seen
+
+    def take(self, leaving: Held, staying: Held) -> dict[int, list[CarriedFile]]:
+        if self._opened():
+            writers.settle(self._root, final=False)
         with self.users.handling_files(were_open := self._opened()):
-            torn = open_files.settle_databases(self._root) if were_open else set()
-            vital = open_files.mapped(self._root) | torn
+            torn = self._torn() if were_open else set()
+            survey = self._survey(dict(self._written()), {**staying, **leaving}, torn)
+            entries = {path: self._describe(path, status, survey) for path, status in self._written()}
+            for path, entry in entries.items():
+                if entry.is_vital:
+                    entries[path] = structs.replace(entry, checksum=checksum_of(path))
         super().take(leaving, staying)
         writers.settle(self._root, final=False)
         with self.users.handling_files(were_open):
-            checksums = {path: "" if path in torn else checksum_of(path) for path in vital if self.users.of(path)}
-            return self._take(leaving, staying, were_open, checksums)
+            by_block = defaultdict[int, list[tuple[str, StoredFile]]](list)
+            for path, status in self._written():  # closing may have changed them, and made others
+                entry = entries.get(path) or self._describe(path, status, survey)
+                for block in entry.blocks:
+                    by_block[block].append((path, structs.replace(entry, modified_ns=status.st_mtime_ns)))
+            return self._take(by_block, leaving, self._blocks_by_user({**staying, **leaving}))
 
-    def _take(self, leaving: Held, staying: Held, were_open: set[str], vital: dict[str, str]) -> dict[int, BlockFiles]:
-        unfinished, found = open_files.stateful(self._root), {}
-        for path, status in self._written():
-            in_use = path in were_open or self.users.reopened(path)
-            found[path] = _Found(path, status.st_mode, _size(status), status.st_mtime_ns, in_use)
-        unowned = [file for path, file in found.items() if stat.S_ISREG(file.mode) and not self.users.of(path)]
-        unowned_paths = [file.path for file in newest_unowned(unowned)]
-        remaining, taken = self._blocks_by_user({**staying, **leaving}), {}
+    def _take(
+        self, by_block: Mapping[int, list[tuple[str, StoredFile]]], leaving: Held, remaining: dict[int, int]
+    ) -> dict[int, list[CarriedFile]]:
+        unfinished, packer, taken = open_files.must_be_found(self._root), Packer(self._scratch), {}
         for block, one in leaving.items():
-            user = self.users.number(one.rank.context)
-            remaining.pop(user, None)
-            free, kept = list[_Found](), list[_Found]()
-            paths = self.users.paths(user)
-            needs = {self._relative(path): vital[path] for path in vital.keys() & paths}
-            for path in paths:
-                sharers = set(self.users.sharers(path))
-                self.users.remove(path, user)
-                if (file := found.get(path)) is None or user not in sharers:
-                    continue
-                is_shared = not stat.S_ISDIR(file.mode) and not sharers.isdisjoint(remaining)
-                (kept if is_shared or path in unfinished else free).append(file)
-            chosen, rest = choose_carried(free)
-            carried = [self._pick_up(file, block, remaining) for file in chosen]
-            self._left.update(file.path for file in (*kept, *rest))
-            behind = dict.fromkeys(unowned_paths, False) | self.users.behind.pop(user, {})
-            behind |= {file.path: False for file in kept} | {file.path: True for file in rest}
-            own, others = ([self._relative(path) for path in behind if behind[path] is it] for it in (True, False))
-            taken[block] = BlockFiles(
-                carried, {block: LeftBehind(own, others[-MOST_UNOWNED:], needs)} if behind or needs else {}
-            )
+            remaining.pop(user := self.users.number(one.rank.context), None)
+            self.users.remove(user)
+            staying, taken[block] = set(remaining.values()), list[CarriedFile]()
+            for path, entry in by_block.get(block, ()):
+                share: Share = "own" if staying.isdisjoint(entry.blocks) else "copy"
+                if stat.S_ISREG(entry.mode) and (share == "copy" or path in unfinished):
+                    self._left.add(path)
+                    if entry.writing == "built":
+                        continue
+                    share = "name" if entry.writing == "appended" or path in unfinished else "copy"
+                file = CarriedFile(entry, share).for_blocks([block])
+                taken[block].append(
+                    self._pick_up(path, file, packer, not remaining.keys().isdisjoint(self.users.of(path)))
+                )
         return taken
 
-    def receive(self, files: BlockFiles, built: Mapping[int, HeldBlock | None], build: Build, held: Held) -> Held:
-        with self.users.handling_files(self._opened() if files.carried else ()):
-            return self._receive(files, built, build, held)
-
-    def _receive(self, files: BlockFiles, built: Mapping[int, HeldBlock | None], build: Build, held: Held) -> Held:
-        self._had_files |= bool(files.carried or files.behind)
-        blocks = {block: one or _try_build(build, block, bool(files.carried)) for block, one in built.items()}
-        placed = self._put_in_place(files.carried, blocks, build, held) if files.carried else []
-        arrived = {block: one for block, one in blocks.items() if one}
-        descriptors = {descriptor for one in arrived.values() for descriptor in one.rank.descriptors}
-        unsure = open_files.write_on_at_end(self._root, descriptors)
-        numbers = {block: self.users.number(one.rank.context) for block, one in arrived.items()}
-        for file in placed:
-            path = self._absolute(file.path)
-            self.users.add(path, [numbers[block] for block in file.blocks], 2 * file.in_use, not file.by_build)
-            if path in unsure and file.data:
-                self._write(self._place_aside(path), file)  # its writer may begin again at the start
-        for block, behind in files.behind.items():
-            paths = dict.fromkeys(behind.unowned, False) | dict.fromkeys(behind.own, True)
-            self.users.leave_behind(numbers[block], {self._absolute(path): own for path, own in paths.items()})
-            for relative, wanted in behind.vital.items():
-                if not _status(path := self._absolute(relative)) or checksum_of(path) != wanted:
-                    raise _lost(path)
-        return arrived
-
-    def _put_in_place(
-        self, files: list[CarriedFile], blocks: dict[int, HeldBlock | None], build: Build, held: Held
-    ) -> list[CarriedFile]:
-        """A block is built once more, in `blocks`, if it has failed for want of its files, or must find one of them."""
-        writers.settle(self._root, final=False)
-        needed, has_failed = open_files.must_be_found(self._root), None in blocks.values()
-        first = [file for file in files if has_failed or self._absolute(file.path) in needed]
-        users = self._blocks_by_user({block: one for block, one in blocks.items() if one})
-        again = {users[user] for file in first for user in self.users.of(self._absolute(file.path)) & users.keys()}
-        for block in again:
-            if one := blocks[block]:
-                one.rank.close()
-            blocks[block] = None
-        placed = self._place(first, held)
-        with ExitStack() as stack:  # the files are held, so that a new one cannot get the same inode
-            found = {
-                path: os.fstat(stack.enter_context(open(path, "rb")).fileno())
-                for path in needed & {self._absolute(file.path) for file in placed}
-            }
-            try:
-                blocks.update({block: one or build(block) for block, one in blocks.items()})
-            except JobError:
-                if has_failed or not found:
-                    raise
-                raise _lost(min(found)) from lost(min(found))
-            for path, before in found.items():
-                if not (status := _status(path)) or not os.path.samestat(status, before):
-                    raise _lost(path)
-        writers.settle(self._root, final=False)
-        needed, done = open_files.must_be_found(self._root), {file.path for file in first}
-        for file in placed:  # the build may have written in it what the first build wrote
-            if self._absolute(file.path) not in needed:
-                self._write(self._absolute(file.path), file)
-        return placed + self._place([file for file in files if file.path not in done], held)
-
-    def _pick_up(self, file: _Found, block: int, remaining: Container[int]) -> CarriedFile:
-        data, by_build = b"", not self.users.is_written_since_builds(file.path)
-        if stat.S_ISLNK(file.mode):
-            data = self._target(file.path)
-            os.unlink(file.path)
-        elif stat.S_ISREG(file.mode):
-            os.chmod(file.path, stat.S_IMODE(file.mode) | stat.S_IRUSR)
-            data = Path(file.path).read_bytes()
-            if may_have_writer(file.path) or any(user in remaining for user in self.users.of(file.path)):
-                self._given[file.path] = _identity(os.stat(file.path))
+    def _pick_up(self, path: str, file: CarriedFile, packer: Packer, is_used: bool) -> CarriedFile:
+        entry = file.entry
+        if stat.S_ISLNK(entry.mode):
+            file = structs.replace(file, data=self._target(path))
+            if file.share == "own":
+                os.unlink(path)
+        elif stat.S_ISREG(entry.mode) and file.share == "copy":
+            self._copied[path].add(checksum_of(path))
+            entry = structs.replace(entry, supersedes=sorted(self._copied[path]))
+            file = packer.take(structs.replace(file, entry=entry), path, remove=False)
+        elif stat.S_ISREG(entry.mode) and file.share == "own":
+            self._left.discard(path)
+            self._copied.pop(path, None)
+            file = packer.take(file, path, remove=not (is_used or may_have_writer(path)))
+            if status := _status(path):
+                self._given[path] = _identity(status)
             else:
-                os.unlink(file.path)
-                self.users.forget(file.path)
-            self._left.discard(file.path)
-        facts = file.mode, file.modified_ns, file.in_use
-        return CarriedFile(self._relative(file.path), *facts, [block], memoryview(data), by_build)
+                self.users.forget(path)
+        return file
 
     def _target(self, link: str) -> bytes:
         """Another worker's folder has another path."""
@@ -240,53 +227,149 @@ class WorkingDirectory(Files):
         inside = target.startswith(f"{self._root}/")
         return os.fsencode(os.path.relpath(target, os.path.dirname(link)) if inside else target)
 
-    def _place(self, files: Iterable[CarriedFile], held: Held) -> list[CarriedFile]:
+    def receive(
+        self, files: list[CarriedFile], built: Mapping[int, HeldBlock | None], build: Build, held: Held
+    ) -> Held:
+        if not files:
+            return super().receive(files, built, build, held)
+        with self.users.handling_files(self._opened()):
+            return self._receive(files, built, build, held)
+
+    def _receive(
+        self, files: list[CarriedFile], built: Mapping[int, HeldBlock | None], build: Build, held: Held
+    ) -> Held:
+        """Of several versions of one path, the first has the best claim to its place."""
+        self._had_files = True
+        blocks = {block: one or _try_build(build, block) for block, one in built.items()}
+        first = {file.entry.path: file for file in reversed(files) if file.share != "name"}
+        placed = self._put_in_place([*first.values()], blocks, build, held)
+        arrived = {block: one for block, one in blocks.items() if one}
+        numbers = {block: self.users.number(one.rank.context) for block, one in arrived.items()}
+        for file in placed:
+            self._note_arrival(file, numbers)
+        done, survey = set(map(id, placed)), self._survey({}, {**held, **arrived}, set())
+        for file in files:
+            if id(file) not in done:
+                self._note_arrival(self._join(file, survey), numbers)
+        unsure = open_files.find_positions(
+            self._root,
+            {block: one.rank.descriptors for block, one in arrived.items()},
+            {(self._path(file), block): at for file in files for block, at in file.entry.positions.items()},
+        )
+        for file in placed:
+            if (path := self._path(file)) in unsure and os.path.getsize(path):
+                shutil.copy2(path, self._place_aside(file.entry))  # its writer may begin again at the start
+        for file in files:
+            self._unpacker.discard(file)
+            if (entry := file.entry).is_vital and (entry.is_torn or _checksum(self._path(file)) != entry.checksum):
+                raise _lost(self._path(file))
+        return arrived
+
+    def _note_arrival(self, file: CarriedFile, numbers: Mapping[int, int]) -> None:
+        entry, path = file.entry, self._path(file)
+        self.users.add(path, [numbers[block] for block in entry.blocks], "built" if entry.by_build else entry.writing)
+        if entry.writing != "built":
+            self._as_built.note_changed(path)
+        if entry.supersedes:
+            self._copied[path].update(entry.supersedes)
+        if entry.missed_by:
+            self.users.miss(path, [numbers[block] for block in entry.missed_by])
+
+    def _put_in_place(
+        self, files: list[CarriedFile], blocks: dict[int, HeldBlock | None], build: Build, held: Held
+    ) -> list[CarriedFile]:
+        """A block is built once more, in `blocks`, if it has failed for want of its files, or must find one of them."""
+        writers.settle(self._root, final=False)
+        needed, has_failed = open_files.must_be_found(self._root), None in blocks.values()
+        first = [file for file in files if has_failed or self._path(file) in needed]
+        users = self._blocks_by_user({block: one for block, one in blocks.items() if one})
+        again = {users[user] for file in first for user in self.users.of(self._path(file)) & users.keys()}
+        for block in again:
+            if one := blocks[block]:
+                one.rank.close()
+            blocks[block] = None
+        placed = self._place(first, held, is_last_use=False)
+        with ExitStack() as stack:  # the files are held, so that a new one cannot get the same inode
+            found = {
+                path: os.fstat(stack.enter_context(open(path, "rb")).fileno())
+                for path in needed & set(map(self._path, placed))
+            }
+            try:
+                blocks.update({block: one or build(block) for block, one in blocks.items()})
+            except JobError:
+                if has_failed or not found:
+                    raise
+                raise _lost(min(found)) from LostError(missed_files.explain(min(found)))
+            for path, before in found.items():
+                if not (status := _status(path)) or not os.path.samestat(status, before):
+                    raise _lost(path)
+        writers.settle(self._root, final=False)
+        needed, done = open_files.must_be_found(self._root), set(map(id, first))
+        for file in placed:  # the build may have written in it what the first build wrote
+            if self._path(file) not in needed:
+                self._write(file)
+        return placed + self._place([file for file in files if id(file) not in done], held)
+
+    def _place(self, files: Iterable[CarriedFile], held: Held, is_last_use: bool = True) -> list[CarriedFile]:
         """Returns those that got their place. A file that the blocks here are using keeps it."""
         placed, here, opened = [], self._blocks_by_user(held), self._opened()
         for file in files:
-            path = self._absolute(file.path)
+            path = self._path(file)
             status = _status(path)
-            is_written = status is not None and stat.S_ISREG(status.st_mode) and self._is_written(path, status)
-            is_as_built = not (self.users.is_written_since_builds(path) or path in opened or file.by_build)
-            if is_written and (is_as_built or self.users.sharers(path).isdisjoint(here)):
-                if path in self._left or not self.users.is_certain(path):
-                    shutil.copy2(path, self._place_aside(path))
-                is_written = False
-            with suppress(NotADirectoryError, IsADirectoryError, FileExistsError):  # a file and a folder of one name
-                if not is_written:
-                    self._write(path, file)
-                    self._left.discard(path)
-                    self._given.pop(path, None)
-                    placed.append(file)
+            if status is not None and stat.S_ISREG(status.st_mode) and self._is_written(path, status):
+                is_as_built = self.users.writing(path) == "built" and not (path in opened or file.entry.by_build)
+                if not (is_as_built or self.users.sharers(path).isdisjoint(here)):
                     continue
-            if stat.S_ISREG(file.mode):
-                self._write(self._place_aside(path), file)
+                if path in self._left or not (self.users.is_certain(path) or self.users.writing(path) == "built"):
+                    shutil.copy2(path, self._place_aside(self._entry(path, status)))
+            with suppress(NotADirectoryError, IsADirectoryError, FileExistsError):  # a file and a folder of one name
+                self._write(file, is_last_use)
+                placed.append(file)
         return placed
 
-    def _place_aside(self, path: str) -> str:
-        place = str(self._scratch / f"aside-{next(self._numbers)}")
-        self._aside[place], self._had_files = path, True
-        return place
-
-    @staticmethod
-    def _write(path: str, file: CarriedFile) -> None:
-        """Writes in place, since the build may have opened or mapped the file."""
-        os.makedirs(path if stat.S_ISDIR(file.mode) else os.path.dirname(path), exist_ok=True)
-        if stat.S_ISDIR(file.mode):
-            return
+    def _join(self, file: CarriedFile, survey: open_files.Survey) -> CarriedFile:
+        """Deals with a file that has not got its place. Returns it, with the blocks that now miss it."""
+        entry, path, size = file.entry, self._path(file), self._unpacker.size(file)
         status = _status(path)
-        # Other workers share a shipped file that has several links.
-        if status and not (stat.S_ISREG(status.st_mode) and stat.S_ISREG(file.mode) and status.st_nlink == 1):
-            os.unlink(path)
-        elif status:
-            os.chmod(path, stat.S_IMODE(status.st_mode) | stat.S_IWUSR)
-        if stat.S_ISLNK(file.mode):
-            os.symlink(bytes(file.data), os.fsencode(path))
-            return
-        with open(os.open(path, os.O_WRONLY | os.O_CREAT), "wb") as destination:
-            destination.truncate(destination.write(file.data))
-        os.chmod(path, stat.S_IMODE(file.mode))
-        os.utime(path, ns=(file.modified_ns, file.modified_ns))
+        if file.share == "name" and (not status or _identity(status) == self._given.get(path)):
+            with suppress(OSError):  # a file has the name of its folder
+                self._write(file)  # an empty file, whose reading can be seen
+        if file.share == "name" or not stat.S_ISREG(entry.mode):
+            return file
+        if status and stat.S_ISREG(status.st_mode):
+            here = self._writing(path, survey)
+            if here == "built" != entry.writing and size and not open_files.is_compressed(path):
+                self._write(file)
+                return file
+            may_compare = "appended" not in (here, entry.writing) or not (size and status.st_size)
+            if may_compare and self._unpacker.agrees_with(file, path):
+                if size > status.st_size:
+                    self._write(file)
+                return file
+            if _checksum(path) in entry.supersedes and entry.modified_ns > status.st_mtime_ns:
+                self._write(file)
+                return file
+            if here == entry.writing == "in_place":  # or a stream that keeps its position would leave a hole
+                self._unpacker.lengthen(path, file)
+        if file.share == "own" and size:
+            self._unpacker.write(self._place_aside(entry), file)
+        missed_by = entry.missed_by if entry.writing == "built" else entry.blocks
+        return structs.replace(file, entry=structs.replace(entry, missed_by=missed_by, supersedes=[]))
+
+    def _write(self, file: CarriedFile, is_last_use: bool = True) -> None:
+        self._unpacker.write(path := self._path(file), file, is_last_use)
+        self._left.discard(path)
+        self._given.pop(path, None)
+        if file.entry.writing == "built":
+            self._as_built.note_placed(path)
+        for descriptor in writers.descriptors_of(path) if path in writers.opened_for_all else ():
+            open_files.go_to_end(descriptor, path)
+
+    def _place_aside(self, entry: StoredFile) -> str:
+        place = str(self._scratch / f"aside-{next(self._numbers)}")
+        kept = StoredFile(entry.name, 0, 0, entry.modified_ns, "", [], entry.path, entry.mode)
+        self._aside[place], self._had_files = structs.replace(kept, supersedes=entry.supersedes), True
+        return place
 
     def _blocks_by_user(self, held: Held) -> dict[int, int]:
         return {self.users.number(one.rank.context): block for block, one in held.items()}
@@ -304,39 +387,39 @@ class WorkingDirectory(Files):
                     yield path, status
 
     def _written(self) -> Iterator[tuple[str, os.stat_result]]:
-        return ((path, status) for path, status in self._walk() if self._is_written(path, status))
+        for path, status in self._walk():
+            if self._is_written(path, status) and not open_files.is_databases_own(path, status):
+                yield path, status
 
     def _is_written(self, path: str, status: os.stat_result) -> bool:
         return _identity(status) not in (self._shipped.get(path), self._given.get(path))
 
-    def _entry(
-        self, path: str, status: os.stat_result, blocks: Iterable[int] = (), in_use: bool = False, stray: bool = False
-    ) -> StoredFile:
+    def _entry(self, path: str, status: os.stat_result) -> StoredFile:
         relative = self._relative(path)
         parts = (ABOVE.encode() if part == b".." else part for part in relative.split(b"/"))
         name = b"/".join(parts).decode(errors="backslashreplace")
-        return StoredFile(name, 0, 0, status.st_mtime_ns, "", [], relative, status.st_mode, [*blocks], in_use, stray)
+        return StoredFile(name, 0, 0, status.st_mtime_ns, "", [], relative, status.st_mode)
 
     def _relative(self, path: str) -> bytes:
         start = f"{self._start}/"
         return os.fsencode(path.removeprefix(start) if path.startswith(start) else os.path.relpath(path, start))
 
-    def _absolute(self, path: bytes) -> str:
-        return os.path.normpath(os.path.join(self._start, os.fsdecode(path)))
+    def _path(self, file: CarriedFile) -> str:
+        return os.path.normpath(os.path.join(self._start, os.fsdecode(file.entry.path)))
 
 
-def _try_build(build: Build, block: int, brings_files: bool) -> HeldBlock | None:
+def _try_build(build: Build, block: int) -> HeldBlock | None:
     """None if the build may have failed for want of the block's files."""
     try:
         return build(block)
     except JobError as error:
-        if brings_files and isinstance(error.__cause__, OSError):
+        if isinstance(error.__cause__, OSError):
             return None
         raise
 
 
 def _lost(path: str) -> JobError:
-    error = JobError(str(cause := lost(path)))
+    error = JobError(str(cause := LostError(missed_files.explain(path))))
     error.__cause__ = cause
     return error
 
@@ -347,8 +430,8 @@ def _status(path: str) -> os.stat_result | None:
     return None
 
 
-def _size(status: os.stat_result) -> int:
-    return status.st_size if stat.S_ISREG(status.st_mode) else 0
+def _checksum(path: str) -> str | None:
+    return checksum_of(path) if os.path.isfile(path) else None
 
 
 def _identity(status: os.stat_result) -> tuple[int, int, int]:
