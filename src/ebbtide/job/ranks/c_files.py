@@ -1,49 +1,88 @@
 """The files that the job's compiled code opens with `fopen` or `open`.
 
-A rebuild treats them as `rewriting` does Python's. A descriptor that the build has opened keeps its position.
+A build treats them as `rewriting` and `removals` do Python's. A descriptor that it has opened keeps its position.
 """
 
 import ctypes
 import os
+import re
 import stat
 import weakref
-from collections.abc import Mapping
-from contextlib import nullcontext, suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, nullcontext, suppress
 from ctypes import c_char_p, c_int, c_size_t
+from functools import cache
+from pathlib import Path
+from typing import Any
 
-from ebbtide.job.ranks import heap, rewriting
+from ebbtide.job.ranks import elf, heap, removals, rewriting
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.losses import LostError
+from ebbtide.job.ranks.removals import Removals, name_of
 
+Imports = Mapping[str, list[int]]
+
+# The libraries through which Fortran and C++ reach files, each with the imports that show its use.
+_RUNTIMES = {
+    "libgfortran": re.compile("^_gfortran_(st_open|system|execute_command_line|unlink|rename)"),
+    "libstdc++": re.compile("basic_(filebuf|o?fstream)|filesystem"),
+}
+_CURRENT_FOLDER = -100  # AT_FDCWD
+_STREAM_OPENER = ctypes.CFUNCTYPE(c_size_t, c_char_p, c_char_p, use_errno=True)
+_OPENER = ctypes.CFUNCTYPE(c_int, c_char_p, c_int, c_int, use_errno=True)
+_slots: dict[int, tuple[int, int]] = {}  # by the address of an import: what it holds, and what it holds in a build
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.fopen.restype = _libc.fdopen.restype = c_size_t
 _opened: weakref.WeakKeyDictionary[Context, list[tuple[int, os.stat_result]]] = weakref.WeakKeyDictionary()
 
 
-def add_library(base: int, imports: Mapping[str, list[int]]) -> None:
+def add_library(base: int, imports: Imports) -> None:
     """It must start no threads. One that calls `fdopen` has its positions in its streams."""
-    stream = ctypes.CFUNCTYPE(c_size_t, c_char_p, c_char_p, use_errno=True)(_fopen)
-    bare = ctypes.CFUNCTYPE(c_int, c_char_p, c_int, c_int, use_errno=True)(
-        _open if "fdopen" in imports else _open_noted
-    )
+    stream, bare = _STREAM_OPENER(_fopen), _OPENER(_open if "fdopen" in imports else _open_noted)
     for name, function in {"fopen": stream, "fopen64": stream, "open": bare, "open64": bare}.items():
         if name in imports:
             heap.divert(base, imports[name], function)
+    _divert_in_builds(base, imports, _OTHER_CALLS)
+    for runtime, use in _RUNTIMES.items():
+        if any(map(use.search, imports)):
+            loaded = rf"(?m)^(\w+)-\S+ r\S+ 0+ \S+ \S+ +(/.*/{re.escape(runtime)}[^/ \n]*)$"
+            for start, path in re.findall(loaded, os.fsdecode(Path("/proc/self/maps").read_bytes())):
+                _add_runtime(int(start, 16), path)
+
+
+@cache
+def _add_runtime(base: int, path: str) -> None:
+    _divert_in_builds(base, elf.Elf(Path(path).read_bytes()).imports(), _OPENERS | _OTHER_CALLS)
+
+
+def _divert_in_builds(base: int, imports: Imports, calls: Mapping[str, Any]) -> None:
+    for name in imports.keys() & calls.keys():
+        for slot in heap.writable_slots(base, imports[name]):
+            _slots[slot] = heap.word_at(slot), ctypes.cast(calls[name], ctypes.c_void_p).value or 0
+            if removals.current():
+                heap.set_word(slot, _slots[slot][1])
+
+
+@contextmanager
+def diverted() -> Iterator[None]:
+    """Surrounds a build. At other times the runtimes are left alone, since any library's threads may call them."""
+    try:
+        for slot, (_, function) in _slots.items():
+            heap.set_word(slot, function)
+        yield
+    finally:
+        for slot, (first, _) in _slots.items():
+            heap.set_word(slot, first)
 
 
 def _rewritten(path: bytes | None, flags: int, mode: int = 0o666) -> int | None:
     with suppress(OSError):  # C's own call will fail too, and say why
-        if path and flags & (os.O_WRONLY | os.O_RDWR):
-            rewriting.unshare(path)
-        if path and (rewrites := rewriting.current()) and rewrites.concerns(path, bool(flags & os.O_TRUNC)):
-            return rewrites.open(path, flags, mode)
+        return rewriting.open_for_build(path, flags, mode) if path else None
     return None
 
 
 def _fopen(path: bytes | None, how: bytes) -> int:
-    access = os.O_RDWR if b"+" in how else os.O_RDONLY if how[:1] == b"r" else os.O_WRONLY
-    start = {b"w": os.O_CREAT | os.O_TRUNC, b"a": os.O_CREAT | os.O_APPEND}.get(how[:1], 0)
-    descriptor = None if b"x" in how else _rewritten(path, access | start)
+    descriptor = _rewritten(path, rewriting.flags_of(how.partition(b",")[0].decode()))
     return int(_libc.fopen(path, how) if descriptor is None else _libc.fdopen(descriptor, how))
 
 
@@ -63,6 +102,46 @@ def _open_noted(path: bytes | None, flags: int, mode: int) -> int:
         earlier = [one for one in _opened.get(process.current, []) if one[0] != descriptor]
         _opened[process.current] = [*earlier, (descriptor, status)]
     return descriptor
+
+
+def _guarded(name: str, allows: Callable[..., object], *types: Any, result: Any = c_int) -> Any:
+    """C's function of this name, which a build calls unless `allows` returns False."""
+    kind = ctypes.CFUNCTYPE(result, *types, use_errno=True)
+    real = kind((name, _libc))
+
+    def call(*args: Any) -> Any:
+        with suppress(OSError, TypeError):  # C's own call says what is wrong
+            if (build := removals.current()) and allows(build, *args) is False:
+                return 0
+        return real(*args)
+
+    return kind(call)
+
+
+def _removes(build: Removals, path: bytes, folder: int = _CURRENT_FOLDER) -> bool:
+    name = name_of(path, None if folder == _CURRENT_FOLDER else folder)
+    try:
+        return build.removes(name, os.path.isdir(name) and not os.path.islink(name))
+    except FileNotFoundError:  # it only seems to be gone
+        return False
+
+
+def _shortens(_: Removals, descriptor: int, size: int) -> bool:
+    return not ((rewrites := rewriting.current()) and rewrites.keeps_end(descriptor, size))
+
+
+_OPENERS = dict.fromkeys(("fopen", "fopen64"), _STREAM_OPENER(_fopen)) | dict.fromkeys(
+    ("open", "open64"), _OPENER(_open)
+)
+_OTHER_CALLS = {
+    **{name: _guarded(name, _removes, c_char_p) for name in ("remove", "unlink", "rmdir")},
+    **{name: _guarded(name, _shortens, c_int, ctypes.c_int64) for name in ("ftruncate", "ftruncate64")},
+    "unlinkat": _guarded("unlinkat", lambda build, at, path, _: _removes(build, path, at), c_int, c_char_p, c_int),
+    "rename": _guarded("rename", lambda build, *paths: build.renames(*map(name_of, paths)), c_char_p, c_char_p),
+    "mkdir": _guarded("mkdir", lambda build, path, _: build.makes_folder(name_of(path)), c_char_p, c_int),
+    "system": _guarded("system", lambda build, command: build.starts_program([command]), c_char_p),
+    "popen": _guarded("popen", lambda build, one, _: build.starts_program([one]), c_char_p, c_char_p, result=c_size_t),
+}
 
 
 def _is_open(descriptor: int, status: os.stat_result) -> bool:

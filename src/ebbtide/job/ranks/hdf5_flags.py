@@ -6,6 +6,7 @@ See "Disk Format: Level 0A" in the HDF5 file format specification.
 
 import struct
 
+HEAD_BYTES = 64 << 10  # within which the superblock is looked for
 _SIGNATURE = b"\x89HDF\r\n\x1a\n"
 _VERSION, _OFFSET_BYTES, _FLAGS, _ADDRESSES = 8, 9, 11, 12
 _WORD = 0xFFFFFFFF

@@ -27,6 +27,7 @@ from ebbtide.job.loading.program import Program, lies_in
 from ebbtide.job.loading.user_code import is_own_installation, is_users_file
 from ebbtide.job.ranks import (
     background,
+    c_files,
     c_settings,
     compiled_mpi,
     construction,
@@ -43,6 +44,7 @@ from ebbtide.job.ranks import (
     objects,
     older_releases,
     packages,
+    removals,
     renaming,
     resources,
     rewriting,
@@ -178,6 +180,9 @@ class MovableRank(Rank):
         self.rewrites = rewriting.Rewrites(ranks.folder)
         self.again, self._ranks = again, ranks
         self._stages = self._slices = 0  # of its build; there are more of the second if it gave way to other blocks
+        self.removals = removals.Removals(ranks.folder, rewriting.is_as_shipped, again)
+        if index == 0:
+            self.removals.clear_away(ranks.leftovers)
         if again:
             self.rewrites.protect_others()
         if "TMPDIR" in os.environ:  # or the process has no supervisor to remove it
@@ -201,6 +206,10 @@ class MovableRank(Rank):
         with self.entered():
             self._built.add_modules()
             self._built.add([("self", self.job), ("builtins", self.context.builtins)])
+        self._list_resources()
+
+    def _list_resources(self) -> None:
+        self._resources = [item.obj for item in self._built.items.values() if item.kind is objects.Kind.HANDLE]
 
     def _has_hook(self, name: str) -> bool:
         return getattr(getattr(self.job, name), "__func__", None) is not getattr(Job, name)
@@ -243,7 +252,15 @@ class MovableRank(Rank):
         def while_current() -> Iterator[None]:
             before, self._slices = linux.open_descriptors(), self._slices + 1
             rewrites = self.rewrites.in_force() if self.again else nullcontext()
-            with writers.around_build(), resources.reproducible_memory(), frees.held_in(self._freed), rewrites:
+            self.removals.has_given_way = self._slices > self._stages
+            with (
+                writers.around_build(),
+                resources.reproducible_memory(),
+                frees.held_in(self._freed),
+                rewrites,
+                self.removals.in_force(),
+                c_files.diverted(),
+            ):
                 yield
             self._built.descriptors |= linux.open_descriptors() - before
 
@@ -258,10 +275,15 @@ class MovableRank(Rank):
                 native.find_libraries(self._ranks.owns_library)
                 self.context.capture()
         except BaseException:
-            self.rewrites.close()
+            self._end_build()
             raise
         finally:
             self.context.set_while_current(nullcontext)
+
+    def _end_build(self) -> None:
+        self.rewrites.close()
+        self.removals.close()
+        self._ranks.destroyed += self.removals.destroyed()
 
     def make_cache(self, constant: Any) -> Any:
         built, context, cache, began = self._built, self.context, None, time.perf_counter()
@@ -279,7 +301,8 @@ class MovableRank(Rank):
                 built.add([(CACHE, cache)], reproducible=drawn == (self._generators(), process.entropy_draws))
             if self._slices <= self._stages:
                 self.rewrites.note_written()
-            self.rewrites.close()
+            self._end_build()
+            self.removals.note_built()
             self._note_surroundings()
         self.overhead_s += time.perf_counter() - began
         return cache
@@ -298,7 +321,7 @@ class MovableRank(Rank):
             self._settings = self.contextvars.run(Settings)
             self._late_modules: list[str] = []
             self._first_files = temporary.checksums(context.temporary)
-            self._resources = [item.obj for item in built.items.values() if item.kind is objects.Kind.HANDLE]
+            self._list_resources()
 
     def _list_import(self) -> list[Item]:
         """Lists the modules that a hook has imported. When it did so may have decided their values."""
@@ -349,6 +372,7 @@ class MovableRank(Rank):
             },
             "c": dict(sorted(c_settings.read().items() - self._first_c_settings.items())),
             "folders": renaming.hidden(self._built.folders),
+            "removed": self.removals.removed_since(),
             "packages": packages.changes(),
             "float_mode": c_settings.float_mode(),
             "signals": context.signals,
@@ -387,6 +411,9 @@ class MovableRank(Rank):
     def restore(self, data: memoryview, state: Any, cache: Any, inherits: Variables | None) -> tuple[Any, Any]:
         if inherits == "new":
             return state, cache
+        for path in self._ranks.destroyed if not inherits else ():
+            loss = losses.LostError(f"a program that the job's build starts has emptied or removed {path} once more")
+            raise JobError(f"block {self.block.index} could not be restored: {loss}") from loss
         arguments = self._built, data, self.block, state, cache
         restorer = InheritingRestorer(inherits, *arguments) if inherits else Restorer(*arguments)
         self._restore(restorer, inherits)
@@ -419,6 +446,7 @@ class MovableRank(Rank):
                 process.must_swap = True
                 c_settings.change(c_settings.read(), changed)
             if not inherits:
+                self.removals.remove_again(settings.get("removed", []))
                 c_settings.set_float_mode(settings.get("float_mode", c_settings.float_mode()))
                 if settings["directory"] != context.directory and os.path.isdir(settings["directory"]):
                     os.chdir(settings["directory"])
@@ -467,7 +495,7 @@ class MovableRank(Rank):
     def close(self) -> None:
         self._ranks.left_bytes += sum(array.nbytes for array in self._built.arrays())
         with self.entered():
-            self.rewrites.close()
+            self._end_build()
             background.wait()
             for resource in (*self._resources, *self.context.own_handlers(self._ranks.first_context)):
                 if id(resource) not in objects.shared:  # the blocks that stay may still use it
@@ -486,6 +514,8 @@ class ProgramRanks(Ranks):
         self.program, self._params, self.blocks = program, params, blocks or 1
         self.folder = f"{program.folder.resolve()}/"
         self.left_bytes = 0  # in the arrays of blocks that have left since the last garbage collection
+        self.leftovers: dict[str, removals.Version] = {}  # of the first build, if that was discarded
+        self.destroyed: list[str] = []  # the files elsewhere that a rebuild could not keep from a program
         self._warned: set[str] = set()
         self.first_context = process.start(swap_all=False)
         adapt_libraries()
@@ -498,13 +528,19 @@ class ProgramRanks(Ranks):
 
     def build(self, index: int, again: bool) -> MovableRank:
         spare, self._spare = self._spare, None
-        if spare and not spare.context.asked_rank and (again or not spare.rewrites.paths):
+        has_held_back = spare and (spare.rewrites.paths or spare.removals.spared)
+        if spare and not spare.context.asked_rank and (again or not has_held_back):
             spare.again, spare.block = again, LiveBlock(None, index, self.blocks)  # type: ignore[arg-type]
+            spare.removals.again = again
             spare.context.index, spare.context.count = index, self.blocks
             return spare
         if spare:
+            found = spare.removals.leftovers()
             spare.close()
+            self.leftovers = {path: removals.version_of(path) for path in found}
         spare = None
+        if not again:
+            self.destroyed.clear()
         finalizers.free_dropped()
         if self.left_bytes > _COLLECT_BYTES:  # a module and its functions refer to each other
             self.left_bytes = 0

@@ -5,6 +5,8 @@ know of a file in memory, and would write that over the new contents.
 """
 
 import os
+import posix
+import shutil
 import sqlite3
 import sys
 import tempfile
@@ -13,7 +15,7 @@ from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from typing import Any
 
-from ebbtide.job.ranks import writers
+from ebbtide.job.ranks import hdf5_flags, writers
 
 _SQLITE = b"SQLite format 3"
 
@@ -35,6 +37,15 @@ def put(path: str, write: Callable[[str], None]) -> None:
             archive.NameToInfo.clear()
             archive.fp.seek(0, os.SEEK_END)  # type: ignore[union-attr]  # which drops what it has buffered
             archive._RealGetContents()  # type: ignore[attr-defined]
+
+
+def put_copy(path: str, source: str) -> None:
+    def write(target: str) -> None:
+        with open(source, "rb") as old, open(posix.open(target, os.O_WRONLY | os.O_CREAT), "wb") as new:
+            shutil.copyfileobj(old, new)
+            new.truncate()
+
+    put(path, write)
 
 
 def _is_database(path: str) -> bool:
@@ -78,9 +89,13 @@ def _hdf5_closed(path: str, descriptors: list[int]) -> Iterator[None]:
         for one in writers.instances(h5py._hl.base.CommonStateObject)
         if getattr(one, "_id", None) and one._id.fileno == number
     ]
-    for file in files:
-        h5py.File(file).close()
+    for opening in files:
+        h5py.File(opening).close()
     yield
+    with open(posix.open(path, os.O_RDWR), "r+b") as file:  # the contents may be those of a file that was open
+        start = hdf5_flags.as_closed(file.read(hdf5_flags.HEAD_BYTES))
+        file.seek(0)
+        file.write(start)
     reopened = {key: h5f.open(os.fsencode(path), h5f.ACC_RDWR, access) for key in {one[1] for one in held}}
     for one, key, name, options in held:
         with suppress(KeyError, TypeError):  # the object has been removed, or never had a name

@@ -33,7 +33,7 @@ import numpy as np
 
 from ebbtide.job.api import Request
 from ebbtide.job.loading.import_hooks import after_import
-from ebbtide.job.ranks import background, objects, rewriting, writers
+from ebbtide.job.ranks import background, log_handlers, objects, removals, rewriting, writers
 from ebbtide.job.ranks.temporary import is_temporary
 
 _M_PERTURB, _M_MMAP_THRESHOLD = -6, -3
@@ -68,17 +68,13 @@ def wrap_open() -> None:
     real_open, real_os_open = io.open, os.open
 
     def os_open(path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None = None) -> int:
-        if dir_fd is None and flags & (os.O_WRONLY | os.O_RDWR):
-            rewriting.unshare(path)
-        if dir_fd is None and (rewrites := rewriting.current()) and rewrites.concerns(path, bool(flags & os.O_TRUNC)):
-            return Descriptor(rewrites.open(path, flags, mode))
-        return Descriptor(real_os_open(path, flags, mode, dir_fd=dir_fd))
+        opened = rewriting.open_for_build(path, flags, mode) if dir_fd is None else None
+        return Descriptor(real_os_open(path, flags, mode, dir_fd=dir_fd) if opened is None else opened)
 
     def open(file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
-        if set(mode) & set("wa+"):
-            rewriting.unshare(file)
-        if (rewrites := rewriting.current()) and rewrites.concerns(file, "w" in mode):
-            options.setdefault("opener", rewrites.open)
+        has_opener = len(args) > 5 or options.get("opener")
+        if not has_opener and (opened := rewriting.open_for_build(file, rewriting.flags_of(mode))) is not None:
+            options["opener"] = lambda *_: opened
         return real_open(file, mode, *args, **options)
 
     # A partial, like a built-in function, does not become a method when a class keeps it.
@@ -87,6 +83,7 @@ def wrap_open() -> None:
     vars(os)["open"] = update_wrapper(partial(os_open), real_os_open)
     os.supports_dir_fd.add(os.open)
     after_import("h5py", rewriting.wrap_hdf5)
+    removals.watch()
     background.watch()
 
 
@@ -316,11 +313,8 @@ def recipe(resource: Any) -> tuple[Any, ...] | None:
         return weakref.ref, (resource(),)
     elif isinstance(resource, logging.Logger):
         return logging.getLogger, (resource.name,)
-    elif cls is logging.FileHandler or cls is logging.StreamHandler:
-        target = resource.baseFilename if cls is logging.FileHandler else resource.stream
-        return cls, (target,), {"level": resource.level, "formatter": resource.formatter, "filters": resource.filters}
-    elif cls is logging.Formatter:
-        return pickle.loads, (pickle.dumps(resource),)
+    elif made := log_handlers.recipe(resource):
+        return made
     elif cls is Future:  # this waits for it
         return _finished_future, (None if resource.exception() else resource.result(), resource.exception())
     elif package == "tqdm" and hasattr(resource, "n"):

@@ -7,6 +7,7 @@ A file in the worker's copy of the job's folder is really written, and gets its 
 Any other may be in use by the block's old owner. It is written over without being emptied, and Python reads a copy.
 """
 
+import filecmp
 import os
 import shutil
 import tempfile
@@ -19,7 +20,7 @@ from typing import Any
 
 from ebbtide.base import linux
 from ebbtide.job.api import JobError
-from ebbtide.job.ranks import writers
+from ebbtide.job.ranks import removals, reopening, writers
 from ebbtide.job.ranks.temporary import is_temporary
 
 _COMPRESSED = (".gz", ".bz2", ".xz")  # such a stream cannot be written over, but another may follow it
@@ -75,6 +76,12 @@ def shipped_name(path: str) -> str | None:
     return os.path.relpath(path, _folder[0]) if path in _shipped else None
 
 
+def is_as_shipped(path: str) -> bool:
+    with suppress(OSError):
+        return _version(path) == _shipped.get(path)
+    return False
+
+
 def is_new(path: str) -> bool:
     """Whether the job has made the file while it ran in this process."""
     return path not in _shipped and (is_temporary(path) or path.startswith(tuple(_folder)))
@@ -83,6 +90,29 @@ def is_new(path: str) -> bool:
 def current() -> "Rewrites | None":
     rewrites: Rewrites | None = getattr(_current, "rewrites", None)
     return rewrites
+
+
+def flags_of(mode: str) -> int:
+    """Those with which Python's `open` and C's `fopen` open a file."""
+    flags = os.O_RDWR if "+" in mode else os.O_RDONLY if "r" in mode else os.O_WRONLY
+    for letter, flag in (("w", os.O_TRUNC), ("a", os.O_APPEND), ("x", os.O_EXCL)):
+        flags |= os.O_CREAT | flag if letter in mode else 0
+    return flags
+
+
+def open_for_build(path: Any, flags: int, mode: int = 0o666) -> int | None:
+    """As `os.open`, if a build needs something other than that call. Every opening by the job passes here."""
+    if not isinstance(path, str | bytes | os.PathLike):
+        return None
+    if flags & _WRITES:
+        unshare(path)
+    if flags & os.O_CREAT and (build := removals.current()) and build.creates(removals.name_of(path)):
+        flags = flags & ~os.O_EXCL | os.O_TRUNC
+        if rewrites := current():
+            rewrites.paths.add(os.path.realpath(os.fsdecode(path)))
+    if not flags & os.O_EXCL and (rewrites := current()) and rewrites.concerns(path, bool(flags & os.O_TRUNC)):
+        return rewrites.open(path, flags, mode)
+    return None
 
 
 class Rewrites:
@@ -134,7 +164,7 @@ class Rewrites:
         """Whether emptying the file would lose something."""
         with suppress(OSError, TypeError):
             real = os.path.realpath(os.fsdecode(path))
-            is_first = real not in self._emptied
+            is_first = real not in self._emptied and not ((build := removals.current()) and real in build.made)
             self._emptied.add(real)
             if real in self.paths or (
                 is_first
@@ -146,6 +176,14 @@ class Rewrites:
                 self.paths.add(real)
                 return True
         return False
+
+    def keeps_end(self, descriptor: int, size: int) -> bool:
+        """Whether to leave the file as long as it is. Fortran cuts a file off behind each record that it writes."""
+        real = os.readlink(f"/proc/self/fd/{descriptor}")
+        if size >= os.fstat(descriptor).st_size or self._is_local(real) or not self.keeps(real):
+            return False
+        self._written[real] = lambda: self._copy(real, size)
+        return True
 
     def _is_local(self, real: str) -> bool:
         return bool(self._folder) and real.startswith(self._folder)
@@ -163,7 +201,7 @@ class Rewrites:
         if self._is_local(real):
             self._set_aside(real)
             return _real_os_open(real, flags, mode)
-        if real.endswith(_COMPRESSED):
+        if real.endswith(_COMPRESSED) or flags & os.O_APPEND:
             descriptor = linux.memfd_create("rewritten")
             self._at_end.callback(_append_to, real, descriptor, os.fstat(descriptor))
         else:
@@ -206,16 +244,21 @@ class Rewrites:
 def _put_back(path: str, copy: str, status: os.stat_result) -> None:
     """In place, since the build may have left the file open."""
     writers.flush(descriptors := writers.descriptors_of(path))
-    with _real_open(copy, "rb") as source, _real_open(_real_os_open(path, os.O_WRONLY | os.O_CREAT), "wb") as file:
-        shutil.copyfileobj(source, file)
-        file.truncate()
+    if not (os.path.isfile(path) and _is_equal(path, copy)):
+        os.makedirs(os.path.dirname(path), exist_ok=True)
+        reopening.put_copy(path, copy)
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
     for descriptor in descriptors if path.endswith(_COMPRESSED) else ():
         os.lseek(descriptor, 0, os.SEEK_END)
 
 
+def _is_equal(path: str, other: str) -> bool:
+    filecmp.clear_cache()
+    return filecmp.cmp(path, other, shallow=False)
+
+
 def _append_to(path: str, descriptor: int, status: os.stat_result) -> None:
-    """A compressed stream that the build has left open goes on at the end of the real file."""
+    """A compressed or appending stream that the build has left open goes on at the end of the real file."""
     with suppress(OSError):  # the build has closed it
         if os.path.samestat(os.fstat(descriptor), status):
             writers.flush([descriptor])
@@ -228,9 +271,14 @@ def wrap_hdf5(h5py: Any) -> None:
     initialize = h5py.File.__init__
 
     def open_file(file: Any, name: Any, mode: str = "r", *args: Any, **options: Any) -> None:
-        if mode != "r" and isinstance(name, str | os.PathLike):
+        is_hidden = False
+        if mode != "r" and isinstance(name, str | bytes | os.PathLike):
             unshare(name)
-        if (rewrites := current()) and mode == "w" and rewrites.keeps(name):
+            is_hidden = bool((build := removals.current()) and build.creates(removals.name_of(name)))
+        if (rewrites := current()) and is_hidden:
+            rewrites.paths.add(os.path.realpath(os.fsdecode(name)))
+            mode = "a"
+        elif rewrites and mode in ("w", "a") and rewrites.keeps(name):
             mode = "a"
         elif rewrites and mode == "r":
             name = rewrites.hdf5_as_written(name, h5py.File)

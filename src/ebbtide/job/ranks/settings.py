@@ -12,6 +12,7 @@ from typing import Any
 
 import numpy as np
 
+from ebbtide.job.ranks import log_handlers
 from ebbtide.job.ranks.objects import Lost
 
 
@@ -34,12 +35,15 @@ class Settings:
         self._filters = list(warnings.filters)
         self._loggers = {name: (one.level, one.propagate, one.handlers[:]) for name, one in _loggers().items()}
 
+    def _handlers(self) -> Iterator[tuple[tuple[str, int], Any]]:
+        for name, (_, _, handlers) in self._loggers.items():
+            for place, handler in enumerate(handlers):
+                yield (name, place), getattr(handler, "target", handler)
+
     def _files(self) -> Iterator[tuple[tuple[str, int], Any]]:
         """The files behind the build's streams and log handlers, which no variable need lead to."""
         streams = {(name, -1): stream for name, stream in self._streams.items()}
-        for name, (_, _, handlers) in self._loggers.items():
-            for place, handler in enumerate(handlers):
-                streams[name, place] = getattr(getattr(handler, "target", handler), "stream", None)
+        streams |= {key: getattr(handler, "stream", None) for key, handler in self._handlers()}
         for key, stream in streams.items():
             is_file = (
                 type(stream) is io.TextIOWrapper and not stream.closed and type(stream.buffer) is io.BufferedWriter
@@ -65,11 +69,15 @@ class Settings:
             "streams": {name: now for name, first in self._streams.items() if (now := vars(sys)[name]) is not first},
             "loggers": loggers,
             "positions": {key: stream.tell() for key, stream in self._files()},
+            "begun": [key for key, handler in self._handlers() if log_handlers.has_begun(handler)],
             "buffer": None if np.getbufsize() == self._buffer else np.getbufsize(),
             "depth": sys.getrecursionlimit(),
         }
 
     def restore(self, saved: dict[str, Any]) -> None:
+        for key, handler in self._handlers():
+            if key in saved.get("begun", ()):
+                log_handlers.go_on(handler)
         for key, stream in self._files():
             stream.flush()
             if 0 <= (position := saved.get("positions", {}).get(key, -1)) <= os.fstat(stream.fileno()).st_size:

@@ -20,7 +20,7 @@ from greenlet import getcurrent, greenlet
 
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.process.position import tracker
-from ebbtide.job.ranks import native, rewriting
+from ebbtide.job.ranks import native, removals, rewriting
 from ebbtide.job.ranks.context import process
 
 SLICE_S = 0.05  # for which a build may compute while other blocks wait
@@ -103,7 +103,7 @@ class Builder:
 
 def _may_give_way(frame: FrameType | None) -> bool:
     """Whether the job's code is running, with nothing between it and this point that could not be entered again."""
-    if (rewrites := rewriting.current()) and rewrites.set_aside:
+    if ((rewrites := rewriting.current()) and rewrites.set_aside) or ((one := removals.current()) and one.holds_files):
         return False
     files = []
     while frame:

@@ -1,0 +1,365 @@
+"""Keeps a build from removing files that it has not made, such as the output of blocks that are running.
+
+In the worker's copy of the job's folder they are really removed, and come back when the build ends. Any other file may
+be in use on another worker, so a rebuild is only told that it is gone. A program cannot be told so, but what it does to
+the paths in its command line is noticed.
+"""
+
+import ctypes
+import errno
+import itertools
+import os
+import posix
+import re
+import secrets
+import shutil
+import sqlite3
+import stat
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from functools import cache, partial, update_wrapper, wraps
+from pathlib import Path
+from typing import Any
+
+from ebbtide.job.ranks import reopening, writers
+from ebbtide.job.ranks.context import process
+from ebbtide.job.ranks.temporary import is_temporary
+
+Version = tuple[int, ...]
+
+_MOST_WATCHED = 10_000  # of the files in the folders that a command line names
+_CLEARING = frozenset({"rm", "mv", "-delete", "--delete", "clean"})
+_SEPARATORS = re.compile(r"""[\s;&|<>()='"`]+""")
+_libc = ctypes.CDLL(None)  # Python's own calls would count as the block's use of the files
+_current = threading.local()
+_folders_made: dict[str, int] = {}  # by builds in this process, each with the number of its block
+
+
+def current() -> "Removals | None":
+    removals: Removals | None = getattr(_current, "removals", None)
+    return removals
+
+
+def name_of(path: Any, dir_fd: int | None = None) -> str:
+    """Its whole path, with all links followed but for the last. Empty if it has none."""
+    with suppress(OSError, TypeError, ValueError):
+        start = "" if dir_fd is None else os.readlink(f"/proc/self/fd/{dir_fd}")
+        folder, name = os.path.split(os.path.join(start, os.fsdecode(path)).rstrip("/"))
+        return os.path.normpath(os.path.join(os.path.realpath(folder), name))
+    return ""
+
+
+def _under(folder: str) -> Iterator[str]:
+    """Each folder comes before what it holds."""
+    for parent, folders, files in os.walk(folder):
+        folders[:] = [name for name in folders if name != "__pycache__"]
+        yield from (os.path.join(parent, name) for name in (*folders, *files))
+
+
+def _status(path: str) -> os.stat_result | None:
+    with suppress(OSError, ValueError):
+        return os.lstat(path)
+    return None
+
+
+def version_of(path: str) -> Version:
+    if not (status := _status(path)):
+        return ()
+    return (status.st_ino,) if stat.S_ISDIR(status.st_mode) else (status.st_ino, status.st_size, status.st_mtime_ns)
+
+
+def _error(number: int, path: str) -> OSError:
+    return OSError(number, os.strerror(number), path)
+
+
+class Removals:
+    """What one build has made and removed. `again` says that its block has run before."""
+
+    def __init__(self, folder: str, is_as_shipped: Callable[[str], bool], again: bool) -> None:
+        self.made: set[str] = set()
+        self.written: set[str] = set()  # in the worker's folder, whether or not they were there before
+        self.spared: set[str] = set()  # all that the build was told are gone
+        self.has_given_way = False  # so other blocks may have made files meanwhile
+        self._folder, self.again, self._began_ns = folder, again, time.time_ns()
+        self._is_as_shipped = is_as_shipped
+        self._found = set(_under(folder))
+        self._gone: set[str] = set()  # spared, and not made again since
+        self._held: dict[str, str] = {}  # by path: a link to the file, or nothing for a folder
+        self._links = f"{os.path.dirname(folder[:-1])}/.held-{secrets.token_hex(8)}"  # the folder of those
+        self._named: dict[str, int] = {}  # the size of each file elsewhere that a program may have reached
+        self._has_started_program = False
+        self._built: dict[str, Version] = {}  # what it has written, as it left it
+
+    @contextmanager
+    def in_force(self) -> Iterator[None]:
+        _current.removals = self
+        try:
+            yield
+        finally:
+            _current.removals = None
+
+    @property
+    def holds_files(self) -> bool:
+        """Whether other blocks must wait until the build has ended, since they may miss a file."""
+        return any(self._held.values())
+
+    def _is_local(self, path: str) -> bool:
+        return path.startswith(self._folder)
+
+    def _must_stay(self, path: str) -> bool:
+        if not (self.again and path) or path in self.made or self._is_local(path) or is_temporary(path):
+            return False
+        return bool(status := _status(path)) and stat.S_IFMT(status.st_mode) in (stat.S_IFREG, stat.S_IFDIR)  # type: ignore[union-attr]
+
+    def creates(self, path: str) -> bool:
+        """The build opens the path to write, or makes it. Returns True if it is there, though it seems absent."""
+        if self._is_local(path):
+            self.written.add(path)
+        if path and not os.path.lexists(path):
+            self.made.add(path)
+        is_hidden = path in self._gone
+        self._gone.discard(path)
+        return is_hidden
+
+    def makes_folder(self, path: str) -> bool:
+        """Returns whether to make it. A block that comes back finds the folders that it made here before."""
+        if self._is_local(path) and not os.path.lexists(path):
+            _folders_made[path] = process.current.index
+        is_own = path not in self.written and _folders_made.get(path) == process.current.index
+        return not ((self.creates(path) or is_own) and os.path.isdir(path))
+
+    def removes(self, path: str, is_folder: bool) -> bool:
+        """Returns whether to remove it. Raises OSError as the call would."""
+        if not self._must_stay(path):
+            self.hold([path])
+            return True
+        if path in self._gone:
+            raise _error(errno.ENOENT, path)
+        if is_folder != stat.S_ISDIR(os.lstat(path).st_mode):
+            return True  # which fails
+        inside = [os.path.join(path, name) for name in os.listdir(path)] if is_folder else []
+        if inside and self._gone.isdisjoint(inside):  # its writer may have added to one that the build has cleared
+            raise _error(errno.ENOTEMPTY, path)
+        self._spare([path])
+        return False
+
+    def renames(self, source: str, target: str) -> bool:
+        """Returns whether to rename it. A file that has just changed may be one that a program has made."""
+        if self._must_stay(source) and not (
+            self._has_started_program and os.lstat(source).st_ctime_ns > self._began_ns
+        ):
+            self._spare([source, *_under(source)])
+            return False
+        self.hold([target, source, *(_under(source) if self._is_local(source) else ())])
+        self.creates(target)
+        return True
+
+    def _spare(self, paths: list[str]) -> None:
+        self.spared.update(paths)
+        self._gone.update(paths)
+
+    def shows(self, path: str) -> None:
+        """Code that cannot be told that the file is gone is about to open it, so it is removed after all."""
+        if path in self._gone and os.path.isfile(path):
+            self._watch(path)
+            posix.unlink(path)
+            self._gone.remove(path)
+
+    def starts_program(self, words: Iterable[Any], folder: Any = None) -> None:
+        self._has_started_program = True
+        self.hold(_under(self._folder))
+        texts = [os.fsdecode(word) for word in words]
+        parts = {*texts, *(part for text in texts for part in _SEPARATORS.split(text))} if self.again else set()
+        clears = not _CLEARING.isdisjoint(map(os.path.basename, parts))
+        for word in parts:
+            word = os.path.expanduser(os.path.expandvars(re.sub(r"[^/]*[*?].*", "", word)))
+            if word.strip("/") and (path := name_of(os.path.join(os.fsdecode(folder or ""), word))):
+                self.shows(path)
+                if not (os.path.lexists(path) or self._is_local(path)):
+                    self.made.add(path)
+                elif clears or not os.path.isdir(path):  # in a folder, files may come and go for other reasons
+                    self._watch(path)
+
+    def _watch(self, top: str) -> None:
+        if self._must_stay(top) and not self._folder.startswith(f"{top}/"):
+            for path in (top, *itertools.islice(_under(top), _MOST_WATCHED)):
+                if path not in self.made and (status := _status(path)) and stat.S_ISREG(status.st_mode):
+                    self._named.setdefault(path, status.st_size)
+
+    def destroyed(self) -> list[str]:
+        """The files elsewhere that have shrunk or gone since a program was given their names. Each is named once."""
+        named, self._named = self._named, {}
+        return [path for path, size in named.items() if not (now := _status(path)) or now.st_size < size]
+
+    def hold(self, paths: Iterable[str]) -> None:
+        """Those that the build has found in the worker's folder will be there when it has ended."""
+        opened = cache(_in_use)
+        for path in list(paths):
+            is_found = path in self._found or (self.has_given_way and self._is_local(path) and path not in self.made)
+            if not is_found or path in self._held or self._is_as_shipped(path) or not (status := _status(path)):
+                continue
+            if stat.S_ISDIR(status.st_mode):
+                self._held[path] = ""
+                continue
+            with suppress(OSError):  # a warm-up may write nothing, and removes nothing
+                _libc.mkdir(os.fsencode(self._links), 0o700)
+                link = f"{self._links}/{len(self._held)}"
+                # The kernel would call an open file deleted for good, so the name by which it was opened is kept.
+                _link(link, path) if path in opened() and _rename(path, link) else _link(path, link)
+                if os.path.lexists(link):
+                    self._held[path] = link
+
+    def clear_away(self, leftovers: dict[str, Version]) -> None:
+        """Removes what a discarded build of this block has made, so that this one can make it."""
+        opened = set(writers.open_descriptors(self._folder[:-1]).values())
+        for path in sorted(leftovers, reverse=True):
+            if path not in opened and version_of(path) == leftovers[path]:
+                self.hold([path])
+                _libc.remove(os.fsencode(path))
+
+    def leftovers(self) -> list[str]:
+        """All that is in the worker's folder, and was not when this build began. Call it before `close`."""
+        return [path for path in _under(self._folder) if path not in self._found]
+
+    def note_built(self) -> None:
+        self._built = {path: version for path in sorted(self.written) if (version := version_of(path))}
+
+    def removed_since(self) -> list[str]:
+        """The names of what the build wrote, and the next one will, but which a hook has removed or renamed."""
+        return [path.removeprefix(self._folder) for path in self._built if not os.path.lexists(path)]
+
+    def remove_again(self, names: list[str]) -> None:
+        for path in (self._folder + name for name in reversed(names)):
+            if path in self.made and version_of(path) == self._built.get(path):
+                _libc.remove(os.fsencode(path))
+
+    def close(self) -> None:
+        """The build has ended. Its block's context is left meanwhile, or the files would count as that block's."""
+        held, self._held, self._found, building = self._held, {}, set(), process.current
+        if not held:
+            return
+        (building._parent or building).enter()
+        try:
+            opened = _in_use()
+            for path, link in held.items():
+                if link and link in opened and _is_same_file(path, link):
+                    _libc.unlink(os.fsencode(path))
+                    _rename(link, path)
+            missing = {
+                path: link
+                for path, link in held.items()
+                if not link or (os.path.lexists(link) and not _is_same_file(path, link))
+            }
+            if self.again and any(missing.values()):
+                self._remove_new_names(held)
+            for path, link in sorted(missing.items()):
+                self._bring_back(path, link)
+            for path in (*filter(None, held.values()), self._links):
+                _libc.remove(os.fsencode(path))
+        finally:
+            building.enter()
+
+    def _remove_new_names(self, held: dict[str, str]) -> None:
+        inodes = {status.st_ino for link in held.values() if (status := _status(link))}
+        for path in _under(self._folder):
+            if path not in held and (status := _status(path)) and status.st_ino in inodes and status.st_nlink > 1:
+                _libc.unlink(os.fsencode(path))
+
+    def _bring_back(self, path: str, link: str) -> None:
+        """A first build keeps what it has put in the file's place, and may give the file another name."""
+        for end in (*(match.start() for match in re.finditer("/", path)), *([] if link else [len(path)])):
+            if end >= len(self._folder):
+                _libc.mkdir(os.fsencode(path[:end]), 0o777)
+        if not link or (not self.again and (os.path.lexists(path) or os.lstat(link).st_nlink > 1)):
+            return
+        self.made.discard(path)
+        descriptors, opened, old = writers.descriptors_of(path), writers.descriptors_of(link), os.lstat(link)
+        if descriptors and not opened and stat.S_ISREG(old.st_mode):  # only the build holds a file of this name open
+            reopening.put_copy(path, link)
+            os.utime(path, ns=(old.st_atime_ns, old.st_mtime_ns))
+            return
+        writers.flush(descriptors)
+        _rename(link, path)
+        for descriptor in descriptors if opened else ():
+            os.dup2(opened[0], descriptor, inheritable=False)
+
+
+def _is_same_file(path: str, link: str) -> bool:
+    return bool(status := _status(path)) and os.path.samestat(status, os.lstat(link))  # type: ignore[arg-type]
+
+
+def _in_use() -> set[str]:
+    """The paths of the files that this process has open or mapped."""
+    maps = os.fsdecode(Path("/proc/self/maps").read_bytes())
+    return {
+        *re.findall(r"(?m) (/.*)$", maps),
+        *(_target(f"/proc/self/fd/{name}") for name in os.listdir("/proc/self/fd")),
+    }
+
+
+def _target(link: str) -> str:
+    with suppress(OSError):  # it has just been closed
+        return os.readlink(link)
+    return ""
+
+
+def _rename(source: str, target: str) -> bool:
+    return not _libc.rename(os.fsencode(source), os.fsencode(target))
+
+
+def _link(source: str, target: str) -> None:
+    if _libc.link(os.fsencode(source), os.fsencode(target)) and os.path.isdir(os.path.dirname(target)):
+        shutil.copy2(source, target, follow_symlinks=False)
+
+
+class _Function(partial[Any]):
+    """Like a built-in function, it is pickled by its name, and does not become a method when a class keeps it."""
+
+    def __reduce__(self) -> Any:
+        return vars(self)["__name__"]
+
+
+@cache
+def watch() -> None:
+    """Called before the job's code in a process whose blocks may move."""
+
+    def guard(owner: Any, name: str, allows: Callable[..., object]) -> None:
+        real = getattr(owner, name)
+
+        def call(*args: Any, **options: Any) -> Any:
+            is_left_out = (removals := current()) and allows(removals, *args, **options) is False
+            return None if is_left_out else real(*args, **options)
+
+        if isinstance(owner, type):
+            setattr(owner, name, wraps(real)(call))
+            return
+        setattr(owner, name, function := update_wrapper(_Function(call), real))
+        function.__module__ = owner.__name__
+        if real in os.supports_dir_fd:
+            os.supports_dir_fd.add(function)
+
+    def remove(is_folder: bool) -> Callable[..., bool]:
+        return lambda removals, path, dir_fd=None: removals.removes(name_of(path, dir_fd), is_folder)
+
+    def rename(removals: Removals, src: Any, dst: Any, src_dir_fd: Any = None, dst_dir_fd: Any = None) -> bool:
+        return removals.renames(name_of(src, src_dir_fd), name_of(dst, dst_dir_fd))
+
+    def start(removals: Removals, _: Any, words: Any, *how: Any) -> None:
+        removals.starts_program([words] if isinstance(words, str | bytes | os.PathLike) else words, how[4])
+
+    def connect(removals: Removals, database: Any, *_: Any, **__: Any) -> None:
+        if database not in ("", ":memory:"):
+            removals.shows(path := name_of(database))
+            removals.creates(path)
+
+    for name, allows in {"remove": remove(False), "unlink": remove(False), "rmdir": remove(True)}.items():
+        guard(os, name, allows)
+    guard(os, "rename", rename)
+    guard(os, "replace", rename)
+    guard(os, "mkdir", lambda removals, path, mode=0, dir_fd=None: removals.makes_folder(name_of(path, dir_fd)))
+    guard(os, "system", lambda removals, command: removals.starts_program([command]))
+    guard(subprocess.Popen, "_execute_child", start)
+    guard(sqlite3, "connect", connect)
