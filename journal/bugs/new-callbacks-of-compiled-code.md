@@ -10,8 +10,11 @@ registered with cffi's `@ffi.def_extern()`. A block that communicates from withi
 **Cause.** The module, and cffi's table, exist once in a process. libgfortran holds a unit's lock until the statement ends.
 
 **Fix.** An attribute that a block sets on a compiled module is its own. cffi is given a function that calls such an attribute.
+A block that prints while another holds the unit's lock is lent a unit on the same descriptor, which costs two calls into Python for each `write`.
 
-**Test.** `test_each_block_has_its_own_extern_function_of_cffi`.
+**Test.** `test_each_block_has_its_own_extern_function_of_cffi`, and `tests/ranks/test_fortran_output.py`. The expected failure before it had
+never shown the stall, since its Fortran did not compile.
 
-**Still open.** Under `ebbtide.run`, a callback that the import registered sees the caller's globals. The Fortran lock, for which
-no fix was tried: compute the value first, and then print it (`test_a_block_may_communicate_within_a_fortran_print`).
+**Still open.** Under `ebbtide.run`, a callback that the import registered sees the caller's globals. A Fortran statement still
+stalls on a unit that the blocks share, such as one that was never opened, since two units on one file would write over each other. It
+does so too in a library with threads, which could not call into Python (`tests/known_issues/test_runtime.py`).

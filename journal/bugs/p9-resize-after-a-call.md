@@ -9,6 +9,7 @@ and NumPy does not resize an array that has one.
 
 **Why it stays.** Keeping only the array's address would refuse correct jobs, since the next block's new array often gets the
 address that the last one freed. Letting go when the call returns would miss a block that overwrites the array later, and so turn
-this loud failure into a silent wrong answer.
+this loud failure into a silent wrong answer. A strong reference stops `resize` too, unless it is told not to check, and would keep every
+array of an inner loop alive.
 
 **Test.** `tests/known_issues/test_calls.py`.

@@ -1,6 +1,6 @@
 # A new job took the files or the result of an earlier job with its id
 
-Status: partly fixed
+Status: fixed
 
 **Found by** independent testers (models). After `down --erase` a job with a used submission id was given the erased job's files, and after
 a fault its result. Two clusters on one folder swapped answers. A deleted job on a host that had been cut off completed in the name of its
@@ -19,5 +19,5 @@ more tools working, but deleting an old job's `jobs/<id>/` would then delete ano
 **Test.** `tests/control/test_incarnations.py`, and `test_a_deleted_jobs_id_makes_a_job_that_runs_undisturbed_and_passes_the_audit` in
 `tests/live/test_saved_work.py`.
 
-**Left.** What a cut-off job stores after its deletion, once its machine counts as gone, is read by nobody, but is not deleted either.
-`tests/known_issues/test_controller.py` shows it.
+**Late writes.** What a cut-off job stored after its erasure, once its machine counted as gone, was never deleted. The job's folder is now
+emptied again after 4 minutes, and an hour after the job's end. That costs a record until then, and two listings.

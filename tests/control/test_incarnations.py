@@ -95,3 +95,17 @@ def test_an_upload_that_made_a_job_is_never_discarded(world, left_by_an_earlier_
     world.run(1)
     assert not any(isinstance(request, Discard) for request in world.store_requests)
     assert f"uploads/{upload}" not in world.store
+
+
+@pytest.mark.parametrize(("after_s", "wait_s"), [(30, 300), (1000, 3000)])
+def test_what_a_cut_off_job_stores_after_its_deletion_is_deleted_too(world, after_s, wait_s):
+    job = running(world, "nightly")
+    folder = f"jobs/{world.core.jobs[job].full_id}/"
+    remove(world, job)
+    world.commands.cancel(world.now, world.key(), running(world, "nightly"))
+    world.blobs.put(successors := f"jobs/{world.core.jobs[job].full_id}/output/1", [b"kept"])
+    world.run(after_s)  # its machine counts as gone, though the cloud has only promised to end it
+    world.blobs.put(f"{folder}output/1", [b"late"])
+    world.take_over()
+    world.run(wait_s)
+    assert not list(world.blobs.keys(folder)) and bytes(world.blobs.get(successors)) == b"kept"

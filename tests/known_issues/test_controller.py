@@ -7,7 +7,6 @@ import pytest
 from ebbtide.control.core.commands import Refusal
 from ebbtide.store.blobs import Space
 from tests.control.test_archive import archive, objects
-from tests.control.test_incarnations import remove, running
 from tests.control.test_lost_catalogue import lose_catalogue, take_away
 from tests.control.world import World
 
@@ -37,16 +36,3 @@ def test_the_submission_id_of_a_job_that_is_missing_from_the_store_makes_no_seco
     with suppress(Refusal), world.restoring(job):
         world.submit_uploaded("nightly")
     assert job not in world.core.jobs
-
-
-@pytest.mark.xfail(reason="nothing looks at a job's folder again once it has been emptied", strict=True)
-def test_what_a_cut_off_job_stores_after_its_deletion_is_deleted_too():
-    world = World()
-    job = running(world, "nightly")
-    late = f"jobs/{world.core.jobs[job].full_id}/output/1"
-    remove(world, job)
-    world.run(30)  # its machine counts as gone, though the cloud has only promised to end it
-    world.blobs.put(late, [b"late"])
-    world.take_over()
-    world.run(300)
-    assert not objects(world, job)

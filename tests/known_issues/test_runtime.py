@@ -2,6 +2,8 @@
 
 import contextlib
 import ctypes
+import subprocess
+import sys
 import threading
 from types import SimpleNamespace
 
@@ -12,6 +14,8 @@ from ebbtide.job import values
 from ebbtide.transport.authority import Authority
 from ebbtide.transport.bulk import BulkListener, BulkSender
 from ebbtide.transport.network import Network
+from tests.ranks import test_fortran_output as printing
+from tests.ranks.test_compiled import build
 from tests.sim.tasks import MemoryBlobs
 
 
@@ -42,3 +46,13 @@ def test_a_job_waits_for_code_that_is_missing_for_ten_seconds(tmp_path, monkeypa
     blobs.retry = lambda call: call()
     launch = SimpleNamespace(code_key="code.zip", code_checksum=values.checksum([data]))
     assert code._download(blobs, launch, print) == data
+
+
+@pytest.mark.xfail(
+    reason="libgfortran locks a unit until the statement ends", raises=subprocess.TimeoutExpired, strict=True
+)
+def test_a_block_may_communicate_while_it_writes_to_a_fortran_unit_that_was_never_opened(tmp_path):
+    build(tmp_path, printing.SOURCE.format(unit=10), language="f95")
+    (tmp_path / "job.py").write_text(printing.JOB)
+    command = [sys.executable, "-c", "import ebbtide, job; ebbtide.run(job.Prints())"]
+    subprocess.run(command, cwd=tmp_path, timeout=10, check=True)

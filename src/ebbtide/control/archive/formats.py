@@ -11,6 +11,7 @@ In the record store, whose size does not grow with the archive:
     archive/root        `ArchiveRecord`: the current version of the catalogue
     withdrawn/<job>     `TombstoneRecord`: the job was deleted or restored, so its catalogue entry must be ignored
     erasing/<job>       `ErasingRecord`: the job was deleted, and some of its objects may remain
+    erased/<full id>    `ErasedRecord`: they are gone, but a machine that is cut off may yet store more
     namesakes/<job>     the job's name is shadowed: the archive may hold a newer job of the same name
 
 If both stores hold a job, the record store's version is the valid one.
@@ -133,6 +134,12 @@ class ErasingRecord(Record):
 
     quiet_at: float  # before this time, the job's processes may still be writing
     incarnation: str = ""
+
+
+class ErasedRecord(Record):
+    """Marks a deleted job whose folder will be emptied again."""
+
+    looks_at: list[float]
 
 
 class View(Struct, frozen=True):

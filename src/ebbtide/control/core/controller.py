@@ -24,7 +24,7 @@ from dataclasses import dataclass, field
 
 from ebbtide.base.job_ids import plain_id
 from ebbtide.base.work import Work, finish
-from ebbtide.control.archive.formats import ErasingRecord, Spending
+from ebbtide.control.archive.formats import ErasedRecord, ErasingRecord, Spending
 from ebbtide.control.core import records as stored
 from ebbtide.control.core import store_requests, summaries
 from ebbtide.control.core.accounts import Accounts
@@ -128,8 +128,10 @@ class Controller:
             outbox, loaded, stem, self.jobs, self.storage, self._describe, self._load, self.jobs.pop
         )
         self._lingering = LingeringTasks(self.agents, ledger.by_state[State.RELEASING])
-        erasing = loaded.folder("erasing", ErasingRecord)
-        self.retention = Retention(outbox, tuning, self.archiver, self.accounts, self._lingering, self.uploads, erasing)
+        deleted = loaded.folder("erasing", ErasingRecord), loaded.folder("erased", ErasedRecord)
+        self.retention = Retention(
+            outbox, tuning, self.archiver, self.accounts, self._lingering, self.uploads, *deleted
+        )
         self._store_request_ended = self._logs_saved = False
         self._launch_specs: dict[str, LaunchSpec] = {}  # kept, since issuing credentials is slow
         self._ticked_at = now
@@ -198,6 +200,7 @@ class Controller:
                 case store_requests.ListUnneeded() | store_requests.DeleteKeys():
                     self.archiver.sweeps.done(now, request, outcome)
                     self.retention.erasures.done(now, request, outcome)
+                    self.retention.late_writes.erasures.done(now, request, outcome)
                 case store_requests.UpdateArchive() | store_requests.RebuildArchive() | store_requests.CollectPages():
                     self.archiver.done(now, request, outcome)
                 case store_requests.FindExpired():

@@ -4,7 +4,7 @@ A deletion is recorded first, and from then on the job is unknown to the API. It
 catalogue entry when there is room to write a new catalogue. So deleting needs no free space in the checkpoint store.
 
 The job's processes may outlive it and write more objects. So the objects are erased again once no machine holds a task
-of the job, and only then may its id be used again.
+of the job, and only then may its id be used again. `LateWrites` deals with machines that only seem to be gone.
 """
 
 import heapq
@@ -12,12 +12,13 @@ import math
 from collections.abc import Sequence
 
 from ebbtide.base.job_ids import full_id, incarnation_of, plain_id
-from ebbtide.control.archive.formats import Entry, ErasingRecord
+from ebbtide.control.archive.formats import Entry, ErasedRecord, ErasingRecord
 from ebbtide.control.core.accounts import Accounts
 from ebbtide.control.core.agents import LingeringTasks
 from ebbtide.control.core.archiver import LINGER_S, Archiver
 from ebbtide.control.core.garbage import RETRY_S, GarbageCollector
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.late_writes import LateWrites
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.store_requests import Expired, Failed, FindExpired, Outcome
 from ebbtide.control.core.uploads import Uploads
@@ -40,9 +41,11 @@ class Retention:
         lingering: LingeringTasks,
         uploads: Uploads,
         erasing: dict[str, ErasingRecord],
+        erased: dict[str, ErasedRecord],
     ) -> None:
         self.erasing = erasing  # deleted jobs, whose ids cannot be used again yet
         self.erasures = GarbageCollector(outbox, self._erased)
+        self.late_writes = LateWrites(outbox, erased)
         self._outbox = outbox
         self._tuning = tuning
         self._archiver = archiver
@@ -79,6 +82,7 @@ class Retention:
             for job in [job for job in self._emptied if job not in self._last_pass and self._is_quiet(now, job)]:
                 self._erase(now, job)
         self.erasures.advance(now)
+        self.late_writes.advance(now)
         if now < self._check_at or not (self._tuning.retain_s or self._tuning.max_ended_jobs):
             return
         self._check_at = now + _CHECK_EVERY_S
@@ -136,6 +140,8 @@ class Retention:
         if job in self._last_pass:
             self._last_pass.remove(job)
             self._uploads.abandon_all(job)
+            if self.erasing[job].incarnation:  # or its folder may be another cluster's by then
+                self.late_writes.add(now, erased, self.erasing[job].quiet_at + _LINGERING_S)
             del self._emptied[job], self.erasing[job]
             self._outbox.write(job, f"erasing/{job}", None)
 

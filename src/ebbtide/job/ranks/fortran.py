@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from ctypes import byref, c_int, c_int64, c_size_t, c_ssize_t
 from typing import Any
 
-from ebbtide.job.ranks import heap
+from ebbtide.job.ranks import fortran_printing, heap
 from ebbtide.job.ranks.context import Context, Region, process
 from ebbtide.job.ranks.losses import LostError
 
@@ -49,8 +49,12 @@ def add_library(path: str, base: int, imports: Imports) -> None:
         _opening_units.append(path)
         # Allows all that Fortran 2018 does, which is to open one file on the units of several blocks.
         library._gfortran_set_options(4, (c_int * 4)(0, -1, 0, 0))
-    for name in used & _UNIT_AT.keys() if _opening_units else ():
-        heap.divert(base, imports[_PREFIX + name], ctypes.CFUNCTYPE(None, c_size_t)(_with_own_unit(name, library)))
+    calls = {name: _with_own_unit(name, library) for name in (used & _UNIT_AT.keys() if _opening_units else ())}
+    if not any(name.startswith(("GOMP_", "pthread_create")) for name in imports):  # a thread would need the GIL
+        for name in used & fortran_printing.CALLS:
+            calls[name] = fortran_printing.wrap(name, calls.get(name), library)
+    for name, call in calls.items():
+        heap.divert(base, imports[_PREFIX + name], ctypes.CFUNCTYPE(None, c_size_t)(call))
 
 
 def _add_generator(name: str, seed: Any, kind: Callable[[str, ctypes.CDLL], Region], library: ctypes.CDLL) -> None:

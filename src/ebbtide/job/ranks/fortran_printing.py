@@ -1,0 +1,88 @@
+"""Lets a block communicate within a Fortran statement that prints, as in `print *, norm(u)`.
+
+GNU Fortran locks the unit until the statement ends, and the worker's other blocks run meanwhile. One of them that
+prints too is given a unit of its own for that statement, which writes to the same descriptor.
+"""
+
+import ctypes
+import itertools
+import os
+from collections.abc import Callable
+from ctypes import byref, c_char_p, c_int, c_int64, c_size_t
+
+from ebbtide.job.ranks.context import process
+
+CALLS = frozenset({"st_write", "st_write_done", "st_flush", "flush_i4"})
+_DESCRIPTORS = {6: 1, 0: 2}  # of the standard units
+_UNIT_AT = 4  # in the argument of a statement
+_OPEN_HAS_FILE = 1 << 8
+_GLOBAL_LOCALE = ctypes.c_void_p(-1)
+
+_printing: dict[
+    int, tuple[int, object]
+] = {}  # by standard unit: the argument of the statement under way, and its block
+_lent: set[int] = set()
+_numbers = itertools.count(1 << 25)
+
+
+class _Open(ctypes.Structure):
+    """The argument of an OPEN or a CLOSE, as of GCC 8."""
+
+    _fields_ = (
+        ("flags", c_int),
+        ("unit", c_int),
+        ("common", c_size_t * 5),
+        ("record_length", c_int64),
+        ("file_length", c_size_t),
+        ("file", c_char_p),
+        ("rest", c_size_t * 64),
+    )
+
+
+def wrap(name: str, inner: Callable[[int], None] | None, library: ctypes.CDLL) -> Callable[[int], None]:
+    """`inner` stands for the library's own function, if that has been replaced already."""
+    own = library[f"_gfortran_{name}"]
+    own.argtypes, own.restype = [c_size_t], None
+    function = inner or own
+
+    def begin(argument: int) -> None:
+        unit = c_int.from_address(argument + _UNIT_AT)
+        if _is_locked_by_another(unit.value):
+            unit.value = _lend(library, _DESCRIPTORS[unit.value])
+            own(argument)
+            return
+        function(argument)
+        if unit.value in _DESCRIPTORS:
+            _printing.setdefault(unit.value, (argument, process.current))
+
+    def end(argument: int) -> None:
+        number = c_int.from_address(argument + _UNIT_AT).value
+        function(argument)
+        if number in _lent:
+            _lent.remove(number)
+            library._gfortran_st_close(byref(_Open(unit=number)))
+            ctypes.CDLL(None).uselocale(_GLOBAL_LOCALE)  # it has put back the one that the other statement had set
+        elif _printing.get(number) == (argument, process.current):
+            del _printing[number]
+
+    def flush(argument: int) -> None:
+        """A lent unit has been closed, so the block has nothing to flush."""
+        number = c_int.from_address(argument + _UNIT_AT * (name == "st_flush")).value if argument else None
+        if not any(map(_is_locked_by_another, _DESCRIPTORS if number is None else [number])):
+            function(argument)
+
+    return {"st_write": begin, "st_write_done": end}.get(name, flush)
+
+
+def _is_locked_by_another(unit: int) -> bool:
+    return unit in _printing and _printing[unit][1] is not process.current
+
+
+def _lend(library: ctypes.CDLL, descriptor: int) -> int:
+    """The runtime takes the unit for a device, so it neither seeks in it nor cuts it short."""
+    number, device = next(_numbers), os.fsencode(os.devnull)
+    library._gfortran_set_options(4, (c_int * 4)(0, -1, 0, 0))  # so that several units may have one file
+    library._gfortran_st_open(byref(_Open(_OPEN_HAS_FILE, number, file_length=len(device), file=device)))
+    os.dup2(descriptor, library._gfortran_fnum_i4(byref(c_int(number))), inheritable=False)
+    _lent.add(number)
+    return number

@@ -1,0 +1,51 @@
+"""A block may communicate in the middle of a Fortran statement that prints."""
+
+import subprocess
+import sys
+
+import pytest
+
+from tests.ranks.test_compiled import build
+
+SOURCE = """
+subroutine go(total, block) bind(c)
+interface
+real(8) function total() bind(c)
+end
+end interface
+integer, value :: block
+write({unit}, '(a, i2, f5.1)') 'block', block, total()
+flush({unit})
+call flush({unit})
+end
+"""
+JOB = """
+import ctypes, ebbtide
+class Prints(ebbtide.Job):
+    blocks = 3
+    def __init__(self): self.library = ctypes.CDLL("./libk.so")
+    def setup(self, block): return {}
+    def step(self, block, state):
+        self.library.go(ctypes.CFUNCTYPE(ctypes.c_double)(lambda: block.allreduce(1)), block.index)
+        return block.iteration == 1
+"""
+EXPECTED = sorted(2 * [f"block {block}  3.0" for block in range(3)])
+
+
+@pytest.mark.parametrize(("unit", "stream"), [(6, "stdout"), (0, "stderr")])
+def test_a_block_may_communicate_within_a_fortran_print(tmp_path, unit, stream):
+    build(tmp_path, SOURCE.format(unit=unit), language="f95")
+    (tmp_path / "job.py").write_text(JOB)
+    command = [sys.executable, "-c", "import ebbtide, job; ebbtide.run(job.Prints())"]
+    with open(tmp_path / "printed", "w") as file:
+        subprocess.run(command, cwd=tmp_path, timeout=100, check=True, **{stream: file})
+    assert sorted((tmp_path / "printed").read_text().splitlines()) == EXPECTED
+
+
+def test_a_workers_blocks_may_too(client, tmp_path):
+    build(tmp_path, SOURCE.format(unit=6), language="f95")
+    (tmp_path / "job.py").write_text(JOB)
+    job = client.submit(f"{tmp_path}/job.py:Prints", include=["libk.so"], workers=1, policy="fixed").id
+    assert client.wait(job, 100).state == "completed"
+    lines = "".join(line.text for line in client.logs(job)).splitlines()
+    assert sorted(line for line in lines if line.startswith("block")) == EXPECTED
