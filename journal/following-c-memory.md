@@ -15,12 +15,15 @@ false ones out:
    offset, to an allocation of the same size. A path is not enough as a name: in a doubly linked list, the first path found
    differs from build to build.
 
-`free`, Fortran's I/O statements and MPI's calls are diverted by writing to the library's own table of imports, so nothing else in
+What no plain pointer leads to is found in a list of the build's calls of `malloc`. Someone else may free such memory unseen, so each
+listed allocation ends with a mark, and counts only while that is intact.
+
+`malloc`, `free`, `mmap`, Fortran's I/O statements and MPI's calls are diverted by writing to the library's own table of imports, so nothing else in
 the process is affected.
 
 | option | why it lost |
 | --- | --- |
-| Call Python at each `malloc` | It misses what libstdc++ and other libraries allocate, and costs microseconds a call. |
+| Rely only on calling Python at each `malloc` | It misses what libstdc++ and other libraries allocate, and costs microseconds a call. |
 | A private copy of each library for each block | Its dependencies stay shared, and pybind11 refuses it. |
 | A second C library with a heap of its own | Memory that one allocates and the other frees would crash the process. |
 | Restore into new allocations | Pointers that were not found would keep the old ones. |

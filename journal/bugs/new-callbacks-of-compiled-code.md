@@ -11,10 +11,12 @@ registered with cffi's `@ffi.def_extern()`. A block that communicates from withi
 
 **Fix.** An attribute that a block sets on a compiled module is its own. cffi is given a function that calls such an attribute.
 A block that prints while another holds the unit's lock is lent a unit on the same descriptor, which costs two calls into Python for each `write`.
+Under `ebbtide.run`, a callback that the import had made saw the caller's globals. Each block now gets a new callback, of its own copy of the
+function, and that address replaces the old one in its C memory.
 
-**Test.** `test_each_block_has_its_own_extern_function_of_cffi`, and `tests/ranks/test_fortran_output.py`. The expected failure before it had
+**Test.** `test_each_block_has_its_own_extern_function_of_cffi`, `tests/ranks/test_hidden_c_memory.py`, and `tests/ranks/test_fortran_output.py`. The expected failure before it had
 never shown the stall, since its Fortran did not compile.
 
-**Still open.** Under `ebbtide.run`, a callback that the import registered sees the caller's globals. A Fortran statement still
+**Still open.** A Fortran statement still
 stalls on a unit that the blocks share, such as one that was never opened, since two units on one file would write over each other. It
 does so too in a library with threads, which could not call into Python (`tests/known_issues/test_runtime.py`).

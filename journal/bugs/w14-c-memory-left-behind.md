@@ -12,7 +12,7 @@ pointer that the build had freed made a restore write over other objects. Pairs 
 **Cause.** Only pointers to the start of an allocation were known, and whatever could not be followed was silently left.
 
 **Fix.** glibc's heap is walked, so any pointer finds its allocation, with no cap. Memory is saved with the pointers that lead to
-it. What has grown, comes from `mmap`, or is a pipe counts as lost, and the job starts again at a fixed size. A stream or descriptor from the build keeps its position.
+it. What has grown or is a pipe counts as lost, and the job starts again at a fixed size. A stream or descriptor from the build keeps its position.
 Statics are matched
 by name. See [the design](../following-c-memory.md).
 
@@ -20,11 +20,20 @@ by name. See [the design](../following-c-memory.md).
 
 **Tests.** `tests/ranks/test_compiled.py`.
 
-**Still open.** A pointer that is disguised, or lies more than a word outside its allocation, is not followed.
-A freed pointer can still mislead in a compiled module or a threaded library, whose
-calls of `free` are not held back.
-A table in writable, anonymous memory from `mmap` counts as lost even if it never changes. One that is read-only does not.
-`tests/known_issues/test_compiled_code_and_processes.py` shows the disguised pointer and the table. The freed pointer has no test.
+**Later fixes.** A build's calls of `malloc` are listed. An allocation to which no plain pointer leads, because that is disguised or lies
+outside it, travels under its size and its place in the list, and is lost if the next build's list differs. Under `ebbtide.run` such a constructor is
+repeated for each block. Calls of `mmap` are noted, so that memory travels too. Calls of `free` are now also held back in Cython's modules, and in
+threaded libraries while none of their threads run. Each watched call costs a call into Python. `tests/ranks/test_hidden_c_memory.py` tests these.
+
+**Still open.** A hidden or freed pointer still misleads if [its call was not watched](../../docs/jobs.md#compiled-code).
+`tests/known_issues/test_compiled_code_and_processes.py` shows one of each.
+
+- A library's table of imports can be changed only once it has loaded.
+- Watching `free` in every module was tried. A module that frees memory after it has set an exception then loses that exception, since a ctypes
+  callback cannot return with one set, and a correct job fails with `SystemError`.
+- A thread that calls into Python waits for ever if the library's caller has kept the GIL.
+
+The last two would need a few instructions of machine code in place of the callback, for each kind of processor.
 
 **What failed.** The first version crashed or lost its jobs in a quarter of the drawn layouts. The words that `malloc` adds to an
 allocation held old pointers, and a false header led into a guard page.

@@ -23,7 +23,22 @@ that leaves, if the job has a library and may have finalizers. Copies of C memor
 
 **Tests.** `tests/ranks/test_compiled.py`, which draws layouts of C and C++ memory and compares with one process for each block.
 
-**Still open.** The memory of a library that starts threads is not copied, since they would go on using the original. Under
-`ebbtide.run` the blocks share a C `FILE` from the import. A live block's cyclic garbage is finalized in whichever block runs.
+**Three later fixes.**
 
-**What failed.** The first copies were right only until the constructor was repeated, which added its effects twice.
+- None of the memory of a library that could start threads was copied. Now only what its waiting threads hold is left out, as their stacks show.
+- Under `ebbtide.run` the blocks shared a `FILE` from the import, and on a cluster one that a library opened as it loaded. One that is only read is
+  now opened again for each block.
+- A live block's cyclic garbage was finalized in whichever block ran, or never if the block moved first. During a collection, the other blocks'
+  objects with finalizers are now held, and a block's garbage is collected after its build and before a save. An object counts if it is of the
+  job's own class, and has `__del__`, is known to `weakref.finalize`, or holds an object of a compiled module.
+
+They are tested in `tests/ranks/test_hidden_c_memory.py`. In a job with its own library, each collection and each save now scans the collector's
+objects, and a save collects if a hook has made an object with a finalizer.
+
+**Still open.** The threads that a library starts as it loads, and the memory that they hold, are common to a worker's blocks. So is all its
+load-time memory if some thread never waits. A copy would have no threads, and a stop at any change would refuse every thread pool.
+`tests/known_issues/test_compiled_code_and_processes.py` shows it.
+
+**What failed.** The first copies were right only until the constructor was repeated, which added its effects twice. Holding only the objects of
+the generation being collected missed an old one whose last reference lay in a young cycle. Holding a departed block's objects through its last
+collection made their finalizers run in the next block.

@@ -8,34 +8,13 @@ import pytest
 
 from tests.ranks import moves
 from tests.ranks.test_compiled import CALLS, LOADS, build
+from tests.ranks.test_hidden_c_memory import AFTER_FREE, FREES, HEADS, build_module, whose_memory_travels
 from tests.ranks.test_process_settings import PACKAGE
 
 
 def assert_right_or_stopped(folder):
     outcome = moves.moved(folder)
     assert isinstance(outcome, str) or outcome == moves.plainly(folder)
-
-
-@pytest.mark.xfail(reason="nothing shows that such memory is the block's", strict=True)
-def test_memory_behind_a_disguised_pointer_moves(tmp_path):
-    source = "long u; void init(void) { u = ~(long)calloc(1, 8); } double go(int x) { return *(double *)~u += x; }"
-    build(tmp_path, f"#include <stdlib.h>\n{source}")
-    moves.write_probe(tmp_path, CALLS, LOADS)
-    assert_right_or_stopped(tmp_path)
-
-
-@pytest.mark.xfail(reason="the memory of a library that starts threads is not copied", strict=True)
-def test_a_library_that_can_start_threads_has_each_blocks_own_vector(tmp_path):
-    source = """
-        #include <thread>
-        #include <vector>
-        std::vector<double> u(9);
-        extern "C" void init() { std::thread([] {}).join(); }
-        extern "C" double go(int x) { return u[3] += x; }
-    """
-    build(tmp_path, source, language="c++")
-    moves.write_probe(tmp_path, CALLS, LOADS)
-    assert_right_or_stopped(tmp_path)
 
 
 @pytest.mark.xfail(reason="a rebuild cannot protect a file outside the worker's folder from a program", strict=True)
@@ -100,52 +79,33 @@ def test_a_block_may_communicate_within_a_fortran_print(tmp_path):
     subprocess.run(command, cwd=tmp_path, capture_output=True, timeout=10, check=True)
 
 
-@pytest.mark.xfail(reason="`ebbtide.run` does not copy the callbacks that C holds", strict=True)
-def test_a_run_gives_each_block_its_own_callback_from_the_import(tmp_path):
-    build(tmp_path, "static int (*f)(void); void keep(int (*g)(void)) { f = g; } double go(int x) { return f(); }")
-    top = (
-        "library, INDEX = load('./libk.so'), [0]\nlibrary.keep(own := ctypes.CFUNCTYPE(ctypes.c_int)(lambda: INDEX[0]))"
-    )
-    body = "def start(self, block): INDEX[0] = block.index\ndef see(self, _): return library.go(0)"
-    moves.write_probe(tmp_path, body, LOADS + top)
-    assert moves.by_run(tmp_path)[0] == moves.plainly(tmp_path)
-
-
-@pytest.mark.xfail(reason="the collector runs finalizers in whichever block is current", strict=True)
-def test_a_finalizer_of_a_live_blocks_garbage_acts_on_that_block(tmp_path):
-    build(tmp_path, "static double total; double go(int x) { return total += x; }")
-    top = """
-import gc
-library = load("./libk.so")
-class Cycle:
-    def __init__(self): self.itself = self
-    def __del__(self): library.go(1)
-"""
-    moves.write_probe(tmp_path, "def see(self, _): return gc.collect() * 0, library.go(0), Cycle() and 0", LOADS + top)
+@pytest.mark.xfail(reason="a library's calls of `malloc` are seen only once it has loaded", strict=True)
+def test_memory_behind_a_pointer_that_is_hidden_as_a_library_loads_moves(tmp_path):
+    loads = "__attribute__((constructor)) static void load(void) { u = ~(long)calloc(1, 8); }"
+    build(tmp_path, f"{HEADS}long u; {loads} void init(void) {{}} double go(int x) {{ return *(double *)~u += x; }}")
+    moves.write_probe(tmp_path, CALLS, LOADS)
     assert_right_or_stopped(tmp_path)
 
 
-@pytest.mark.xfail(reason="`ebbtide.run` does not copy a C stream", strict=True)
-def test_a_run_gives_each_block_its_own_c_stream_from_the_import(tmp_path):
-    source = 'FILE *f; void init(void) { f = fopen("probe.py", "r"); } double go(int x) { return fgetc(f); }'
-    build(tmp_path, f"#include <stdio.h>\n{source}")
-    moves.write_probe(
-        tmp_path, "def see(self, _): return library.go(0)", f"{LOADS}(library := load('./libk.so')).init()"
-    )
-    assert moves.by_run(tmp_path)[0] == moves.plainly(tmp_path)
+@pytest.mark.xfail(reason="a plain module's calls of `free` cannot come to Python", strict=False)  # it depends on reuse
+def test_a_pointer_that_a_plain_module_has_freed_leads_to_nobodys_memory(tmp_path):
+    build_module(tmp_path, "void *volatile work", FREES, "0", mark="plain C")
+    moves.write_probe(tmp_path, AFTER_FREE, "from k import go, init")
+    assert whose_memory_travels(tmp_path) == "[]"
 
 
-@pytest.mark.xfail(reason="writable memory from `mmap` counts as lost, even if it has not changed", strict=True)
-def test_a_job_moves_with_an_unchanging_table_that_its_build_has_mapped(tmp_path):
+@pytest.mark.xfail(reason="a thread goes on using the memory that it holds, so that is not copied", strict=True)
+def test_each_block_has_its_own_memory_that_a_thread_holds_from_when_its_library_loads(tmp_path):
     source = """
-        #include <sys/mman.h>
-        static char *table;
-        void init(void) {
-            table = mmap(0, 64, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-            table[1] = 7;
-        }
-        double go(int x) { return table[x]; }
+        #include <thread>
+        double *u = [] {
+            auto own = new double();
+            std::thread([own] { for (double *volatile held = own;; *held = 0) pause(); }).detach();
+            return own;
+        }();
+        extern "C" void init() {}
+        extern "C" double go(int x) { return *u += x; }
     """
-    build(tmp_path, source)
+    build(tmp_path, HEADS + source, language="c++")
     moves.write_probe(tmp_path, CALLS, LOADS)
-    assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+    assert_right_or_stopped(tmp_path)

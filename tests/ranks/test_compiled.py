@@ -68,13 +68,12 @@ def write_layouts(folder, seed):
             return dict(zip({names}, sums)), sum(array.sum() for array in self.arrays)
     """
     moves.write_probe(folder, body)
-    return names
 
 
 @pytest.mark.parametrize("seed", range(6))
 def test_random_layouts_of_c_memory_are_each_blocks_own_and_move(tmp_path, seed):
-    names = write_layouts(tmp_path, seed)
-    assert_right(tmp_path, also_by_run="file" not in names)
+    write_layouts(tmp_path, seed)
+    assert_right(tmp_path)
 
 
 def test_a_library_that_another_links_to_starts_afresh_for_each_block(tmp_path):
@@ -170,8 +169,12 @@ def test_a_run_gives_each_block_its_own_numba_list_and_functions_that_are_picked
     [
         ("void init(void) { u = malloc(1 << 21); } double go(int x) { u = realloc(u, 1 << 22); return u[x] = x; }", ""),
         ("void init(void) { u = calloc(9, 8); } double go(int x) { p = (char *)u + x; return *p += x; }", "p of libk"),
-        ("void init(void) { u = mmap(0, 4096, 3, 34, -1, 0); } double go(int x) { return *u += x; }", "`mmap`"),
-        ("void init(void) { *(void **)(p = malloc(8)) = mmap(0, 9, 3, 34, -1, 0); } void go(void) {}", "`mmap`"),
+        ("void init(void) { mprotect(u = mmap(0, 9, 0, 34, -1, 0), 9, 3); } void go(int x) { *u += x; }", "`mmap`"),
+        ("void init(void) { *(void **)(p = malloc(8)) = mmap(0, 1L << 31, 3, 0x4022, -1, 0); } void go() {}", "`mmap`"),
+        (
+            "void init(void) { p = mmap(0, 1 << 20, 3, 34, -1, 0); } void go(void) { munmap(p, !!p), p = 0; }",
+            "unmapped",
+        ),
         ('void init(void) { f = popen("seq 99", "r"); } double go(int x) { return fgetc(f); }', "a pipe"),
     ],
 )

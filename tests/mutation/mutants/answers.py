@@ -95,7 +95,11 @@ MUTANTS = [
         "address-moved",
         "A static variable that has come to hold an address stops the job",
         LIKE_A_RANK + "check_finds_what_cannot_travel[AllocatesOnFirstUse]",
-        ("job/ranks/native_variables.py", "for at in heap.addresses(patch[1]):", "for at in []:"),
+        (
+            "job/ranks/native_variables.py",
+            "for at in heap.addresses(patch[1], ",
+            "for at in heap.addresses(patch[1][:0], ",
+        ),
     ),
     mutant(
         "files-left-open",

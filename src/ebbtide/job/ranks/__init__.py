@@ -15,13 +15,15 @@ it. A block that moves is built again on its new worker, and its saved variables
     reopening   gives other contents to a file that HDF5, SQLite or `zipfile` holds open
     c_settings  the time zone, the locale, the umask and the floating-point mode
     native      the static variables of the job's own compiled libraries; `library_loads` finds them, `elf` reads them
-    allocations the C memory that those lead to; `heap` knows `malloc`, and `frees` keeps freed memory from misleading
+    allocations the C memory that those lead to; `heap` knows `malloc`, and `c_mappings` knows `mmap`
+    allocator_calls  a build's calls of `malloc` and `free`; `unreached` has the memory that no plain pointer leads to
+    c_threads, c_streams, c_callbacks      the threads, `FILE`s and callbacks that compiled code holds
     native_variables, patches  save and restore both; `c_copies` copies them for `ebbtide.run`
     fortran     GNU Fortran's generators and units; `c_files` has the files that C opens
     compiled_mpi  refuses the MPI calls of compiled code
     module_attributes, packages  what the job sets on a library's module, and the options that it sets in packages
     scipy_callbacks  the thread-local variables of SciPy's solvers
-    finalizers  frees a block in its own context
+    finalizers  frees a block in its own context; `garbage` finalizes a live block's cycles there
     objects     sorts Python objects by how they can be saved; `resources` deals with files, pools and the like
     inventory   notes what a build has made; `saving` and `restoring` carry the variables from one build to another
     snapshot    proves that the variables have not changed since they were last saved

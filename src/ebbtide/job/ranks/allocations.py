@@ -5,10 +5,8 @@ the library has not written. So an allocation is saved with the pointers that le
 new build has the same pointers, at the same offsets, to an allocation of the same size.
 """
 
-import ctypes
 import mmap
 import os
-from bisect import bisect_right
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
@@ -16,7 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from ebbtide.job.api import JobError
-from ebbtide.job.ranks import heap, patches
+from ebbtide.job.ranks import c_mappings, c_streams, heap, patches
 from ebbtide.job.ranks.heap import Heap, Span, libc, view, word_at, words_of
 from ebbtide.job.ranks.losses import LostError
 
@@ -27,10 +25,6 @@ _SMALL_BYTES = 1032  # glibc reuses allocations up to this size without clearing
 _SPARE_BYTES = 96  # and may hand out this much more in one process than in another
 _ALIGNMENT = 64
 _PYTHONS_OWN_BYTES = 512  # Python takes only larger objects from `malloc`
-
-libc.ftell.argtypes, libc.ftell.restype = [ctypes.c_size_t], ctypes.c_long
-libc.fseek.argtypes = ctypes.c_size_t, ctypes.c_long, ctypes.c_int
-libc.fflush.argtypes = libc.fileno.argtypes = [ctypes.c_size_t]
 
 
 class Pointer(NamedTuple):
@@ -51,8 +45,17 @@ def describe(root: Root) -> str:
 class Allocations:
     """What some roots led to when it was made, with the contents that it had then."""
 
-    def __init__(self, roots: Mapping[Root, int], others: Iterable[Span] = (), deep: bool = True) -> None:
-        """Nothing is followed into `others`, which is memory that Python's objects own."""
+    def __init__(
+        self,
+        roots: Mapping[Root, int],
+        others: Iterable[Span] = (),
+        deep: bool = True,
+        may_point_within: Callable[[int], bool] | None = None,
+    ) -> None:
+        """Nothing is followed into `others`, which is memory that Python's objects own.
+
+        With `may_point_within`, an allocation whose start fails that test is found only by a pointer to its start.
+        """
         self.roots, self.values = list(roots), list(roots.values())
         self.starts: list[int] = []
         self.first: list[bytes] = []  # empty for a C `FILE`
@@ -60,21 +63,19 @@ class Allocations:
         self.unknown: list[Root] = []  # that lead to memory from `mmap`, whose size nothing tells
         self._found_by: list[Pointer] = []
         if roots:
-            self._follow(sorted(others), deep)
-        self._positions = {at: libc.ftell(self.starts[at]) for at, first in enumerate(self.first) if not first}
+            self._follow(heap.overlap_test(others), deep, may_point_within)
+        self._from_mmap = {at for at, start in enumerate(self.starts) if heap.mapped.get(start)}
+        self._streams = {at: c_streams.Stream(self.starts[at]) for at, first in enumerate(self.first) if not first}
 
-    def _follow(self, others: list[Span], deep: bool) -> None:
+    def _follow(
+        self, is_others: Callable[[int, int], bool], deep: bool, may_point_within: Callable[[int], bool] | None
+    ) -> None:
         memory, numbers = Heap(), dict[int, int]()
-        reaches = np.maximum.accumulate([end for _, end in others] or [0]).tolist()
         sure = deque((~at, 0, value, False) for at, value in enumerate(self.values))
         doubtful: deque[tuple[int, int, int, bool]] = deque()
         while sure or doubtful:
             holder, word, address, is_doubtful = (sure or doubtful).popleft()
-            if (
-                address not in numbers
-                and (at := bisect_right(others, (address, heap.END)))
-                and address <= reaches[at - 1]
-            ):
+            if address not in numbers and address not in heap.mapped and is_others(address - 1, address + 1):
                 continue
             if address in numbers:
                 start = address
@@ -90,7 +91,9 @@ class Allocations:
                     continue
                 if is_doubtful and (address % 8 or address - start > size // 2):
                     continue
-                if (at := bisect_right(others, (start + size - 8, 0))) and start < reaches[at - 1]:
+                if is_others(start, start + size - 8) or (
+                    address != start and may_point_within and not may_point_within(start)
+                ):
                     continue
                 number = numbers[start] = len(self.starts)
                 self.starts.append(start)
@@ -146,7 +149,11 @@ class Allocations:
         """None if nothing has changed. `value_of` gives what a root holds now, if that is known."""
         changed, olds, news, losses, files, end = [], [], [], {}, {}, libc.sbrk(0)
         for number, (start, first) in enumerate(zip(self.starts, self.first, strict=True)):
-            if start + len(first) < end and word_at(start - 8) & -8 == len(first) + 8:
+            if number in self._from_mmap:
+                size = heap.size_at(start) if heap.mapped.get(start) else None
+                if heap.mapped.get(start) == 0:
+                    losses[number] = f"a part of {self._name(number)} has been unmapped since the block was built"
+            elif start + len(first) < end and word_at(start - 8) & -8 == len(first) + 8:
                 size = len(first) if word_at(start + len(first)) & 1 else None
             else:
                 size = heap.size_at(start)
@@ -154,7 +161,7 @@ class Allocations:
                 continue  # it has been freed
             if not first:
                 if heap.is_file(start, size):
-                    files[number] = _position_of(start, self._positions[number])
+                    files[number] = c_streams.position_of(start, self._streams[number].position)
             elif size > len(first):
                 losses[number] = f"{self._name(number)} has grown since the block was built. {patches.ADVICE}"
             elif (now := view(start, size).tobytes()) != first[:size] or (size <= _SMALL_BYTES and bytes(8) in now):
@@ -214,7 +221,7 @@ class Allocations:
                     words_of(memory)[:length][zeros[start // 8 :][:length]] = 0
         for number, position in saved["files"].items():
             if (here := numbers.get(number)) is not None:
-                _set_position(self.starts[here], position, describe(self._root_of(here)), inherits)
+                c_streams.set_position(self.starts[here], position, describe(self._root_of(here)), inherits)
 
     def _match(self, saved: Saved, roots: Mapping[int, Root], inherits: str | None) -> dict[int, int]:
         """For each saved allocation that this build has too, its number here."""
@@ -261,7 +268,7 @@ class Copy:
         self._original = original
         aligned = {one.target for one in original.pointers if (original.starts[one.target] + one.offset) % 32 == 0}
         self.starts = [
-            _allocate(len(first), start, at in aligned) if first else start
+            _allocate(len(first), start, at in aligned) if first else original._streams[at].copy(self)
             for at, (start, first) in enumerate(zip(original.starts, original.first, strict=True))
         ]
         self.values = dict(zip(original.roots, original.values, strict=True))  # what the roots are to hold
@@ -278,7 +285,7 @@ class Copy:
         for holder, word, target, offset, _ in original.pointers:
             if holder >= 0:
                 heap.set_word(self.starts[holder] + 8 * word, self.starts[target] + offset)
-        vars(copy).update(vars(original), starts=self.starts, values=list(self.values.values()))
+        vars(copy).update(vars(original), starts=self.starts, values=list(self.values.values()), owner=self)
         sizes = (
             (start, heap.size_at(start) if first else 0)
             for start, first in zip(self.starts, original.first, strict=True)
@@ -289,6 +296,8 @@ class Copy:
 
 def _allocate(size: int, like: int, is_aligned: bool) -> int:
     """An allocation in which what was aligned for vector instructions is aligned again."""
+    if heap.mapped.get(like):
+        return c_mappings.allocate(size)
     if like % 32 == 0:
         return int(libc.memalign(min(like & -like, mmap.PAGESIZE if size >= mmap.PAGESIZE else _ALIGNMENT), size))
     tried = [libc.malloc(size)]
@@ -335,24 +344,3 @@ def _needed(saved: Saved) -> set[int]:
         if target in needed:
             needed.add(holder)
     return needed
-
-
-def _position_of(file: int, first: int) -> int | None:
-    """Of a C `FILE`: None if it has not moved, and -1 for a pipe that has been read."""
-    if (position := libc.ftell(file)) < 0:
-        return -1 if libc["__freadable"](ctypes.c_size_t(file)) and libc["__fbufsize"](ctypes.c_size_t(file)) else None
-    if libc["__fwriting"](ctypes.c_size_t(file)):
-        libc.fflush(file)
-    return None if position == first else position
-
-
-def _set_position(file: int, position: int, holder: str, inherits: str | None) -> None:
-    if position < 0:
-        raise LostError(f"{holder} leads to a pipe that has been read, and that cannot be wound forward")
-    if not libc["__fwritable"](ctypes.c_size_t(file)):
-        libc.fseek(file, position, os.SEEK_SET)
-    elif not inherits:
-        libc.fflush(file)
-        if os.fstat(libc.fileno(file)).st_size < position:
-            raise LostError(f"{holder} leads to a file that was emptied when its block was built again")
-        libc.fseek(file, position, os.SEEK_SET)

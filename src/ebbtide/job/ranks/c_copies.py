@@ -4,21 +4,27 @@ import array
 import ctypes
 import os
 import sys
+import weakref
 from collections.abc import Callable, Container, Iterable
 from contextlib import AbstractContextManager
+from itertools import compress
 from types import ModuleType
 from typing import Any
 
 import numpy as np
 
 from ebbtide.job.loading.user_code import is_own_installation
-from ebbtide.job.ranks import frees, heap, library_loads, native, patches
+from ebbtide.job.ranks import c_callbacks, heap, library_loads, native, patches
 from ebbtide.job.ranks.allocations import Allocations, Root
+from ebbtide.job.ranks.allocator_calls import AllocatorCalls
+from ebbtide.job.ranks.context import Context
 from ebbtide.job.ranks.heap import words_of
 from ebbtide.job.ranks.objects import CTYPES
 
 Memo = dict[int, Any]
 Images = dict[str, list[bytes]]
+
+_kept: weakref.WeakKeyDictionary[Context, list[Any]] = weakref.WeakKeyDictionary()  # or their streams would be closed
 
 
 def is_pointer(obj: Any) -> bool:
@@ -30,6 +36,9 @@ def new_pointer(cls: Any, address: int) -> Any:
 
 
 def owns_memory(obj: Any) -> bool:
+    """A callback counts, since C keeps its address as it might an array's."""
+    if c_callbacks.function_of(obj) is not None:
+        return True
     if issubclass(type(obj), np.ndarray):
         return bool(obj.flags.owndata and obj.size)
     is_c_data = issubclass(type(obj), CTYPES) and obj._b_needsfree_ and not is_pointer(obj)
@@ -37,6 +46,8 @@ def owns_memory(obj: Any) -> bool:
 
 
 def _span(obj: Any) -> heap.Span:
+    if c_callbacks.function_of(obj) is not None:
+        return (address := c_callbacks.address_of(obj)), address
     if issubclass(type(obj), CTYPES):
         return ctypes.addressof(obj), ctypes.addressof(obj) + ctypes.sizeof(obj)
     return heap.span_of(obj)
@@ -57,6 +68,20 @@ def _snapshot(handles: dict[Root, int], buffers: Iterable[Any]) -> native.Snapsh
     return native.Snapshot({one: one.image() for one in native.libraries()}, handles, map(_span, buffers))
 
 
+def _roots(addresses: Iterable[int]) -> dict[Root, int]:
+    return {("", "", address): address for address in sorted(addresses) if native.has_libraries()}
+
+
+def held_callbacks(addresses: Iterable[int], buffers: Iterable[Any]) -> list[Any]:
+    """Those that the caller's static variables, or the memory behind them and `addresses`, point to."""
+    if not native.has_libraries() or not (callbacks := c_callbacks.everywhere()):
+        return []
+    snapshot = _snapshot(_roots(addresses), buffers)
+    words = words_of(b"".join([*snapshot.images.values(), *snapshot.allocations.first]))
+    are_held = np.isin(np.array([c_callbacks.address_of(one) for one in callbacks], np.uint64), words)
+    return list(compress(callbacks, are_held))
+
+
 def _shallow() -> Allocations:
     """The memory that static variables point straight to."""
     images = {one: one.image() for one in native.libraries()}
@@ -70,13 +95,13 @@ class ConstructorsEffects:
         library_loads.watch()
         find_libraries(modules)
         self.before = _snapshot({}, [one for one in objects if owns_memory(one)])
-        self._freed: list[int] = []
+        self.calls = AllocatorCalls()
 
     def watching(self) -> AbstractContextManager[None]:
-        return frees.held_in(self._freed)
+        return self.calls.watching()
 
     def conclude(self) -> None:
-        frees.release(self._freed, set(_shallow().starts))
+        self.calls.release(set(_shallow().starts))
         self.after = {one: one.image() for one in native.libraries()}
         self._checksum = hash(tuple(_shallow().first))
 
@@ -91,20 +116,32 @@ class ConstructorsEffects:
 class CallersMemory:
     """The caller's static variables, and what they and `addresses` lead to.
 
-    `buffers` are Python's objects of which each block gets a copy, by their places in a pickle's memo.
+    `buffers` are Python's objects of which each block gets a copy, by their places in a pickle's memo. `views` are
+    the arrays that do not own their memory.
     """
 
-    def __init__(self, addresses: Iterable[int], buffers: Memo, shared: Iterable[Any]) -> None:
+    def __init__(self, addresses: Iterable[int], buffers: Memo, shared: Iterable[Any], views: Iterable[Any]) -> None:
+        self._views = [_span(one) for one in views]
         self._spans = sorted((*_span(one), at) for at, one in buffers.items())
-        self._handles = {("", "", address): address for address in sorted(addresses) if native.has_libraries()}
+        self._handles = _roots(addresses)
         self._snapshot = _snapshot(self._handles, [*buffers.values(), *shared])
 
-    def copy(self, undone: ConstructorsEffects | None) -> tuple[dict[int, int], Callable[[Memo], Images]]:
+    def misses_memory_of(self, constructor: ConstructorsEffects) -> bool:
+        """Whether no plain pointer leads to something that it has allocated, so that a copy would share that."""
+        reached, is_viewed = set(self._snapshot.allocations.starts), heap.overlap_test(self._views)
+        sizes = constructor.calls.allocations().items()
+        return any(start not in reached and not is_viewed(start, start + size) for start, size in sizes)
+
+    def copy(
+        self, context: Context, undone: ConstructorsEffects | None
+    ) -> tuple[dict[int, int], Callable[[Memo], Images]]:
         """The new value of each address, and what gives the new static variables once Python's objects are copied.
 
         With `undone`, they are as that constructor found them.
         """
         copy = self._snapshot.copy() if self._handles or not undone else None
+        earlier = undone.before.copy() if undone else None
+        _kept[context] = [copy, earlier]
 
         def images_for(memo: Memo) -> Images:
             starts, ends = np.array([(0, 0), *(span[:2] for span in self._spans)], np.uint64).T
@@ -119,8 +156,8 @@ class CallersMemory:
                 memory = heap.view(ctypes.addressof(pointer), 8)
                 memory[:] = moved(memory.tobytes())
             images = copy.fill(moved)[0] if copy else {}
-            if undone:  # a library that it loaded has no image, and so starts afresh
-                images = undone.before.copy().fill(moved)[0]
+            if earlier:  # a library that it loaded has no image, and so starts afresh
+                images = earlier.fill(moved)[0]
             return {library.name: library.split(image) for library, image in images.items()}
 
         return {address: copy.values[root] for root, address in self._handles.items() if copy}, images_for

@@ -25,6 +25,7 @@ import numpy as np
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks import (
+    c_callbacks,
     c_copies,
     construction,
     effects,
@@ -195,6 +196,11 @@ class _Copier(pickle.Pickler):
         roots = [objects.root_of(one) if isinstance(one, np.ndarray) else one for one in self._originals]
         return [one for one in roots if c_copies.owns_memory(one)]
 
+    def views(self) -> list[Any]:
+        """The arrays over memory that is not NumPy's."""
+        met = (one.obj if type(one) is _Original else one for _, one in self.memo.copy().values())
+        return [one for one in (*met, *self._originals) if type(one) is np.ndarray and not one.flags.owndata]
+
     def copy(self, context: Context, addresses: Mapping[int, int]) -> tuple[Job, Any, dict[int, Any]]:
         """The job, the extras, and the memo. The context is given its modules and builtins."""
         originals = self._originals
@@ -233,7 +239,7 @@ class _Copier(pickle.Pickler):
         if cls is int and obj >= heap.LEAST_HIGH and heap.is_address(obj):
             self.addresses.add(obj)
             return -obj
-        if c_copies.is_pointer(obj) or resources.typed_address(obj):
+        if c_copies.is_pointer(obj) or resources.typed_address(obj) or c_callbacks.function_of(obj) is not None:
             return None
         if cls in inventory.SCALARS or cls in (tuple, list, dict) or cls in _WRAPPERS or cls is MethodType:
             return None
@@ -288,6 +294,8 @@ class _Copier(pickle.Pickler):
             return resources.recipe(obj)
         if c_copies.is_pointer(obj):
             return c_copies.new_pointer, (cls, int.from_bytes(bytes(obj), sys.byteorder))
+        if (function := c_callbacks.function_of(obj)) is not None:
+            return c_callbacks.like, (_Original(obj), function)
         if (borrowed := memory.borrowed_by(obj)) is not None:
             return memory.data_over, (cls, borrowed)
         if cls is ModuleType and objects.is_loose(obj):
@@ -331,6 +339,13 @@ class _Copier(pickle.Pickler):
         return objects.view_of, (root, *objects.describe_view(array, root)), attributes, None, None, objects.fill
 
 
+def _copier_of(job: Job, extras: Any) -> _Copier:
+    copier = _Copier(job, extras)
+    copier = _Copier(job, extras, copier) if copier.needs_second_pass else copier
+    c_copies.find_libraries(copier.modules.values(), copier.libraries)
+    return copier
+
+
 def _names_in(code: CodeType) -> set[str]:
     """Strings count too, for `getattr` and `globals()`."""
     names = sharing.names_in(code) | {one for one in code.co_consts if isinstance(one, str)}
@@ -358,10 +373,12 @@ class ClonedRanks(Ranks):
             if not any(obj is effects.GENERATORS[name] for name in unseeded)
         ]
         fields = {name: vars(caller)[name] for name in ("signals", "loggers", "handlers", "stdout", "stderr")}
-        copier = _Copier(job, extras := (fields, self._record and self._record.arguments, patches))
-        self.copier = copier = _Copier(job, extras, copier) if copier.needs_second_pass else copier
+        extras = fields, self._record and self._record.arguments, patches
+        copier = _copier_of(job, (*extras, []))
+        if callbacks := c_copies.held_callbacks(copier.addresses, copier.buffers().values()):
+            copier = _copier_of(job, (*extras, callbacks))
+        self.copier = copier
         caller.modules |= {name: module for name, module in copier.own.items() if module.__name__ in copier.modules}
-        c_copies.find_libraries(copier.modules.values(), copier.libraries)
         for module in sys.modules.copy().values():
             if objects.is_compiled(module) and native.could_be_own(str(module.__file__)):
                 native.watch_module(module, afresh=True)
@@ -369,7 +386,9 @@ class ClonedRanks(Ranks):
         left_out = {*unseeded, *(library.name for library in native.libraries())}
         self._images = {name: image for name, image in caller.images.items() if name not in left_out}
         self._later_in_c = self._record.effects.c_memory.later_changes() if self._record else None
-        self._c_memory = c_copies.CallersMemory(copier.addresses, copier.buffers(), copier.shared_buffers())
+        self._c_memory = c_copies.CallersMemory(
+            copier.addresses, copier.buffers(), copier.shared_buffers(), copier.views()
+        )
         self._per_rank: set[str] | None = self._attributes_that_vary(checksums)
 
     def build(self, index: int, again: bool) -> Rank:
@@ -382,11 +401,12 @@ class ClonedRanks(Ranks):
         self.folders.append(context.temporary)
         undoes_c = self._record and self._per_rank is not None and self._later_in_c is not None
         addresses, images_for = self._c_memory.copy(
-            self._record.effects.c_memory if self._record and undoes_c else None
+            context, self._record.effects.c_memory if self._record and undoes_c else None
         )
-        job, (fields, arguments, patches), memo = self.copier.copy(context, addresses)
+        job, (fields, arguments, patches, callbacks), memo = self.copier.copy(context, addresses)
         vars(context).update(fields, images=self._images | images_for(memo))
         rank = Rank(job, index, self.blocks, context)
+        vars(rank)["callbacks"] = callbacks  # which only C may point to
         swapped = list(map(id, effects.SWAPPED))
         patches = [
             one for one in patches if self._per_rank is not None and (one[0] is not one[1] or id(one[0]) in swapped)
@@ -443,6 +463,8 @@ class ClonedRanks(Ranks):
         except JobError:  # it can run only once, as when it uses up an iterator that it is given
             return None
         if any(rank.context and rank.context.asked_rank for rank, _ in samples):
+            return self._per_rank
+        if self._later_in_c is not None and self._c_memory.misses_memory_of(self._record.effects.c_memory):
             return self._per_rank
         first, second = (construction.checksums_of(rank.job, vars(rank.job) | outside) for rank, outside in samples)
         varying = {name for name in (*self._per_rank, *samples[0][1]) if first.get(name) != second.get(name)}

@@ -17,6 +17,7 @@ import sys
 import threading
 import time
 import warnings
+import weakref
 from collections.abc import Callable
 from contextlib import AbstractContextManager, ExitStack, nullcontext
 from dataclasses import dataclass
@@ -41,6 +42,7 @@ _builtins = vars(builtins)
 _python_generator: Any = random._inst
 _rand_table, _spare_rand_table = ctypes.create_string_buffer(128), ctypes.create_string_buffer(128)
 set_handler = signal.signal
+contexts: "weakref.WeakValueDictionary[int, Context]" = weakref.WeakValueDictionary()  # all, by id
 _interned = lru_cache(maxsize=256)(lambda key: key)
 
 
@@ -111,7 +113,10 @@ class Context:
         self.signals: dict[int, Any] = {}  # the handlers that it has set
         self.on_load: dict[str, Callable[[Region], None]] = {}  # for libraries that were restored before they load
         self.after_load: list[Callable[[], None]] = []  # for libraries that were restored before they load
+        self.unreferenced: list[Any] = []  # its garbage, which is to be finalized when it is the current one
+        self.before_leaving: Callable[[], None] | None = None  # called while it is still the current one
         self._parent = parent
+        contexts[id(self)] = self
         self.while_current: Callable[[], AbstractContextManager[Any]] = nullcontext
         # The same object in contexts that have the same module names, streams and log level, and no `while_current`.
         self._shape = object()
@@ -142,6 +147,8 @@ class Context:
         former = process.current
         if former is self:
             return
+        if former.before_leaving:
+            former.before_leaving()
         if process.before_switch:
             process.before_switch()
         if (

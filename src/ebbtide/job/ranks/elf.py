@@ -9,7 +9,9 @@ OBJECT, THREAD_LOCAL = 1, 6
 _SECTION = np.dtype("u4,u4,u8,u8,u8,u8,u4,u4,u8,u8")  # Elf64_Shdr
 _SYMBOL = np.dtype("u4,u1,u1,u2,u8,u8")  # Elf64_Sym
 _RELOCATION = np.dtype("u8,u4,u4,i8")  # Elf64_Rela
-_SYMBOL_TABLE, _RELOCATIONS = 2, 4
+_DYNAMIC_ENTRY = np.dtype("i8,u8")  # Elf64_Dyn
+_SYMBOL_TABLE, _RELOCATIONS, _DYNAMIC = 2, 4, 6
+_NEEDED = 1
 _SLOT_KINDS = (6, 7, 1025, 1026)  # GLOB_DAT and JUMP_SLOT, of x86-64 and of AArch64
 _SECTIONS = {OBJECT: (b".data", b".bss", b".ldata", b".lbss"), THREAD_LOCAL: (b".tdata", b".tbss")}
 
@@ -51,6 +53,12 @@ class Elf:
                     if info & 0xF == kind and section in data and length
                 ]
         return sorted(variables)
+
+    def needed(self) -> list[str]:
+        """The file names of the libraries that it is linked to."""
+        tables = [(at, one[6]) for at, one in enumerate(self._sections) if one[1] == _DYNAMIC]
+        entries = [(strings, *row) for at, strings in tables for row in self._rows(at, _DYNAMIC_ENTRY)]
+        return [self._text(strings, name).decode(errors="replace") for strings, tag, name in entries if tag == _NEEDED]
 
     def imports(self) -> dict[str, list[int]]:
         """What it takes from other libraries, each with the offsets of the words that hold its address."""

@@ -10,7 +10,7 @@ import weakref
 from types import FunctionType, ModuleType
 from typing import Any
 
-from ebbtide.job.ranks import native
+from ebbtide.job.ranks import garbage, native
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.objects import is_plain
 
@@ -18,7 +18,7 @@ _dropped: list[tuple[Context, dict[str, Any]]] = []
 _kept: list[Any] = []
 _DEPTH = 5
 _collecting = [False]
-gc.callbacks.append(lambda phase, _: _collecting.__setitem__(0, phase == "start"))
+gc.callbacks.insert(0, lambda phase, _: _collecting.__setitem__(0, phase == "start"))
 
 
 def _may_have_any(context: Context) -> bool:
@@ -39,7 +39,7 @@ def never_finalize(copies: list[Any]) -> None:
 
 def drop(context: Context, holder: dict[str, Any]) -> None:
     """`holder` has the last references to the block's objects. It is emptied now, or at the next `free_dropped`."""
-    if not sys.is_finalizing() and native.libraries() and _may_have_any(context):
+    if not sys.is_finalizing() and native.libraries() and (garbage.has_met_any(context) or _may_have_any(context)):
         _dropped.append((context, dict(holder)))
         holder.clear()
         free_dropped()
@@ -55,5 +55,6 @@ def free_dropped() -> None:
         bare.enter()
         context.forget_objects()
         holder.clear()
+        garbage.forget(context)
         gc.collect()
         former.enter()

@@ -5,6 +5,7 @@ import mmap
 from bisect import bisect_right
 from collections.abc import Callable, Iterable
 from functools import cached_property
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
@@ -25,7 +26,7 @@ _CACHED_SIZES = [*range(24, 1040, 16)] * 7  # of the freed chunks that glibc kee
 _STDIO_MAGIC = b"\xad\xfb"  # in the flags of a C `FILE`
 
 libc = ctypes.CDLL(None)
-for _name, _arguments in {"sbrk": 1, "malloc": 1, "free": 1, "realloc": 2, "memalign": 2}.items():
+for _name, _arguments in {"sbrk": 1, "malloc": 1, "free": 1, "calloc": 2, "realloc": 2, "memalign": 2}.items():
     getattr(libc, _name).argtypes, getattr(libc, _name).restype = [ctypes.c_size_t] * _arguments, ctypes.c_size_t
 libc.mprotect.argtypes = ctypes.c_size_t, ctypes.c_size_t, ctypes.c_int
 libc.dlopen.restype = ctypes.c_size_t
@@ -34,6 +35,7 @@ IS_LOW = libc.sbrk(0) < LEAST_HIGH
 _BELOW_ALL_MEMORY = (libc._handle if IS_LOW else min(libc._handle, libc.sbrk(0))) // 2  # that has high addresses
 _memory = memory_at(8, END)
 _diverted_to: list[Any] = []
+mapped: dict[int, int] = {}  # by address, the size of what libraries have from `mmap`; 0 if a part has been given back
 _words = _memory.cast("Q")
 
 
@@ -113,19 +115,21 @@ def addresses(words: Words, starts: ArrayLike = ()) -> list[int]:
     """The places of the words that point into this process's memory. `starts` is as for `candidates`."""
     places = candidates(words, starts)
     if len(places) > _MOST_ASKED:
-        bounds = np.array([bound for low, high, _, _ in _mappings() for bound in (low, high)], np.uint64)
+        bounds = np.array([bound for low, high, _, _ in mappings() for bound in (low, high)], np.uint64)
         places = places[np.searchsorted(bounds, words[places], "right") % 2 == 1]
         return [at for at in places.tolist() if words[at] >= LEAST_HIGH or is_pointer(int(words[at]))]
     return [at for at in places.tolist() if is_pointer(int(words[at]))]
 
 
-def _mappings() -> list[tuple[int, int, str, str]]:
+def mappings() -> list[tuple[int, int, str, str]]:
     rows = (line.split(maxsplit=5) for line in Path("/proc/self/maps").read_text().splitlines())
     return [(*(int(one, 16) for one in row[0].split("-")), row[1], "".join(row[5:])) for row in rows]  # type: ignore[misc]
 
 
 def size_at(address: int, can_read: Callable[[int, int], bool] | None = None) -> int | None:
-    """The size of what `malloc` has handed out at this very address, judging by the header before it."""
+    """The size of what `malloc` or `mmap` has handed out at this very address. The first puts a header before it."""
+    if size := mapped.get(address):
+        return size if is_address(address) and is_address(address + size - 1) else None
     can_read = can_read or (lambda start, end: is_address(start) and is_address(end - 1))
     if address % 16 or not can_read(address - 16, address + 16):
         return None
@@ -152,6 +156,13 @@ def span_of(buffer: Any) -> Span:
     return np.lib.array_utils.byte_bounds(array)
 
 
+def overlap_test(spans: Iterable[Span]) -> Callable[[int, int], bool]:
+    """A function that says whether the span between two addresses overlaps any of these."""
+    ordered = sorted(spans)
+    reaches = list(accumulate((end for _, end in ordered), max))
+    return lambda start, end: bool(at := bisect_right(ordered, (end, 0))) and start < reaches[at - 1]
+
+
 def _cached_mark() -> int | None:
     """What glibc writes in the second word of a small allocation that it keeps for reuse after `free`."""
     taken = [libc.malloc(24) for _ in range(8)]  # so that it has room for one
@@ -168,10 +179,11 @@ class Heap:
 
     def __init__(self) -> None:
         self._mapped: dict[int, int] = {}  # by page
+        self._from_mmap = sorted(mapped)
 
     @cached_property
     def _spans(self) -> list[tuple[int, int, str]]:
-        return [(low, high, name) for low, high, modes, name in _mappings() if modes == "rw-p"]
+        return [(low, high, name) for low, high, modes, name in mappings() if modes == "rw-p"]
 
     @cached_property
     def _main(self) -> Span:
@@ -220,6 +232,10 @@ class Heap:
 
     def allocation(self, address: int) -> tuple[int, int] | None:
         """The start and size of the one in use that holds the address, or ends there."""
+        if at := bisect_right(self._from_mmap, address):
+            start = self._from_mmap[at - 1]
+            if address < start + mapped.get(start, 0):
+                return (start, size) if (size := size_at(start)) else None
         if self._main[0] <= address < self._main[1] and self._starts:
             if not 0 < (at := bisect_right(self._starts, address)) < len(self._starts):
                 return None
@@ -236,9 +252,9 @@ class Heap:
         else:
             start = self._last_mapped(address)
             size = size_at(start, self._can_read) or 0
-        return (start, size) if size and address <= start + size and not self._is_cached(start) else None
+        return (start, size) if size and address <= start + size and not self.is_cached(start) else None
 
-    def _is_cached(self, start: int) -> bool:
+    def is_cached(self, start: int) -> bool:
         """Whether it has been freed, and is in a list of small ones, each with the next one's address in code."""
         if word_at(start + 8) != self._mark:
             return False

@@ -11,7 +11,7 @@ import sys
 import threading
 import weakref
 from bisect import bisect_right
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache, lru_cache
@@ -24,7 +24,17 @@ from xxhash import xxh3_64_hexdigest
 
 from ebbtide.job.api import JobError
 from ebbtide.job.loading.user_code import is_users_file
-from ebbtide.job.ranks import c_files, c_settings, compiled_mpi, elf, fortran, frees, heap
+from ebbtide.job.ranks import (
+    allocator_calls,
+    c_files,
+    c_mappings,
+    c_settings,
+    c_threads,
+    compiled_mpi,
+    elf,
+    fortran,
+    heap,
+)
 from ebbtide.job.ranks.allocations import Allocations, Root
 from ebbtide.job.ranks.context import Context, Region, memory_at, process
 from ebbtide.job.ranks.elf import Variable
@@ -40,7 +50,9 @@ _GENERATED = re.compile(
 )
 _SYSTEM_FOLDERS = ("/usr/", "/lib/", "/lib64/", f"{sys.prefix}/lib/", f"{sys.base_prefix}/lib/")
 _RUNTIMES = re.compile(r"lib(gfortran|stdc\+\+|c\+\+|gcc_s|quadmath|gomp|i?omp|.*blas|lapack|mkl|mpi|hdf5|python|z\b)")
-_STARTS_THREADS = re.compile(r"pthread_create|thrd_create|.*_M_start_thread")
+_STARTS_NO_THREADS_UNSEEN = re.compile(
+    r"ld-|lib(c|m|mvec|dl|rt|pthread|stdc\+\+|gcc_s|gomp|gfortran|quadmath|python.*|.*blas|lapack)[.-]"
+)
 
 _tls_address = ctypes.CDLL(None)["__tls_get_addr"]
 _tls_address.restype = ctypes.c_size_t
@@ -76,8 +88,7 @@ class Library(Region):
 
     @property
     def starts_threads(self) -> bool:
-        """Such threads go on using the memory that they were given, so it cannot be copied."""
-        return any(map(_STARTS_THREADS.match, self.imports))
+        return any(map(c_threads.is_start, self.imports))
 
     def image(self) -> bytes:
         return b"".join(self.parts)
@@ -129,7 +140,11 @@ class Snapshot:
         self, images: dict[Library, bytes], handles: dict[Root, int], others: Iterable[Span], deep: bool = True
     ) -> None:
         self.images = images
-        self.places = {one: one.roots(image, one.name) for one, image in images.items() if not one.starts_threads}
+        # A running thread goes on using the memory that it holds, so that cannot be copied.
+        held = {one: c_threads.held_words(one.name) if one.starts_threads else [] for one in images}
+        others, words = list(others), [word for its in held.values() for word in its or ()]
+        others += [span for _, span in Allocations({("", "", word): word for word in words}, others).spans()]
+        self.places = {one: one.roots(image, one.name) for one, image in images.items() if held[one] is not None}
         roots = {
             root: int(words_of(images[one])[at // 8]) for one in self.places for root, at in self.places[one].items()
         }
@@ -182,6 +197,11 @@ def has_libraries() -> bool:
 
 def has_compiled_modules() -> bool:
     return bool(_module_marks) or "_cffi_backend" in sys.modules
+
+
+def is_compiled_class(cls: type) -> bool:
+    """Whether one of the job's compiled modules defines it or one of its bases."""
+    return any(str(getattr(base, "__module__", "")) in _module_marks for base in cls.__mro__)
 
 
 def could_be_own(path: str) -> bool:
@@ -241,10 +261,14 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
     compiled_mpi.add_library(path, base, imports)
     for name in imports.keys() & c_settings.ENVIRONMENT_CALLS.keys():
         heap.divert(base, imports[name], c_settings.ENVIRONMENT_CALLS[name])
-    if not any(map(_STARTS_THREADS.match, imports)) and not _RUNTIMES.match(os.path.basename(path)):
+    if not any(map(c_threads.is_start, imports)) and not _RUNTIMES.match(os.path.basename(path)):
         c_files.add_library(base, imports)
-    if not is_module and not any(_STARTS_THREADS.match(name) or name.startswith("GOMP_") for name in imports):
-        frees.add_library(base, imports)
+    if (watched := _watched_calls(file, imports)) is not None:
+        allocator_calls.add_library(path, base, imports, watched)
+        if not any(c_threads.is_start(name) or name.startswith("GOMP_") for name in imports):
+            c_mappings.add_library(base, imports)
+    else:
+        allocator_calls.note_unwatched(path)
     statics, later = _statics(path, base, file, is_module, memory)
     thread_locals = [one for one in file.variables(elf.THREAD_LOCAL) if not _GENERATED.match(one.name)]
     # Formats 1 and 2 had none of the later ones, and name words by their places.
@@ -273,6 +297,21 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
     signature = xxh3_64_hexdigest(repr(variables).encode() if all(one.name for one in statics) else file.data)
     library: Library = Library(path, parts, reset, variables, signature, frozenset(imports), load)
     load.images[library] = library.image()
+
+
+def _watched_calls(file: elf.Elf, imports: Container[str]) -> Container[str] | None:
+    """Which of a library's ways to free memory can come to Python. None if not even its allocations can.
+
+    A module's caller often keeps the GIL, for which the threads of another library would wait. And a module may free
+    memory while it raises an exception, which would be lost. Cython sets that aside, except for C++'s destructors.
+    """
+    if "GOMP_parallel_start" in imports:  # from an old compiler, whose threads outlast that call
+        return None
+    if b"PyInit_" not in file.data:
+        return imports
+    if not all(map(_STARTS_NO_THREADS_UNSEEN.match, file.needed())):
+        return None
+    return ("free",) if b"cython_runtime" in file.data else ()
 
 
 def thread_locals_of(path: str) -> int:

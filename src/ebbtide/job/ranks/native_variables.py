@@ -6,18 +6,20 @@ that the build allocated. A word that has come to hold an address cannot.
 
 import re
 import weakref
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
 
 from ebbtide.job.api import JobError
-from ebbtide.job.ranks import allocations, c_files, fortran, frees, heap, native, patches, rewriting
+from ebbtide.job.ranks import allocations, c_files, fortran, garbage, heap, native, patches, rewriting, unreached
 from ebbtide.job.ranks.allocations import Allocations, Root
+from ebbtide.job.ranks.allocator_calls import AllocatorCalls
 from ebbtide.job.ranks.context import Context
 from ebbtide.job.ranks.heap import Span, words_of
 from ebbtide.job.ranks.losses import LostError
 from ebbtide.job.ranks.native import Library, Load
+from ebbtide.job.ranks.objects import Array
 
 Saved = dict[str, Any]  # by a name for the log. A text says why something could not be saved
 
@@ -29,20 +31,23 @@ _OLD_NAME = re.compile(r"(?:.* of (?P<library>.+) \(word (?P<word>\d+)\)|(?P<han
 class NativeVariables:
     """One block's static variables and C memory. Its context must be the current one in every call."""
 
-    def __init__(self, context: Context, handles: dict[str, int], arrays: Iterable[Span], freed: list[int]) -> None:
-        """`handles` are the addresses that the job's variables hold. `arrays` is memory that Python carries."""
+    def __init__(self, context: Context, handles: dict[str, int], arrays: list[Array], calls: AllocatorCalls) -> None:
+        """`handles` are the addresses that the job's variables hold. `arrays` are those that Python carries."""
         self._context, self._inherits = context, None
+        self._lasting = garbage.collect(context)  # the build's objects are never garbage, since they are listed
         self._pending: Saved = {}  # what was restored for libraries that have not been loaded yet
         # The libraries that the build has not used are kept apart, since another worker may not have loaded them.
         self._first = {one: one.image() for one in native.libraries() if not self._is_untouched(one.load)}
         roots = {("", path, 0): address for path, address in handles.items() if native.has_libraries()}
         for library, image in self._first.items():
             roots |= {root: int(words_of(image)[at // 8]) for root, at in library.roots(image, library.name).items()}
-        self._built = Allocations(roots, arrays)
+        owned, views = ([heap.span_of(one) for one in arrays if one.flags.owndata == owns] for owns in (True, False))
+        loaded = {start for one in native.libraries() for start in one.load.share_of(context)[1].starts}
+        self._built = unreached.follow(roots, owned, views, calls, loaded)
         self._units = fortran.units_of(context)
         self._units.note_built()
         self._descriptors = c_files.Descriptors(context)
-        frees.release(freed, set(self._built.starts))
+        calls.release(set(self._built.starts))
 
     def _is_untouched(self, load: Load) -> bool:
         images, memory = load.share_of(self._context)
@@ -83,6 +88,7 @@ class NativeVariables:
     def save(self) -> Saved:
         native.refuse_changed_modules()
         self._restore_pending()
+        garbage.collect(self._context, self._lasting)
         saved, keys = dict(self._pending), self._keys()
         images = {library: library.image() for library in keys}
         for library, key in keys.items():

@@ -33,7 +33,6 @@ from ebbtide.job.ranks import (
     construction,
     finalizers,
     fortran,
-    frees,
     heap,
     late_imports,
     library_loads,
@@ -54,6 +53,7 @@ from ebbtide.job.ranks import (
     temporary,
     writers,
 )
+from ebbtide.job.ranks.allocator_calls import AllocatorCalls
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.inheriting import InheritingRestorer
 from ebbtide.job.ranks.inventory import CACHE, CONSTANT, Inventory, Item, checksum_of
@@ -189,7 +189,7 @@ class MovableRank(Rank):
             temporary.give_folder(context)
         self._built = Inventory(context.modules, str(ranks.program.folder), context.temporary)
         self._saved_files: list[str] = []
-        self._freed: list[int] = []  # by its libraries during the build
+        self._allocator_calls = AllocatorCalls()
         self._resources: list[Any] = []
         self._last_save = LastSave(self._built)
         self._lacks_variables = False  # it once went on without them, which is right only if they never change
@@ -256,7 +256,7 @@ class MovableRank(Rank):
             with (
                 writers.around_build(),
                 resources.reproducible_memory(),
-                frees.held_in(self._freed),
+                self._allocator_calls.watching(),
                 rewrites,
                 self.removals.in_force(),
                 c_files.diverted(),
@@ -313,8 +313,7 @@ class MovableRank(Rank):
         late_imports.listen(context, self._list_import)
         with self.entered():
             context.capture()
-            arrays = [heap.span_of(array) for array in built.arrays() if array.flags.owndata]
-            self._native = NativeVariables(context, built.pointers, arrays, self._freed)
+            self._native = NativeVariables(context, built.pointers, built.arrays(), self._allocator_calls)
             built.native_spans = self._native.spans
             self._first_c_settings = c_settings.read()
             self._first_environ, self._first_generators = context.environ, self._generators()

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from ebbtide.base import linux
-from ebbtide.job.ranks import keys
+from ebbtide.job.ranks import allocator_calls, keys
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.kernels import adapt_numba as adapt_numba
 from ebbtide.job.ranks.keys import Key, surroundings
@@ -40,6 +40,7 @@ def once(function: Callable[..., T], *args: Any) -> T:
         value = made.take()
         return value
     descriptors, images, draws = linux.open_descriptors(), dict(context.images), process.entropy_draws
+    allocated = allocator_calls.allocated()
     value = function(*args)
     has_opened, has_drawn = bool(linux.open_descriptors() - descriptors), draws != process.entropy_draws
     after = _key_of(function, args)
@@ -50,6 +51,7 @@ def once(function: Callable[..., T], *args: Any) -> T:
     if is_kept := bool(key and key.exact and is_pure and made.keep()):
         assert key
         keep(key, made)
+        allocator_calls.disown_all_but(allocated)
     if key and (key.is_blocks_own or not is_kept):
         keys.release_with(context, made.shared)
     value, made.first = made.first, None

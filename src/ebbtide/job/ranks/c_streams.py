@@ -1,0 +1,72 @@
+"""The `FILE`s that a block's C memory leads to: their positions, and copies of those that are only read."""
+
+import ctypes
+import os
+import weakref
+from contextlib import suppress
+
+from ebbtide.job.ranks import heap
+from ebbtide.job.ranks.heap import libc
+from ebbtide.job.ranks.losses import LostError
+
+_BUFFER_AT, _DESCRIPTOR_AT = 56, 112  # in glibc's `FILE`
+_BUFFER_BYTES = 4096
+
+libc.ftell.argtypes, libc.ftell.restype = [ctypes.c_size_t], ctypes.c_long
+libc.fseek.argtypes = ctypes.c_size_t, ctypes.c_long, ctypes.c_int
+libc.fflush.argtypes = libc.fileno.argtypes = [ctypes.c_size_t]
+libc.setvbuf.argtypes = ctypes.c_size_t, ctypes.c_size_t, ctypes.c_int, ctypes.c_size_t
+libc.fopen.restype = ctypes.c_size_t
+
+
+class Stream:
+    """A `FILE` as it was at one time."""
+
+    def __init__(self, file: int) -> None:
+        self._file, self.position, self._path = file, int(libc.ftell(file)), b""
+        if self.position >= 0 and not libc["__fwritable"](ctypes.c_size_t(file)):
+            with suppress(OSError):
+                self._path = os.readlink(b"/proc/self/fd/%d" % libc.fileno(file))
+
+    def copy(self, owner: object) -> int:
+        """A stream that is open for as long as `owner` lives.
+
+        One that is being written stays shared, so that no block writes over another's lines.
+        """
+        if not os.path.isfile(self._path):
+            return self._file
+        if not (file := int(libc.fopen(self._path, b"re"))):
+            raise OSError(f"cannot open {os.fsdecode(self._path)} again for each block")
+        libc.setvbuf(file, buffer := libc.malloc(_BUFFER_BYTES), 0, _BUFFER_BYTES)
+        libc.fseek(file, self.position, os.SEEK_SET)
+        weakref.finalize(owner, _close_descriptor, file, buffer).atexit = False
+        return file
+
+
+def _close_descriptor(file: int, buffer: int) -> None:
+    """The library may have closed the stream, and then it has that buffer no more. Or it may be about to."""
+    if heap.is_file(file, heap.size_at(file) or 0) and heap.word_at(file + _BUFFER_AT) == buffer:
+        descriptor = ctypes.c_int.from_address(file + _DESCRIPTOR_AT)
+        libc.close(descriptor.value)
+        descriptor.value = -1
+
+
+def position_of(file: int, first: int) -> int | None:
+    """Of a C `FILE`: None if it has not moved, and -1 for a pipe that has been read."""
+    if (position := libc.ftell(file)) < 0:
+        return -1 if libc["__freadable"](ctypes.c_size_t(file)) and libc["__fbufsize"](ctypes.c_size_t(file)) else None
+    if libc["__fwriting"](ctypes.c_size_t(file)):
+        libc.fflush(file)
+    return None if position == first else position
+
+
+def set_position(file: int, position: int, holder: str, inherits: str | None) -> None:
+    if position < 0:
+        raise LostError(f"{holder} leads to a pipe that has been read, and that cannot be wound forward")
+    if not libc["__fwritable"](ctypes.c_size_t(file)):
+        libc.fseek(file, position, os.SEEK_SET)
+    elif not inherits:
+        libc.fflush(file)
+        if os.fstat(libc.fileno(file)).st_size < position:
+            raise LostError(f"{holder} leads to a file that was emptied when its block was built again")
+        libc.fseek(file, position, os.SEEK_SET)
