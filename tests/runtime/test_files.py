@@ -2,6 +2,8 @@
 
 import pytest
 
+from ebbtide.runtime.coordinator.file_list import FileList
+from ebbtide.store.files import StoredFile
 from tests.runtime.stage import Stage
 from tests.sim.tangle import Tangle
 
@@ -64,3 +66,12 @@ def test_a_job_iterates_on_while_its_files_wait_for_the_store():
     stage.direct()
     stage.run_to(200)
     assert not stage.saves and stage.term == 1
+
+
+def test_a_coordinator_that_has_not_shared_out_the_restored_files_does_not_keep_them_listed():
+    """It has taken over since the restore, and so knows only the earlier attempt's list."""
+    removed = StoredFile("removed", 0, 1, 0, "", [], blocks=[0])
+    unfinished = StoredFile("unfinished", 0, 1, 0, "", [], blocks=[0], is_unfinished=True)
+    left = StoredFile("left", 1, 1, 0, "", [])
+    listed = FileList([removed, unfinished, left]).at_boundary(9, {2: []})
+    assert [(file.name, file.blocks) for file in listed] == [("unfinished", []), ("left", [])]
