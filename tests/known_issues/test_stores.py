@@ -2,19 +2,17 @@
 
 import asyncio
 import os
-import shutil
 import signal
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack
 
 import pytest
 from msgspec import structs
 
 from ebbtide.store import sqlite
 from ebbtide.store.blobs import open_blobs
-from ebbtide.store.records import RecordsError, SqliteSpec, open_records
+from ebbtide.store.records import SqliteSpec, open_records
 from tests.small_disk import _INSIDE, SmallDisk, may_mount
 from tests.store.rig import running
-from tests.store.test_record_checks import leading, loaded
 
 
 @pytest.mark.xfail(reason="Garage waits for a silent node for about a minute", strict=False)
@@ -49,16 +47,3 @@ async def test_a_second_paused_leader_is_replaced_on_a_full_disk(tmp_path):
         with disk.kept_full():
             await pause(await second.lead("second"))
             await third.lead("third")
-
-
-@pytest.mark.xfail(reason="SQLite takes damage in its log for the log's end", strict=True)
-async def test_damage_to_the_log_just_after_a_commit_is_mended_or_named(tmp_path, monkeypatch):
-    monkeypatch.setattr(sqlite, "TIDY_S", 3600)  # so that the crash comes first on any host
-    sqlite.create(folder := tmp_path / "records")
-    async with leading(folder) as term:
-        await term.commit({"specs/a": b"confirmed"})
-        await term._run(lambda: shutil.copytree(folder, tmp_path / "crashed"))
-    (log,) = (tmp_path / "crashed").glob("*-wal")
-    log.write_bytes(log.read_bytes()[:-3] + b"rot")
-    with suppress(RecordsError):
-        assert await loaded(log.parent) == {"specs/a": b"confirmed"}

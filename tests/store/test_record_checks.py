@@ -111,6 +111,20 @@ async def test_damage_to_the_log_of_a_crashed_leader_loses_no_older_commit(folde
         assert await loaded(damaged) == RECORDS | {"specs/a": b"19"}
 
 
+async def test_damage_to_the_log_just_after_a_commit_loses_nothing(folder, tmp_path, monkeypatch):
+    monkeypatch.setattr(sqlite, "TIDY_S", 3600)  # so that the crash comes first on any host
+    async with leading(folder) as term:
+        for number in range(5):
+            await term.commit({"specs/a": b"%d" % number, "large": bytes([number]) * 9000})
+        await term._run(lambda: shutil.copytree(folder, tmp_path / "crashed"))
+    (log,) = (tmp_path / "crashed").glob("*-wal")
+    for at in 0, 20, *range(40, log.stat().st_size, 5000):
+        damaged = shutil.copytree(log.parent, tmp_path / f"at-{at}")
+        with (damaged / log.name).open("r+b") as file:
+            os.pwrite(file.fileno(), b"rot", at)
+        assert await loaded(damaged) == RECORDS | {"specs/a": b"4", "large": b"\4" * 9000}, at
+
+
 async def test_an_empty_folder_is_not_a_new_store(tmp_path):
     with pytest.raises(RecordsError, match="holds no database"):
         await loaded(tmp_path)

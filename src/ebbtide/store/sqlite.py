@@ -37,7 +37,7 @@ from ebbtide.store.records import DeposedError, Leadership, RecordsError, Sqlite
 from ebbtide.store.sqlite_files import SPARE, TABLES
 
 POLL_S = 0.1
-TIDY_S = 1.0  # after a commit, until the log is merged and there is room to copy the result
+TIDY_S = 1.0  # after a commit, until the log is begun anew and there is room to copy the result
 RESERVE = "reserve"
 RESERVE_BYTES = 4 << 20
 
@@ -243,6 +243,7 @@ class _LeaderTerm(CheckedTerm):
     def _write(self, steps: Iterable[Step]) -> None:
         database = self._database
         assert database is not None
+        merge_log = partial(self._reserve.spend_on, lambda: sqlite_files.merge_log(database))
         try:
             sqlite_files.transact(database, steps)
         except sqlite3.Error as error:
@@ -250,15 +251,16 @@ class _LeaderTerm(CheckedTerm):
                 raise
             # Once the write-ahead log is merged into the database, SQLite reuses the space that the log has.
             # So the reserve is spent on the merge first, or the log would grow until it had used the whole reserve.
-            self._reserve.spend_on(lambda: database.execute("PRAGMA wal_checkpoint").fetchall())
+            merge_log()
             self._reserve.spend_on(lambda: sqlite_files.transact(database, steps))
+        merge_log()
         self._reserve.fill()
         self._tidy_at = min(self._tidy_at, time.monotonic() + TIDY_S)
 
     def _tidy(self) -> None:
         assert self._database is not None
         with contextlib.suppress(sqlite3.Error):  # a commit will report it
-            sqlite_files.merge_log(self._database)
+            sqlite_files.restart_log(self._database)
             sqlite_files.keep_room_for_copy(self._database, self._path)
 
     def _release(self) -> None:

@@ -78,8 +78,13 @@ def pass_on(source: Path, path: Path) -> None:
 
 
 def merge_log(database: sqlite3.Connection) -> None:
-    """The log has no second copy, and SQLite would take damage in it for its end. So no record stays there long."""
+    """The log has no second copy, and SQLite would take damage in it for its end. So each commit is merged."""
     database.execute("PRAGMA wal_checkpoint").fetchall()
+
+
+def restart_log(database: sqlite3.Connection) -> None:
+    """Another program's reading can hold up a merge, and the log then keeps several commits."""
+    merge_log(database)
     database.execute(f"PRAGMA user_version = {FORMAT}")  # only a write begins the log anew
 
 
