@@ -58,6 +58,22 @@ def test_a_linked_folder_is_unlinked_and_named(tmp_path):
     assert not cluster.directory.exists()
 
 
+@pytest.mark.parametrize("shared", ["checkpoints", "checkpoints/theirs"])
+def test_a_checkpoint_folder_that_another_cluster_uses_is_left_and_named(shared, tmp_path):
+    ours = configured(tmp_path / "ours")
+    theirs = configured(tmp_path / "theirs", stores={"checkpoints": str(ours.directory / shared)})
+    said = run_command("down", "--erase", "-C", ours.directory, cwd=tmp_path).stdout
+    assert f"{ours.directory / 'checkpoints'} is still there" in said and theirs.name in said
+    assert (ours.directory / shared / "owners" / theirs.name).exists()
+    assert [path.name for path in ours.directory.iterdir()] == ["checkpoints"]
+
+
+def test_a_checkpoint_folder_that_was_erased_is_not_said_to_be_left(tmp_path):
+    cluster = configured(tmp_path / "cluster", stores={"checkpoints": str(tmp_path / "cluster/checkpoints")})
+    assert "still there" not in run_command("down", "--erase", "-C", cluster.directory, cwd=tmp_path).stdout
+    assert not cluster.directory.exists()
+
+
 def test_a_first_configure_that_failed_can_be_repeated_with_other_settings(tmp_path):
     (tmp_path / "file").touch()
     with pytest.raises(ClusterError, match="cannot make the checkpoint store"):

@@ -1,6 +1,7 @@
 """Faults in real Garage nodes."""
 
 import os
+import shutil
 import signal
 import sqlite3
 import time
@@ -156,6 +157,24 @@ def test_a_damaged_database_is_set_aside_and_rebuilt(garage):
     garage.start(2)
     garage.ready()
     assert bytes(through(garage, 2).get("job/before-damage")) == b"kept"
+
+
+def test_a_node_that_has_lost_only_its_blocks_is_filled_again(tmp_path):
+    with running(tmp_path, "garage") as rig:
+        for key, data in OBJECTS.items():
+            through(rig, 0).put(key, [data])
+        for number in range(3):
+            rig.kill(0, 1, 2)
+            shutil.rmtree(rig.members[number].data / "blocks")
+            rig.start(0, 1, 2)
+            rig.ready()
+        assert {key: bytes(through(rig, 0).get(key)) for key in OBJECTS} == OBJECTS
+
+        rig.kill(0, 1, 2)
+        for member in rig.members[:2]:
+            shutil.rmtree(member.data / "blocks")
+        rig.start(0, 1, 2)
+        eventually(lambda: "garage-0 and garage-1 are empty" in rig.detail(0) + rig.detail(1), "one of them waits")
 
 
 def test_a_database_with_one_damaged_page_is_set_aside_and_rebuilt(garage):

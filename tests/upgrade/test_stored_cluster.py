@@ -14,10 +14,11 @@ import pytest
 
 import ebbtide
 from ebbtide.client import RefusedError, upload
-from ebbtide.cluster import attach, deployment
+from ebbtide.cluster import attach, configure, deployment
 from ebbtide.job.loading import shipping
 from ebbtide.protocol.api import ENDED
 from ebbtide.transport.authority import Authority
+from tests.cluster.test_own_stores import accepting_loss
 from tests.conftest import eventually, run_command
 from tests.upgrade.jobs import Chain
 from tests.upgrade.make_stored_cluster import plain
@@ -173,6 +174,22 @@ def test_a_lost_catalogue_is_rebuilt_without_the_jobs_of_another_old_cluster_in_
         shutil.rmtree(store / "archive")
         run_command("up", "-C", cluster.directory, cwd=tmp_path)
         assert {job.name for job in client.jobs()} == set(ours.jobs) - {"failed-archived"}
+
+
+@pytest.mark.parametrize("has_run", [True, False], ids=["after the upgrade", "before it"])
+def test_an_old_releases_ended_jobs_are_listed_once_the_loss_of_the_records_is_accepted(has_run, tmp_path):
+    stored = Stored("0.4.0")
+    with unpack(stored, tmp_path) as cluster, cluster.client() as client:
+        if has_run:
+            run_command("up", "-C", cluster.directory, cwd=tmp_path)
+            eventually(lambda: any(cluster.directory.glob("checkpoints/owners/*.inherited.copy")))
+            cluster.down()
+        else:
+            configure(cluster.config)
+        shutil.rmtree(cluster.directory / "records")
+        with accepting_loss(cluster):
+            eventually(lambda: {"notebook-archived", "failed-archived"} <= {job.name for job in client.jobs()})
+            assert_whole_answer(stored, client, "notebook-archived")
 
 
 def stored_folders(cluster):

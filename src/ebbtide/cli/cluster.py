@@ -121,7 +121,8 @@ def down(erase: bool, now: bool, place: Path | None) -> None:
             deployment.erase(directory)
         return click.echo(f"Erased what was left in {directory}.")
     cluster = _attach(place)
-    outside = deployment.stored_elsewhere(cluster.deployment)
+    outside = deployment.stored_elsewhere(cluster.deployment) if erase else []
+    others = deployment.other_users(cluster.directory, cluster.deployment) if erase else []
     was_up = any(service.running for service in cluster.services())
     stopped: list[str] = []
     with Bar("Stopping") as bar:
@@ -148,8 +149,10 @@ def down(erase: bool, now: bool, place: Path | None) -> None:
         click.echo(f"Stop these wherever they still run: {', '.join(outcome.elsewhere)}.")
     else:
         click.echo(f"The cluster is down, with no process or machine left. {kept}")
-    if erase and outside:
+    if outside:
         click.echo(f"What it stored in {' and '.join(outside)} is still there. No other cluster will read it.")
+    if others:
+        click.echo(f"Its checkpoint folder was kept because these clusters have used it too: {', '.join(others)}.")
 
 
 @click.command()

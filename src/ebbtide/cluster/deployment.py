@@ -14,11 +14,11 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec import Struct, structs
 
-from ebbtide.base.cluster_files import OURS, RECORD, UNFINISHED
+from ebbtide.base.cluster_files import CHECKPOINTS, OURS, RECORD, UNFINISHED
 from ebbtide.base.tomlfile import ConfigError
 from ebbtide.cluster import ClusterError
 from ebbtide.cluster.config import ClusterConfig
-from ebbtide.store import disk
+from ebbtide.store import disk, marks
 
 SPREAD_FIRST_PORT = 7400
 STORE_PORT_OFFSET = 20  # past the cloud's port and those of nine controllers
@@ -39,13 +39,13 @@ class Deployment(Struct, frozen=True):
         return Path(self.config.directory)
 
 
-def read_deployment(directory: Path) -> Deployment | None:
+def read_deployment(directory: Path, record: str = RECORD) -> Deployment | None:
     try:
-        deployment = msgspec.json.decode((directory / RECORD).read_bytes(), type=Deployment)
+        deployment = msgspec.json.decode((directory / record).read_bytes(), type=Deployment)
     except (FileNotFoundError, NotADirectoryError):
         return None
     except msgspec.DecodeError as error:
-        raise ClusterError(f"cannot read {directory / RECORD}: {error}") from None
+        raise ClusterError(f"cannot read {directory / record}: {error}") from None
     if deployment.format == 1:
         config = structs.replace(deployment.config, tuning=deployment.config.tuning.without_old_defaults())
         return Deployment(deployment.name, config, deployment.ports)
@@ -118,11 +118,23 @@ def is_unfinished(directory: Path) -> bool:
 
 
 def stored_elsewhere(deployment: Deployment) -> list[str]:
-    """The places outside the directory that hold the deployment's data, which erasing it leaves alone."""
-    stores = deployment.config.stores
-    links = [str(path.resolve()) for name in OURS if (path := deployment.directory / name).is_symlink()]
-    place = f"the bucket {stores.s3.bucket}" if stores.s3 else stores.checkpoints
-    return [*links, place] if place else links
+    """The places that hold the deployment's data, and that erasing it leaves alone."""
+    stores, directory = deployment.config.stores, deployment.directory
+    places = [str(path.resolve()) for name in OURS if (path := directory / name).is_symlink()]
+    if other_users(directory, deployment):
+        places.append(str(directory / CHECKPOINTS))
+    if stores.s3:
+        places.append(f"the bucket {stores.s3.bucket}")
+    elif stores.checkpoints and not any(Path(stores.checkpoints).is_relative_to(directory / name) for name in OURS):
+        places.append(stores.checkpoints)
+    return places
+
+
+def other_users(directory: Path, deployment: Deployment | None) -> list[str]:
+    """The other deployments that keep their checkpoints in this directory's folder."""
+    folder = directory / CHECKPOINTS
+    names = set() if folder.is_symlink() else marks.owners_below(folder)
+    return sorted(names - {deployment.name} if deployment else names)
 
 
 def erase(directory: Path) -> None:
@@ -136,9 +148,11 @@ def erase(directory: Path) -> None:
 
 
 def _remove_ours(directory: Path) -> None:
+    is_shared = bool(other_users(directory, read_deployment(directory, UNFINISHED)))
     try:
         for name in OURS:
-            _remove(directory / name)
+            if not (is_shared and name == CHECKPOINTS):
+                _remove(directory / name)
     except OSError as error:
         raise ClusterError(
             f"cannot erase {error.filename}: {error.strerror}. Then run `{erase_command(directory)}`"

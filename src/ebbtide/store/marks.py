@@ -1,5 +1,6 @@
 """Gives a checkpoint store a deployment's mark. `blobs` says what the mark is for."""
 
+import os
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -8,6 +9,7 @@ from msgspec import structs
 from ebbtide.store import directory
 from ebbtide.store.blobs import (
     COPY_SUFFIX,
+    MARKS,
     Blobs,
     BlobsSpec,
     DirectorySpec,
@@ -45,6 +47,12 @@ def mark_regardless(spec: BlobsSpec, owner: str) -> None:
     if isinstance(spec, DirectorySpec):
         directory.create(Path(spec.path))
     _write_mark(open_blobs(structs.replace(spec, owner=None)), owner)
+
+
+def owners_below(folder: Path) -> set[str]:
+    """The deployments that have marked a store in this folder, at any depth."""
+    marks = (name for path, _, names in os.walk(folder) if f"{path}/".endswith(f"/{MARKS}") for name in names)
+    return {name.partition(".")[0] for name in marks} - {""}
 
 
 def _write_mark(blobs: Blobs, owner: str) -> None:

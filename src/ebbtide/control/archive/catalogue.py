@@ -117,17 +117,20 @@ class Catalogue:
         ids = {original(key): plain_id(_folder_of(key)) for key in stored if is_stored_job(key)}
         lacking = (key for key, id in ids.items() if id not in hidden and not self._tree.get(record.root, f"id/{id}"))
         keys, inherited = sorted(lacking, key=_write_order), self._inherited(owners)
+
+        def is_ours(job: StoredJob) -> bool:
+            return job.owner in owners if job.owner or inherited is None else job.entry.key in inherited
+
         for start in range(0, len(keys), _REBUILT_AT_ONCE):
-            jobs = (job for job in self._readable(keys[start : start + _REBUILT_AT_ONCE]) if job.owner in owners)
-            own = (job.entry for job in jobs if job.owner or inherited is None or job.entry.key in inherited)
+            own = (job.entry for job in self._readable(keys[start : start + _REBUILT_AT_ONCE]) if is_ours(job))
             # An entry whose data is all gone was written by a deposed leader, after the job had been deleted.
             entries = {entry.id: entry for entry in own if entry.full_id in with_data or not entry.summary.stored_bytes}
             record = self.update(record, list(entries.values()), ())
         return structs.replace(record, missing=max(0, record.missing - (record.totals.jobs - listed)))
 
     def _inherited(self, owners: Collection[str]) -> set[str] | None:
-        """What `note_inherited` stored, if anything. Without it, any job that names no owner may be ours."""
-        for owner in filter(None, owners if "" in owners else ()):
+        """What `note_inherited` stored, if anything."""
+        for owner in filter(None, owners):
             with suppress(DamagedError):
                 return read_and_mend_document(self._blobs, _inherited_key(owner), set[str])
         return None

@@ -62,7 +62,9 @@ class Ownership:
             await self._check_may_claim(owner, records)
             if unreadable := [key for key in records if OWNER not in records and not _is_readable(key, records[key])]:
                 await _drop(leadership, records, unreadable)
-            owner = OwnerRecord(name, (*owner.earlier, owner.deployment) if records else ())
+            # With no mark, the records that were lost were an earlier release's.
+            had_records = bool(records) or (self.accept_loss and not await self._is_marked())
+            owner = OwnerRecord(name, (*owner.earlier, owner.deployment) if had_records else ())
             records[OWNER] = stored.encode(owner)
             await leadership.commit({OWNER: records[OWNER]})
         self._owner = owner
@@ -71,6 +73,7 @@ class Ownership:
     async def watch(self, leadership: Leadership, core: Controller) -> None:
         """Marks the checkpoint store once, and warns while the mark or any ended job is missing, until cancelled."""
         name, spec = self._settings.deployment, self._settings.blobs
+        knows_its_jobs = not self.accept_loss
         while True:
             pause_s = _CHECK_EVERY_S if self._owner.marked else _RETRY_S
             try:
@@ -82,7 +85,7 @@ class Ownership:
                 await asyncio.to_thread(marks.check_mark, self._blobs, name)
                 self._health.warn("mark", None)
                 if not self._owner.marked:
-                    if self._owner.earlier == ("",):
+                    if knows_its_jobs and self._owner.earlier == ("",):
                         await asyncio.to_thread(Catalogue(self._blobs).note_inherited, core.archiver.record.root, name)
                     self._owner = structs.replace(self._owner, marked=True)
                     await leadership.commit({OWNER: stored.encode(self._owner)})

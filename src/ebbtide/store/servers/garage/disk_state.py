@@ -8,6 +8,8 @@ from typing import Any
 import msgspec
 
 DATABASE = "meta/db.sqlite"
+BLOCKS_MARKER = "blocks/garage-marker"
+BLOCKS_LAYOUT = "meta/data_layout"  # holds the marker that Garage expects to find
 _OBJECT_TAG, _VERSION_TAG = b"G2s3ob", b"G09s3v"  # Garage 2 puts these before the MessagePack of its rows
 
 
@@ -18,6 +20,18 @@ def is_malformed(data: Path) -> bool:
             return bool(database.execute("PRAGMA quick_check(1)").fetchall() != [("ok",)])
     except sqlite3.DatabaseError as error:
         return error.sqlite_errorname.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB"))
+
+
+def has_lost_blocks(data: Path) -> bool:
+    """Whether the folder of blocks is not the one that the tables were used with. Garage then refuses to start."""
+    marker = b""
+    with contextlib.suppress(OSError):
+        marker = (data / BLOCKS_MARKER).read_bytes()
+    try:
+        layout = (data / BLOCKS_LAYOUT).read_bytes()
+    except OSError:
+        return False
+    return msgspec.msgpack.encode(marker.decode(errors="replace") or "none") not in layout
 
 
 def has_block(data: Path, block: str) -> bool:

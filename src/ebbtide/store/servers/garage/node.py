@@ -151,13 +151,16 @@ class GarageNode(Launcher[GarageSettings]):
         self.claim_disk()  # it may have been mounted meanwhile
         if mine.empty and mine.has_served:
             disk.replace(self.data / REFILLING, b"")
+        if disk_state.has_lost_blocks(self.data):  # Garage makes both anew
+            for name in disk_state.BLOCKS_MARKER, disk_state.BLOCKS_LAYOUT:
+                (self.data / name).unlink(missing_ok=True)
 
     async def _disk_report(self) -> DiskReport:
         has_tables = (self.data / admin.LAYOUT).exists() and (self.data / disk_state.DATABASE).exists()
         served_at = None
         with contextlib.suppress(OSError, ValueError):
             served_at = float((self.data / SERVED).read_text())
-        empty = not has_tables or (self.data / REFILLING).exists()
+        empty = not has_tables or disk_state.has_lost_blocks(self.data) or (self.data / REFILLING).exists()
         return DiskReport(empty, self.has_served, served_at, self.accept_loss)
 
     async def _reports(self) -> list[NodeReport | None]:
@@ -371,7 +374,7 @@ class GarageNode(Launcher[GarageSettings]):
         cluster = await self._admin.cluster()
         self._report = msgspec.structs.replace(self._report, lacks_layout=not cluster.layout_version)
         if cluster.layout_version:
-            for unsynced in (admin.LAYOUT, "meta/data_layout", "meta", "blocks/garage-marker", "blocks", "."):
+            for unsynced in (admin.LAYOUT, disk_state.BLOCKS_LAYOUT, "meta", disk_state.BLOCKS_MARKER, "blocks", "."):
                 await asyncio.to_thread(disk.sync, self.data / unsynced)
             return True
         founder = self.settings.index == 0 and all(map(cluster.connected, self.settings.node_ids))
