@@ -1,6 +1,6 @@
 # One flipped bit in a record changed a job's parameters
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model), in one etcd member's file. A job of 200 iterations completed with 201.
 
@@ -19,6 +19,6 @@ by name, and anything else stops the controllers from leading.
 **What failed.** etcd's own hash of its keys cannot be reached through the gateway of 3.4. At first SQLite's first page had no second
 source, which another tester showed with one bit. It is alike in every database, so a salvage now puts a new one in its place.
 
-SQLite also takes a damaged frame of its log for the log's end. So the log is merged within a second of each commit, and only a
-crash and such damage within that second can still lose a commit.
-`tests/known_issues/test_stores.py` shows it.
+SQLite also takes a damaged frame of its log for the log's end. Merging the log within a second of each commit left that second
+open, so each commit is now merged before it is confirmed. The log then holds one commit, which the database has too. That takes
+two more syncs. `test_damage_to_the_log_just_after_a_commit_loses_nothing` shows it.

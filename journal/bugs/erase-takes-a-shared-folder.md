@@ -1,0 +1,13 @@
+# `down --erase` deleted another cluster's results
+
+Status: fixed
+
+**Found by** an independent tester (a model), with one cluster's `stores.checkpoints` inside another's directory. A cluster whose
+`stores.checkpoints` was its own `checkpoints/` was also told that the erased folder was still there.
+
+**Cause.** Erasing went by the entry's name alone.
+
+**Fix.** The folder is kept, and named, if it holds another deployment's mark at any depth. Refusing the erasure instead would have
+no way out, since a mark outlives its cluster. A cluster that only 0.4.0 has run has no mark, and cannot be seen.
+
+**Test.** The two tests of a checkpoint folder in `tests/cluster/test_erase.py`.
