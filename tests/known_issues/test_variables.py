@@ -5,6 +5,7 @@ import pytest
 from ebbtide.job.check import check
 from tests.ranks.test_generated import DRAWS, differences
 from tests.ranks.test_inheriting import go_on
+from tests.ranks.test_leaving import come_and_go
 
 JOB = """
 import queue, numpy as np, ebbtide
@@ -70,3 +71,8 @@ def test_a_new_parameter_in_a_changed_list_counts_though_the_constructor_draws(t
         def step(self, block, state): self.p[1], state["u"][0] = 1, self.p[0]
     """
     assert go_on(tmp_path, source, 1, 10)[0] != 1
+
+
+@pytest.mark.xfail(reason="a library keeps the block's function, and so its globals", strict=True)
+def test_a_block_that_has_left_frees_its_globals_though_a_library_holds_its_function(tmp_path):
+    come_and_go(tmp_path, "import atexit\natexit.register(lambda: None)", "0")

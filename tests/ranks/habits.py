@@ -171,6 +171,31 @@ class ChangesItsOnceValue(Carried):
         return cell.u, cell.left, type(cell) is Cell
 
 
+class CarriesDataInScratch(Carried):
+    def build(self):
+        self.small, self.filled = ebbtide.scratch(3), ebbtide.scratch(2000)
+        self.large = ebbtide.scratch((700, 301), "f4", "F")
+        self.filled[:] = 1
+
+    def begin(self, block):
+        self.later = ebbtide.scratch(1025, np.uint8)[1:]
+
+    def see(self, block):
+        self.small += 1
+        self.later[-1] += 2
+        self.large[-1, -1 - 50 * block.iteration] = 1 + block.index
+        self.filled[: 600 * block.iteration] = 0
+        return self.small, self.later.sum(), np.argwhere(self.large), self.large.sum(), self.filled.sum()
+
+
+class HoldsAMethodOfALostObject(Carried):
+    def build(self):
+        self.unused = zlib.compressobj().compress
+
+    def see(self, block):
+        return block.iteration
+
+
 def rows():
     return sqlite3.connect(":memory:").execute("values (0), (1), (2), (3), (4), (5), (6)")
 

@@ -119,6 +119,15 @@ def test_a_collection_that_had_changed_and_starts_differently_is_a_conflict(tmp_
     assert "--variables" in go_on(tmp_path, source, 1, 10)[0] and go_on(tmp_path, source, 1, 1)[0] == 2
 
 
+def test_scratch_is_taken_if_it_fits_and_is_no_conflict_if_it_does_not(tmp_path):
+    source = """
+    class Job(Base):
+        def __init__(self): self.work = ebbtide.scratch(X)
+        def step(self, block, state): state["u"][0] = np.add(self.work, 1, self.work)[0]
+    """
+    assert [go_on(tmp_path, source, 3, new)[0] for new in (3, 4)] == [2, 1]
+
+
 STRUCTURE = """
 class Settings(ctypes.Structure):
     _fields_ = [("calls", ctypes.c_int)] * (X == 7) + [("sweeps", ctypes.c_int), ("done", ctypes.c_int)]

@@ -116,7 +116,7 @@ def test_files_that_the_build_opens_are_written_whole(client, folder):
             assert (file["rows"][:] == np.arange(400) + 1).all()
 
 
-def test_tables_and_scratch_space_are_not_saved(client, shared_cluster, folder):
+def test_tables_and_unused_scratch_space_are_not_saved(client, shared_cluster, folder):
     job = client.wait(submit(client, "Tables", folder), timeout_s=100)
     assert job.state == "completed", job.error
     stored = [file.stat().st_size for file in found_under(shared_cluster.directory, f"{job.id}*/state/*")]

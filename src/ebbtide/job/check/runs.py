@@ -49,8 +49,7 @@ _SHARED = (
     "installed package, in a file that they share, or in a value of `ebbtide.once`."
 )
 _LEFT_BEHIND = (
-    "Something that does not move with the block affects it: look for state inside an installed package, in a file "
-    "or in a scratch array."
+    "Something that does not move with the block affects it: look for state inside an installed package or in a file."
 )
 _LOST = "On a cluster the job would start again after its first move, and then keep one size."
 

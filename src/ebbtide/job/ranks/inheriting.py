@@ -88,6 +88,7 @@ class InheritingRestorer(TrustingRestorer):
             if (
                 checksum
                 or source is None
+                or (scratch and not fits)
                 or not self._takes(path, path, "" if fits else "has another shape in this one")
             ):
                 return item.obj if fits else super().array(None, None, source, scratch, *layout)

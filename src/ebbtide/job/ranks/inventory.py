@@ -43,7 +43,7 @@ _builds: Counter[tuple[str, bytes]] = Counter()  # how many builds in this proce
 
 
 def scratch(shape: Any, dtype: Any = float, order: Any = "C") -> Array:
-    """An array of zeros that is never saved or moved, for contents that no later iteration reads."""
+    """An array of zeros for work space. Only the pages of it that are in use are saved and moved."""
     array = np.zeros(shape, dtype, order)
     _scratch[id(array)] = array
     return array
@@ -357,7 +357,7 @@ class Inventory:
         if item.kind is Kind.ARRAY:
             if path.startswith(CONSTANT) or id(obj) in objects.shared or resources.is_external(obj):
                 item.kind = Kind.HANDLE
-            elif not is_scratch(obj):
+            else:
                 item.checksum = checksum_of(obj)
         elif item.kind in (Kind.ATOM, Kind.TUPLE):
             item.checksum, item.inner = checksum_of(obj), inner_parts(obj) if item.kind is Kind.TUPLE else []

@@ -128,6 +128,16 @@ def _kind_of_instances(cls: Any, own: bool) -> Kind:
     return Kind.MUTABLE if is_plain(cls) and (own or not saves_itself or cls is SimpleNamespace) else Kind.OTHER
 
 
+def _forget_classes(phase: str, collection: dict[str, int]) -> None:
+    """A class in these caches would keep all the globals of its block, long after that has left."""
+    if phase == "start" and collection["generation"] == 2:
+        is_plain.cache_clear()
+        _kind_of_instances.cache_clear()
+
+
+gc.callbacks.append(_forget_classes)
+
+
 def kind_of(obj: Any, own: Container[str]) -> Kind:
     """`own` has the names of the user's modules."""
     cls: Any = type(obj)

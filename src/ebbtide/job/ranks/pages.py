@@ -51,6 +51,14 @@ class PageFile:
         return array
 
 
+def runs_in_use(data: Array) -> list[slice]:
+    """The parts of these bytes that lie between pages of zeros."""
+    whole = len(data) // mmap.PAGESIZE * mmap.PAGESIZE
+    used = data[:whole].view(np.uint64).reshape(-1, mmap.PAGESIZE // 8).any(axis=1)
+    edges = np.flatnonzero(np.diff(np.append(used, data[whole:].any()), prepend=0, append=0)) * mmap.PAGESIZE
+    return [slice(start, end) for start, end in edges.reshape(-1, 2).tolist()]
+
+
 def is_worth_sharing(root: Array) -> bool:
     return root.nbytes >= LEAST_SHARED_BYTES and bool(objects.bytes_of(root).any())  # zeros will be written over
 

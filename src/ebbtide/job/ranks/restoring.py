@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job.api import Block
-from ebbtide.job.ranks import frames, inventory, memory, memos, objects, readers, resources, sets, temporary
+from ebbtide.job.ranks import frames, inventory, memory, memos, objects, pages, readers, resources, sets, temporary
 from ebbtide.job.ranks.inventory import Inventory, Item
 from ebbtide.job.ranks.objects import Array, Kind, Lost, LostError
 from ebbtide.job.ranks.saving import Keep, KeepIfLocal, state_parts, unpack
@@ -69,6 +69,10 @@ class Restorer(pickle.Unpickler):
 
     def vars_of(self, obj: Any) -> Any:
         return vars(obj)
+
+    def method(self, owner: Any, name: str) -> Any:
+        """To hold a method of a lost object is not yet to use it."""
+        return owner if type(owner) is Lost else getattr(owner, name)
 
     def fill(self, obj: Any, entries: dict[Any, Any]) -> None:
         objects.fill(obj, entries)
@@ -209,7 +213,10 @@ class Restorer(pickle.Unpickler):
         return self._found[path]
 
     def array(self, path: str | None, checksum: bytes | None, source: Any, scratch: bool, *layout: Any) -> Array:
-        """`source` is a slice of the saved bytes, the place of an array in the state, or None for no contents."""
+        """`source` is a slice of the saved bytes, the place of an array in the state, or None for no contents.
+
+        For a scratch array it is a list of offsets and slices, between which the array has zeros.
+        """
         shape, dtype, strides, writeable = layout
         item = self._by_path.get(path or "")
         if item and item.kind is Kind.ARRAY and (item.obj.shape, item.obj.dtype, item.obj.strides) == layout[:3]:
@@ -222,7 +229,14 @@ class Restorer(pickle.Unpickler):
             array = inventory.scratch(shape, dtype, "C" if strides[-1:] == (dtype.itemsize,) else "F")
         else:
             array = np.ndarray(shape, dtype, strides=strides)
-        if source is not None:
+        if type(source) is list:
+            self._filled.add(id(array))
+            _set_writeable(array, True)
+            for run in pages.runs_in_use(data := objects.bytes_of(array)):
+                data[run] = 0
+            for start, part in source:
+                data[start:][: part.stop - part.start] = np.frombuffer(self._arrays[part], np.uint8)
+        elif source is not None:
             self._filled.add(id(array))
             saved = self._arrays[source] if type(source) is slice else objects.bytes_of(self._state_parts[source]).data
             if array.flags.writeable or array.flags.owndata or objects.bytes_of(array).data != saved:

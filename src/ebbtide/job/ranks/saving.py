@@ -27,7 +27,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import PurePath
-from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from types import BuiltinMethodType, CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -41,6 +41,7 @@ from ebbtide.job.ranks import (
     memory,
     native,
     objects,
+    pages,
     readers,
     renaming,
     resources,
@@ -489,6 +490,8 @@ class Saver(pickle.Pickler):
             return bytes, (obj.probe,)
         if cls is MethodType:
             return _method, (obj.__func__, obj.__self__)
+        if issubclass(cls, BuiltinMethodType) and not isinstance(obj.__self__, ModuleType | type | None):
+            return call, (RESTORER, "method", obj.__self__, obj.__name__)
         if issubclass(cls, Block):
             return call, (RESTORER, "block")
         if issubclass(cls, Group):  # it has expired anyway
@@ -590,6 +593,11 @@ class Saver(pickle.Pickler):
         made = (call, (RESTORER, "view", offsets, *view)) if offsets else (objects.view_of, view)
         return *made, attributes or None, None, None, objects.fill
 
+    def _add_bytes(self, data: Array) -> slice:
+        self._arrays.append(data.data)
+        self._array_bytes += len(data)
+        return slice(self._array_bytes - len(data), self._array_bytes)
+
     def _memory(self, root: Array) -> Any:
         key, item = id(root), self._items.get(id(root))
         path, in_state = item and item.path, key in self._in_state
@@ -608,12 +616,13 @@ class Saver(pickle.Pickler):
         is_mapped = resources.is_external(root) or resources.maps_own_file(root, own_folder)
         if isinstance(root, np.memmap) and is_mapped:
             return resources.map_again, (root.filename, root.mode, root.offset, root.shape, root.dtype, root.flags.fnc)
-        source: Any = None
+        source: Any
         if key in self._whole_in_state:
             source = self._whole_in_state[key]
-        elif in_state or not inventory.is_scratch(root):
-            source = slice(self._array_bytes, self._array_bytes + root.nbytes)
-            self._arrays.append(objects.bytes_of(root).data)
-            self._array_bytes += root.nbytes
+        elif inventory.is_scratch(root):  # much of it may never be used
+            data = objects.bytes_of(root)
+            source = [(run.start, self._add_bytes(data[run])) for run in pages.runs_in_use(data)]
+        else:
+            source = self._add_bytes(objects.bytes_of(root))
         layout = root.shape, root.dtype, root.strides, root.flags.writeable
         return call, (RESTORER, "array", path, item and item.checksum, source, inventory.is_scratch(root), *layout)

@@ -185,7 +185,7 @@ def _position(handle: Any) -> list[Any]:
 
 
 def _array(array: Array) -> list[Any]:
-    contents = None if inventory.is_scratch(array) else inventory.checksum_of(array)
+    contents = inventory.checksum_of(array)
     return [contents, array.dtype, array.dtype.names, array.flags.writeable, *array.shape, *array.strides]
 
 
