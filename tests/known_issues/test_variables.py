@@ -18,18 +18,6 @@ class Job(ebbtide.Job):
 """
 
 
-@pytest.mark.xfail(reason="a checkpoint of 0.3.0 has no trace of a variable that changed before it", strict=True)
-def test_a_variable_that_a_function_changed_before_an_old_checkpoint_is_missed(tmp_path):
-    source = """
-    class Job(Base):
-        def __init__(self): self.rate = np.ones(1)
-        def step(self, block, state):
-            if block.iteration == 0: np.add(self.rate, 1, out=self.rate)
-            state["u"] += self.rate
-    """
-    assert str(go_on(tmp_path, source, how="old")[0]).startswith(("4.0", "lost"))
-
-
 @pytest.mark.xfail(reason="nothing shows that no later step needs what the old checkpoint lacks", strict=True)
 @pytest.mark.parametrize("step", ["np.add(state['u'], 1, out=self.work)", "np.random.seed(block.iteration)"])
 def test_a_job_that_keeps_all_in_its_state_goes_on_from_an_old_checkpoint(tmp_path, step):

@@ -183,3 +183,69 @@ def test_a_checkpoint_without_variables_is_a_loss_only_for_a_job_that_changes_so
     """
     found = go_on(tmp_path, source, how="old")[0]
     assert found.startswith(f"lost: the job changes {named}") if named else found == 6
+
+
+PASSING = """
+import heapq, operator, scipy.linalg
+TABLE = np.ones((2, 2))
+def scale(array, by=2): array *= by
+def through(*arrays, **options): scale(*arrays, **options)
+def first_row(rows): return rows[0]
+def doubled(array):
+    array = np.array(array)
+    array *= 2
+    return array
+def wrapped(function):
+    @functools.wraps(function)
+    def wrapper(*args): return function(*args)
+    return wrapper
+@wrapped
+def reset(options): options["dt"] = 0
+class Filter:
+    def __init__(self, array): self.array = array
+    def apply(self): self.array[0] = 5
+    def total(self): return self.array.sum()
+class Job(Base):
+    def __init__(self):
+        self.rate, self.dt, self.options, self.queue = np.ones(2), 1.0, {"dt": 1, "fields": [np.ones(2)]}, [1]
+        self.libc, self.grid = ctypes.CDLL(None), ebbtide.Grid((4,), blocks=1)
+    def step(self, block, state):
+        if block.iteration == 0:
+            STEP
+        state["u"] += 3
+"""
+CHANGES = {
+    "np.add(self.rate, 1, out=self.rate)": "self.rate",
+    "np.add(self.rate, 1, self.rate[:])": "self.rate",
+    "np.dot(np.eye(2), np.eye(2), TABLE)": "TABLE",
+    "np.copyto(self.rate.reshape(2, 1), 2)": "self.rate",
+    "np.add.at(self.rate, 0, 1)": "self.rate",
+    "scale(self.rate)": "self.rate",
+    "through(first_row(TABLE), by=3)": "TABLE",
+    "[scale(array=one) for _, one in enumerate(self.options['fields'])]": "self.options['fields'][0]",
+    "list(map(scale, [self.rate]))": "self.rate",
+    "reset(self.options)": "self.options",
+    "Filter(self.rate).apply()": "self.rate",
+    "heapq.heappush(self.queue, 0)": "self.queue",
+    "rate = self.rate; rate += 1": "self.rate",
+    "self.rate.sort()": "self.rate",
+    "self.libc.memset(ctypes.c_void_p(self.rate.ctypes.data), 0, 8)": "self.rate",
+    "scipy.linalg.lu_factor(TABLE.T, overwrite_a=True)": "TABLE",
+    "block.Allreduce(np.ones(2), self.rate)": "self.rate",
+}
+READS = (
+    "doubled(self.rate); scale(self.dt); scale(self.rate.copy()); scale(state['u'], self.rate[0]); scale(2 * TABLE); "
+    "np.add(self.rate[:1], 0, out=state['u'][:1] * 1); Filter(self.rate).total(); scipy.linalg.norm(TABLE); "
+    "self.libc.abs(self.rate.size); block.Allreduce(self.rate, np.ones(2)); self.grid.pad(block, self.rate[0]); "
+    "sorted(self.queue).append(len(self.options)); self.options.get('dt')"
+)
+
+
+@pytest.mark.parametrize("step", CHANGES)
+def test_a_variable_that_a_call_may_have_changed_before_an_old_checkpoint_is_a_loss(tmp_path, step):
+    found = go_on(tmp_path, PASSING.replace("STEP", step), how="old")[0]
+    assert str(found).startswith("lost: the job changes") and f"{CHANGES[step]}," in found
+
+
+def test_calls_that_only_read_variables_are_no_loss_for_an_old_checkpoint(tmp_path):
+    assert go_on(tmp_path, PASSING.replace("STEP", READS), how="old")[0] == 6

@@ -11,6 +11,7 @@ TABLE = np.ones(10)
 class Job(ebbtide.Job):
     blocks = 2
     def __init__(self): self.made = {made}
+    setup = step = print
 """
 COME_AND_GO = """
 import gc, weakref

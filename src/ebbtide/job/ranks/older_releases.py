@@ -1,7 +1,7 @@
 """Judges whether a block can go on from a checkpoint of release 0.3.0 or earlier, which holds no variables.
 
-It can if its variables are as its build left them. Two signs show that they may not be: its hooks assign to one, or one
-changes after the restore.
+It can if its variables are as its build left them. Two signs show that they may not be: its hooks may change one, by
+their source, or one changes after the restore.
 """
 
 import ast
@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from ebbtide.job.ranks import sources
 from ebbtide.job.ranks.inventory import CACHE, Inventory
 from ebbtide.job.ranks.losses import LostError
+from ebbtide.job.ranks.passed_variables import Flow
 
 _HOOKS = ("constant", "setup", "step")
 _MUTATORS = frozenset({"append", "clear", "extend", "fill", "insert", "pop", "remove", "seed", "setdefault", "update"})
@@ -39,6 +40,13 @@ def assigned_variables(built: Inventory) -> Iterator[str]:
         for function, is_built in functions.pop(name, ()):
             yield from _assigned_in(function, is_built, modules)
             names += sources.names_in(function) - {"__init__"}
+    flow, job = Flow(built), built.by_path["self"].obj
+    try:
+        for hook in _HOOKS:
+            flow.call(getattr(job, hook), [[], []], {})
+    except Exception as error:  # the job's objects can be of any kind, and a doubt must not fail the job
+        yield f"what its source does not show ({error!r})"
+    yield from flow.changed
 
 
 def _assigned_in(function: ast.FunctionDef, is_method_of_variable: bool, modules: set[str]) -> Iterator[str]:

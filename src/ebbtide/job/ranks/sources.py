@@ -2,11 +2,15 @@
 
 import ast
 import re
+import sys
 from collections.abc import Iterable
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
-from types import ModuleType
+from types import CodeType, ModuleType
+from typing import Any
+
+Definition = ast.FunctionDef | ast.Lambda
 
 _CLOCKS = re.compile(r"time|time_ns|now|utcnow|today|monotonic|perf_counter|getp?pid|gethostname|mktime|strftime")
 _SEEDERS = re.compile(r"seed|srand\d*|default_rng|Random|RandomState|SeedSequence|PCG64|Philox|MT19937|SFC64")
@@ -27,6 +31,26 @@ def _files(modules: Iterable[ModuleType]) -> tuple[str, ...]:
 
 def trees(modules: Iterable[ModuleType]) -> list[ast.Module]:
     return list(filter(None, map(_tree, _files(modules))))
+
+
+def definition_of(code: CodeType) -> Definition | None:
+    for node in ast.walk(_tree(code.co_filename) or ast.Pass()):
+        if not isinstance(node, Definition) or getattr(node, "name", "<lambda>") != code.co_name:
+            continue
+        if min(one.lineno for one in (node, *getattr(node, "decorator_list", ()))) == code.co_firstlineno:
+            return node
+    return None
+
+
+def imported_by(node: ast.Import | ast.ImportFrom) -> dict[str, list[Any]]:
+    """What each name that it binds would be, if the module is loaded already."""
+    if isinstance(node, ast.ImportFrom):
+        space = getattr(sys.modules.get(node.module or ""), "__dict__", {})
+        found = {one.asname or one.name: space.get(one.name) for one in node.names}
+    else:
+        named = [(one.asname, one.name if one.asname else one.name.partition(".")[0]) for one in node.names]
+        found = {alias or name: sys.modules.get(name) for alias, name in named}
+    return {name: [] if value is None else [value] for name, value in found.items()}
 
 
 def names_in(node: ast.AST) -> set[str]:
@@ -70,12 +94,12 @@ def _seeds_from_clock(files: tuple[str, ...]) -> bool:
     return False
 
 
-def _last_name(node: ast.AST) -> str:
+def last_name(node: ast.AST) -> str:
     return getattr(node, "attr", None) or getattr(node, "id", "")
 
 
 def _calls(node: ast.AST, names: re.Pattern[str]) -> bool:
-    return isinstance(node, ast.Call) and bool(names.fullmatch(_last_name(node.func)))
+    return isinstance(node, ast.Call) and bool(names.fullmatch(last_name(node.func)))
 
 
 def _flows(node: ast.AST) -> list[tuple[ast.AST, str]]:
@@ -92,5 +116,5 @@ def _flows(node: ast.AST) -> list[tuple[ast.AST, str]]:
         values = (
             node.value.elts if isinstance(node.value, ast.Tuple) and len(targets) > 1 else [node.value] * len(targets)
         )
-        flows += zip(values, map(_last_name, targets), strict=False)
+        flows += zip(values, map(last_name, targets), strict=False)
     return flows
