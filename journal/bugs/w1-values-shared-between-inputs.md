@@ -19,6 +19,7 @@ A library's object and a large array inside the user's object were still shared.
 only fill a cache, so `job/ranks/shared_values.py` copies them, with large arrays mapped copy-on-write from one file in memory. That work found
 more faults: closures ran with the first block's globals, a named tuple lost its names, an input that the value viewed was no longer saved, and
 only the first block got a call's side effects. A call that changes its own key or a global generator is now made by each block.
+So is one whose value cannot be copied exactly: an independent tester (a model) showed local classes, stored ids and a `__del__` that frees a C handle.
 
 **Cost.** A `once` function that reads an open file, a lock or a global that differs by block, or that has side effects, now runs for each block.
 Each block holds its own copy of a library's object, less its large arrays, and hashes all of it at each save.

@@ -10,17 +10,20 @@ Status: partly fixed
 | --- | --- |
 | An attribute set on a library's module | It is swapped and saved as a builtin is. The module is watched only if the job's code assigns to it. |
 | A child program's `TMPDIR` | C's environment holds a string whose end each switch writes over. |
-| An option of an installed package | Plain values under names such as `config` or `options` move. A worker's blocks still share them. |
+| An option of an installed package | Plain values under names such as `config` or `options` move. A table in which the job's code sets an option by name is swapped with its block. |
 | Another thread's thread-local data | It counts as lost, so the job starts again at a fixed size. |
-| `scratch` that carries data | Open. |
+| `scratch` that carries data | It is saved and moved, less its pages of zeros. |
 
 Working files, sets hashed by address, frozen globals, lagged memos and changed `once` values have entries of their own.
 
-**Cost.** An import in a worker takes one more call. A watched module's attributes take about 35 ns longer to read.
+**Cost.** An import in a worker takes one more call. A watched module's attributes take about 35 ns longer to read. A job that sets an option reads its table at each switch. Checkpoints and moves grow by the
+`scratch` that a job uses, which in the benchmark solvers is up to four times the state.
 
-**Tests.** `tests/ranks/test_process_settings.py`, and `tests/known_issues/test_compiled_code_and_processes.py` for what is open.
+**Tests.** `tests/ranks/test_process_settings.py`, `CarriesDataInScratch` in `tests/ranks/habits.py`, and `tests/known_issues/test_compiled_code_and_processes.py` for what is open.
 
-**What was set aside.** Carrying every changed value of a package would also carry the flags that say that it has started up.
+**What was set aside.** Carrying every changed value of a package would also carry the flags that say that it has started up, and
+giving each block its own counters would let two blocks put one name into a cache that they share. So other state in a package is still open.
 Zeroing `scratch` at each boundary would give one answer at all sizes, but not the plain program's, and would touch pages that
 are never used. Filling it with NaN would break jobs that rely on its zeros. Saving only small ones would make `check` pass a
-job that is wrong at its real size.
+job that is wrong at its real size. Page protection cannot tell a read of an old cell from a read of a new one beside it. So no way was found to
+know that a job keeps its word, and `scratch` gave up being never saved.

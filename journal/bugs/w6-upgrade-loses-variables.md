@@ -10,11 +10,18 @@ Status: partly fixed
 assignments to variables in the source that the hooks lead to, and every later save looks for a variable that has changed. Either counts as
 a [lost variable](../replays.md). Memos and the cache are exempt, as 0.3.0 allowed them. A job that keeps all in its state resumes as before.
 
-**Cost.** A job that only reuses a work array on `self`, or seeds a global generator, starts again too. It resumed under 0.4.0.
+That missed a variable which had changed before the checkpoint inside a function that it was passed to. `job/ranks/passed_variables.py` now follows the
+build's own objects through the hooks' source and into the functions that they call. It knows which of NumPy's, SciPy's and Python's calls write to an
+argument, and takes the job's compiled code to change all that it is given.
+
+An independent tester (a model) found two faults with checkpoints of 0.4.0. A generator forgot how many it had spawned, since the new build's seed
+sequence was put over the saved one. The changed globals of a module loaded by path, which 0.4.0 never saved, now count as lost.
+
+**Cost.** A job that only reuses a work array on `self`, passes a table on `self` to C, or seeds a global generator, starts again too. It resumed under 0.4.0.
 `tests/known_issues/test_variables.py` shows it.
 
 **Test.** `test_a_checkpoint_without_variables_is_a_loss_only_for_a_job_that_changes_some` in `tests/ranks/test_inheriting.py`, and the last test of
-`tests/control/test_replays.py`.
+`tests/control/test_replays.py`. The last two tests of the first file cover calls, and `tests/upgrade/test_stored_variables.py` covers 0.4.0.
 
-**Left.** A variable that changed before the checkpoint inside a function that it was passed to, and never changes again, is not seen. The
-checkpoint has no trace of it, so only starting every old job again would be sound. `tests/known_issues/test_variables.py` shows it.
+**Left.** The checkpoint has no trace of its variables, so this rests on reading the source. A library's function that writes to an argument under
+an unusual name is taken to read it. Only starting every old job again would need no such judgement.

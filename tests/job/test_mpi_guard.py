@@ -75,3 +75,32 @@ def test_the_rank_and_the_size_are_those_of_the_running_block(tmp_path, way):
     body = "assert (rank, size, comm.rank, comm.size, last) == (block.index, 4) * 2 + (block.index == 3,)\nreturn True"
     done = attempt(tmp_path, f"{RANK}; last = rank == size - 1", body, WAYS[way])
     assert done.stdout == "True\n", done.stderr
+
+
+SUMS = """
+from mpi4py import MPI
+ALONE = MPI.COMM_WORLD.size == 1
+class Sum:
+    def __init__(self, comm=MPI.COMM_WORLD): self.comm = comm
+    def of(self, x): return self.comm.allreduce(x) if self.comm.Get_size() > 1 else x
+"""
+
+
+def with_package(folder, monkeypatch, body, way):
+    (installed := folder / "site-packages").mkdir()
+    (installed / "sums.py").write_text(SUMS)
+    monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
+    return attempt(folder, f"{IMPORT}; import sums; world = MPI.COMM_WORLD", body, WAYS[way])
+
+
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("given", ["MPI.COMM_WORLD", "comm=world"])
+def test_a_package_that_is_given_the_world_is_not_told_that_it_is_alone(tmp_path, monkeypatch, way, given):
+    done = with_package(tmp_path, monkeypatch, f"total = sums.Sum({given})\nreturn total.of(1)", way)
+    assert done.returncode and "JobError" in done.stderr and "sums asks for its size" in done.stderr
+
+
+@pytest.mark.parametrize("given", ["", "MPI.COMM_SELF"])
+def test_a_package_may_work_alone_and_is_named_if_it_looks_for_other_ranks(tmp_path, monkeypatch, given):
+    done = with_package(tmp_path, monkeypatch, f"return sums.Sum({given}).of(world.size)", "run")
+    assert done.stdout == "4\n" and done.stderr.count("sums uses MPI and sees one rank") == (not given)

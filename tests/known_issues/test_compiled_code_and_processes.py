@@ -9,7 +9,6 @@ import pytest
 from tests.ranks import moves
 from tests.ranks.test_compiled import CALLS, LOADS, build
 from tests.ranks.test_hidden_c_memory import AFTER_FREE, FREES, HEADS, build_module, whose_memory_travels
-from tests.ranks.test_process_settings import PACKAGE
 
 
 def assert_right_or_stopped(folder):
@@ -31,23 +30,13 @@ def test_a_program_that_a_build_runs_does_not_empty_a_file_elsewhere(tmp_path):
 
 
 @pytest.mark.xfail(reason="a worker's blocks share an installed package", strict=True)
-def test_blocks_may_set_a_packages_option_differently(tmp_path, monkeypatch):
+def test_each_block_has_its_own_count_in_a_package(tmp_path, monkeypatch):
     (installed := tmp_path / "site-packages").mkdir()
-    (installed / "tables.py").write_text(PACKAGE)
+    (installed / "tickets.py").write_text("last = 0\ndef take():\n    global last\n    return (last := last + 1)")
     monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
     (folder := tmp_path / "job").mkdir()
-    body = "def start(self, block): tables.set_precision(block.index)\ndef see(self, block): return tables.show(np.pi)"
-    moves.write_probe(folder, body, "import tables")
+    moves.write_probe(folder, "def see(self, block): return tickets.take()", "import tickets")
     assert_right_or_stopped(folder)
-
-
-@pytest.mark.xfail(reason="only the job can know that no later iteration reads its scratch", strict=True)
-def test_scratch_that_carries_data_is_noticed(tmp_path):
-    body = (
-        "def build(self): self.work = ebbtide.scratch(1)\ndef see(self, block): return np.add(self.work, 1, self.work)"
-    )
-    moves.write_probe(tmp_path, body)
-    assert_right_or_stopped(tmp_path)
 
 
 @pytest.mark.xfail(reason="an installed package is told that it is the only rank", strict=True)

@@ -51,16 +51,6 @@ def test_check_finds_a_count_that_the_blocks_keep_in_a_package_within_one_iterat
     assert not check(f"{tmp_path}/job.py:Job").ok
 
 
-@pytest.mark.xfail(reason="after an unseeded draw, a new parameter cannot be told from a new draw", strict=True)
-def test_a_new_parameter_in_a_changed_list_counts_though_the_constructor_draws(tmp_path):
-    source = """
-    class Job(Base):
-        def __init__(self): self.p, self.chance = [X, 0], np.random.default_rng()
-        def step(self, block, state): self.p[1], state["u"][0] = 1, self.p[0]
-    """
-    assert go_on(tmp_path, source, 1, 10)[0] != 1
-
-
 @pytest.mark.xfail(reason="a library keeps the block's function, and so its globals", strict=True)
 def test_a_block_that_has_left_frees_its_globals_though_a_library_holds_its_function(tmp_path):
     come_and_go(tmp_path, "import atexit\natexit.register(lambda: None)", "0")

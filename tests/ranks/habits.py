@@ -1,5 +1,6 @@
 """Small jobs, each with one way of keeping variables that a move once got wrong. See `moving.py`."""
 
+import collections
 import ctypes
 import functools
 import importlib.util
@@ -194,6 +195,100 @@ class HoldsAMethodOfALostObject(Carried):
 
     def see(self, block):
         return block.iteration
+
+
+class Counting(dict):
+    version = 0
+
+    def __setitem__(self, key, value):
+        self.version += 1
+        super().__setitem__(key, np.array(value))
+
+
+class Window(collections.deque):
+    def __init__(self):
+        super().__init__(maxlen=2)
+        self.total = 0
+
+    def extend(self, values):
+        self.total += sum(values)
+        super().extend(values)
+
+
+class Forgetful:
+    t = 0
+
+    def __reduce__(self):
+        return Forgetful, ()
+
+
+class SubclassesOfCollections(Carried):
+    def build(self):
+        self.held = [(Counting(), Window(), Forgetful())]
+
+    def begin(self, block):
+        self.held.append((Counting(), Window(), Forgetful()))
+        for fields, _, _ in self.held:
+            fields["u"] = [0]
+            fields.u = fields["u"]
+
+    def see(self, block):
+        for fields, window, clock in self.held:
+            fields.u += 1
+            fields["t"], clock.t = block.iteration, clock.t + 1
+            window.extend([1 + block.iteration])
+        return [(fields, fields.version, list(window), window.total, clock.t) for fields, window, clock in self.held]
+
+
+class ViewsOfObjects(Carried):
+    def build(self):
+        self.cells, self.table = np.zeros((3, 4), object, "F"), np.zeros(3, [("name", object), ("x", float)])
+        self.names = np.array(["a"] * 3, np.dtypes.StringDType())
+        self.views = self.cells[1:, ::-2], self.table["x"], self.names[1:]
+        self.cells[0, 0] = Cell(self.cells[2])
+
+    def see(self, block):
+        self.views[0][0] += 1
+        self.views[1][1] += 1
+        self.views[2][0] += "long enough"
+        self.cells[0, 0].u += 1
+        return self.cells[1:], self.table, self.names
+
+
+class ShapeSetInPlace(Carried):
+    def build(self):
+        self.a, self.b = np.arange(2400.0), np.ones(2400)
+
+    def begin(self, block):
+        self.a.shape, self.b.dtype = (40, 60), np.int64
+
+    def see(self, block):
+        return self.a[1].sum(), self.b[0]
+
+
+class Pair(tuple):
+    def __new__(cls, first, second):
+        return super().__new__(cls, (first, second))
+
+
+class ReferencesToOthers(Carried):
+    def build(self):
+        self.steps, self.values = functools.partial(int), dict.fromkeys(range(9), 0)
+        self.steps.done, self.weak, self.walk = 0, weakref.ref(self.steps), iter(self.values.items())
+        self.pair, self.double = Pair([], 1), np.vectorize(lambda x: 2 * x, otypes=[float])
+
+    def see(self, block):
+        self.steps.done += 1
+        self.values[block.iteration + 1] = block.iteration
+        return self.weak().done, next(self.walk), self.pair, self.double([block.iteration])
+
+
+class ChoosesItsBitGenerator(Carried):
+    def begin(self, block):
+        np.random.set_bit_generator(np.random.PCG64(1)) if block.index == 0 else np.random.seed(1)
+
+    def see(self, block):
+        return np.random.rand(), np.random.normal()
 
 
 def rows():

@@ -20,6 +20,13 @@ def first(file):
     held = engine.held[0]
     return values.dumps(held.constant), values.dumps(held.state), b"".join(held.save_variables())
 
+def moved(file, constant, state, variables):
+    engine = Engine(ProgramRanks(Program(file.parent, "job.py:Job").__enter__(), {}), time.time)
+    held = engine.build(0, values.loads_apart(constant))
+    engine.adopt(held, values.loads_apart(state), memoryview(variables))
+    perform(Stage.STEP, 1, {engine: [0]})
+    return constant, values.dumps(held.state), b"".join(held.save_variables())
+
 def second(file, how, constant, state, variables):
     engine = Engine(ProgramRanks(Program(file.parent, "job.py:Job").__enter__(), {}), time.time)
     try:
@@ -33,8 +40,11 @@ def second(file, how, constant, state, variables):
         return f"lost: {loss}" if (loss := engine.loss_behind(error)) else str(error)
     return float(engine.held[0].state["u"][0])
 
-old, new, how = sys.argv[1:]
-print(json.dumps(forked(second, Path(new), how, *forked(first, Path(old)))))
+old, new, how, moves = sys.argv[1:]
+saved = forked(first, Path(old))
+for _ in range(int(moves)):
+    saved = forked(moved, Path(old), *saved)
+print(json.dumps(forked(second, Path(new), how, *saved)))
 """
 HEAD = """
 import ctypes, functools, numpy as np, ebbtide
@@ -44,13 +54,13 @@ class Base(ebbtide.Job):
 """
 
 
-def go_on(tmp_path, source, old=1, new=1, how="changed", physics=""):
+def go_on(tmp_path, source, old=1, new=1, how="changed", physics="", moves=0):
     """One step with `X` as `old`, and one with it as `new`. Returns the state or the error, and the log."""
     for name, value in (("old", old), ("new", new)):
         (tmp_path / name).mkdir(exist_ok=True)
         (tmp_path / name / "job.py").write_text(HEAD + textwrap.dedent(source).replace("X", str(value)))
         (tmp_path / name / "physics.py").write_text(physics.replace("X", str(value)))
-    words = [sys.executable, "-B", "-c", RUN, tmp_path / "old/job.py", tmp_path / "new/job.py", how]
+    words = [sys.executable, "-B", "-c", RUN, tmp_path / "old/job.py", tmp_path / "new/job.py", how, str(moves)]
     environment = {**os.environ, "PYTHONPATH": str(Path(__file__).parent), "TMPDIR": str(tmp_path)}
     done = subprocess.run(words, env=environment, capture_output=True, text=True, check=True)
     return json.loads(done.stdout), done.stderr
@@ -117,6 +127,76 @@ def test_a_collection_that_had_changed_and_starts_differently_is_a_conflict(tmp_
             state["u"][0] = self.p[1]
     """
     assert "--variables" in go_on(tmp_path, source, 1, 10)[0] and go_on(tmp_path, source, 1, 1)[0] == 2
+
+
+@pytest.mark.parametrize("moves", [0, 1])
+@pytest.mark.parametrize("change", ["self.p[1] += 1", "self.p = self.p + np.array([0, 1, 0])"])
+@pytest.mark.parametrize("value", ["[X, 0, 0]", "np.array([X, 0, self.chance.random()])"])
+def test_a_new_parameter_is_told_from_a_new_draw(tmp_path, value, change, moves):
+    source = f"""
+    class Job(Base):
+        def __init__(self):
+            self.chance = np.random.default_rng()
+            self.p = {value}
+        def step(self, block, state):
+            if block.iteration >= {moves}: {change}
+            state["u"][0] = self.p[1]
+    """
+    assert "self.p had changed" in go_on(tmp_path, source, 1, 10, moves=moves)[0]
+    assert go_on(tmp_path, source, 1, 1, moves=moves)[0] == 2
+
+
+@pytest.mark.parametrize(
+    ("built", "drawn"),
+    [
+        ("self.chance = np.random.default_rng(SEED)", "self.chance"),
+        ("self.chance = random.Random(SEED)", "self.chance"),
+        ("np.random.seed(SEED)", "np.random"),
+    ],
+)
+def test_a_new_seed_is_a_conflict_and_no_seed_is_none(tmp_path, built, drawn):
+    source = f"""
+    import random
+    class Job(Base):
+        def __init__(self): {built}
+        def step(self, block, state): state["u"] += 1 + 0 * {drawn}.random()
+    """
+    assert "--variables" in go_on(tmp_path, source.replace("SEED", "X"), 1, 10, moves=1)[0]
+    assert [go_on(tmp_path, source.replace("SEED", seed), moves=1)[0] for seed in ("X", "")] == [3, 3]
+
+
+@pytest.mark.parametrize(("step", "digits"), [("pass", 10), ("mpmath.mp.dps += 1", None)])
+def test_an_option_that_the_constructor_sets_is_the_new_jobs_or_a_conflict(tmp_path, step, digits):
+    source = f"""
+    import mpmath
+    class Job(Base):
+        def __init__(self): mpmath.mp.dps = X
+        def step(self, block, state):
+            state["u"][0] = mpmath.mp.dps
+            {step}
+    """
+    found = go_on(tmp_path, source, 5, 10, moves=1)[0]
+    assert found == digits if digits else "--variables" in found
+
+
+@pytest.mark.parametrize(
+    ("value", "change", "seen", "right"),
+    [
+        ("dict.fromkeys(range(50))", "[self.v.pop(next(iter(self.v))) for _ in range(20)]", "len(self.v)", 10),
+        ("{0: 0, 1: 1, 2: 2}", "self.v[key] = self.v.pop(key := next(iter(self.v)))", "next(iter(self.v))", 2),
+        ("np.zeros(2, object)", "self.v[1] += 1", "self.v[1]", 2),
+        ("(np.zeros(2, object)[1:], 0)", "self.v[0][0] += 1", "self.v[0][0]", 2),
+    ],
+)
+def test_removed_keys_a_new_order_and_changed_objects_are_taken(tmp_path, value, change, seen, right):
+    source = f"""
+    class Job(Base):
+        def __init__(self): self.v = {value}
+        def step(self, block, state):
+            {change}
+            state["u"][0] = {seen}
+    """
+    assert go_on(tmp_path, source)[0] == right
 
 
 def test_scratch_is_taken_if_it_fits_and_is_no_conflict_if_it_does_not(tmp_path):

@@ -48,6 +48,7 @@ COPIED = {
     "large array": ("Own(np.ones(LARGE))", "add(value.part, by), value.u[1]", ""),
     "large zeros": ("Own(np.zeros((500, 500), order='F'))", "add(value.part, by), value.u[1, 1], value.u.strides", ""),
     "array of objects": ("np.array([[], None], object)", "value[0].append(by), value[0]", ""),
+    "enum": ("Side.LEFT", "value is Side.LEFT", "import enum\nclass Side(enum.Enum): LEFT = 1"),
     "closure": ("counter()", "value()", ""),
     "named tuple": ("np.linalg.eigh(np.eye(2))", "add(value.eigenvalues, by)", ""),
     "frames": (
@@ -67,6 +68,9 @@ COPIED = {
 COMPUTED = {
     "file": ("open(__file__)", "value.readline()"),
     "draw": ("np.random.rand(2)", "value, np.random.rand()"),
+    "text in memory": ("io.StringIO('abcdefgh')", "value.read(1)", "import io"),
+    "kernel": ("kernel", "value is kernel", "import numba\n@numba.njit\ndef kernel(): pass"),
+    "ids": ("(own := Own([]), id(own))", "id(value[0]) == value[1]"),
     "global": ("set_factor()", "FACTOR"),
 }
 

@@ -26,6 +26,10 @@ SETTINGS = {
     ),
     "rounding": (f"ctypes.CDLL('libm.so.6').fesetround({UPWARD} * (block.index % 2))", "np.float64(1) / 3"),
     "NumPy's buffer": ("np.setbufsize(16384 * (1 + block.index))", "np.getbufsize()"),
+    "NumPy's error handler": (
+        "self.errors = []; np.seterrcall(lambda kind, _: self.errors.append(kind)); np.seterr(over='call')",
+        "np.exp(1e4), self.errors",
+    ),
     "temporary name in a command": (
         "self.command = f'echo >> {tempfile.mkdtemp()}/lines; cat {tempfile.gettempdir()}/*/lines | wc -l'",
         "os.popen(self.command).read()",
@@ -111,6 +115,35 @@ def test_an_option_of_an_installed_package_moves_and_its_start_up_flag_does_not(
     body = "def start(self, block): tables.set_precision(3)\ndef see(self, block): return tables.show(np.pi)"
     moves.write_probe(folder, body, "import tables")
     assert moves.moved(folder) == moves.plainly(folder)
+
+
+@pytest.fixture
+def installed(tmp_path, monkeypatch):
+    """A folder of packages from an index, beside the folder `job`."""
+    (tmp_path / "job").mkdir()
+    (folder := tmp_path / "site-packages").mkdir()
+    monkeypatch.setenv("PYTHONPATH", str(folder), prepend=":")
+    return folder
+
+
+@pytest.mark.parametrize(
+    ("top", "start", "see"),
+    [
+        ("import tables", "tables.set_precision(block.index)", "tables.show(np.pi)"),
+        ("import tables", "block.index == 1 and ebbtide.once(tables.set_precision, 2)", "tables.show(np.pi)"),
+        ("import tables", "ebbtide.once(lambda: tables.set_precision(2))", "tables.show(np.pi)"),
+        ("import tables, rounder", "block.index == 1 and tables.set_precision(6)", "tables.show(np.pi)"),
+        ("import pandas as pd", "pd.set_option('display.precision', 6 - block.index)", "pd.Series([np.pi])"),
+        ("import mpmath", "mpmath.mp.dps = 15 + 10 * block.index", "mpmath.sqrt(2)"),
+        ("import tables", "tables.set_precision(block.index)", "ebbtide.once(tables.show, np.pi)"),
+    ],
+)
+def test_blocks_may_set_a_packages_option_differently(installed, top, start, see):
+    (installed / "tables.py").write_text(PACKAGE)
+    (installed / "rounder.py").write_text("import tables\ntables.set_precision(1)")
+    body = f"def start(self, block): {start}\ndef see(self, block): return {see}"
+    moves.write_probe(folder := installed.with_name("job"), body, top)
+    assert_right(folder)
 
 
 def test_the_thread_local_data_of_another_thread_counts_as_lost(tmp_path):

@@ -11,11 +11,13 @@ import inspect
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from types import FrameType
 from typing import Any
 
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.loading.import_hooks import after_import
-from ebbtide.job.loading.user_code import is_users_file
+from ebbtide.job.loading.user_code import callers_frame, is_users_file
+from ebbtide.job.ranks import sources
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.module_attributes import replace_members
 
@@ -53,6 +55,7 @@ class _Guard:
         self.depth = 0  # how many `refusing_mpi` blocks are open
         self._mpi: Any = None
         self._private: set[int] = set()  # the handles of COMM_SELF and of the communicators made from it
+        self._told: set[str] = set()  # the packages that have been told that there is one rank
 
     def install(self) -> None:
         after_import(_MODULE, self._wrap_classes)
@@ -78,6 +81,19 @@ class _Guard:
                     members[name] = self._wrap(name, member)
             replace_members(kind, members)
 
+    def _note_library(self, asking: FrameType) -> None:
+        """It is about to hear that there is one rank. That is wrong if the job has given it the communicator."""
+        package = str(asking.f_globals.get("__name__")).partition(".")[0]
+        process.current.capture()
+        if callers_frame(asking) and sources.hands_out(process.current.modules.values(), "COMM_WORLD"):
+            raise LeftoverMpiCall(
+                f"the job passes MPI.COMM_WORLD to an installed package, and {package} asks for its size. That is one "
+                "under Ebbtide, so the package would cover one block. If that is meant, pass MPI.COMM_SELF"
+            )
+        if package not in self._told:
+            self._told.add(package)
+            print(f"ebbtide: {package} uses MPI and sees one rank, so its calls cover one block each", file=sys.stderr)
+
     def _wrap(self, call: str, method: Callable[..., Any]) -> Callable[..., Any]:
         def guarded(communicator: Any, /, *args: Any, **kwargs: Any) -> Any:
             if self.depth and self.refuses(communicator, call):
@@ -87,6 +103,8 @@ class _Guard:
                     return _answer(call)
                 if by_job or call not in _HARMLESS_IN_LIBRARIES:
                     raise LeftoverMpiCall(_explain(call))
+                if call.endswith("size") and process.current.index >= 0 and process.current.count > 1:
+                    self._note_library(sys._getframe(1))
             made = method(communicator, *args, **kwargs)
             if isinstance(made, self._mpi.Comm):  # MPI reuses the handles of freed communicators
                 (self._private.add if communicator.handle in self._private else self._private.discard)(made.handle)

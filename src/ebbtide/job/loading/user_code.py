@@ -8,6 +8,7 @@ import sysconfig
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
+from types import FrameType
 from urllib.parse import unquote
 
 _LIBRARY_FOLDERS = tuple(f"{sysconfig.get_path(name)}/" for name in ("stdlib", "platstdlib", "purelib", "platlib"))
@@ -51,6 +52,13 @@ def is_users_file(file: str) -> bool:
         and "/site-packages/" not in file
         and "/dist-packages/" not in file
     )
+
+
+def callers_frame(frame: FrameType | None) -> FrameType | None:
+    """The nearest frame of the user's code. None within the import of a library, which runs once for all blocks."""
+    while frame and not is_users_file(frame.f_code.co_filename):
+        frame = None if frame.f_code.co_name == "<module>" else frame.f_back
+    return frame
 
 
 def is_own_installation(file: str) -> bool:

@@ -324,7 +324,7 @@ class _Copier(pickle.Pickler):
     def _array(self, array: Any) -> Any:
         root = self._memories.root_of(array)
         if not array.size or array.dtype.hasobject or not objects.is_flat(root) or type(root) is not np.ndarray:
-            return NotImplemented
+            return objects.reduce_with_objects(array)
         if array is root and (owner := objects.owner_of(root)):
             return objects.view_into, owner
         if (

@@ -1,14 +1,15 @@
 """Gives a job that starts from another the variables that the other had changed."""
 
 from collections.abc import Callable
-from typing import Any
+from functools import lru_cache
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from ebbtide.job import values
 from ebbtide.job.api import JobError
-from ebbtide.job.ranks import inventory, objects, resources, structures
-from ebbtide.job.ranks.inventory import CACHE, SCALARS
+from ebbtide.job.ranks import draws, inventory, objects, resources, sources, structures
+from ebbtide.job.ranks.inventory import CACHE, SCALARS, Inventory
 from ebbtide.job.ranks.objects import Array, Kind
 from ebbtide.job.ranks.restoring import TrustingRestorer
 from ebbtide.job.ranks.saving import Keep, state_parts
@@ -16,6 +17,21 @@ from ebbtide.job.spec import Variables
 
 _STARTS_DIFFERENTLY = "starts differently in this one"
 _CHOICE = "Say which is wanted, with `submit --from JOB --variables saved` or `--variables new`"
+
+
+class _Doubt(NamedTuple):
+    """A variable that has been taken, and starts differently in this job, though perhaps only by unseeded draws."""
+
+    name: str
+    first: bytes  # its `origin` in the saved job
+    path: str  # of itself, or of what holds it under `label`; or the name of a global generator
+    label: Any
+    is_generator: bool = False
+
+    def origin_in(self, built: Inventory, start: draws.Start) -> bytes | None:
+        if not (item := built.by_path.get(self.path)):
+            return start.generators.get(self.path)
+        return item.origin if self.label is None else built.origin_of((item.first or {}).get(self.label))
 
 
 class InheritingRestorer(TrustingRestorer):
@@ -28,6 +44,8 @@ class InheritingRestorer(TrustingRestorer):
         super().__init__(*arguments)
         self.taken: list[str] = []
         self.left: list[str] = []
+        self._doubts: list[_Doubt] = []
+        self._reordered: set[int] = set()
         self._choice = choice
         self._by_field: set[int] = set()  # the ids of the structures that have been dealt with
 
@@ -55,13 +73,39 @@ class InheritingRestorer(TrustingRestorer):
                     structures.set_field(obj, path, value)
 
     def set_origins(self, origins: dict[str, bytes]) -> None:
-        for path in origins.keys() & self.taken if self._choice != "saved" and not self._built.has_drawn else ():
-            if self._by_path[path].origin not in (None, origins[path]):
-                raise JobError(f"{path} had changed in the saved job, but {_STARTS_DIFFERENTLY}. {_CHOICE}")
+        for path in sorted(origins.keys() & self.taken & self._by_path.keys()):
+            if (item := self._by_path[path]).origin not in (None, origins[path]):
+                self._doubts.append(_Doubt(path, origins[path], path, None, objects.is_generator(item.obj)))
+
+    def doubt_generators(self, first: dict[str, bytes | None], start: draws.Start) -> None:
+        """`first` has a hash of how each global generator that has been taken had begun in the saved job."""
+        for name, origin in first.items():
+            if origin and start.generators.get(name, origin) != origin:
+                self._doubts.append(_Doubt(f"the state of {name}", origin, name, None, True))
+
+    def settle_doubts(self, build: Callable[[], tuple[Inventory, draws.Start]]) -> None:
+        """`build` makes a new build that draws the saved job's seeds, so that only code and parameters can differ.
+
+        A generator that even then begins otherwise each time has no seed that a parameter could have changed.
+        """
+        trial = lru_cache(lambda _: build())
+        is_by_clock = sources.seeds_from_clock(self._built.own.values())
+        for doubt in self._doubts if self._choice != "saved" else ():
+            if self._built.has_drawn and doubt.origin_in(*trial(0)) == doubt.first:
+                continue
+            if doubt.is_generator and (is_by_clock or doubt.origin_in(*trial(0)) != doubt.origin_in(*trial(1))):
+                continue
+            raise JobError(f"{doubt.name} had changed in the saved job, but {_STARTS_DIFFERENTLY}. {_CHOICE}")
+
+    def note_order(self, obj: Any) -> None:
+        if (item := self._built.items.get(id(obj))) and self._takes(item.path, f"the order of {item.path}"):
+            self._reordered.add(id(obj))
 
     def _takes(self, holder: str, name: str, conflict: str = "") -> bool:
         item = self._by_path.get(holder)
         if inventory.is_memo(name):
+            memo = f"the memoised values of {name.partition('<')[0]}"
+            self.left += [memo] * (memo not in self.left)
             return False
         if self._choice != "saved" and holder.startswith(CACHE):
             self.left.append(name)
@@ -119,15 +163,17 @@ class InheritingRestorer(TrustingRestorer):
         for place, (label, first) in enumerate(changed.items()):
             here = built.get(label, first)
             origin, conflict = self._built.origin_of(here), ""
-            if type(first) is bytes:  # the `origin` of what the variable first held
-                conflict = _STARTS_DIFFERENTLY if origin not in (None, first) and not self._built.has_drawn else ""
-            elif first is not ... and inventory.is_setting(here) and _differ(first, here):
+            is_origin, name = type(first) is bytes, inventory.path_of(item.path, label, place)
+            if not is_origin and first is not ... and inventory.is_setting(here) and _differ(first, here):
                 conflict = f"starts at {here!r:.60} in this one, not at {first!r:.60}"
-            if self._takes(item.path, inventory.path_of(item.path, label, place), conflict):
+            if self._takes(item.path, name, conflict):
+                if is_origin and origin not in (None, first):
+                    self._doubts.append(_Doubt(name, first, item.path, label))
                 taken[label] = here if inventory.is_setting(here) else origin or ...
                 new[label] = entries.get(label, Keep)
         deleted = taken.keys() - entries.keys()
-        super().set_entries(obj, {label: value for label, value in new.items() if label not in deleted}, taken)
+        order = dict.fromkeys([*(() if id(obj) in self._reordered else built), *entries, *new])
+        super().set_entries(obj, {label: new[label] for label in order if label in new and label not in deleted}, taken)
 
 
 def _differ(first: Any, here: Any) -> bool:

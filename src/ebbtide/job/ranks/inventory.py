@@ -72,6 +72,8 @@ class Item:
     origin: bytes | None = None  # a hash of its first numbers and strings, to compare with another job's
     is_late: bool = False  # it belongs to a module that a hook has imported
     offsets: tuple[int, ...] | None = ()  # where the views of an array begin; None if a variable holds the array itself
+    layout: Any = None  # of an array: its first shape and dtype
+    order: tuple[Any, ...] = ()  # of a collection: the labels of its first items
     fields: dict[structures.Path, bytes] = field(default_factory=dict)  # a hash of each first field of a structure
 
     @property
@@ -255,6 +257,7 @@ class Inventory:
                 if kind is Kind.ARRAY:
                     queue += self._numbered(path, objects.parts(obj))
                     obj = objects.root_of(obj)
+                    kind = Kind.OTHER if objects.is_table_of_objects(obj) else kind
                 if kind is Kind.TUPLE and not (is_long(obj) and data_checksum_of(obj)):
                     queue += self._numbered(path, list(obj) if isinstance(obj, tuple) else objects.parts(obj))
                 elif id(obj) not in self.items and (kind is not Kind.ARRAY or objects.is_flat(obj)):
@@ -269,6 +272,8 @@ class Inventory:
         for item in new:
             if item.first is None:
                 item.origin = item.checksum
+            elif objects.is_generator(item.obj):
+                item.origin = xxh3_128_digest(item.first[()])
             elif not (objects.is_c_data(item.obj) or callable(item.obj) or isinstance(item.obj, ModuleType)):
                 item.origin = _origin_of(one for one in item.first.items() if one[0] not in item.kept)
             if item.kind is Kind.OTHER:
@@ -358,7 +363,7 @@ class Inventory:
             if path.startswith(CONSTANT) or id(obj) in objects.shared or resources.is_external(obj):
                 item.kind = Kind.HANDLE
             else:
-                item.checksum = checksum_of(obj)
+                item.checksum, item.layout = checksum_of(obj), (obj.shape, obj.dtype)
         elif item.kind in (Kind.ATOM, Kind.TUPLE):
             item.checksum, item.inner = checksum_of(obj), inner_parts(obj) if item.kind is Kind.TUPLE else []
         elif item.kind is Kind.HANDLE and resources.has_contents(obj, self.own):
@@ -388,6 +393,7 @@ class Inventory:
     def _note_entries(self, item: Item, holder: str, entries: dict[Any, Any]) -> Iterator[tuple[str, Any]]:
         assert item.first is not None
         item.first |= entries
+        item.order = tuple(dict.fromkeys([*item.order, *(label for label in entries if type(label) is tuple)]))
         is_c_data, is_table = objects.is_c_data(item.obj), self._is_table_of_data(item.obj, entries)
         # The user's own objects hold no descriptor unless the user's code can come by one.
         is_users = isinstance(item.obj, ModuleType | type) or type(item.obj).__module__ in (*self.own, "builtins")

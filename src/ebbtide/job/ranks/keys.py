@@ -18,7 +18,7 @@ from xxhash import xxh3_128_digest
 
 from ebbtide.job.inputs import Input
 from ebbtide.job.numerics import is_sparse
-from ebbtide.job.ranks import objects
+from ebbtide.job.ranks import objects, packages
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.objects import Fingerprint, Kind, operands
 
@@ -186,7 +186,9 @@ def surroundings() -> str:
     """What any function may read of the current block's settings. Each block has another temporary folder."""
     digits = decimal.getcontext()
     environment = sorted(one for one in os.environ.items() if one[0] != "TMPDIR")
-    return repr((environment, os.getcwd(), digits.prec, digits.rounding))
+    return repr(
+        (environment, os.getcwd(), digits.prec, digits.rounding, process.current.images.get(packages.REGION) or [])
+    )
 
 
 def _by_identity(obj: Any) -> str | None:

@@ -10,13 +10,14 @@ import dis
 import gc
 import sys
 from collections.abc import Iterator, Mapping
+from contextlib import nullcontext
 from functools import cache, lru_cache, wraps
 from types import CodeType, ModuleType
 from typing import Any
 
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.user_code import is_users_file
-from ebbtide.job.ranks import packages
+from ebbtide.job.ranks import global_generator, packages
 from ebbtide.job.ranks.context import process
 
 _LOADS = ("LOAD_GLOBAL", "LOAD_NAME", "LOAD_FAST", "LOAD_DEREF")
@@ -69,6 +70,11 @@ def assigned_names(code: CodeType) -> frozenset[tuple[str, ...]]:
 
 
 def watch_named(code: CodeType, names: dict[str, Any]) -> None:
+    if names and process.current.index < 0:  # `ebbtide.run` has seen none of the job's imports
+        packages.note_code(code)
+        for named in (names[name] for name in names.keys() & code.co_names):
+            home = named.__name__ if isinstance(named, ModuleType) else getattr(named, "__module__", None)
+            packages.note(str(home).partition(".")[0])
     for first, *rest in assigned_names(code):
         module = names.get(first)
         for name in rest:
@@ -130,14 +136,17 @@ def _adapt_cffi(backend: ModuleType) -> None:
 @cache
 def install() -> None:
     after_import("_cffi_backend", _adapt_cffi)
+    global_generator.install()
     real = builtins.__import__
 
     @wraps(real)
     def watching(name: str, globals: Any = None, locals: Any = None, fromlist: Any = (), level: int = 0) -> Any:
         known = len(sys.modules)
-        module = real(name, globals, locals, fromlist, level)
+        with nullcontext() if level or name in sys.modules else packages.importing(name):
+            module = real(name, globals, locals, fromlist, level)
         frame = sys._getframe().f_back if process.current.index >= 0 else None
         if frame and is_users_file(frame.f_code.co_filename):
+            packages.note_code(frame.f_code)
             if not level and (len(sys.modules) != known or frame.f_code.co_name == "<module>"):
                 packages.note(name.partition(".")[0])
             if assigned_names(frame.f_code):

@@ -99,6 +99,24 @@ def is_plain(cls: Any) -> bool:
     )
 
 
+def _built_in_base(cls: Any) -> Any:
+    return next(base for base in cls.__mro__ if base.__flags__ & (_HEAP_TYPE | _IMMUTABLE_TYPE) != _HEAP_TYPE)
+
+
+def saves_itself(cls: Any) -> bool:
+    """Whether a class that is written in Python tells `pickle` what to do."""
+    return any(getattr(cls, name) is not getattr(_built_in_base(cls), name) for name in _SAVING_METHODS)
+
+
+def has_only_entries(cls: Any) -> bool:
+    """Whether it is plain, or is the user's subclass of a collection."""
+    return is_plain(cls) or (issubclass(cls, dict | list | deque) and is_users_class(cls))
+
+
+def is_generator(obj: Any) -> bool:
+    return isinstance(obj, _GENERATORS)
+
+
 def has_only_attributes(obj: Any) -> bool:
     cls: Any = type(obj)
     return is_plain(cls)
@@ -124,8 +142,7 @@ def _kind_of_instances(cls: Any, own: bool) -> Kind:
         return Kind.MUTABLE
     if issubclass(cls, (*_COLLECTIONS, *_BUFFERS, CTYPES)) or cls.__name__ == _CFFI_DATA:
         return Kind.MUTABLE
-    saves_itself = any(getattr(cls, name) is not getattr(object, name) for name in _SAVING_METHODS)
-    return Kind.MUTABLE if is_plain(cls) and (own or not saves_itself or cls is SimpleNamespace) else Kind.OTHER
+    return Kind.MUTABLE if is_plain(cls) and (own or not saves_itself(cls) or cls is SimpleNamespace) else Kind.OTHER
 
 
 def _forget_classes(phase: str, collection: dict[str, int]) -> None:
@@ -253,6 +270,35 @@ def view_of(root: Array, offset: int, shape: Any, dtype: Any, strides: Any, writ
     return view
 
 
+def is_table_of_objects(obj: Any) -> bool:
+    """Whether it is an array of objects or of strings of any length, which owns its memory."""
+    return type(obj) is np.ndarray and obj.dtype.hasobject and obj.flags.owndata and obj.flags.forc
+
+
+def reduce_with_objects(array: Array) -> Any:
+    """Keeps the views of a table of objects. For any other array it returns NotImplemented."""
+    if not array.size or type(array) is not np.ndarray or not is_table_of_objects(root := root_of(array)):
+        return NotImplemented
+    if root is not array:
+        return _view_of_table, (root, *describe_view(array, root)[:-1])
+    made = root.shape, root.dtype, "C" if root.flags.c_contiguous else "F"
+    return np.empty, made, (root.__reduce__()[2], root.flags.writeable), None, None, _fill_table
+
+
+def _view_of_table(root: Array, offset: int, shape: Any, dtype: Any, strides: Any, writeable: bool) -> Array:
+    """Pickles name this function and the next. A dtype of strings owns their memory."""
+    view: Array = np.ndarray(shape, root.dtype if dtype == root.dtype else dtype, root, offset, strides)
+    if not writeable:
+        view.flags.writeable = False
+    return view
+
+
+def _fill_table(root: Array, state: Any) -> None:
+    """In place, since an object in it may hold a view of it."""
+    (saved := np.empty(0)).__setstate__(state[0])
+    root[...], root.flags.writeable = saved, state[1]
+
+
 def has_memory(obj: Any) -> bool:
     """Whether an array can be a view of it."""
     cls = type(obj)
@@ -303,11 +349,11 @@ def entries(obj: Any) -> dict[Any, Any]:
         return {name: value for name, value in vars(obj).items() if not _is_bookkeeping(name, value)}
     found: dict[Any, Any] = {}
     if isinstance(obj, dict):
-        found = {(key,): value for key, value in obj.items()}
+        found = {(key,): value for key, value in _built_in_base(cls).items(obj)}
         if isinstance(obj, defaultdict):
             found["default_factory"] = obj.default_factory
     elif isinstance(obj, _COLLECTIONS):
-        found = {(index,): value for index, value in enumerate(obj)}
+        found = {(index,): value for index, value in enumerate(_built_in_base(cls).__iter__(obj))}
     elif isinstance(obj, _GENERATORS):
         found = {(): pickle.dumps(obj.__getstate__())}
         if isinstance(obj, np.random.BitGenerator):
@@ -386,12 +432,13 @@ def fill(obj: Any, new: dict[Any, Any]) -> None:
 
 
 def refill(collection: Any, items: Any) -> None:
-    collection.clear()
+    """It passes over a subclass's methods, which may count, convert or refuse."""
+    (base := _built_in_base(type(collection))).clear(collection)
     if isinstance(collection, dict):
         for key, value in items.items():
-            collection[key] = value
+            base.__setitem__(collection, key, value)
     else:
-        collection.update(items) if isinstance(collection, set) else collection.extend(items)
+        (base.update if isinstance(collection, set) else base.extend)(collection, items)
 
 
 def parts(obj: Any) -> list[Any]:
@@ -416,14 +463,31 @@ def code_parts(obj: Any) -> list[Any]:
 
 
 def by_attributes(obj: Any) -> tuple[Any, ...]:
-    """The reduction of a plain object. Pickle's own way trips over `__getattr__`."""
+    """The reduction of an object that `has_only_entries`. Pickle's own way trips over `__getattr__` and `append`."""
+    if isinstance(obj, _COLLECTIONS):
+        most = obj.maxlen if isinstance(obj, deque) else None
+        return _new_collection, (type(obj), most), entries(obj), None, None, fill
     return object.__new__, (type(obj),), entries(obj), None, None, fill
+
+
+def _new_collection(cls: Any, most: int | None) -> Any:
+    """Pickles name this function."""
+    collection = _built_in_base(cls).__new__(cls)
+    if most is not None:
+        deque.__init__(collection, (), most)
+    return collection
 
 
 def _new_bunch(cls: Any) -> Any:
     """A dict that is its own `__dict__`. Pickles name this function."""
     object.__setattr__(bunch := dict.__new__(cls), "__dict__", bunch)
     return bunch
+
+
+def _takes_other_arguments(cls: Any) -> bool:
+    """Whether a subclass of tuple has a `__new__` that `pickle` would call wrongly."""
+    maker = next(base for base in cls.__mro__ if "__new__" in vars(base))
+    return maker is not _built_in_base(cls) is tuple and "_fields" not in vars(maker) and not saves_itself(cls)
 
 
 def _holds_only_objects(obj: Any) -> bool:
@@ -441,6 +505,10 @@ def reduce(obj: Any) -> Any:
         return cls, (), entries(obj), None, None, fill
     if issubclass(cls, dict) and attributes_of(obj) is obj:
         return _new_bunch, (cls,), None, None, iter(dict.items(obj))
+    if not is_plain(cls) and has_only_entries(cls) and not saves_itself(cls):
+        return by_attributes(obj)
+    if issubclass(cls, tuple) and _takes_other_arguments(cls):
+        return tuple.__new__, (cls, (*tuple.__iter__(obj),)), attributes_of(obj) or None
     if issubclass(cls, np.void) and isinstance(obj.base, np.ndarray) and not obj.dtype.hasobject:
         return operator.getitem, (np.asarray(obj).reshape(1), 0)  # a record is a view
     with suppress(Exception):

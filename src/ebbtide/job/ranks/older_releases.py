@@ -6,8 +6,9 @@ their source, or one changes after the restore.
 
 import ast
 from collections.abc import Iterator
+from types import FunctionType, ModuleType
 
-from ebbtide.job.ranks import sources
+from ebbtide.job.ranks import objects, sources
 from ebbtide.job.ranks.inventory import CACHE, Inventory
 from ebbtide.job.ranks.losses import LostError
 from ebbtide.job.ranks.passed_variables import Flow
@@ -40,6 +41,23 @@ def assigned_variables(built: Inventory) -> Iterator[str]:
         for function, is_built in functions.pop(name, ()):
             yield from _assigned_in(function, is_built, modules)
             names += sources.names_in(function) - {"__init__"}
+    yield from _passed_variables(built)
+
+
+def unsaved_before_format_3(built: Inventory) -> Iterator[str]:
+    """Release 0.4.0 saved no globals of a module that was loaded by its path, nor of code from `exec`."""
+    functions = [item for item in built.items.values() if type(item.obj) is FunctionType]
+    if loose := [item for item in functions if objects.has_loose_globals(item.obj)]:
+        yield from (name for item in loose for name in sorted(objects.operands(item.obj.__code__, "STORE_GLOBAL")))
+        if any(sources.definition_of(item.obj.__code__) for item in loose):
+            modules = [item for item in built.items.values() if type(item.obj) is ModuleType]
+            within = tuple(f"{item.path}." for item in modules if objects.is_loose(item.obj))
+            yield from (
+                one for one in _passed_variables(built) if objects.GLOBAL in one or f"{one}.".startswith(within)
+            )
+
+
+def _passed_variables(built: Inventory) -> Iterator[str]:
     flow, job = Flow(built), built.by_path["self"].obj
     try:
         for hook in _HOOKS:

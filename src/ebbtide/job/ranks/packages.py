@@ -1,28 +1,96 @@
 """Finds the options that the job has changed in installed packages, such as pandas, so that they move.
 
-A worker's blocks share these. Only plain values count, under names that say that they are options: to carry a flag
-that says that a package has started up would keep it from starting up in the next process.
+Only plain values count, under names that say that they are options: to carry a flag that says that a package has
+started up would keep it from starting up in the next process. Each block has its own values in a table of which the
+job's code sets an option by name. Blocks share the others, which a package may set only once, for itself.
 """
 
+import dis
 import importlib
+import itertools
+import marshal
 import re
 import sys
 import threading
 from collections.abc import Iterator
-from contextlib import suppress
-from types import ModuleType
+from contextlib import contextmanager, suppress
+from types import CodeType, ModuleType
 from typing import Any
+
+from ebbtide.job.ranks.context import Region, process
 
 Path = tuple[Any, ...]  # a module's name, and then names and keys
 
+REGION = "the options of installed packages"
 _OPTIONS = re.compile(r"config|option|setting|param|pref|default", re.IGNORECASE)
 _BOOKKEEPING = re.compile(r"^__|init|load|ready|count|cache|pid|lock|dirty|warn|backend|thread|dir|path|regist", re.I)
+_SETTERS = re.compile(r"^(set|use|enable|disable)_|^rc|option|config|setting|^update$|^setattr$", re.IGNORECASE)
 _SCALARS = frozenset({type(None), bool, int, float, complex, str})
 _DEPTH, _MOST_ENTRIES = 5, 1000
 
 _scanned: set[str] = set()
 _noted: set[tuple[int, str]] = set()  # many modules of a package may name one table
 _first: dict[Path, tuple[Any, Any]] = {}  # the holder of each option, and the value that it was first seen with
+_read_code: set[CodeType] = set()
+_named: set[str] = set()  # what the job's code may set
+_swapped: dict[Path, tuple[Any, Any]] = {}  # the part of `_first` that each block has to itself
+
+
+class _Options(Region):
+    """Its image has those of the swapped options that differ from their first values."""
+
+    def read(self) -> list[bytes]:
+        return [marshal.dumps(changed, 2)] if (changed := changes(_swapped)) else []
+
+    def write(self, image: list[bytes]) -> None:
+        wanted = marshal.loads(image[0]) if image else {}
+        for path in changes(_swapped).keys() | (wanted.keys() & _swapped.keys()):
+            holder, first = _swapped[path]
+            _set(_entries(holder), path[-1], wanted.get(path, first))
+
+
+def _names_set_by(code: CodeType) -> Iterator[str]:
+    """The attributes that it assigns, and all its words if it names anything like a function that sets options."""
+    for before, one in itertools.pairwise(dis.get_instructions(code)):
+        if one.opname == "STORE_ATTR" and before.argval != "self":
+            yield one.argval
+    if setters := [name for name in code.co_names if _SETTERS.search(name)]:
+        constants = [part for one in code.co_consts for part in (one if type(one) is tuple else (one,))]
+        texts = [one for one in constants if type(one) is str]
+        yield from (*texts, *(text.rpartition(".")[2] for text in texts), *(one.partition("_")[2] for one in setters))
+    for inner in code.co_consts:
+        if isinstance(inner, CodeType):
+            yield from _names_set_by(inner)
+
+
+def note_code(code: CodeType) -> None:
+    """The job is running this code of its own, or may."""
+    if code not in _read_code:
+        _read_code.add(code)
+        _named.update(name.strip("_").lower() for name in _names_set_by(code) if name)
+        _swap_named()
+
+
+def _swap_named() -> None:
+    holders = {id(holder) for path, (holder, _) in _first.items() if path[-1].strip("_").lower() in _named}
+    found = {path: one for path, one in _first.items() if id(one[0]) in holders and path not in _swapped}
+    _swapped.update(
+        {path: (holder, _copy(dict.get(_entries(holder), path[-1]))) for path, (holder, _) in found.items()}
+    )
+    if _swapped and REGION not in process.regions:
+        options = _Options(REGION, [memoryview(b"")], lambda: options.write([]))
+        process.add(options)
+
+
+@contextmanager
+def importing(name: str) -> Iterator[None]:
+    """What an installed package sets as it is imported is set for all blocks, since only one of them imports it."""
+    before = changes(_swapped)
+    yield
+    if is_installed(sys.modules.get(name)):
+        _swapped.update(
+            {at: (_swapped[at][0], one) for at, one in changes(_swapped).items() if before.get(at, ...) != one}
+        )
 
 
 def is_installed(module: Any) -> bool:
@@ -33,6 +101,7 @@ def note(package: str) -> None:
     """The job has just imported the package, or a part of it."""
     if package in ("ebbtide", "numpy") or not is_installed(sys.modules.get(package)):
         return
+    known = len(_first)
     for name in [name for name in sys.modules.copy() if name.partition(".")[0] == package and name not in _scanned]:
         _scanned.add(name)
         if issubclass(type(module := sys.modules.get(name)), ModuleType):
@@ -41,10 +110,16 @@ def note(package: str) -> None:
                 is_public = name == package and key[:1] != "_" and str(type(value).__module__).startswith(package)
                 if is_for_options or is_public or _OPTIONS.search(key):
                     _note_entry((name, key), module, value)
+    if len(_first) != known:
+        _swap_named()
 
 
 def _is_plain(value: Any) -> bool:
     return type(value) in _SCALARS or (type(value) in (list, tuple) and _SCALARS.issuperset(map(type, value)))
+
+
+def _copy(value: Any) -> Any:
+    return list(value) if type(value) is list else value
 
 
 def _entries(holder: Any) -> dict[Any, Any]:
@@ -70,17 +145,17 @@ def _note_entry(path: Path, holder: Any, value: Any) -> None:
         return
     if _is_plain(value) and (id(holder), path[-1]) not in _noted:
         _noted.add((id(holder), path[-1]))
-        _first[path] = holder, list(value) if type(value) is list else value
+        _first[path] = holder, _copy(value)
     elif len(path) <= _DEPTH:
         for key, one in _inner(value):
             _note_entry((*path, key), value, one)
 
 
-def changes() -> dict[Path, Any]:
+def changes(options: dict[Path, tuple[Any, Any]] = _first) -> dict[Path, Any]:
     found = {}
-    for path, (holder, first) in _first.items():
+    for path, (holder, first) in options.items():
         if (now := dict.get(_entries(holder), path[-1], first)) is not first and _is_plain(now) and now != first:
-            found[path] = list(now) if type(now) is list else now
+            found[path] = _copy(now)
     return found
 
 
@@ -90,7 +165,11 @@ def restore(options: dict[Path, Any]) -> None:
         note(module.partition(".")[0])
         for key in keys:
             entries = _entries(dict.get(entries, key))
-        if type(old := dict.get(entries, last)) is list and type(value) is list:
-            old[:] = value
-        else:
-            dict.__setitem__(entries, last, value)
+        _set(entries, last, value)
+
+
+def _set(entries: dict[Any, Any], key: str, value: Any) -> None:
+    if type(old := dict.get(entries, key)) is list and type(value) is list:
+        old[:] = value
+    else:
+        dict.__setitem__(entries, key, _copy(value))

@@ -31,6 +31,7 @@ from ebbtide.job.ranks import (
     c_settings,
     compiled_mpi,
     construction,
+    draws,
     finalizers,
     fortran,
     heap,
@@ -175,7 +176,7 @@ class MovableRank(Rank):
 
     context: Context
 
-    def __init__(self, ranks: "ProgramRanks", index: int, again: bool) -> None:
+    def __init__(self, ranks: "ProgramRanks", index: int, again: bool, seeds: draws.Seeds | None = None) -> None:
         context = self.context = Context(ranks.first_context, ranks.owns, index, ranks.blocks)
         self.rewrites = rewriting.Rewrites(ranks.folder)
         self.again, self._ranks = again, ranks
@@ -193,12 +194,13 @@ class MovableRank(Rank):
         self._resources: list[Any] = []
         self._last_save = LastSave(self._built)
         self._lacks_variables = False  # it once went on without them, which is right only if they never change
-        variables, draws = contextvars.copy_context(), process.entropy_draws
+        self._start = draws.Start(draws.record(context, seeds or {}), {})
+        variables, drawn = contextvars.copy_context(), process.entropy_draws
         with self._building():
             job = variables.run(ranks.construct)
         super().__init__(job, index, ranks.blocks, context)
         self.contextvars = variables
-        self._built.has_drawn = draws != process.entropy_draws or sources.seeds_from_clock(context.modules.values())
+        self._built.has_drawn = drawn != process.entropy_draws or sources.seeds_from_clock(context.modules.values())
         self._defaults = ranks.defaults_of(job)
         self._list_variables()
 
@@ -304,6 +306,7 @@ class MovableRank(Rank):
             self._end_build()
             self.removals.note_built()
             self._note_surroundings()
+        draws.conclude(context, self._start, self._first_generators)
         self.overhead_s += time.perf_counter() - began
         return cache
 
@@ -312,6 +315,7 @@ class MovableRank(Rank):
         built, context = self._built, self.context
         late_imports.listen(context, self._list_import)
         with self.entered():
+            self._first_options = packages.changes()
             context.capture()
             self._native = NativeVariables(context, built.pointers, built.arrays(), self._allocator_calls)
             built.native_spans = self._native.spans
@@ -362,6 +366,7 @@ class MovableRank(Rank):
         return {
             "lacks_variables": self._lacks_variables,
             "defaults": self._defaults,
+            "start": (self._start.seeds if self._built.has_drawn else {}, self._start.generators),
             "generators": generators,
             "drawn": [name for name in generators if generators[name] != self._first_generators.get(name)],
             "spare_normal": context.spare_normal,
@@ -372,7 +377,10 @@ class MovableRank(Rank):
             "c": dict(sorted(c_settings.read().items() - self._first_c_settings.items())),
             "folders": renaming.hidden(self._built.folders),
             "removed": self.removals.removed_since(),
-            "packages": packages.changes(),
+            "packages": (options := packages.changes()),
+            "options_as_built": [
+                path for path, value in options.items() if self._first_options.get(path, ...) == value
+            ],
             "float_mode": c_settings.float_mode(),
             "signals": context.signals,
             "directory": context.directory,
@@ -433,6 +441,9 @@ class MovableRank(Rank):
                     raise failure from error
                 raise failure from losses.LostError(f"{where}: {error!r}")
             self.lost += restorer.losses
+            start = draws.Start(*settings.get("start", ({}, {})))
+            if not inherits and type(restorer) is Restorer:
+                self._start = start
             self._lacks_variables = not inherits and settings.get("lacks_variables", False)
             context.install_builtins()
             taken = settings["drawn"] if inherits else settings["generators"]
@@ -440,7 +451,10 @@ class MovableRank(Rank):
                 process.start_swapping(name)
             for key, value in settings["environ"].items():
                 os.environ.pop(key, None) if value is None else os.environ.update({key: os.fsdecode(value)})
-            packages.restore(settings.get("packages", {}))
+            options, as_built = settings.get("packages", {}), settings.get("options_as_built", ())
+            packages.restore({path: value for path, value in options.items() if not inherits or path not in as_built})
+            if not inherits:  # another block of this process may have set some before this one was built
+                self._first_options = {path: options[path] for path in as_built}
             if changed := settings.get("c"):
                 process.must_swap = True
                 c_settings.change(c_settings.read(), changed)
@@ -469,12 +483,21 @@ class MovableRank(Rank):
                 name: one for name, one in self._generators().items() if name not in settings["drawn"]
             }
         if isinstance(restorer, InheritingRestorer):
+            restorer.doubt_generators({name: start.generators.get(name) for name in taken}, self._start)
+            restorer.settle_doubts(lambda: self._build_with(start.seeds))
             others = [*settings["environ"], *settings["native"], *(f"the generator of {name}" for name in taken)]
             self._ranks.report("taken from the saved job, in which they had changed", restorer.taken + others)
             self._ranks.report("built anew, though the saved job had changed them", restorer.left)
             for name, former in settings.get("defaults", {}).items():
                 if (now := self._defaults.get(name, former)) != former:
                     self._ranks.warn(f"the default of {name} was {former} in the saved job, and is {now} in this one")
+
+    def _build_with(self, seeds: draws.Seeds) -> tuple[Inventory, draws.Start]:
+        """Builds the block once more, only to see how it would have started with those seeds."""
+        trial = MovableRank(self._ranks, self.block.index, again=True, seeds=seeds)
+        trial.make_cache(trial.make_constant_and_save()[0])
+        trial.close()
+        return trial._built, trial._start
 
     def restore_without_variables(self) -> None:
         self._lacks_variables = True

@@ -2,6 +2,7 @@
 
 import gc
 import io
+import itertools
 import multiprocessing.connection
 import multiprocessing.queues
 import select
@@ -9,7 +10,7 @@ import socket
 import sqlite3
 import subprocess
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from ebbtide.job.ranks import objects
@@ -82,3 +83,31 @@ class InterruptedCursor:
 
     def __next__(self) -> Any:
         return next(self.current)
+
+
+class DictWalk:
+    """Stands for an iterator over a dict, which `pickle` would turn into one over a list of what is left."""
+
+    _VIEWS = {f"dict_{kind}iterator": f"{kind}s" for kind in ("key", "value", "item")}  # noqa: RUF012
+
+    def __init__(self, walked: dict[Any, Any], view: str, done: int) -> None:
+        self._walked, self._view, self._done = walked, view, done
+        self._rest: Iterator[Any] | None = None  # made at first use, since the dict may be restored after this
+
+    @classmethod
+    def of(cls, obj: Any) -> "DictWalk | None":
+        if view := cls._VIEWS.get(type(obj).__name__):
+            for walked in (one for one in gc.get_referents(obj) if isinstance(one, dict)):
+                return cls(walked, view, dict.__len__(walked) - obj.__length_hint__())
+        return None
+
+    def __iter__(self) -> "DictWalk":
+        return self
+
+    def __next__(self) -> Any:
+        self._rest = self._rest or itertools.islice(getattr(dict, self._view)(self._walked), self._done, None)
+        self._done += 1
+        return next(self._rest)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return DictWalk, (self._walked, self._view, self._done)

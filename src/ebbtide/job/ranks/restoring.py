@@ -8,12 +8,25 @@ import sqlite3
 import subprocess
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
 
 from ebbtide.job.api import Block
-from ebbtide.job.ranks import frames, inventory, memory, memos, objects, pages, readers, resources, sets, temporary
+from ebbtide.job.ranks import (
+    frames,
+    inventory,
+    memory,
+    memos,
+    objects,
+    older_releases,
+    pages,
+    readers,
+    resources,
+    sets,
+    temporary,
+)
 from ebbtide.job.ranks.inventory import Inventory, Item
 from ebbtide.job.ranks.objects import Array, Kind, Lost, LostError
 from ebbtide.job.ranks.saving import Keep, KeepIfLocal, state_parts, unpack
@@ -46,6 +59,8 @@ class Restorer(pickle.Unpickler):
         names, folders = self.load()
         sys.path[:0] = [folder for folder in folders if folder not in sys.path]
         import_modules(names)
+        for variable in older_releases.unsaved_before_format_3(self._built) if self.version < 3 else ():
+            raise LostError(f"the job changes {variable}, which the release that made its checkpoint did not save")
         while (record := self.load())[0] != "end":
             getattr(self, record[0])(*record[1:])
         for item in self._built.items.values() if self.version < 3 else ():
@@ -219,6 +234,8 @@ class Restorer(pickle.Unpickler):
         """
         shape, dtype, strides, writeable = layout
         item = self._by_path.get(path or "")
+        if item and item.kind is Kind.ARRAY and not checksum:
+            _recast(item.obj, shape, dtype, strides)
         if item and item.kind is Kind.ARRAY and (item.obj.shape, item.obj.dtype, item.obj.strides) == layout[:3]:
             array: Array = item.obj
             self._write_once(item)
@@ -261,6 +278,9 @@ class Restorer(pickle.Unpickler):
                 objects.bytes_of(root)[:], item.checksum = np.roll(objects.bytes_of(root), shift), None
         return objects.view_of(root, offset + self._shifts.get(id(root), 0), *layout)
 
+    def note_order(self, obj: Any) -> None:
+        """Of a dict whose entries follow: they are not in the order of the build."""
+
     def changed_fields(self, obj: Any, fields: dict[Any, tuple[bytes, Any]]) -> None:
         """Of a ctypes structure, whose entries follow: a hash of each one's first value, and its value."""
         if item := self._built.items.get(id(obj)):
@@ -301,12 +321,16 @@ class Restorer(pickle.Unpickler):
     def _list_copies(self, item: Item, unchanged: dict[Any, Any]) -> None:
         """An object that came as a copy takes the place of the build's, so that a later change to it is noticed."""
         built = self._built
-        for place, (label, value) in enumerate(unchanged.items()):
-            if id(value) not in built.items and objects.kind_of(value, built.own) is Kind.OTHER:
+        held = [(inventory.path_of(item.path, label, at), one) for at, (label, one) in enumerate(unchanged.items())]
+        for path, value in held:  # which grows meanwhile
+            value = objects.root_of(value) if type(value) is np.ndarray else value
+            if id(value) in built.items or type(value) in objects.SCALARS:
+                continue
+            if issubclass(type(value), tuple):
+                held += [(f"{path}<{place}>", one) for place, one in enumerate(value)]
+            elif objects.kind_of(value, built.own) is Kind.OTHER or objects.is_table_of_objects(value):
                 checksum = objects.Fingerprint(value, built.own, built.name_of).digest
-                built.items[id(value)] = Item(
-                    value, inventory.path_of(item.path, label, place), Kind.OTHER, False, checksum
-                )
+                built.items[id(value)] = Item(value, path, Kind.OTHER, False, checksum)
 
 
 class TrustingRestorer(Restorer):
@@ -324,7 +348,16 @@ def _names(name: Any, code: Any) -> bool:
 
 
 def _is_new_in_format_3(label: Any) -> bool:
-    return label in ("default_factory", objects.SEED) or (type(label) is str and label.startswith(objects.GLOBAL))
+    return label == "default_factory" or (type(label) is str and label.startswith(objects.GLOBAL))
+
+
+def _recast(array: Array, shape: Any, dtype: Any, strides: Any) -> None:
+    """The job may have assigned to the array's `shape` or `dtype`. Compiled code may know its address."""
+    if (array.shape, array.dtype) != (shape, dtype) and array.flags.c_contiguous:
+        with suppress(ValueError, TypeError):
+            if array.reshape(-1).view(dtype).reshape(shape).strides == strides:
+                for name, value in (("shape", -1), ("dtype", dtype), ("shape", shape)):
+                    setattr(array, name, value)
 
 
 def _set_writeable(array: Array, writeable: bool) -> None:

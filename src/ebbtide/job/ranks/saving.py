@@ -9,6 +9,7 @@ is such a call too, and its contents follow in a pickle of their own. Any other 
 
 import builtins
 import ctypes
+import gc
 import importlib
 import io
 import marshal
@@ -20,6 +21,7 @@ import sqlite3
 import struct
 import subprocess
 import sys
+import weakref
 import zlib
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -183,6 +185,7 @@ class Saver(pickle.Pickler):
         self._queue: deque[Item] = deque()
         self._arrays: Parts = []
         self._array_bytes = 0
+        self._changes_met = 0  # counts the meetings with a changed item that is saved as a new object
         self._memories: dict[int, _Memory] = {}
         self._prefixes = tuple(sorted(built.folders.values(), key=len, reverse=True))
         self._folders = {folder: name for name, folder in built.folders.items()}
@@ -251,7 +254,9 @@ class Saver(pickle.Pickler):
         if self._frames:
             self.dump(("link_frames", frames.links_of(list(self._frames.values()))))
         met = (self._items[key] for key in self._ids if key in self._items)
-        self.dump(("set_origins", {one.path: one.origin for one in met if one.origin and self._is_saved_whole(one)}))
+        # After unseeded draws the next build has other origins, and any of these may change later.
+        wanted = (one for one in met if one.origin and (self._built.has_drawn or self._is_saved_whole(one)))
+        self.dump(("set_origins", {one.path: one.origin for one in wanted}))
         self.dump(("end", settings))
         if self._is_first_pass:
             self._find_aliases()
@@ -327,6 +332,7 @@ class Saver(pickle.Pickler):
             if key not in self._ids:
                 self._ids[key] = None
                 self._ids[key] = self._identify(item)
+            self._changes_met += item.kind in (Kind.OTHER, Kind.TUPLE) and item.checksum is None
             return self._ids[key]
         if (cls is str or issubclass(cls, PurePath)) and (text := str(obj)).startswith(self._prefixes):
             prefix = next(prefix for prefix in self._prefixes if text.startswith(prefix))
@@ -373,6 +379,13 @@ class Saver(pickle.Pickler):
             return None
         if type(obj) is int:
             return "number", path, str(obj)
+        if (
+            type(obj) is weakref.ref
+            and not getattr(obj, "__callback__", None)
+            and (target := self._items.get(id(obj())))
+            and target.kind is Kind.OTHER
+        ):
+            return None  # since that may be saved as a new object
         if item.kind is Kind.HANDLE:
             self.resources.append(obj)
             self._queue += [item] * (objects.wraps_others(obj) or resources.has_contents(obj, self._built.own))
@@ -447,10 +460,11 @@ class Saver(pickle.Pickler):
                 entries[label] = KeepIfLocal(value) if is_number and not objects.is_c_data(obj) else Keep
             elif cls not in SCALARS:
                 self.where = inventory.path_of(item.path, label, place)
-                inner = self._items.get(id(value))
+                changes = self._changes_met
                 if self.persistent_id(value) is None:
+                    self.persistent_id(objects.root_of(value)) if cls is np.ndarray else None
                     self.dump(("ignore", value))  # on its own, so that `where` names whatever is lost
-                    same &= not (inner and inner.kind in (Kind.OTHER, Kind.TUPLE) and inner.checksum is None)
+                    same &= changes == self._changes_met
             elif cls is int and self._is_stale_address(value):
                 self.where = inventory.path_of(item.path, label, place)
                 entries[label] = Lost(*self._lose("an address in the worker's memory")[1])
@@ -459,8 +473,13 @@ class Saver(pickle.Pickler):
         for label in changed:
             old = first.pop(label, ...)
             item.changed.setdefault(label, old if inventory.is_setting(old) else self._built.origin_of(old) or ...)
-        for label in [label for label in item.changed if label not in entries and type(label) is tuple][8:]:
-            del item.changed[label]  # or a dict whose keys come and go would leave a longer list at each save
+        first_items = set(item.order)
+        for label in item.changed.keys() - entries.keys() - first_items:
+            if type(label) is tuple:  # or a dict whose keys come and go would leave a longer list at each save
+                del item.changed[label]
+        kept = [label for label in item.order if label in entries] if isinstance(obj, dict) else []
+        if is_reordered := kept != [label for label in entries if type(label) is tuple][: len(kept)]:
+            self.dump(("note_order", obj))
         self.where = item.path
         for part in objects.code_parts(obj):
             self.persistent_id(part)
@@ -471,7 +490,7 @@ class Saver(pickle.Pickler):
                 name: (item.fields[name], one) for name, one in now if structures.checksum_of(one) != item.fields[name]
             }
             self.dump(("changed_fields", obj, fields))
-        if item.changed or any(value is not Keep for value in entries.values()):
+        if item.changed or is_reordered or any(value is not Keep for value in entries.values()):
             self.dump(("set_entries", obj, entries, item.changed))
 
     def reducer_override(self, obj: Any) -> Any:
@@ -519,15 +538,18 @@ class Saver(pickle.Pickler):
             return _function, made, objects.entries(obj), None, None, objects.fill
         if cls is CellType:
             return _cell, (), objects.entries(obj), None, None, objects.fill
+        if walk := readers.DictWalk.of(obj):
+            return walk.__reduce__()
         if kind is Kind.HANDLE and (id(obj) not in objects.shared or not objects.reduce(obj)):
             self.resources.append(obj)
             return resources.recipe(obj) or self._lose(f"a {cls.__module__}.{cls.__qualname__}")
         findable = id(cls) in self._items or ("<locals>" not in cls.__qualname__ and self._is_importable(cls))
         # The `__reduce__` of a class that the build has made, such as one registry's quantity, may name another class.
-        saves_itself = cls.__getstate__ is not object.__getstate__ if kind is Kind.MUTABLE else id(cls) in self._items
-        if findable and saves_itself and kind in (Kind.MUTABLE, Kind.OTHER) and objects.is_plain(cls):
-            attributes = objects.entries(obj)  # its own `__getstate__` may drop some, so it is used only if it must be
-            if Fingerprint(attributes, self._built.own, self._built.name_of).savable:
+        saves_itself = objects.saves_itself(cls) if kind is Kind.MUTABLE else id(cls) in self._items
+        if findable and saves_itself and kind in (Kind.MUTABLE, Kind.OTHER) and objects.has_only_entries(cls):
+            attributes = objects.entries(obj)  # its own way may drop some, so it is used only if it must be
+            has_address = any(type(one) is int and self._is_stale_address(one) for one in attributes.values())
+            if not has_address and Fingerprint(attributes, self._built.own, self._built.name_of).savable:
                 return objects.by_attributes(obj)
         if findable and (reduced := objects.reduce(obj)):
             if (borrowed := memory.borrowed_by(obj)) is not None:
@@ -570,6 +592,8 @@ class Saver(pickle.Pickler):
             return operator.mul, (obj._type_, obj._length_)  # type: ignore[attr-defined]
         if name := objects.global_name(obj, self._built.own):
             return getattr, (sys.modules[name[0]], name[1])
+        if type(obj) is np.ufunc and obj.__name__.endswith("(vectorized)") and obj.identity is None:
+            return np.frompyfunc, (gc.get_referents(obj)[0], obj.nin, obj.nout)
         return self._lose(f"the {'class' if isinstance(obj, type) else 'function'} {obj.__name__}, made by a hook")
 
     def _lose(self, what: str) -> tuple[Any, tuple[str]]:
@@ -581,7 +605,7 @@ class Saver(pickle.Pickler):
             return call, (RESTORER, "native", self._addresses.native_names[id(array)])
         root = self._addresses.root_of(array)
         if not array.size or array.dtype.hasobject or not objects.is_flat(root):
-            return NotImplemented
+            return objects.reduce_with_objects(array)
         if array is root and type(root) is np.ndarray:
             return self._memory(root)
         whole = root if type(root) is np.ndarray else self._memories.setdefault(id(root), _Memory(root))
@@ -606,7 +630,10 @@ class Saver(pickle.Pickler):
             self._ids.setdefault(key, None)
             if item.kind is Kind.HANDLE or self._addresses.native_span(root):
                 return call, (RESTORER, "handle", path, None)
-            if item.checksum and inventory.checksum_of(root) != item.checksum:
+            if item.checksum and (inventory.checksum_of(root), (root.shape, root.dtype)) != (
+                item.checksum,
+                item.layout,
+            ):
                 item.checksum = None
             if root.nbytes > SMALL_BYTES and item.can_be_rebuilt and not in_state:
                 return call, (RESTORER, "same", path, item.checksum)

@@ -31,7 +31,7 @@ class Settings:
     def __init__(self) -> None:
         self._streams = {"stdout": sys.stdout, "stderr": sys.stderr}
         self._errors, self._printing, self._digits = np.geterr(), dict(np.get_printoptions()), _digits()
-        self._buffer = np.getbufsize()
+        self._buffer, self._on_error = np.getbufsize(), np.geterrcall()
         self._filters = list(warnings.filters)
         self._loggers = {name: (one.level, one.propagate, one.handlers[:]) for name, one in _loggers().items()}
 
@@ -71,6 +71,7 @@ class Settings:
             "positions": {key: stream.tell() for key, stream in self._files()},
             "begun": [key for key, handler in self._handlers() if log_handlers.has_begun(handler)],
             "buffer": None if np.getbufsize() == self._buffer else np.getbufsize(),
+            "on_error": [] if np.geterrcall() is self._on_error else [np.geterrcall()],
             "depth": sys.getrecursionlimit(),
         }
 
@@ -84,6 +85,8 @@ class Settings:
                 stream.seek(position)
         np.setbufsize(saved.get("buffer") or np.getbufsize())
         np.seterr(**saved["errors"])
+        for handler in saved.get("on_error", ()):
+            np.seterrcall(handler)
         np.set_printoptions(**saved["printing"])
         decimal.setcontext(saved["digits"] or decimal.getcontext())
         for variable, value in saved["variables"]:

@@ -27,6 +27,7 @@ from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.objects import Array, Fingerprint, Kind
 from ebbtide.job.ranks.resources import Descriptor
 
+_LEAST_ADDRESS = 1 << 20
 _CONTAINERS = (tuple, frozenset, slice, list, dict, SimpleNamespace)  # that never change, or that `freeze` can lock
 _STREAMS = frozenset({"zlib", "_bz2", "_lzma", "weakref"})  # and references, which lead to one block's objects
 
@@ -53,8 +54,11 @@ class _Parts(pickle.Pickler):
         self.can_change = False  # in a way that `freeze` cannot prevent
         self._own, self._places = _users_modules(), dict[int, int]()
         self._copiable: dict[int, Any] = {}  # by id: what lies in a library's object that is known to be so
+        self._large_ints: set[int] = set()
         self.dump(value)
         self.copied = [one for _, one in self.memo.copy().values()]
+        if not self._large_ints.isdisjoint([*map(id, self.copied), *(id(self.apart[at]) for at in self.roots)]):
+            raise _OneBlocksOwn  # it has noted the `id` of one of its parts
         orders = [(one, *sets.order_of(one)) for one in self.copied if isinstance(one, set | frozenset)]
         self.dump((orders, frames.links_of(one for one in self.copied if frames.is_frame(type(one)))))
         self.clear_memo()
@@ -62,6 +66,8 @@ class _Parts(pickle.Pickler):
 
     def persistent_id(self, obj: Any) -> int | None:
         cls: Any = type(obj)
+        if cls is int and obj >= _LEAST_ADDRESS:
+            self._large_ints.add(obj)
         if cls in objects.SCALARS or cls in _CONTAINERS or (cls is bytes and len(obj) < pages.LEAST_SHARED_BYTES):
             return None  # NumPy may let an array write into the bytes that it is made of
         if id(obj) not in self._places:
@@ -124,7 +130,7 @@ class _Parts(pickle.Pickler):
         cls = type(obj)
         if issubclass(cls, np.ndarray):
             if not obj.size or obj.dtype.hasobject or not objects.is_flat(root := objects.root_of(obj)) or root is obj:
-                return NotImplemented
+                return objects.reduce_with_objects(obj)
             view = root, *objects.describe_view(obj, root)
             return objects.view_of, view, getattr(obj, "__dict__", None) or None, None, None, objects.fill
         if cls is FunctionType and vars(self._own.get(obj.__module__, ModuleType)).get(obj.__qualname__) is not obj:
@@ -135,10 +141,10 @@ class _Parts(pickle.Pickler):
             return _cell, (), objects.entries(obj), None, None, objects.fill
         if cls is ModuleType:
             return importlib.import_module, (obj.__name__,)
-        if cls.__module__ in self._own and objects.has_only_attributes(obj):
-            return objects.by_attributes(obj)
-        is_named = isinstance(obj, type | FunctionType | enum.Enum)
-        return NotImplemented if is_named else objects.reduce(obj) or NotImplemented
+        if isinstance(obj, type | FunctionType | enum.Enum):
+            return NotImplemented
+        is_plain = cls.__module__ in self._own and objects.has_only_attributes(obj)
+        return objects.by_attributes(obj) if is_plain else objects.reduce(obj) or NotImplemented
 
 
 def _users_modules() -> dict[str, ModuleType]:
@@ -162,8 +168,8 @@ def _is_used_up(obj: Any) -> bool:
     """Whether its very use changes it, for an object that cannot be copied. Blocks may write to one file."""
     cls = type(obj)
     if isinstance(obj, io.IOBase):
-        return not obj.closed and not obj.writable()
-    is_table = cls.__module__.startswith("numba.typed") or hasattr(cls, "_numba_type_")
+        return isinstance(obj, io.StringIO | io.BytesIO) or not (obj.closed or obj.writable())
+    is_table = cls.__module__.startswith("numba.typed") or hasattr(getattr(cls, "_numba_type_", None), "struct")
     return hasattr(cls, "__next__") or hasattr(cls, "hexdigest") or is_table or cls.__module__ in _STREAMS
 
 
@@ -177,7 +183,7 @@ class SharedValue:
         self.reaches_outside = False  # through a file, a pool or a connection
         self._makers: list[Callable[[], Any]] = []
         self._pickled: bytes | None = None
-        self._is_repeatable, self._parts = is_repeatable, _parts_of(value)
+        self._is_repeatable, self._parts = is_repeatable, _parts_of(value, inputs)
         if not (parts := self._parts):
             return
         roots = [parts.apart[place] for place in parts.roots]
@@ -271,12 +277,15 @@ class SharedValue:
         return value
 
 
-def _parts_of(value: Any) -> _Parts | None:
-    """None for a value that each block must compute for itself."""
+def _parts_of(value: Any, inputs: Set[int]) -> _Parts | None:
+    """None for a value that each block must compute for itself, as when it holds one of the block's own tools."""
     try:
-        return _Parts(value)
+        parts = _Parts(value)
     except (_OneBlocksOwn, pickle.PicklingError, RecursionError, TypeError, AttributeError):
         return None
+    given = [one for one in parts.apart if id(one) in inputs and id(one) not in objects.shared]
+    kinds = [objects.kind_of(one, process.current.modules) for one in given if not isinstance(one, type)]
+    return None if Kind.HANDLE in kinds else parts
 
 
 def _itself(value: Any) -> Any:

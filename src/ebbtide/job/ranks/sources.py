@@ -1,6 +1,7 @@
 """What the source of the user's modules says about values that look alike in memory."""
 
 import ast
+import builtins
 import re
 import sys
 from collections.abc import Iterable
@@ -71,6 +72,23 @@ def extends_numba(modules: Iterable[ModuleType]) -> bool:
 @lru_cache(maxsize=64)
 def _may_name(files: tuple[str, ...], names: re.Pattern[str]) -> bool:
     return any(not (tree := _tree(file)) or any(map(names.fullmatch, names_in(tree))) for file in files)
+
+
+def hands_out(modules: Iterable[ModuleType], name: str) -> bool:
+    """Whether the code passes what has this name, under any other, to a function that it does not define."""
+    return _hands_out(_files(modules), name)
+
+
+@lru_cache(maxsize=64)
+def _hands_out(files: tuple[str, ...], name: str) -> bool:
+    nodes = [node for tree in filter(None, map(_tree, files)) for node in ast.walk(tree)]
+    defined = {node.name for node in nodes if isinstance(node, ast.FunctionDef | ast.ClassDef)} | vars(builtins).keys()
+    flows = [(last_name(value), target) for node in nodes for value, target in _flows(node)]
+    names = [name]
+    for known in names:  # which grows meanwhile
+        names += {target for source, target in flows if source == known}.difference(names, [""])
+    calls = [node for node in nodes if isinstance(node, ast.Call) and last_name(node.func) not in defined]
+    return any(last_name(one) in names for call in calls for one in (*call.args, *(key.value for key in call.keywords)))
 
 
 def seeds_from_clock(modules: Iterable[ModuleType]) -> bool:

@@ -1,0 +1,19 @@
+# A move changed collections, views and settings
+
+Status: fixed
+
+**Found by** an independent tester (a model), who compared jobs with one plain process for each block.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A subclass of `dict` or `list` had its counters doubled. | It was refilled through its own methods. | The built-in base class reads and writes its items. |
+| An object with a lossy `__reduce__` was reset. | Only `__getstate__` was distrusted. | Its attributes are saved, if they can be. |
+| A view of an array of objects or strings was parted from it. | Such arrays were pickled one by one. | A view is saved as a place in its table. |
+| `a.shape = ...` was undone. | A large array counted as unchanged by its bytes alone. | Its shape and dtype count too. |
+| A weak reference died, and an iterator walked a copy of its dict. | Both were the new build's, or pickle's. | They are made again over the restored object. |
+| `numpy.vectorize`, a `LowLevelCallable` or an unused method of a lost object started the job again. | A cached ufunc counted as lost, a tuple was rebuilt by its own `__new__`, and restoring a method used its object. | The ufunc is made again, the tuple by `tuple.__new__`, and the method is itself lost. |
+| `numpy.seterrcall` stayed behind. | It was not in the table of settings. | It is. |
+| `numpy.random.set_bit_generator` crashed the worker. | It freed the memory that blocks take turns with. | `job/ranks/global_generator.py` keeps that, and swaps the block's choice. |
+
+**Tests.** The classes from `SubclassesOfCollections` to `ChoosesItsBitGenerator`, and `HoldsAMethodOfALostObject`, in `tests/ranks/habits.py`; and
+`tests/ranks/test_process_settings.py`.

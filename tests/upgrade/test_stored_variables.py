@@ -1,0 +1,66 @@
+"""Variables as release 0.4.0 saved them, for one block after one step."""
+
+import base64
+import zlib
+
+from tests.ranks.test_generated import in_process
+
+JOBS = """
+import numpy as np, runpy, ebbtide
+class Spawns(ebbtide.Job):
+    blocks = 1
+    def __init__(self): self.chance = np.random.default_rng(4)
+    def setup(self, block): return {}
+    def step(self, block, state): self.seen = self.chance.spawn(1)[0].bit_generator.seed_seq.spawn_key
+class ByPath(Spawns):
+    def __init__(self): self.advance = runpy.run_path(__file__.replace("jobs", "model"))["advance"]
+    def step(self, block, state): self.seen = self.advance()
+"""
+MODEL = "t = 0\ndef advance():\n    global t\n    t += 1\n    return t"
+SAVED = {
+    "Spawns": (
+        "eNpdVM9rE0EUTkzSJG3U1lqVCiKC0AoGf1FBiweLCA1GbU+CMszuTnfGbmbX2dnUgMVeaq0MCPb1JF48efDgzYs3/wL/BG8iiIIiHgR9s7spbZ"
+        "cw+/Le2/e+9973pvi+XEiflcpmNZMK9+AePIEmakZyjanHTJMFEbAYlnPb8A6bS13OoJ2ZlvqmAeHLUDEwB2XSiXpNRaUXdpokEu5igOphQnwm"
+        "maI6VMTFAzbAlBeE9MDsi1mw0HQ5lS6bPnMFzOiuGK4/dQFM5dbMdXxvwBrcXoW5HFw9R8BrrcJqrnuV6ybMkEXMpFYC6+ENU7aprLCfkA4Vkp"
+        "DmfESXZAxtjIq/ZZgwAxkU4KPWn0ngY8ky8GOm5iQi0AK9TdVnmmqdllEXnShUOhAOmL2ZTDqhl2DdG8CPW6ymdi0IRBSLGCHOQaxTnHf7OPlh"
+        "Pp6ldoLQXYyhVTQ1QoQUmhAwR5jjaOGx5v3QsV1ZjJsx7QrpYwtbjEUWRAUrTSLgZxGzZlZAzFmatWK/RVcfobhS3nyQa2zKvQ4m2ZrNVpsxIB"
+        "bIkAQTvPRs2LsYXWr8EDd//n7+58XL811TEtKFZyN33jZO/nr37c3bueWldXHnUyExg5zGJBFSnz8HrYKpWZH5TOGfxIzvGO2u1EcJiXoPSSIz"
+        "1pB5xrx59iBhdhrYyppp7FLNnnj9tYSjm4OJVhmbdigLT1zkYrOT4LCoUrQHpkEUc0MZa5W4Ou1X6omDlF7msgGWQDNFB7JwxVZ5FfgBU/F0L7"
+        "K5zJ7kAqw/zawlU5yGdrs9+w+f9GgVNDjrM8OVL09vfj5z7Mfj7x8/nD769xcOwWmVJ/FEcuYEHds2+BEc/CSfiu15KifG7y1S2wkNbrXI7iQC"
+        "UshY3FzTiCOqGMHF69AA2qbKZFeoUFqvaowbSYP0i7onsHr8vofRyhHVHLZzuRRnPK5MI79w/QqwruG2GZBUi65lgBmIepqncZGiTKkcSS1SOF"
+        "vLQ+vjCV9oXCRT71IlqGOvEARZxctEM2UNVUzEaCf9thqEvs/6FbEIMd34UkqSrEFD/XulxPCG4JdR+x8m/sdf"
+    ),
+    "ByPath": (
+        "eNpVUs2K1EAQnnV+kriKqyL4CAtCnkA8CJ4Wx931vDSdpCYpt9NpujuROQx4WUXoi1g+ku/iSwhWJxlwQyBFfVVfffWlTn48WIzPl/WvZIoWN3"
+        "RDXynnzNM5EzIHXuxQgaPDjJ3dw0pZNkDbCfo9Q+fhNGKgvUXuDKsd6oo/DtSOmiw8EaKVqIXI3+4vpW9o+42u+D3QeUhkNUhdAoWXUBQeK8g/"
+        "dUVupb51uZMD6pqZLgAM/RwpQdPFSX+g5nlIix6VR80jkxq89N7Gogxb01mvsKDweIpF21W9AkabF3d0TSF9pxQah463vCbnx30+HPdp0nuqPx"
+        "r5mYdsZ8mbQnXlrWMZIRUCNXohqHkW1mxCb2K0ch5iwDIn5r9HEzdY684CRZ6HNWiw0nc2uh3WleUx/E/CI2ekBcGFrVS0DQnoAW2nY1XimEGq"
+        "sSOr0ELJ/XtmW5no7P+eLN3kx/o1O/qGwoK+e7oKGy09DlFC2Ji9b0Ze3gqsnZWkxqL20flYU2GNnrcP2SAtyiIeB4tM+Ew82AgkPAhkO/Ymqq"
+        "trOG4EhjW9/7Ps++liTo8+LIEvpHnF2X9Md/bG"
+    ),
+}
+RESUME = """
+engine = Engine(ProgramRanks(Program({folder!r}, "jobs.py:{name}").__enter__(), {{}}), time.time)
+try:
+    engine.adopt(engine.build(0, None), {{}}, memoryview({saved!r}))
+    perform(Stage.STEP, 1, {{engine: [0]}})
+    seen = engine.held[0].rank.job.seen
+except ebbtide.JobError as error:
+    seen = engine.loss_behind(error)
+assert {claim}, seen
+"""
+
+
+def resume(folder, name, claim):
+    (folder / "jobs.py").write_text(JOBS)
+    (folder / "model.py").write_text(MODEL)
+    saved = zlib.decompress(base64.b64decode(SAVED[name]))
+    in_process(folder, RESUME.format(folder=str(folder), name=name, saved=saved, claim=claim))
+
+
+def test_a_generator_remembers_how_many_it_has_spawned(tmp_path):
+    resume(tmp_path, "Spawns", "seen == (1,)")
+
+
+def test_the_changed_globals_of_a_module_loaded_by_path_are_lost(tmp_path):
+    resume(tmp_path, "ByPath", "'the job changes t,' in seen")
