@@ -94,7 +94,7 @@ Simulation seeds 8756684 and 4773730 raised a claim together with a move, which 
 | Reserve both layouts for every placement | Two full machines could never swap workers, which is how jobs are spread. Not built. |
 | **A claim rises only into cores that are free whichever way each handoff ends** | A claim that needs a move comes one handoff later. |
 
-Later, placement was held to the same rule, except for swaps: see [the bug's entry](bugs/h10-declined-moves-overbook.md).
+Later, placement was held to the same rule, and then swaps: see [the bug's entry](bugs/h10-declined-moves-overbook.md).
 
 The fuzzer's seed 1476 was the same fault reversed: a claim was cut for a shrink that was declined, and no longer covered the job's memory. A job
 that wants whole cores and has not stated its memory now counts as a whole slot for each worker, and `adaptive` states it while it measures too.

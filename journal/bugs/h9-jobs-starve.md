@@ -10,10 +10,11 @@ Status: partly fixed
 | beside its barred machine, after `resume` | Only a recovery could use that machine when no other could be bought. | So can a start, a move off a draining machine, and the growth of a job that is there already. |
 | to return to its fixed size, behind a pin | A pin was owed its cores from when it was asked for. Admission ignored pins. | A pin gets only unreserved quota, whole or not at all, and then reserves it. |
 | though enough cores were free, in fractions | Only the balancer joined them, and it spares jobs without slack and keeps jobs spread. | Where no machine can be added, `place_gaps.py` moves whichever workers it takes. |
+| though enough cores were free, in fractions too small for any worker | Only whole workers were moved. In random pools whose fixed sizes fill the quota, the last job never started in 73 of 600. | Jobs that share are narrowed, with their claims kept, and are not widened meanwhile. Now 2 of 2,500 fail. Letting a job that shares narrow others in order to widen made two take turns for ever. |
 
 **Still open.** A job that has grown to the whole quota keeps a new one waiting. Taking cores back would break the fifth promise, and never
 lending them would end growth. The waiting job gets the first cores that come free, and its status now names the job that holds them.
-Fractions also stay apart if no worker fits in any of them.
+Fractions also stay apart if no job can be narrowed unless another moves at the same instant.
 
 **Cost.** Machines that come free are kept idle for a pin that waits for lent cores, as they are for a new job.
 

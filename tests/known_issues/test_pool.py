@@ -1,5 +1,6 @@
 """Known issues of the allocator, the baseline and the simulator."""
 
+import math
 from pathlib import Path
 
 import pytest
@@ -9,7 +10,7 @@ from ebbtide.lab.simulate.run import simulate
 from ebbtide.lab.workload.format import load
 from tests.autoscale.rig import Solver, Steered
 from tests.autoscale.test_real_cores import baseline_over_truth, with_growing_work
-from tests.scheduler.rig import ROUNDING, SLOTS, Pool
+from tests.scheduler.rig import SLOTS, Pool
 from tests.scheduler.test_quota import place, pool_of, resized
 
 
@@ -19,26 +20,6 @@ def test_a_new_job_starts_in_time_though_another_has_grown_to_the_whole_quota():
     resized(pool, pool.start("grown", 2), SLOTS)
     new = pool.submit("new", 2)
     pool.until(lambda: new.size == 2, within_s=100)
-
-
-@pytest.mark.xfail(reason="a worker's share of a claim cannot be split between two machines", strict=True)
-def test_a_job_starts_at_the_quota_though_no_worker_fits_in_any_free_fraction():
-    pool, machines = pool_of(4, slots=1)
-    place(pool, "sharer", dict.fromkeys(machines, 1), claim=2.4).limits = Limits(3, 1, 4)
-    new = pool.submit("new", 1)
-    pool.until(lambda: new.size == 1, within_s=200)
-
-
-@pytest.mark.xfail(reason="the two halves of a swap are separate handoffs", strict=True)
-def test_claims_fit_their_machine_when_half_of_a_swap_is_declined():
-    pool, machines = pool_of(2, SLOTS)
-    jobs = [place(pool, f"job-{machine}", {machine: SLOTS}, claim=SLOTS) for machine in machines]
-    for job in jobs:
-        job.share(SLOTS)
-    jobs[0].declines = 1
-    for _ in range(10):
-        pool.tick()
-        assert max(sum(job.members.get(machine, 0) for job in jobs) for machine in machines) <= SLOTS + ROUNDING
 
 
 @pytest.mark.xfail(reason="no run in small blocks shows what large ones would have taken", strict=True)
@@ -65,3 +46,13 @@ def test_the_simulated_bill_is_within_3_percent_of_that_measured_on_an_overloade
     """journal/simulating-shared-cores.md has the replay."""
     report = simulate(load(Path(__file__).parents[2] / "workloads/desk.json"), processes=1)
     assert report.machine_minutes == pytest.approx(352, rel=0.03)
+
+
+@pytest.mark.xfail(reason="no job can give up a worker unless another moves at the same instant", strict=True)
+def test_a_job_starts_at_the_quota_though_no_single_job_can_be_narrowed():
+    pool, m = pool_of(7, slots=2)
+    layouts = [(0.97, m[5:]), (3.84, m[:5]), (0.89, m[5:]), (5.27, m), (0.86, [m[1], m[3]])]
+    for number, (claim, machines) in enumerate(layouts):
+        place(pool, f"j{number}", dict.fromkeys(machines, 1), claim).limits = Limits(math.ceil(claim), 1, 1000)
+    new = pool.submit("new", 1)
+    pool.until(lambda: new.size == 1, within_s=200)

@@ -1,5 +1,8 @@
 """At the quota no job starves, and neither a lower cap nor a change of size costs a job cores that it still wants."""
 
+import math
+import random
+
 import pytest
 
 from ebbtide.job.spec import Limits
@@ -241,3 +244,69 @@ def test_a_pinned_job_keeps_its_size_until_the_pool_has_its_whole_cores(workers:
     pool.run(80)
     assert job.size == 4 and pool.wait_of(job).cause is Cause.BOOTING
     pool.until(lambda: (job.size, job.claim) == (workers, None))
+
+
+@pytest.mark.parametrize("quota", [2, 3])
+def test_claims_fit_their_machine_when_half_of_a_swap_is_declined(quota: int) -> None:
+    pool, machines = pool_of(2, SLOTS, quota)
+    jobs = [place(pool, f"job-{machine}", {machine: SLOTS}, claim=SLOTS) for machine in machines]
+    for job in jobs:
+        job.share(SLOTS)
+    jobs[0].declines = 1
+    for _ in range(200):
+        pool.tick()
+        assert max(sum(job.members.get(machine, 0) for job in jobs) for machine in machines) <= SLOTS + ROUNDING
+
+
+def test_a_machine_is_added_for_swaps_that_full_machines_cannot_make() -> None:
+    pool, machines = pool_of(4, slots=4, quota=100)
+    jobs = [place(pool, f"job-{machine}", {machine: 8}, claim=3.8) for machine in machines]
+    for job in jobs:
+        job.share(3.8)
+    pool.until(lambda: all(max(job.members.values()) <= 3 for job in jobs), within_s=150)
+
+
+@pytest.mark.parametrize("stage", [Stage.NEW, Stage.RECOVERING])
+def test_a_job_starts_at_the_quota_though_no_worker_fits_in_any_free_fraction(stage: Stage) -> None:
+    pool, machines = pool_of(4, slots=1)
+    sharer = place(pool, "sharer", dict.fromkeys(machines, 1), claim=2.4)
+    sharer.limits, new = Limits(3, 1, 4), pool.submit("new", 1)
+    new.stage = stage
+    pool.until(lambda: new.size == 1, within_s=20)
+    pool.run(200)
+    assert (sharer.cores, len(sharer.grants)) == (pytest.approx(2.4), 1)
+
+
+def test_no_job_is_narrowed_below_its_minimum_for_another() -> None:
+    pool, machines = pool_of(4, slots=1)
+    sharer = place(pool, "sharer", dict.fromkeys(machines, 1), claim=2.4)
+    sharer.limits, new = Limits(3, 4, 4), pool.submit("new", 1)
+    pool.run(100)
+    assert (sharer.size, new.size) == (4, 0)
+
+
+@pytest.mark.parametrize("seed", range(110))
+def test_the_last_job_that_fits_the_quota_starts_among_jobs_that_share_and_then_all_hold_still(seed: int) -> None:
+    draw = random.Random(seed)
+    slots, quota = draw.choice([1, 1, 2, 2, 4, 8]), draw.randint(3, 10)
+    pool, size = Pool(quota, slots=slots, seed=seed), draw.randint(1, max(1, quota * slots // 3))
+    jobs: list[Job] = []
+    while left := quota * slots - size - sum(job.wants for job in jobs):
+        workers = draw.randint(1, min(left, 3 * slots))
+        jobs.append(pool.submit(f"j{len(jobs)}", workers, slack_s=draw.choice([1.0, 100.0]), pause_s=0.2))
+    pool.submit("first", size)
+    pool.run(110)
+    del pool.jobs["first"]
+    for job in jobs:
+        if draw.random() < 0.9:
+            job.share(job.wants * draw.uniform(0.75, 1))
+            job.wants = math.ceil(job.wants * draw.uniform(1, 2))
+    pool.run(draw.choice([20, 200]))
+    new = pool.submit("new", size)
+    for job in jobs:
+        job.declines = int(draw.random() < 0.2)
+    pool.until(lambda: new.size == size, within_s=150)
+    pool.run(30)
+    moves = sum(len(job.grants) for job in jobs)
+    pool.run(100)
+    assert sum(len(job.grants) for job in jobs) - moves <= 2 * len(jobs)

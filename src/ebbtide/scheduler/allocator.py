@@ -27,6 +27,7 @@ from ebbtide.scheduler.provision import Need, Provisioner
 from ebbtide.scheduler.supply import SlowMachineReports, Supply
 
 BALANCE_EVERY_S = 3.0
+SWAP_ROOM_S = 120.0  # the pool keeps room for swaps for this long after one has lacked it
 GATHER_AFTER_S = 30.0  # by then, most new jobs have begun to share
 
 
@@ -39,7 +40,7 @@ class Allocator:
         self._handoffs = HandoffHistory()
         self._consolidator = Consolidator(self._handoffs)
         self._provisioner = Provisioner()
-        self._balanced_at = -math.inf
+        self._balanced_at = self._lacked_room_at = -math.inf
         self._held_back: set[str] = set()  # jobs whose machines had no room for their claims in the last pass
 
     def plan(self, now: float, ledger: Ledger, demands: Sequence[Demand]) -> Plan:
@@ -61,7 +62,8 @@ class Allocator:
         occupancy = Occupancy([*tenants, *(Tenant(d, d.cores) for d in demands if d.job not in admitted and d.held)])
         yield
 
-        need = Need(supply, match, allowed, stuck, gathering, occupancy)
+        swaps_wait = now - self._lacked_room_at < SWAP_ROOM_S
+        need = Need(supply, match, allowed, stuck, gathering, swaps_wait, occupancy)
         if self._provisioner.is_adding_for_blocked_jobs:
             self._consolidator.cancel()
         else:
@@ -110,8 +112,8 @@ class Allocator:
         """Evens out the machines. The jobs that were moved longest ago are moved first."""
         now, handoffs = supply.now, self._handoffs
         sharers = [t for t in tenants if not t.whole and t.demand.stage is Stage.RUNNING]
-        # A job loses time while it has far too many workers on one machine, or while a swap that was half declined has
-        # left a machine with more claims than cores. So it moves even without slack.
+        # A job loses time while it has far too many workers on one machine, or while a machine has more claims
+        # than cores. So it moves even without slack.
         overbooked = set(filter(occupancy.is_overbooked, occupancy.cores))
         squeezed = {t.demand.job for t in sharers if not overbooked.isdisjoint(t.workers)}
 
@@ -131,6 +133,8 @@ class Allocator:
                     balancer.gather(tenant)
                     yield
             yield from balancer.run(self._held_back | squeezed)
+            if balancer.lacks_room:
+                self._lacked_room_at = now
 
     def _is_scattered(self, tenant: Tenant, supply: Supply) -> bool:
         """Whether a job with whole cores has for a while been on far more machines than it needs."""

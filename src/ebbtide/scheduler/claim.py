@@ -26,7 +26,7 @@ def raise_claims(tenants: Sequence[Tenant], occupancy: Occupancy, machines: Mapp
     for tenant in short:
         for machine, weight in weights[tenant]:
             lacking[machine] += weight * (tenant.wants - tenant.has)
-    taken = {machine: occupancy.granted[machine] + occupancy.leaving[machine] for machine in lacking}
+    taken = {machine: occupancy.owed(machine) for machine in lacking}
     # Well within the rounding that placement allows, so that a job which recovers fits where it was.
     free = {m: machines[m].slots - taken[m] + ROUNDING / 8 if m in machines else 0.0 for m in lacking}
     for tenant in short:

@@ -5,7 +5,7 @@ A machine's cores are counted four ways:
     planned   what its jobs want. Workers are placed and moved by this.
     granted   what its jobs are guaranteed. A claim rises only into cores that are granted to nobody.
     leaving   what jobs are guaranteed there besides, if their handoffs are declined. No claim rises into this, and no
-              worker is placed in it, except by a swap.
+              worker is placed in it.
     tied up   what its processes take even while idle: a whole core, or a share for their memory. Leavers count until
               they are gone, and no worker is ever placed beyond this.
 """
@@ -217,6 +217,18 @@ class Occupancy:
         for vacancies in self._vacancies.values():
             vacancies.mark_changed((machine,))
 
+    def divide(self, tenant: Tenant, size: int, claim: float) -> None:
+        """Divides a tenant's claim anew, among `size` workers."""
+        self.count(tenant, -1)
+        tenant.divide(size, claim)
+        self.count(tenant, 1)
+
+    def restore(self, tenant: Tenant, workers: Mapping[str, int], claim: float) -> None:
+        """Gives a tenant these workers, and divides the claim among them."""
+        for machine in [*(dict(workers) | tenant.workers)]:
+            self.shift(tenant, machine, workers.get(machine, 0) - tenant.workers.get(machine, 0))
+        self.divide(tenant, tenant.size, claim)
+
     def overbook(self, machine: str, cores: float) -> None:
         """Plans for cores that no worker can take yet, so that the machine's other workers move off."""
         self.planned[machine] += cores
@@ -238,9 +250,13 @@ class Occupancy:
         """How many more of a tenant's workers the machine can hold, even if every other job's handoff is declined."""
         if (kind := tenant.demand.arithmetic) and self._arithmetic.get(machine, kind) != kind:
             return 0  # a library has been upgraded there since the tenant came
-        owed = self.granted[machine] + self.leaving[machine] - tenant.leaving(machine)
+        owed = self.owed(machine) - tenant.leaving(machine)
         unowed = self.cores.get(machine, 0) * (1 + OVERBOOKING) - owed + ROUNDING
         return min(max(int(unowed / tenant.has), 0), self.processes_that_fit(tenant, machine))
+
+    def owed(self, machine: str) -> float:
+        """The most cores that are guaranteed on a machine, whichever handoffs are declined."""
+        return self.granted[machine] + self.leaving[machine]
 
     def is_overbooked(self, machine: str) -> bool:
         return self.granted[machine] > self.cores.get(machine, math.inf) * (1 + OVERBOOKING) + ROUNDING

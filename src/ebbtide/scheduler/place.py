@@ -31,6 +31,8 @@ class Placement:
         self.queued = 0.0  # the cores that they wait for
         self.stranded = 0.0  # the part of those with no room anywhere, for a start, a recovery or a preemption
         self._supply, self._occupancy, self._closed, self._tenants = supply, occupancy, closed, tenants
+        self._may_narrow = True  # only before jobs are widened, or the next pass would undo it
+        self._narrows = False  # jobs that share are being narrowed, to make room for one that waits
         self._picker = Picker(occupancy, supply.last_resort)
 
     def run(self) -> Work[None]:
@@ -55,10 +57,11 @@ class Placement:
             yield
         new = [t for t in ready if t.demand.stage is Stage.NEW]
         later = self._start_urgent(new) if supply.starts_first else new
-        for tenant in running:
+        for tenant in sorted(running, key=lambda tenant: supply.is_full and tenant.demand.sharing is not None):
             if tenant.demand.size > tenant.size:
                 self._grow(tenant)
                 yield
+        self._may_narrow = False
         for tenant in later:
             is_left_over = tenant.demand.cores <= self._occupancy.free(tenant.demand.arithmetic) + ROUNDING
             if not (is_left_over and self._start(tenant)):
@@ -137,7 +140,7 @@ class Placement:
             reach = min(goal, size + sum(self._picker.rooms(tenant, goal - size).values())) if goal > size else size
         else:
             free = self._occupancy.free(demand.arithmetic) + size * tenant.wants + ROUNDING
-            reach = goal if demand.sharing or goal <= free else size
+            reach = goal if (not self._narrows if demand.sharing else goal <= free) else size
         # Growing part of the way costs a second resize. So the step must be large, and the missing cores not imminent.
         is_step = not demand.exact and reach - size >= max(size * LEAST_STEP, (goal - size) / 3)
         if reach > size and (reach == goal or (is_step and goal - reach > self._supply.coming_soon)):
@@ -177,14 +180,14 @@ class Placement:
         occupancy, machines, demand = self._occupancy, self._supply.ledger.machines, tenant.demand
         before, claim, is_shrink = dict(tenant.workers), tenant.claim, size < tenant.size
         most = {m: max(occupancy.granted[m], machines[m].slots * (1 + OVERBOOKING)) for m in before if m in machines}
-        self._divide(tenant, size, min(claim, tenant.cores) if is_shrink else claim)
+        occupancy.divide(tenant, size, min(claim, tenant.cores) if is_shrink else claim)
         self._picker.thin_out(tenant, tenant.size - size, self._closed)
         for machine, cores in most.items():
             while machine in tenant.workers and occupancy.granted[machine] > cores + ROUNDING:
                 occupancy.shift(tenant, machine, -1)
         homeless = tenant.placeholder()
         if not self._fill_to(tenant, size):
-            self._restore(tenant, before, claim)
+            occupancy.restore(tenant, before, claim)
             if is_shrink:  # a job that cannot grow is listed by `_grow`
                 is_asked_for, count = demand.exact or tenant.size > demand.limits.max_workers, size - homeless.size
                 self._wait(homeless, count, keep=count if is_asked_for else 0, what=f"to go down to {size} workers")
@@ -195,16 +198,6 @@ class Placement:
         left = left and picker.take(tenant, left, picker.rooms(tenant, left))
         left = left and picker.take(tenant, left, picker.rooms(tenant, left, wanted=False))
         return not (left and picker.squeeze(tenant, left))
-
-    def _restore(self, tenant: Tenant, workers: dict[str, int], claim: float) -> None:
-        for machine in [*(workers | tenant.workers)]:
-            self._occupancy.shift(tenant, machine, workers.get(machine, 0) - tenant.workers.get(machine, 0))
-        self._divide(tenant, tenant.size, claim)
-
-    def _divide(self, tenant: Tenant, size: int, claim: float) -> None:
-        self._occupancy.count(tenant, -1)
-        tenant.divide(size, claim)
-        self._occupancy.count(tenant, 1)
 
     def _leave(self, tenant: Tenant, machines: list[str]) -> None:
         """Moves a tenant's workers off each of these machines for which there is room elsewhere."""
@@ -254,8 +247,12 @@ class Placement:
     def _join_gaps(self, tenant: Tenant, count: int) -> None:
         """The cores for these workers are there, but in fractions. So other jobs' workers have to move."""
         occupancy = self._occupancy
-        if self._supply.is_full and GapJoiner(occupancy, tenant, self._tenants).make_room(count):
-            return
+        if self._supply.is_full:
+            joiner = GapJoiner(occupancy, tenant, self._tenants)
+            has_moved = joiner.make_room(count, self._may_narrow)
+            self._narrows |= joiner.narrows
+            if has_moved:
+                return
         # The balancer then moves those that can afford it.
         emptiest = chain.from_iterable(occupancy.vacancies(tenant.demand.arithmetic).groups(0.0))
         for machine in list(islice(emptiest, count)):

@@ -10,7 +10,7 @@ from collections.abc import Collection, Sequence
 from itertools import chain, islice
 
 from ebbtide.base.work import Work
-from ebbtide.scheduler.occupancy import ROUNDING, Occupancy, Tenant
+from ebbtide.scheduler.occupancy import OVERBOOKING, ROUNDING, Occupancy, Tenant
 
 TOLERANCE = 0.015  # of its cores: a machine may be this much fuller than the mean, or just full if that is more
 UNDERFULL = 0.2  # a machine that is this much emptier than the mean draws workers from the others
@@ -23,6 +23,7 @@ class Balancer:
 
     def __init__(self, occupancy: Occupancy, machines: list[str], movable: Sequence[Tenant], shared: Collection[str]):
         """`movable` is in the order in which tenants should be moved. `shared` are the machines that hold sharers."""
+        self.lacks_room = False  # a swap was left undone, since its machines are too full
         self._occupancy, self._movable = occupancy, movable
         cores, planned = occupancy.cores, occupancy.planned
         # Machines that are full of whole-core workers take no part.
@@ -141,6 +142,8 @@ class Balancer:
             m: (max(fills[m], high), max(occupancy.granted[m], occupancy.cores[m]) + ROUNDING) for m in (source, target)
         }
 
+        owed = {m: max(occupancy.owed(m), occupancy.cores[m] * (1 + OVERBOOKING)) + ROUNDING for m in (source, target)}
+
         def fits(machine: str) -> bool:
             return fills[machine] <= bounds[machine][0] and occupancy.granted[machine] <= bounds[machine][1]
 
@@ -162,7 +165,10 @@ class Balancer:
         while went <= room and fits(target) and not fits(source) and self._may_move(tenant, source, target):
             self._move(tenant, source, target)
             went += 1
-        if fits(source) and fits(target):
+        # The two halves are separate handoffs, so each must fit even if the other is declined.
+        is_useful, is_safe = fits(source) and fits(target), all(occupancy.owed(m) <= most for m, most in owed.items())
+        self.lacks_room |= is_useful and not is_safe
+        if is_useful and is_safe:
             for other in back:
                 other.reasons = other.reasons or [f"it makes room for job {tenant.demand.job} on {target}"]
             return True

@@ -15,6 +15,7 @@ from ebbtide.scheduler.supply import Supply
 # Shared claims may fill this part of their cores before a machine is launched, and must fit in the second part for one
 # to be emptied. The rest is room to move workers about in. It is not idle: any job may borrow it.
 LAUNCH_FILL, RELEASE_FILL = 0.98, 0.95
+SWAP_ROOM = 0.06  # both are this much lower while jobs wait to swap workers, which full machines cannot do
 # Every claim is somewhat above its job's use. So no machine is launched for claims that are short by this part of
 # them, as long as that is also under the second part of one machine.
 TOLERABLE_PART, TOLERABLE_MACHINES = 0.06, 0.4
@@ -32,10 +33,12 @@ class Need:
         allowed: Sequence[float],
         stuck: float,
         gathering: float,
+        swaps_wait: bool,
         occupancy: Occupancy,
     ):
         """Pins wait for `gathering` cores, some of which are lent. Machines are kept for those, and none is bought."""
         self._supply, self.match, self._gathering = supply, match, gathering
+        self._swap_room = SWAP_ROOM * swaps_wait
         self.shared = sum(cores for d, cores in zip(match.jobs, allowed, strict=True) if d.sharing)
         self.wanted = sum(allowed) + stuck - match.unobtainable
         self.spare = min(supply.ledger.settings.min_spare_slots, max(supply.quota * supply.slots - self.wanted, 0))
@@ -52,7 +55,7 @@ class Need:
     def tolerable(self) -> float:
         """The missing cores that are not worth a machine."""
         short = (d for d in self.match.jobs if d.sharing and d.claim is not None and d.claim < d.cores - ROUNDING)
-        if self.spare or self.match.mixed or any(demand.slack_s < LOW_SLACK_S for demand in short):
+        if self.spare or self._swap_room or self.match.mixed or any(demand.slack_s < LOW_SLACK_S for demand in short):
             return 0.0
         return min(TOLERABLE_PART * self.shared, TOLERABLE_MACHINES * self._supply.slots)
 
@@ -65,7 +68,7 @@ class Need:
         )
 
     def _headroom(self, fill: float) -> float:
-        return self.shared * (1 / fill - 1)
+        return self.shared * (1 / (fill - self._swap_room) - 1)
 
 
 class Provisioner:

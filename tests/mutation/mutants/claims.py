@@ -25,7 +25,7 @@ MUTANTS = [
         "raise-into-leavers",
         "No claim rises into cores that a handoff has yet to free",
         SHARING + "no_claim_rises_into_cores_that_another_job_has_not_yet_left",
-        (CLAIMS, " + occupancy.leaving[machine]", ""),
+        (CLAIMS, "occupancy.owed(machine)", "occupancy.granted[machine]"),
     ),
     mutant(
         "narrowing-loses-claim",
@@ -49,7 +49,7 @@ MUTANTS = [
         "place-into-leavers",
         "No worker is placed in cores that a handoff has yet to free",
         SHARING + "no_worker_is_placed_in_cores_that_another_job_has_not_yet_left",
-        (OCCUPANCY, " + self.leaving[machine] - tenant.leaving(machine)", ""),
+        (OCCUPANCY, "self.owed(machine) - tenant.leaving(machine)", "self.granted[machine]"),
     ),
     mutant(
         "memory-from-claim",
